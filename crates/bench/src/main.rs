@@ -1,0 +1,3 @@
+//! The freight benchmark.
+
+fn main() {}

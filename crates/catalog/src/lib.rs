@@ -1,0 +1,1 @@
+//! Tables, bucket maps, versions and members.

@@ -1,0 +1,1 @@
+//! Admission, the load ledger and the driving of queries.

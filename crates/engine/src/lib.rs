@@ -1,0 +1,1 @@
+//! DataFusion with PostgreSQL's meaning, and the running of one fragment body.

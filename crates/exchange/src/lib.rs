@@ -1,0 +1,1 @@
+//! Fragment outputs: partitioned, held, spilled and fetched.

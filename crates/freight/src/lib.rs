@@ -1,0 +1,1 @@
+//! The freight workload: its tables, data and queries.

@@ -1,0 +1,1 @@
+//! PostgreSQL wire, Flight SQL and HTTP.

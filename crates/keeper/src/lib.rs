@@ -1,0 +1,1 @@
+//! Members, bucket maps and garbage: the cluster's upkeep.

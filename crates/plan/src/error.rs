@@ -1,0 +1,84 @@
+//! One error type from the disk to the client, typed by what the caller should do about it.
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub code: Code,
+    /// Written for the person who sent the statement: what is wrong, and what to do.
+    pub message: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Code {
+    // The input is wrong: sending it again changes nothing.
+    Syntax,
+    InvalidStatement,
+    UndefinedTable,
+    UndefinedColumn,
+    UndefinedFunction,
+    DuplicateTable,
+    InvalidDefinition,
+    InvalidData,
+    NotNullViolation,
+    OutOfRange,
+    DivisionByZero,
+    Cardinality,
+    TooComplex,
+    Unsupported,
+    Forbidden,
+    // The cluster cannot do it now: sending it again may work.
+    Busy,
+    DiskFull,
+    OutOfMemory,
+    Cancelled,
+    Unavailable,
+    Conflict,
+    /// The only error after which a commit may have happened.
+    OutcomeUnknown,
+    /// Our own bug.
+    Internal,
+}
+
+impl Code {
+    pub fn sqlstate(self) -> &'static str {
+        match self {
+            Code::Syntax => "42601",
+            Code::InvalidStatement => "42000",
+            Code::UndefinedTable => "42P01",
+            Code::UndefinedColumn => "42703",
+            Code::UndefinedFunction => "42883",
+            Code::DuplicateTable => "42P07",
+            Code::InvalidDefinition => "42P16",
+            Code::InvalidData => "22P02",
+            Code::NotNullViolation => "23502",
+            Code::OutOfRange => "22003",
+            Code::DivisionByZero => "22012",
+            Code::Cardinality => "21000",
+            Code::TooComplex => "54001",
+            Code::Unsupported => "0A000",
+            Code::Forbidden => "42501",
+            Code::Busy => "53000",
+            Code::DiskFull => "53100",
+            Code::OutOfMemory => "53200",
+            Code::Cancelled => "57014",
+            Code::Unavailable => "58000",
+            Code::Conflict => "40001",
+            Code::OutcomeUnknown => "40003",
+            Code::Internal => "XX000",
+        }
+    }
+
+    pub fn error(self, message: impl Into<String>) -> Error {
+        Error { code: self, message: message.into() }
+    }
+}
+
+impl Error {
+    pub fn internal(cause: impl std::fmt::Display) -> Error {
+        Code::Internal.error(format!("internal error, please report it: {cause}"))
+    }
+}

@@ -1,0 +1,190 @@
+//! The fragment graph: the scheduler's input, whether the planner cut it or a client did.
+//!
+//! A graph never says how many instances run, or where. Its one promise is that running a fragment's
+//! body over any shares that cover its units exactly once, in any number of runs, gives the right output.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Bucket, FragmentId, GroupId, TableId};
+
+/// Rows are hashed to this many partitions however wide the exchange is, so that its width can be chosen
+/// after its bytes are known. It divides evenly by most widths up to 600.
+pub const HASH_PARTITIONS: u32 = 2400;
+
+#[derive(Debug, Clone)]
+pub struct Graph {
+    /// Each after all that it reads. The last, and no other, has [`Output::Result`].
+    pub fragments: Vec<Fragment>,
+}
+
+#[derive(Debug, Clone)]
+pub struct Fragment {
+    pub name: String,
+    pub partitioning: Partitioning,
+    pub program: Arc<Program>,
+    pub schema: SchemaRef,
+    /// It neither joins nor generates rows, so its work is bounded by its input. A coordinator may run
+    /// such a fragment itself, if that input is small.
+    pub merges_only: bool,
+    /// The planner's guess at the CPU time for each row of its units, until one has been observed.
+    pub cost_ns_per_row: f64,
+    /// The operators, one on each line, for EXPLAIN.
+    pub outline: String,
+}
+
+/// What the units of a fragment's shares are.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Partitioning {
+    /// No input is partitioned: the body runs exactly once.
+    Single,
+    /// `buckets` holds every bucket that can give output: those that any scan reads, and those that a
+    /// bucket shuffle can send rows to. With one bucket or none, and no split, the body runs exactly once.
+    Buckets {
+        group: GroupId,
+        buckets: BucketSet,
+    },
+    Hash,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BucketSet {
+    All,
+    /// Ascending.
+    Only(Vec<Bucket>),
+}
+
+/// All that an instance needs to know of its fragment.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Program {
+    /// An encoded physical plan, whose leaves name `inputs` by position. No input is named twice.
+    pub body: Bytes,
+    pub inputs: Vec<Input>,
+    pub output: Output,
+    /// Without one, no unit may be cut.
+    pub split: Option<Split>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Input {
+    Scan(Scan),
+    /// Another fragment's output: the rows of the share's units if that output is partitioned, else all.
+    Exchange {
+        from: FragmentId,
+        partitioned: bool,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Scan {
+    pub table: TableId,
+    /// A replicated table is read whole by every run of the body, whatever the share.
+    pub replicated: bool,
+    /// The table's columns to read, in this order. May be empty, as for `count(*)`.
+    pub columns: Vec<usize>,
+    pub buckets: BucketSet,
+    /// Rows outside any of these may be skipped, NULLs too. The body still applies its whole filter.
+    pub ranges: Vec<ColumnRange>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ColumnRange {
+    /// A position in the table, not in [`Scan::columns`].
+    pub column: usize,
+    pub low: Bound<Value>,
+    pub high: Bound<Value>,
+}
+
+/// A value as its column stores it. Floats have none: their order is too easy to get wrong.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Value {
+    /// An integer, an unscaled decimal, days, microseconds, or a boolean as 0 or 1.
+    Number(i128),
+    Text(String),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Output {
+    /// To the one instance of each reader.
+    Gather,
+    /// To every instance of each reader.
+    Broadcast,
+    Hash {
+        by: Vec<usize>,
+    },
+    /// To wherever the reader reads the bucket that these columns hash to.
+    BucketsOf {
+        group: GroupId,
+        buckets: u32,
+        by: Vec<usize>,
+    },
+    /// To the client, in order.
+    Result,
+}
+
+/// How one large unit may be cut into pieces without changing the fragment's output.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Split {
+    /// One for each of [`Program::inputs`]. Inputs that are not partitioned are repeated.
+    pub cuts: Vec<Cut>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cut {
+    /// Every piece reads all of the unit.
+    Repeat,
+    /// Each row goes to the piece that these columns of the input hash to.
+    By(Vec<usize>),
+}
+
+impl Graph {
+    pub fn fragment(&self, id: FragmentId) -> &Fragment {
+        &self.fragments[id.index()]
+    }
+
+    pub fn result(&self) -> &Fragment {
+        self.fragments.last().expect("a graph has a result fragment")
+    }
+}
+
+impl Program {
+    pub fn scans(&self) -> impl Iterator<Item = &Scan> {
+        self.inputs.iter().filter_map(|input| match input {
+            Input::Scan(scan) => Some(scan),
+            Input::Exchange { .. } => None,
+        })
+    }
+}
+
+impl Input {
+    pub fn is_partitioned(&self) -> bool {
+        match self {
+            Input::Scan(scan) => !scan.replicated,
+            Input::Exchange { partitioned, .. } => *partitioned,
+        }
+    }
+}
+
+impl Output {
+    /// How many units rows are routed to, if they are routed.
+    pub fn units(&self) -> Option<u32> {
+        match self {
+            Output::Hash { .. } => Some(HASH_PARTITIONS),
+            Output::BucketsOf { buckets, .. } => Some(*buckets),
+            Output::Gather | Output::Broadcast | Output::Result => None,
+        }
+    }
+}
+
+impl BucketSet {
+    pub fn contains(&self, bucket: Bucket) -> bool {
+        match self {
+            BucketSet::All => true,
+            BucketSet::Only(buckets) => buckets.binary_search(&bucket).is_ok(),
+        }
+    }
+}

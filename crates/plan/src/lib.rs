@@ -1,0 +1,23 @@
+//! The words that every other crate uses: tables, the fragment graph, shares, identifiers, errors and
+//! the bucket hash. Nothing here does I/O.
+
+mod bucket_map;
+mod error;
+mod graph;
+pub mod hash;
+mod ids;
+mod share;
+mod table;
+
+pub use bucket_map::BucketMap;
+pub use error::{Code, Error, Result};
+pub use graph::{
+    BucketSet, ColumnRange, Cut, Fragment, Graph, HASH_PARTITIONS, Input, Output, Partitioning, Program,
+    Scan, Split, Value,
+};
+pub use ids::{
+    AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, QueryId, ReplicaKey,
+    TableId, Version, WorkerId, WriterId, Zone,
+};
+pub use share::{Piece, Share, Unit};
+pub use table::{BucketState, Column, ColumnStats, ColumnType, Layout, Table, TableState};

@@ -1,0 +1,1 @@
+//! SQL and submitted plans to a fragment graph.

@@ -1,0 +1,59 @@
+//! Commits, from a coordinator to workers, and repair, between workers.
+
+use berth_plan::{ClusterId, CommitId, Head, ReplicaKey, Result};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::call;
+
+/// Stores segments under a commit's id, where no reader sees them. The reply means that they are synced.
+/// Sending it twice is harmless.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Stage {
+    pub cluster: ClusterId,
+    pub commit: CommitId,
+    pub segments: Vec<StagedSegment>,
+}
+call!(20, Bulk, Stage => Result<()>);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct StagedSegment {
+    pub key: ReplicaKey,
+    /// Its place, from zero, among this commit's segments for `key`.
+    pub ordinal: u32,
+    /// As `berth_storage::segment::encode` made it.
+    pub bytes: Bytes,
+}
+
+/// Stages a commit's last segments, and makes `parent.then(commit)` readable for each bucket. A commit
+/// that lost the swap is linked again onto the new parents; the old links are never named, so never read.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Link {
+    pub stage: Stage,
+    pub links: Vec<BucketLink>,
+}
+call!(21, Bulk, Link => Result<Linked>);
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct BucketLink {
+    pub key: ReplicaKey,
+    /// The bucket's head in the catalog, and so known to be committed.
+    pub parent: Head,
+    /// How many segments the commit has for `key`.
+    pub segments: u32,
+}
+
+/// Every bucket that is not refused is synced, with all of its earlier commits.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Linked {
+    pub refused: Vec<ReplicaKey>,
+}
+
+/// Asks a worker to fetch these heads from its peers and keep them, before it is made a voter. The reply
+/// lists those that it does not hold, synced, when it answers.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CatchUp {
+    pub cluster: ClusterId,
+    pub heads: Vec<(ReplicaKey, Head)>,
+}
+call!(22, Bulk, CatchUp => Result<Vec<ReplicaKey>>);

@@ -1,0 +1,87 @@
+//! What a worker asks of any coordinator: who it is, and what it should hold.
+
+use std::net::SocketAddr;
+
+use berth_plan::{Bucket, ClusterId, Head, ReplicaKey, Result, Table, Version, WorkerId, WriterId};
+use serde::{Deserialize, Serialize};
+
+use crate::call;
+
+/// Sent at start-up and every few seconds after. The first one makes the worker a member.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CheckIn {
+    /// The worker's identity, which survives an empty disk.
+    pub name: String,
+    pub zone: String,
+    pub address: SocketAddr,
+    pub cores: u32,
+    /// The cluster and the highest version that its disk remembers.
+    pub seen: Option<(ClusterId, Version)>,
+    /// The [`Assignment::stamp`] of the last one that it has acted on in full.
+    pub settled: Option<u64>,
+    /// Replicas of its last assignment that it cannot serve yet.
+    pub lagging: Vec<ReplicaKey>,
+}
+call!(30, Bulk, CheckIn => Result<CheckedIn>);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CheckedIn {
+    pub cluster: ClusterId,
+    pub worker: WorkerId,
+    /// Left out if nothing has changed since the settled one.
+    pub assignment: Option<Assignment>,
+}
+
+/// The intended state of one worker's disk, as of one version.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Assignment {
+    pub version: Version,
+    /// Equal for assignments that ask the same of the worker, whichever coordinator made them.
+    pub stamp: u64,
+    /// No query reads a version before this one, and none will.
+    pub floor: Version,
+    /// Every table that exists at any version from `floor` to `version`, even if the worker holds none of it.
+    pub tables: Vec<AssignedTable>,
+    /// Tables from this id up were made after `version`: the assignment says nothing of them.
+    pub next_table: berth_plan::TableId,
+    pub fences: Fences,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AssignedTable {
+    pub table: Table,
+    /// The buckets that it votes on at any version from the floor on. Whatever else it holds is a guest
+    /// copy, which it may drop once that has been out of use for a while.
+    pub replicas: Vec<AssignedReplica>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct AssignedReplica {
+    pub bucket: Bucket,
+    pub head: Head,
+    /// The head at the floor. Commits up to it may be compacted; each later one must stay readable.
+    pub floor: Head,
+}
+
+/// Which commits can still win a swap after the assignment's version. The others are committed or aborted.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Fences {
+    /// Writers from this id up registered later: all of their commits may still win.
+    pub next_writer: WriterId,
+    /// The writers that remain, each with its lowest sequence number that may still win.
+    pub open: Vec<(WriterId, u64)>,
+}
+
+/// Asks where buckets can be fetched from. The reply has the addresses for each key, in order.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Locate {
+    pub keys: Vec<ReplicaKey>,
+}
+call!(31, Control, Locate => Result<Vec<Vec<SocketAddr>>>);
+
+impl Fences {
+    pub fn may_still_win(&self, commit: berth_plan::CommitId) -> bool {
+        commit.writer >= self.next_writer
+            || self.open.iter().any(|&(writer, lowest)| writer == commit.writer && commit.sequence >= lowest)
+    }
+}

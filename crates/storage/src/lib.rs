@@ -1,0 +1,1 @@
+//! One worker's replicas, on disk and in cache.

@@ -1,0 +1,86 @@
+//! The calling end: peers, dialled when first needed.
+
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::connection::Connection;
+use crate::frame::{self, Kind};
+use crate::{Call, Lane, Security, Unreachable};
+
+/// One node's way to all others. Cheap to clone.
+#[derive(Clone)]
+pub struct Network {
+    dialler: Arc<Dialler>,
+    peers: Arc<Mutex<FxHashMap<SocketAddr, Peer>>>,
+}
+
+pub(crate) struct Dialler {
+    pub from: IpAddr,
+    pub security: Security,
+    /// Connections live on the runtime that made the network, whichever thread makes a call.
+    pub runtime: tokio::runtime::Handle,
+}
+
+/// Another node. Cheap to clone.
+#[derive(Clone)]
+pub struct Peer {
+    address: SocketAddr,
+    lanes: [Arc<Connection>; 2],
+}
+
+impl Network {
+    /// Connections come from `from`, so that a firewall can tell apart nodes that share a host.
+    pub fn new(from: IpAddr, security: Security) -> Network {
+        let dialler = Arc::new(Dialler { from, security, runtime: tokio::runtime::Handle::current() });
+        Network { dialler, peers: Arc::default() }
+    }
+
+    pub fn peer(&self, address: SocketAddr) -> Peer {
+        let lane = || Connection::new(self.dialler.clone(), address);
+        self.peers.lock().entry(address).or_insert_with(|| Peer { address, lanes: [lane(), lane()] }).clone()
+    }
+}
+
+impl Peer {
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// Sends at once, whether or not the future is polled. It fails if the connection breaks, or if the
+    /// peer is silent for `patience`; a peer that answers probes may take as long as it likes.
+    pub fn call<C: Call>(
+        &self,
+        call: &C,
+        patience: Duration,
+    ) -> impl Future<Output = Result<C::Reply, Unreachable>> + Send + use<C> {
+        let connection = self.lane(C::LANE);
+        let id = connection.next_id();
+        let reply = connection.call(id, frame::encode(Kind::Call, C::NUMBER, id, call), patience);
+        let peer = self.address;
+        async move {
+            let unreachable = |reason| Unreachable { peer, reason };
+            let body =
+                reply.await.unwrap_or_else(|_| Err("this node is stopping".into())).map_err(unreachable)?;
+            postcard::from_bytes(&body).map_err(|error| unreachable(format!("a malformed reply: {error}")))
+        }
+    }
+
+    /// Sends with no reply, and no word if it is lost.
+    pub fn notify<C: Call>(&self, call: &C) {
+        self.lane(C::LANE).notify(frame::encode(Kind::Notice, C::NUMBER, 0, call));
+    }
+
+    /// How long the control lane has waited for any sign of life. Zero for a peer that is only busy, or
+    /// that nobody has called.
+    pub fn silence(&self) -> Duration {
+        self.lane(Lane::Control).silence()
+    }
+
+    fn lane(&self, lane: Lane) -> &Arc<Connection> {
+        &self.lanes[lane as usize]
+    }
+}

@@ -1,0 +1,184 @@
+//! One lane to one peer: its waiting calls, and the task that dials, writes, reads and probes for them.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::{Notify, mpsc, oneshot};
+
+use crate::client::Dialler;
+use crate::frame::{self, Kind};
+
+/// Silence is counted in ticks and not by the clock, so that a node that was itself paused or starved
+/// does not blame its peers.
+const TICK: Duration = Duration::from_millis(100);
+const QUIET_TICKS_BEFORE_PROBE: u32 = 2;
+/// After a partition heals, a new connection is quicker than waiting out TCP's back-off.
+const SILENCE_BEFORE_HANGING_UP: Duration = Duration::from_secs(2);
+const IDLE_BEFORE_HANGING_UP: Duration = Duration::from_secs(60);
+const QUEUED_BYTES_MAX: usize = 1 << 30;
+
+type Outcome = Result<Bytes, String>;
+
+pub(crate) struct Connection {
+    dialler: Arc<Dialler>,
+    address: SocketAddr,
+    last_id: AtomicU64,
+    state: Mutex<State>,
+    queued_bytes: AtomicUsize,
+    heard: AtomicBool,
+    /// Outlives a hang-up: dialling again is no sign of life.
+    quiet_ticks: AtomicU32,
+    called: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Present while a task serves the connection.
+    queue: Option<mpsc::UnboundedSender<Vec<u8>>>,
+    waiting: FxHashMap<u64, Waiting>,
+}
+
+struct Waiting {
+    reply: oneshot::Sender<Outcome>,
+    patience_ticks: u32,
+}
+
+impl Connection {
+    pub fn new(dialler: Arc<Dialler>, address: SocketAddr) -> Arc<Connection> {
+        Arc::new(Connection {
+            dialler,
+            address,
+            last_id: AtomicU64::new(0),
+            state: Mutex::default(),
+            queued_bytes: AtomicUsize::new(0),
+            heard: AtomicBool::new(false),
+            quiet_ticks: AtomicU32::new(0),
+            called: Notify::new(),
+        })
+    }
+
+    pub fn next_id(&self) -> u64 {
+        self.last_id.fetch_add(1, Relaxed)
+    }
+
+    pub fn silence(&self) -> Duration {
+        TICK * self.quiet_ticks.load(Relaxed).saturating_sub(QUIET_TICKS_BEFORE_PROBE)
+    }
+
+    pub fn call(self: &Arc<Self>, id: u64, frame: Vec<u8>, patience: Duration) -> oneshot::Receiver<Outcome> {
+        let (reply, outcome) = oneshot::channel();
+        let mut state = self.state.lock();
+        if !self.enqueue(&mut state, frame) {
+            let _ = reply.send(Err("too much is already waiting to be sent to it".into()));
+            return outcome;
+        }
+        if state.waiting.is_empty() {
+            self.called.notify_one();
+        }
+        let patience_ticks = patience.div_duration_f32(TICK).ceil() as u32;
+        state.waiting.insert(id, Waiting { reply, patience_ticks });
+        outcome
+    }
+
+    pub fn notify(self: &Arc<Self>, frame: Vec<u8>) {
+        self.enqueue(&mut self.state.lock(), frame);
+    }
+
+    fn enqueue(self: &Arc<Self>, state: &mut State, frame: Vec<u8>) -> bool {
+        if self.queued_bytes.load(Relaxed) > QUEUED_BYTES_MAX {
+            return false;
+        }
+        self.queued_bytes.fetch_add(frame.len(), Relaxed);
+        let queue = state.queue.get_or_insert_with(|| {
+            let (queue, frames) = mpsc::unbounded_channel();
+            self.dialler.runtime.spawn(self.clone().serve(frames));
+            queue
+        });
+        queue.send(frame).is_ok()
+    }
+
+    async fn serve(self: Arc<Self>, mut frames: mpsc::UnboundedReceiver<Vec<u8>>) {
+        let ended = tokio::select! {
+            biased;
+            ended = self.exchange(&mut frames) => ended,
+            () = self.watch() => return,
+        };
+        let reason = ended.err().map_or("the connection closed".into(), |error| error.to_string());
+        for (_, waiting) in self.hang_up(&mut self.state.lock()) {
+            let _ = waiting.reply.send(Err(reason.clone()));
+        }
+    }
+
+    fn hang_up(&self, state: &mut State) -> FxHashMap<u64, Waiting> {
+        self.queued_bytes.store(0, Relaxed);
+        std::mem::take(state).waiting
+    }
+
+    async fn exchange(&self, frames: &mut mpsc::UnboundedReceiver<Vec<u8>>) -> io::Result<()> {
+        let stream = self.dialler.security.dial(self.dialler.from, self.address).await?;
+        let (source, sink) = tokio::io::split(stream);
+        let read = async {
+            let mut reader = frame::Reader::new(source);
+            loop {
+                let frame = reader.next(|| self.hear()).await?;
+                if frame.kind == Kind::Reply
+                    && let Some(waiting) = self.state.lock().waiting.remove(&frame.id)
+                {
+                    let _ = waiting.reply.send(Ok(frame.body));
+                }
+            }
+        };
+        let written = |bytes| _ = self.queued_bytes.fetch_sub(bytes, Relaxed);
+        tokio::select! {
+            biased;
+            ended = frame::write_all(sink, frames, written) => ended,
+            ended = read => ended,
+        }
+    }
+
+    fn hear(&self) {
+        self.heard.store(true, Relaxed);
+        self.quiet_ticks.store(0, Relaxed);
+    }
+
+    /// Probes while calls wait, and fails those whose patience runs out. Returns once it has hung up.
+    async fn watch(self: &Arc<Self>) {
+        let mut silent_ticks = 0;
+        loop {
+            let is_idle = self.state.lock().waiting.is_empty()
+                && tokio::time::timeout(IDLE_BEFORE_HANGING_UP, self.called.notified()).await.is_err();
+            tokio::time::sleep(TICK).await;
+            let mut state = self.state.lock();
+            if self.heard.swap(false, Relaxed) && !is_idle {
+                silent_ticks = 0;
+                continue;
+            }
+            if !state.waiting.is_empty() {
+                silent_ticks += 1;
+                self.quiet_ticks.fetch_add(1, Relaxed);
+                if silent_ticks == QUIET_TICKS_BEFORE_PROBE {
+                    self.enqueue(&mut state, frame::probe());
+                }
+                fail_impatient(&mut state, silent_ticks.saturating_sub(QUIET_TICKS_BEFORE_PROBE));
+            }
+            if state.waiting.is_empty() && (is_idle || TICK * silent_ticks >= SILENCE_BEFORE_HANGING_UP) {
+                self.hang_up(&mut state);
+                return;
+            }
+        }
+    }
+}
+
+fn fail_impatient(state: &mut State, silent_ticks: u32) {
+    let is_over =
+        |_: &u64, waiting: &mut Waiting| waiting.patience_ticks <= silent_ticks || waiting.reply.is_closed();
+    for (_, waiting) in state.waiting.extract_if(is_over) {
+        let _ = waiting.reply.send(Err(format!("silent for {:?}", TICK * silent_ticks)));
+    }
+}

@@ -1,0 +1,140 @@
+//! Frames on a connection: a length, a header and a postcard body.
+
+use std::io;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::{Buf, Bytes, BytesMut};
+use serde::Serialize;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::sync::mpsc;
+
+const LENGTH_BYTES: usize = 4;
+const HEADER_BYTES: usize = 1 + 2 + 8;
+const FRAME_BYTES_MAX: usize = 512 << 20;
+/// Small, because a worker may have a thousand connections that are nearly always idle.
+const READ_BYTES_MIN: usize = 4 << 10;
+/// Memory follows the bytes that arrive, not the length that a frame claims.
+const READ_BYTES_MAX: usize = 4 << 20;
+const WRITE_BYTES_MAX: usize = 64 << 10;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Call = 0,
+    /// A call whose reply nobody waits for.
+    Notice = 1,
+    Reply = 2,
+    /// The peer sends it straight back.
+    Probe = 3,
+}
+
+pub struct Frame {
+    pub kind: Kind,
+    pub number: u16,
+    pub id: u64,
+    pub body: Bytes,
+}
+
+pub fn encode(kind: Kind, number: u16, id: u64, body: &impl Serialize) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(256);
+    frame.extend([0; LENGTH_BYTES]);
+    frame.push(kind as u8);
+    frame.extend(number.to_le_bytes());
+    frame.extend(id.to_le_bytes());
+    postcard::to_io(body, &mut frame).expect("messages are plain data");
+    let length = u32::try_from(frame.len() - LENGTH_BYTES).unwrap_or(u32::MAX);
+    frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
+    frame
+}
+
+pub fn probe() -> Vec<u8> {
+    encode(Kind::Probe, 0, 0, &())
+}
+
+pub struct Reader<R> {
+    source: R,
+    buffer: BytesMut,
+}
+
+impl<R: AsyncRead + Unpin> Reader<R> {
+    pub fn new(source: R) -> Self {
+        Reader { source, buffer: BytesMut::new() }
+    }
+
+    /// `heard` is called whenever bytes arrive: a long frame on a slow link is no silence.
+    pub async fn next(&mut self, mut heard: impl FnMut()) -> io::Result<Frame> {
+        loop {
+            let wanted = match self.buffer.first_chunk() {
+                Some(length) => LENGTH_BYTES + u32::from_le_bytes(*length) as usize,
+                None => LENGTH_BYTES + HEADER_BYTES,
+            };
+            if !(LENGTH_BYTES + HEADER_BYTES..=FRAME_BYTES_MAX).contains(&wanted) {
+                return Err(io::Error::other(format!("a frame of {wanted} bytes")));
+            }
+            if self.buffer.len() >= wanted {
+                return self.take(wanted);
+            }
+            self.buffer.reserve((wanted - self.buffer.len()).clamp(READ_BYTES_MIN / 4, READ_BYTES_MAX));
+            if self.source.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "it closed the connection"));
+            }
+            heard();
+        }
+    }
+
+    fn take(&mut self, length: usize) -> io::Result<Frame> {
+        let mut body = self.buffer.split_to(length).freeze();
+        if length > 4 * READ_BYTES_MIN {
+            // Otherwise the connection would keep its largest frame's memory for ever.
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        body.advance(LENGTH_BYTES);
+        let kind = match body.get_u8() {
+            0 => Kind::Call,
+            1 => Kind::Notice,
+            2 => Kind::Reply,
+            3 => Kind::Probe,
+            other => return Err(io::Error::other(format!("a frame of kind {other}"))),
+        };
+        Ok(Frame { kind, number: body.get_u16_le(), id: body.get_u64_le(), body })
+    }
+}
+
+/// What this process has sent to other nodes.
+#[derive(Debug, Clone, Copy)]
+pub struct Traffic {
+    pub messages: u64,
+    pub bytes: u64,
+}
+
+static MESSAGES_SENT: AtomicU64 = AtomicU64::new(0);
+static BYTES_SENT: AtomicU64 = AtomicU64::new(0);
+
+impl Traffic {
+    pub fn sent() -> Traffic {
+        Traffic { messages: MESSAGES_SENT.load(Relaxed), bytes: BYTES_SENT.load(Relaxed) }
+    }
+}
+
+/// Writes frames until the queue closes. Frames that wait together share one system call, which is how
+/// messages of different queries are batched.
+pub async fn write_all(
+    mut sink: impl AsyncWrite + Unpin,
+    queue: &mut mpsc::UnboundedReceiver<Vec<u8>>,
+    written: impl Fn(usize),
+) -> io::Result<()> {
+    while let Some(mut batch) = queue.recv().await {
+        let mut messages = 1;
+        while batch.len() < WRITE_BYTES_MAX
+            && let Ok(frame) = queue.try_recv()
+        {
+            batch.extend_from_slice(&frame);
+            messages += 1;
+        }
+        sink.write_all(&batch).await?;
+        sink.flush().await?;
+        written(batch.len());
+        MESSAGES_SENT.fetch_add(messages, Relaxed);
+        BYTES_SENT.fetch_add(batch.len() as u64, Relaxed);
+    }
+    Ok(())
+}

@@ -1,0 +1,42 @@
+//! Calls between nodes, over a few connections that all queries share.
+//!
+//! A call has no deadline of its own, because a busy peer is not a dead one. While calls are waiting the
+//! connection probes the peer, whose I/O loop answers at once; a call fails when the peer has been silent
+//! for longer than its caller's patience.
+
+mod client;
+mod connection;
+mod frame;
+mod server;
+mod stream;
+
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub use client::{Network, Peer};
+pub use frame::Traffic;
+pub use server::{Router, Server};
+pub use stream::Security;
+
+/// A message that expects a reply.
+pub trait Call: Serialize + DeserializeOwned + Send + 'static {
+    const NUMBER: u16;
+    const LANE: Lane;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Each lane is a connection of its own, so that control messages never wait behind data.
+/// Within a lane, handlers are entered in the order in which the calls were made.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lane {
+    Control,
+    Bulk,
+}
+
+/// No reply came. The peer may or may not have acted on the call.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{peer} is out of reach: {reason}")]
+pub struct Unreachable {
+    pub peer: std::net::SocketAddr,
+    pub reason: String,
+}

@@ -1,0 +1,146 @@
+//! The answering end of connections.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use rustc_hash::FxHashMap;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use crate::frame::{self, Frame, Kind};
+use crate::{Call, Security};
+
+const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
+/// Callers probe while they wait and hang up when idle, so a connection this quiet has lost its caller.
+const QUIET_MAX: Duration = Duration::from_secs(120);
+
+type Handler = Box<dyn Fn(&Frame) -> postcard::Result<BoxFuture<'static, Vec<u8>>> + Send + Sync>;
+
+#[derive(Default)]
+pub struct Router {
+    handlers: FxHashMap<u16, Handler>,
+}
+
+impl Router {
+    /// `handler` runs on the connection's own task, in order, and must not block. The future that it
+    /// returns runs beside the others, and is dropped if the connection is lost.
+    pub fn on<C, F>(&mut self, handler: impl Fn(C) -> F + Send + Sync + 'static)
+    where
+        C: Call,
+        F: Future<Output = C::Reply> + Send + 'static,
+    {
+        let handler: Handler = Box::new(move |call| {
+            let id = call.id;
+            let reply = handler(postcard::from_bytes(&call.body)?);
+            Ok(reply.map(move |reply| frame::encode(Kind::Reply, C::NUMBER, id, &reply)).boxed())
+        });
+        assert!(self.handlers.insert(C::NUMBER, handler).is_none(), "two handlers for call {}", C::NUMBER);
+    }
+}
+
+/// A bound port. Binding comes first, so that a node knows its address before it builds its handlers.
+pub struct Server {
+    listener: TcpListener,
+    security: Security,
+}
+
+impl Server {
+    pub fn bind(address: SocketAddr, security: Security) -> io::Result<Server> {
+        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address)?;
+        // Every worker may dial at once.
+        Ok(Server { listener: socket.listen(4096)?, security })
+    }
+
+    pub fn address(&self) -> SocketAddr {
+        self.listener.local_addr().expect("a bound socket has an address")
+    }
+
+    /// Answers calls until it is dropped, which closes every connection.
+    pub async fn serve(self, router: Router) {
+        let router = Arc::new(router);
+        let mut connections = JoinSet::new();
+        loop {
+            let (tcp, caller) = match self.listener.accept().await {
+                Ok(accepted) => accepted,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    continue;
+                }
+            };
+            while connections.try_join_next().is_some() {}
+            let (security, router) = (self.security.clone(), router.clone());
+            connections.spawn(async move {
+                match converse(tcp, &security, &router).await {
+                    Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                        tracing::warn!(%caller, %error, "refused a connection")
+                    }
+                    ended => tracing::debug!(%caller, ?ended, "a connection ended"),
+                }
+            });
+        }
+    }
+}
+
+async fn converse(tcp: TcpStream, security: &Security, router: &Router) -> io::Result<()> {
+    let stream = tokio::time::timeout(GREETING_TIMEOUT, security.accept(tcp)).await??;
+    let (source, sink) = tokio::io::split(stream);
+    // As long as the caller's own calls, each of which adds one reply.
+    let (replies, mut queue) = mpsc::unbounded_channel();
+    let heard = AtomicBool::new(true);
+    let watch = async {
+        while heard.swap(false, Relaxed) {
+            tokio::time::sleep(QUIET_MAX).await;
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    };
+    tokio::select! {
+        biased;
+        ended = answer(frame::Reader::new(source), router, replies, &heard) => ended,
+        ended = frame::write_all(sink, &mut queue, |_| ()) => ended,
+        ended = watch => ended,
+    }
+}
+
+async fn answer(
+    mut reader: frame::Reader<impl tokio::io::AsyncRead + Unpin>,
+    router: &Router,
+    replies: mpsc::UnboundedSender<Vec<u8>>,
+    heard: &AtomicBool,
+) -> io::Result<()> {
+    let mut running = JoinSet::new();
+    loop {
+        let call = tokio::select! {
+            biased;
+            Some(ended) = running.join_next() => {
+                // A handler panicked. Hanging up fails the call, which would otherwise wait for ever.
+                ended.map_err(io::Error::other)?;
+                continue;
+            }
+            call = reader.next(|| heard.store(true, Relaxed)) => call?,
+        };
+        if call.kind == Kind::Probe {
+            let _ = replies.send(frame::probe());
+            continue;
+        }
+        let invalid =
+            |reason| io::Error::new(io::ErrorKind::InvalidData, format!("call {}: {reason}", call.number));
+        let handler = router.handlers.get(&call.number).ok_or_else(|| invalid("no handler".into()))?;
+        let reply = handler(&call).map_err(|error| invalid(error.to_string()))?;
+        let replies = (call.kind == Kind::Call).then(|| replies.clone());
+        running.spawn(async move {
+            let reply = reply.await;
+            if let Some(replies) = replies {
+                let _ = replies.send(reply);
+            }
+        });
+    }
+}

@@ -1,0 +1,112 @@
+//! Opening a connection: TCP, then mutual TLS if it is on, then a greeting that compares builds.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
+
+/// Whom a node will talk to.
+#[derive(Clone)]
+pub struct Security {
+    build: Arc<str>,
+    tls: Option<(TlsConnector, TlsAcceptor)>,
+}
+
+impl Security {
+    /// Every node's certificate names this host. The authority's signature is what admits a node.
+    pub const NODE_NAME: &str = "node.berth.internal";
+
+    /// Anyone of the same `build`. Messages and plans are not portable between builds.
+    pub fn plain(build: &str) -> Security {
+        assert!(build.len() <= usize::from(u8::MAX));
+        Security { build: build.into(), tls: None }
+    }
+
+    /// Only nodes of the same `build` with a certificate from `authority`. All three are PEM.
+    pub fn mutual_tls(build: &str, authority: &[u8], certificate: &[u8], key: &[u8]) -> io::Result<Security> {
+        let tls = tls_ends(authority, certificate, key).map_err(io::Error::other)?;
+        Ok(Security { tls: Some(tls), ..Security::plain(build) })
+    }
+
+    pub(crate) async fn dial(&self, from: IpAddr, to: SocketAddr) -> io::Result<Box<dyn Stream>> {
+        let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        if !from.is_unspecified() {
+            socket.bind(SocketAddr::new(from, 0))?;
+        }
+        let tcp = socket.connect(to).await?;
+        tcp.set_nodelay(true)?;
+        let name = ServerName::try_from(Self::NODE_NAME).expect("a valid name");
+        self.greet(match &self.tls {
+            Some((connector, _)) => Box::new(connector.connect(name, tcp).await?),
+            None => Box::new(tcp),
+        })
+        .await
+    }
+
+    pub(crate) async fn accept(&self, tcp: TcpStream) -> io::Result<Box<dyn Stream>> {
+        tcp.set_nodelay(true)?;
+        self.greet(match &self.tls {
+            Some((_, acceptor)) => Box::new(acceptor.accept(tcp).await?),
+            None => Box::new(tcp),
+        })
+        .await
+    }
+
+    async fn greet(&self, mut stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
+        const MAGIC: &[u8; 5] = b"berth";
+        let refuse = |reason: String| Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        stream.write_all(&[MAGIC, &[self.build.len() as u8][..], self.build.as_bytes()].concat()).await?;
+        stream.flush().await?;
+        let mut start = [0; MAGIC.len() + 1];
+        stream.read_exact(&mut start).await?;
+        if !start.starts_with(MAGIC) {
+            return refuse("it is no Berth node, or only one end uses TLS".into());
+        }
+        let mut build = vec![0; usize::from(start[MAGIC.len()])];
+        stream.read_exact(&mut build).await?;
+        if build != self.build.as_bytes() {
+            let (theirs, ours) = (String::from_utf8_lossy(&build), &self.build);
+            return refuse(format!(
+                "it is build {theirs} and this node is {ours}: run one build on all nodes"
+            ));
+        }
+        Ok(stream)
+    }
+}
+
+type AnyError = Box<dyn std::error::Error + Send + Sync>;
+
+fn tls_ends(
+    authority: &[u8],
+    certificate: &[u8],
+    key: &[u8],
+) -> Result<(TlsConnector, TlsAcceptor), AnyError> {
+    let provider = Arc::new(crypto::aws_lc_rs::default_provider());
+    let mut roots = RootCertStore::empty();
+    for root in CertificateDer::pem_slice_iter(authority) {
+        roots.add(root?)?;
+    }
+    let roots = Arc::new(roots);
+    let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<Vec<_>, _>>()?;
+    let key = PrivateKeyDer::from_pem_slice(key)?;
+    let client = ClientConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()?
+        .with_root_certificates(roots.clone())
+        .with_client_auth_cert(chain.clone(), key.clone_key())?;
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+    let server = ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()?
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(chain, key)?;
+    Ok((Arc::new(client).into(), Arc::new(server).into()))
+}

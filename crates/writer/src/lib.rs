@@ -1,0 +1,1 @@
+//! Rows to segments, and segments to one committed version.
