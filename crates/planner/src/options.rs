@@ -1,0 +1,64 @@
+//! What a caller may tell the planner.
+
+use std::fmt;
+use std::str::FromStr;
+
+use berth_plan::{Code, Error};
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct Options {
+    /// How many copies a broadcast makes.
+    pub workers: usize,
+    /// Used wherever it is legal, whatever it costs, so that tests reach every strategy on small data.
+    pub join: Option<JoinStrategy>,
+    /// Plan as if every table had a bucket too large for one core.
+    pub always_split: bool,
+    /// Whether a join's small side may filter its large side before that is sent. `None` goes by cost.
+    pub join_filters: Option<bool>,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { workers: 1, join: None, always_split: false, join_filters: None }
+    }
+}
+
+/// How the matching rows of a join's two sides come to meet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum JoinStrategy {
+    /// They are together already.
+    Colocated,
+    /// One side is sent to where the other has its buckets or partitions.
+    BucketShuffle,
+    /// One side is sent to every instance of the other.
+    Broadcast,
+    /// Both are sent to partitions of the join key.
+    Shuffle,
+}
+
+impl fmt::Display for JoinStrategy {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            JoinStrategy::Colocated => "co-located",
+            JoinStrategy::BucketShuffle => "bucket shuffle",
+            JoinStrategy::Broadcast => "broadcast",
+            JoinStrategy::Shuffle => "shuffle",
+        })
+    }
+}
+
+impl FromStr for JoinStrategy {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<JoinStrategy, Error> {
+        match name.to_ascii_lowercase().replace(['-', '_', ' '], "").as_str() {
+            "colocated" => Ok(JoinStrategy::Colocated),
+            "bucketshuffle" => Ok(JoinStrategy::BucketShuffle),
+            "broadcast" => Ok(JoinStrategy::Broadcast),
+            "shuffle" => Ok(JoinStrategy::Shuffle),
+            _ => Err(Code::InvalidData.error(format!(
+                "\"{name}\" is no join strategy: use colocated, bucket_shuffle, broadcast or shuffle"
+            ))),
+        }
+    }
+}
