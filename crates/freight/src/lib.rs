@@ -1,1 +1,14 @@
-//! The freight workload: its tables, data and queries.
+//! The freight workload: a shipping company's tables, a generator of their rows, and the dashboards that
+//! read them. The crate's README describes the traffic and how it is scored.
+
+mod dice;
+mod facts;
+mod generator;
+mod parameters;
+mod queries;
+mod tables;
+pub mod trickle;
+
+pub use generator::Generator;
+pub use queries::{Class, Query, queries, sample_dashboards};
+pub use tables::{Layout, Table, tables};
