@@ -1,0 +1,215 @@
+"""Real clusters for tests, driven as an operator would: through `berth` and `cluster.json`."""
+
+import contextlib
+import json
+import os
+import select
+import shutil
+import signal
+import subprocess
+import time
+import urllib.request
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import psycopg
+
+ROOT = Path(__file__).resolve().parent.parent
+BERTH = Path(os.environ.get("BERTH_BINARY", ROOT / "target/release/berth"))
+
+_HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def berth(*arguments, check=True, timeout=600, **options):
+    """Runs one `berth` command to its end, and returns it with its output as text."""
+    command = [str(BERTH), *map(str, arguments)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
+    assert not check or done.returncode == 0, f"berth {arguments[0]} failed:\n{done.stdout}{done.stderr}"
+    return done
+
+
+def wait_until(condition, what, timeout=60):
+    """Polls until `condition()` is true, and returns its value."""
+    deadline = time.monotonic() + timeout
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"waited {timeout} s for {what}"
+        time.sleep(0.05)
+    return value
+
+
+@dataclass
+class Node:
+    """One entry of `cluster.json`. `pid` follows restarts."""
+
+    name: str
+    role: str
+    pid: int
+    host: str
+    http: str
+    data_dir: Path
+    argv: list
+    log: Path
+    url: str | None = None
+    reader_url: str | None = None
+    # The whole entry, for what is not named above.
+    entry: dict = field(default_factory=dict, repr=False)
+
+    @classmethod
+    def from_entry(cls, entry):
+        known = {key: value for key, value in entry.items() if key in cls.__dataclass_fields__}
+        return cls(**known | {"data_dir": Path(entry["data_dir"]), "log": Path(entry["log"]), "entry": entry})
+
+    def is_running(self):
+        """A paused node is running; one that has ended, reaped or not, is not."""
+        try:
+            return bool(Path(f"/proc/{self.pid}/cmdline").read_bytes())
+        except OSError:
+            return False
+
+    def kill(self, how=signal.SIGKILL, timeout=120):
+        """Sends the signal and waits for the process to end."""
+        with contextlib.suppress(ProcessLookupError):
+            process = os.pidfd_open(self.pid)
+            try:
+                signal.pidfd_send_signal(process, how)
+                ended = select.poll()
+                ended.register(process, select.POLLIN)
+                assert ended.poll(timeout * 1000), f"{self.name} is still running after {how.name}"
+            finally:
+                os.close(process)
+
+    def stop(self):
+        """Lets the node drain, as a service manager would."""
+        self.kill(signal.SIGTERM)
+
+    def pause(self):
+        os.kill(self.pid, signal.SIGSTOP)
+
+    def resume(self):
+        os.kill(self.pid, signal.SIGCONT)
+
+    def start(self, wait=True):
+        """Runs `argv` with no environment and in another folder, which must be enough."""
+        with self.log.open("ab") as log:
+            process = subprocess.Popen(
+                self.argv, env={}, cwd="/", stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                start_new_session=True,
+            )
+        self.pid = process.pid
+        if wait:
+            self.wait_healthy()
+
+    def restart(self, wait=True):
+        self.kill()
+        self.start(wait)
+
+    def wipe(self):
+        """Gives a stopped node an empty disk."""
+        shutil.rmtree(self.data_dir)
+        self.data_dir.mkdir()
+
+    def copy_disk(self, to):
+        """Copies the disk of a stopped or paused node, for `restore_disk`."""
+        return shutil.copytree(self.data_dir, to)
+
+    def restore_disk(self, copy):
+        shutil.rmtree(self.data_dir)
+        shutil.copytree(copy, self.data_dir)
+
+    def get(self, path, timeout=10):
+        with _HTTP.open(self.http + path, timeout=timeout) as reply:
+            return reply.read().decode()
+
+    def is_healthy(self):
+        try:
+            self.get("/healthz", timeout=3)
+        except OSError:
+            return False
+        return True
+
+    def wait_healthy(self, timeout=60):
+        wait_until(self.is_healthy, f"{self.name} to be healthy (see {self.log})", timeout)
+
+    def metrics(self):
+        """Every sample, by its name and labels as Prometheus prints them."""
+        lines = (line for line in self.get("/metrics").splitlines() if line and not line.startswith("#"))
+        return {name: float(value) for name, value in (line.rsplit(" ", 1) for line in lines)}
+
+    def metric(self, name):
+        """The sum of one metric over its labels."""
+        return sum(value for key, value in self.metrics().items() if key.partition("{")[0] == name)
+
+    def instances(self):
+        return json.loads(self.get("/v1/instances"))
+
+    def connect(self, **options):
+        return psycopg.connect(self.url, **{"autocommit": True, "connect_timeout": 10} | options)
+
+
+class Cluster:
+    """`with Cluster(folder, workers=4) as cluster:`. `flags` are passed on to `berth up`."""
+
+    def __init__(self, folder, workers=4, coordinators=1, flags=()):
+        self.dir = Path(folder)
+        self.flags = ["--workers", workers, "--coordinators", coordinators, *flags]
+        self.nodes = []
+
+    def __enter__(self):
+        return self.up(*self.flags)
+
+    def __exit__(self, *_):
+        self.down()
+
+    def up(self, *flags):
+        """Starts the nodes that are not running. `up("--workers", n)` adds workers."""
+        berth("up", "--dir", self.dir, *flags)
+        entries = json.loads((self.dir / "cluster.json").read_text())["nodes"]
+        self.nodes = [Node.from_entry(entry) for entry in entries]
+        return self
+
+    def down(self):
+        berth("down", "--dir", self.dir)
+
+    def node(self, name):
+        return next(node for node in self.nodes if node.name == name)
+
+    def _with_role(self, role):
+        return [node for node in self.nodes if node.role == role]
+
+    @property
+    def coordinators(self):
+        return self._with_role("coordinator")
+
+    @property
+    def workers(self):
+        return self._with_role("worker")
+
+    @property
+    def catalogs(self):
+        return self._with_role("catalog")
+
+    @property
+    def url(self):
+        return self.coordinators[0].url
+
+    def connect(self, coordinator=0, **options):
+        """A psycopg connection as the admin, in autocommit unless told otherwise."""
+        return self.coordinators[coordinator].connect(**options)
+
+    def sql(self, statement, parameters=None, coordinator=0):
+        """Runs one statement on a connection of its own, and returns its rows, if it has any."""
+        with self.connect(coordinator) as connection:
+            cursor = connection.execute(statement, parameters)
+            return cursor.fetchall() if cursor.description else None
+
+    def load(self, table, *files, check=True):
+        return berth("load", "--url", self.url, "--table", table, *files, check=check)
+
+    def submit(self, plan, *flags, check=True):
+        """Runs a fragmented plan, given as a dictionary."""
+        return berth("submit", "--url", self.url, *flags, "-", input=json.dumps(plan), check=check)
+
+    def panics(self):
+        """Every line of the nodes' logs that tells of a panic."""
+        lines = ((node.name, line) for node in self.nodes for line in node.log.read_text().splitlines())
+        return [f"{name}: {line}" for name, line in lines if "panicked" in line]

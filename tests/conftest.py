@@ -1,0 +1,35 @@
+import contextlib
+import itertools
+
+import pytest
+
+from cluster import Cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Four workers and a coordinator, shared by the tests of one file. Do no harm to its nodes."""
+    with Cluster(tmp_path_factory.mktemp("cluster")) as cluster:
+        yield cluster
+    assert not cluster.panics()
+
+
+@pytest.fixture
+def db(cluster):
+    """A connection to `cluster`, in autocommit."""
+    with cluster.connect() as connection:
+        yield connection
+
+
+@pytest.fixture
+def start_cluster(tmp_path):
+    """Starts clusters of one test's own, taking `Cluster`'s arguments, and stops them when it ends."""
+    numbers, started = itertools.count(), []
+    with contextlib.ExitStack() as stack:
+
+        def start(**options):
+            started.append(stack.enter_context(Cluster(tmp_path / f"cluster{next(numbers)}", **options)))
+            return started[-1]
+
+        yield start
+    assert not [line for cluster in started for line in cluster.panics()]
