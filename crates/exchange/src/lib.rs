@@ -1,1 +1,13 @@
-//! Fragment outputs: partitioned, held, spilled and fetched.
+//! Rows between fragments. An attempt's output is routed to units, sorted by them and kept in a
+//! [`Buffer`], in memory or on disk. Readers pull the rows of their shares from it, any number of times.
+
+mod buffer;
+mod builder;
+mod rows;
+mod select;
+mod spill;
+
+pub use buffer::{Buffer, Page};
+pub use builder::{Budget, Builder, Room};
+pub use rows::{decode, encode, route, without_units};
+pub use select::{Selection, keep_piece};

@@ -1,1 +1,166 @@
-//! Running a query.
+//! Running a query: attempts, the reading of their outputs, and the leases that they live under.
+
+use std::net::SocketAddr;
+
+use berth_plan::{AttemptId, Bucket, Cut, Error, FragmentId, Head, Incarnation, QueryId, Share, Unit};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::call;
+
+/// Starts an attempt. The reply comes when it has ended.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Run {
+    pub query: QueryId,
+    pub fragment: FragmentId,
+    pub attempt: AttemptId,
+    /// Where to ask for the whereabouts of a bucket.
+    pub coordinator: SocketAddr,
+    pub job: Job,
+    pub share: Share,
+    /// One for each of the program's inputs.
+    pub feeds: Vec<Feed>,
+    pub cost_us: u64,
+    pub terms: Terms,
+}
+call!(1, Control, Run => Report);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Job {
+    /// An encoded [`berth_plan::Program`].
+    Body(Bytes),
+    /// Collects its one feed and holds it, so that many readers need not each call many sources.
+    Relay { partitioned: bool },
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Terms {
+    /// An output up to this size goes back in the reply.
+    pub inline_bytes_max: u32,
+    /// For all of the query's attempts on this worker together.
+    pub memory_bytes_max: Option<u64>,
+    /// Known to be heavy, so it gives way to others from the start.
+    pub background: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum Feed {
+    /// The buckets to scan, ascending. Those left out are pruned, or empty at the query's version.
+    Heads(Vec<(Bucket, Head)>),
+    /// Rows that the coordinator forwards, and the attempts that hold the rest.
+    Rows { inline: Vec<Bytes>, held: Vec<Source> },
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Source {
+    pub address: SocketAddr,
+    pub attempt: AttemptId,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub outcome: Result<Done, Failure>,
+    pub load: Load,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Done {
+    pub product: Product,
+    /// The output itself, unless it is held or has no rows.
+    pub inline: Option<Bytes>,
+    pub usage: Usage,
+}
+
+/// What a finished attempt made, and from how much.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Product {
+    pub rows: u64,
+    pub bytes: u64,
+    pub is_held: bool,
+    /// The units that got far more than their part of the rows.
+    pub heavy: Vec<(Unit, u64)>,
+    /// For each input that is an exchange, the rows received; zero for a scan.
+    pub received: Vec<u64>,
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu_us: u64,
+    pub wall_us: u64,
+    pub scanned_rows: u64,
+    pub lanes: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Failure {
+    /// It would fail anywhere.
+    Query(Error),
+    /// It may succeed on another worker.
+    Worker(Error),
+    /// This attempt's output could not be read. Either end, or the path between them, may be at fault.
+    Source(AttemptId),
+}
+
+/// Rides on every reply, and brings in what one coordinator cannot see for itself.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Load {
+    /// The estimated cost of what other coordinators have running here.
+    pub others_us: u64,
+    /// Time spent with work to do, over the CPU time that it got.
+    pub slowdown: f32,
+    pub is_draining: bool,
+}
+
+/// Reads one page of a held output. The reader sets the pace, so a slow one costs the holder nothing.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Fetch {
+    pub query: QueryId,
+    pub attempt: AttemptId,
+    /// All rows, if none.
+    pub part: Option<(Share, Cut)>,
+    pub cursor: u32,
+}
+// No page means that the output is gone, which is never the same as empty.
+call!(2, Bulk, Fetch => Option<Page>);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Page {
+    pub rows: Option<Bytes>,
+    /// The next page's cursor, unless this is the last.
+    pub next: Option<u32>,
+}
+
+/// Stops one attempt and drops its output.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Abort {
+    pub query: QueryId,
+    pub attempt: AttemptId,
+}
+call!(3, Control, Abort => ());
+
+/// Frees all that a query has on a worker. If it is lost, the next renewal does the same.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Release {
+    pub query: QueryId,
+}
+call!(4, Control, Release => ());
+
+/// Extends a coordinator's lease. Its queries before `next_sequence` that are not `live` have ended.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Renew {
+    pub coordinator: Incarnation,
+    pub next_sequence: u64,
+    /// Ascending.
+    pub live: Vec<u64>,
+}
+call!(5, Control, Renew => Load);
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Failure {
+        use berth_plan::Code::{Busy, DiskFull, Unavailable};
+        match error.code {
+            Busy | DiskFull | Unavailable => Failure::Worker(error),
+            _ => Failure::Query(error),
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! A complete set of rows, which never changes again.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use berth_plan::{Result, Unit};
+
+use crate::spill::{Extent, SpillFile};
+use crate::{Budget, Selection, rows};
+
+#[derive(Default)]
+pub struct Buffer {
+    pub(crate) blocks: Vec<Block>,
+    pub(crate) spill: Option<SpillFile>,
+    pub(crate) rows: u64,
+    pub(crate) bytes: u64,
+    /// Gives its memory back when the buffer goes.
+    pub(crate) _budget: Option<Box<dyn Budget>>,
+    pub(crate) heavy: Vec<(Unit, u64)>,
+}
+
+/// Never empty, and sorted by unit if it is routed.
+pub(crate) struct Block {
+    pub units: Option<(Unit, Unit)>,
+    pub place: Place,
+}
+
+pub(crate) enum Place {
+    Memory(RecordBatch),
+    Disk(Extent),
+}
+
+pub struct Page {
+    pub rows: Option<RecordBatch>,
+    /// The next page's cursor, unless this is the last.
+    pub next: Option<u32>,
+}
+
+impl Buffer {
+    pub fn rows(&self) -> u64 {
+        self.rows
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    /// The units with far more rows than the rest, and how many.
+    pub fn heavy(&self) -> &[(Unit, u64)] {
+        &self.heavy
+    }
+
+    /// From cursor zero on, pages give each selected row once; unrouted rows come in the order given.
+    /// A page ends with the block that takes it past `bytes_max`.
+    pub fn page(&self, selection: Option<&Selection>, cursor: u32, bytes_max: usize) -> Result<Page> {
+        let mut found = Vec::new();
+        let mut bytes = 0;
+        let mut next = None;
+        for (index, block) in self.blocks.iter().enumerate().skip(cursor as usize) {
+            if let Some(selection) = selection {
+                let (first, last) = block.units.expect("only routed rows are selected from");
+                if selection.between(first, last).is_empty() {
+                    continue;
+                }
+            }
+            if bytes > bytes_max {
+                next = Some(index as u32);
+                break;
+            }
+            let mut batch = self.load(block)?;
+            if let Some(selection) = selection {
+                batch = selection.apply(&batch)?;
+            }
+            if batch.num_rows() > 0 {
+                bytes += rows::size_bytes(&batch);
+                found.push(batch);
+            }
+        }
+        let rows = if found.is_empty() { None } else { Some(rows::concat(&found)?) };
+        Ok(Page { rows, next })
+    }
+
+    pub fn read(
+        self: Arc<Self>,
+        selection: Option<Selection>,
+    ) -> impl Iterator<Item = Result<RecordBatch>> + Send {
+        const BATCH_BYTES: usize = 64 << 10;
+        let mut cursor = Some(0);
+        std::iter::from_fn(move || {
+            let page = self.page(selection.as_ref(), cursor.take()?, BATCH_BYTES);
+            page.map(|page| {
+                cursor = page.next;
+                page.rows
+            })
+            .transpose()
+        })
+    }
+
+    fn load(&self, block: &Block) -> Result<RecordBatch> {
+        match &block.place {
+            Place::Memory(batch) => Ok(batch.clone()),
+            Place::Disk(extent) => self.spill.as_ref().expect("a spilled block has a file").read(*extent),
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! Fills a buffer: gathers batches into runs, sorts each run by unit, and keeps or spills its blocks.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use berth_plan::{Result, Unit};
+
+use crate::buffer::{Block, Place};
+use crate::spill::SpillFile;
+use crate::{Buffer, rows};
+
+/// A longer run gives each reader fewer and larger slices, but is memory that no budget has granted yet.
+const RUN_BYTES: usize = 2 << 20;
+const BLOCK_ROWS: usize = 8192;
+/// A unit is heavy if it has one in this many of a run's rows, and enough of them to be worth reporting.
+const HEAVY_ONE_IN: usize = 200;
+const HEAVY_ROWS_MIN: usize = 32;
+const HEAVY_UNITS_MAX: usize = 32;
+
+/// Memory that is given back on drop.
+pub trait Budget: Send + Sync {
+    fn try_grow(&mut self, bytes: usize) -> bool;
+}
+
+/// Where a buffer may keep its rows.
+pub struct Room {
+    pub budget: Box<dyn Budget>,
+    pub spill_directory: Arc<Path>,
+}
+
+pub struct Builder {
+    is_routed: bool,
+    /// None if the caller has bounded the rows already.
+    room: Option<Room>,
+    run: Vec<RecordBatch>,
+    run_bytes: usize,
+    heavy: BTreeMap<Unit, u64>,
+    buffer: Buffer,
+}
+
+impl Builder {
+    pub fn new(is_routed: bool, room: Option<Room>) -> Builder {
+        Builder {
+            is_routed,
+            room,
+            run: Vec::new(),
+            run_bytes: 0,
+            heavy: BTreeMap::new(),
+            buffer: Buffer::default(),
+        }
+    }
+
+    /// `batch` comes from [`route`](crate::route), or from another buffer.
+    pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        if batch.num_rows() > 0 {
+            // Rows without columns take no room, but the list of their batches does.
+            self.run_bytes += rows::size_bytes(&batch) + size_of::<RecordBatch>();
+            self.run.push(batch);
+        }
+        if self.run_bytes >= RUN_BYTES { self.end_run() } else { Ok(()) }
+    }
+
+    pub fn finish(mut self) -> Result<Buffer> {
+        self.end_run()?;
+        let mut heavy: Vec<_> = self.heavy.into_iter().collect();
+        heavy.sort_by_key(|(_, rows)| std::cmp::Reverse(*rows));
+        heavy.truncate(HEAVY_UNITS_MAX);
+        Ok(Buffer { heavy, _budget: self.room.map(|room| room.budget), ..self.buffer })
+    }
+
+    fn end_run(&mut self) -> Result<()> {
+        if self.run.is_empty() {
+            return Ok(());
+        }
+        let mut run = rows::concat(&std::mem::take(&mut self.run))?;
+        self.run_bytes = 0;
+        if self.is_routed {
+            run = sort_by_unit(run)?;
+            self.note_heavy(rows::units(&run));
+        }
+        let run = rows::compact(&run)?;
+        let bytes = rows::size_bytes(&run);
+        self.buffer.rows += run.num_rows() as u64;
+        self.buffer.bytes += bytes as u64;
+        let spill_to = self
+            .room
+            .as_mut()
+            .and_then(|room| (!room.budget.try_grow(bytes)).then_some(&room.spill_directory));
+        for start in (0..run.num_rows()).step_by(BLOCK_ROWS) {
+            let batch = run.slice(start, BLOCK_ROWS.min(run.num_rows() - start));
+            let units =
+                self.is_routed.then(|| rows::units(&batch)).map(|units| (units[0], units[units.len() - 1]));
+            let place = match (spill_to, &mut self.buffer.spill) {
+                (None, _) => Place::Memory(batch),
+                (Some(_), Some(file)) => Place::Disk(file.append(&batch)?),
+                (Some(directory), none) => {
+                    Place::Disk(none.insert(SpillFile::create(directory)?).append(&batch)?)
+                }
+            };
+            self.buffer.blocks.push(Block { units, place });
+        }
+        Ok(())
+    }
+
+    fn note_heavy(&mut self, sorted: &[Unit]) {
+        let least = HEAVY_ROWS_MIN.max(sorted.len() / HEAVY_ONE_IN);
+        for same in sorted.chunk_by(|a, b| a == b).filter(|same| same.len() >= least) {
+            *self.heavy.entry(same[0]).or_default() += same.len() as u64;
+        }
+    }
+}
+
+fn sort_by_unit(run: RecordBatch) -> Result<RecordBatch> {
+    let units = rows::units(&run);
+    if units.is_sorted() {
+        return Ok(run);
+    }
+    let highest = *units.iter().max().expect("a run has rows") as usize;
+    let mut order: Vec<u32> = (0..units.len() as u32).collect();
+    if units.len() < highest / 8 {
+        order.sort_unstable_by_key(|row| units[*row as usize]);
+        return rows::take(&run, order);
+    }
+    // A counting sort, once there are enough rows to pay for its table.
+    let mut starts = vec![0u32; highest + 2];
+    for unit in units {
+        starts[*unit as usize + 1] += 1;
+    }
+    for unit in 1..starts.len() {
+        starts[unit] += starts[unit - 1];
+    }
+    for (row, unit) in (0..).zip(units) {
+        let place = &mut starts[*unit as usize];
+        order[*place as usize] = row;
+        *place += 1;
+    }
+    rows::take(&run, order)
+}

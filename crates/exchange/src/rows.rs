@@ -1,0 +1,104 @@
+//! Batches as exchanges carry them: nameless columns, and after them each row's unit if they are routed.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::buffer::Buffer;
+use arrow::datatypes::{DataType, Field, Schema, UInt32Type};
+use arrow::ipc::MetadataVersion;
+use arrow::ipc::reader::StreamDecoder;
+use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use berth_plan::{Error, Output, Result, Unit, hash};
+use bytes::Bytes;
+
+/// Makes a body's batch ready for its exchange.
+pub fn route(batch: &RecordBatch, output: &Output) -> Result<RecordBatch> {
+    let mut columns = batch.columns().to_vec();
+    let units: Option<UInt32Array> = match output {
+        Output::Hash { by } => Some(hashes(batch, by)?.into_iter().map(hash::partition).collect()),
+        Output::BucketsOf { buckets, by, .. } => {
+            Some(hashes(batch, by)?.into_iter().map(|hash| hash::bucket(hash, *buckets)).collect())
+        }
+        Output::Gather | Output::Broadcast | Output::Result => None,
+    };
+    columns.extend(units.map(|units| Arc::new(units) as ArrayRef));
+    let fields: Vec<Field> =
+        columns.iter().map(|column| Field::new("", column.data_type().clone(), true)).collect();
+    assemble(Arc::new(Schema::new(fields)), columns, batch.num_rows())
+}
+
+pub fn without_units(mut routed: RecordBatch) -> RecordBatch {
+    routed.remove_column(routed.num_columns() - 1);
+    routed
+}
+
+pub fn encode(batch: &RecordBatch) -> Result<Bytes> {
+    let batch = compact(batch)?;
+    let write = || {
+        // The default pads every buffer to 64 bytes, which doubles a typical partial aggregate.
+        let options = IpcWriteOptions::try_new(8, false, MetadataVersion::V5)?;
+        let bytes = Vec::with_capacity(size_bytes(&batch) + 1024);
+        let mut writer = StreamWriter::try_new_with_options(bytes, batch.schema_ref(), options)?;
+        writer.write(&batch)?;
+        writer.into_inner()
+    };
+    write().map(Bytes::from).map_err(Error::internal)
+}
+
+pub fn decode(bytes: Bytes) -> Result<RecordBatch> {
+    let batch = StreamDecoder::new().decode(&mut Buffer::from(bytes)).map_err(Error::internal)?;
+    batch.ok_or_else(|| Error::internal("an exchange's rows were cut short"))
+}
+
+pub(crate) fn units(routed: &RecordBatch) -> &[Unit] {
+    routed.column(routed.num_columns() - 1).as_primitive::<UInt32Type>().values()
+}
+
+pub(crate) fn hashes(batch: &RecordBatch, by: &[usize]) -> Result<Vec<u64>> {
+    let columns: Vec<ArrayRef> = by.iter().map(|column| batch.column(*column).clone()).collect();
+    hash::rows(&columns, batch.num_rows())
+}
+
+pub(crate) fn concat(batches: &[RecordBatch]) -> Result<RecordBatch> {
+    match batches {
+        [only] => Ok(only.clone()),
+        _ => arrow::compute::concat_batches(batches[0].schema_ref(), batches).map_err(Error::internal),
+    }
+}
+
+pub(crate) fn take(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
+    let count = rows.len();
+    let columns = arrow::compute::take_arrays(batch.columns(), &UInt32Array::from(rows), None);
+    assemble(batch.schema(), columns.map_err(Error::internal)?, count)
+}
+
+/// A view keeps alive, and would send, every string of the batches that it was taken from.
+pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
+    let compact = |column: &ArrayRef| -> ArrayRef {
+        match column.data_type() {
+            DataType::Utf8View => Arc::new(column.as_string_view().gc()),
+            DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+            _ => column.clone(),
+        }
+    };
+    assemble(batch.schema(), batch.columns().iter().map(compact).collect(), batch.num_rows())
+}
+
+/// Of these rows alone, not of the allocations that they share with others.
+pub(crate) fn size_bytes(batch: &RecordBatch) -> usize {
+    let size = |column: &ArrayRef| match column.data_type() {
+        DataType::Utf8View => 16 * column.len() + column.as_string_view().total_buffer_bytes_used(),
+        other => match other.primitive_width() {
+            Some(width) => width * column.len(),
+            None => {
+                column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size())
+            }
+        },
+    };
+    batch.columns().iter().map(size).sum()
+}
+
+fn assemble(schema: Arc<Schema>, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(schema, columns, &options).map_err(Error::internal)
+}

@@ -1,0 +1,56 @@
+//! Blocks that did not fit in memory.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use arrow::array::RecordBatch;
+use berth_plan::{Code, Result};
+
+use crate::rows;
+
+const FILE_BYTES_MAX: u64 = 256 << 30;
+
+/// The file has no name, so a crash leaves nothing behind.
+pub(crate) struct SpillFile {
+    file: File,
+    length: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Extent {
+    offset: u64,
+    length: usize,
+    checksum: u32,
+}
+
+impl SpillFile {
+    pub fn create(directory: &Path) -> Result<SpillFile> {
+        let file = std::fs::create_dir_all(directory).and_then(|()| tempfile::tempfile_in(directory));
+        Ok(SpillFile { file: file.map_err(cannot_spill)?, length: 0 })
+    }
+
+    pub fn append(&mut self, batch: &RecordBatch) -> Result<Extent> {
+        if self.length > FILE_BYTES_MAX {
+            return Err(Code::OutOfMemory.error("one instance's rows pass 256 GiB: filter or aggregate more"));
+        }
+        let bytes = rows::encode(batch)?;
+        let extent = Extent { offset: self.length, length: bytes.len(), checksum: crc32fast::hash(&bytes) };
+        self.file.write_all_at(&bytes, extent.offset).map_err(cannot_spill)?;
+        self.length += bytes.len() as u64;
+        Ok(extent)
+    }
+
+    pub fn read(&self, extent: Extent) -> Result<RecordBatch> {
+        let mut bytes = vec![0; extent.length];
+        match self.file.read_exact_at(&mut bytes, extent.offset) {
+            Ok(()) if crc32fast::hash(&bytes) == extent.checksum => rows::decode(bytes.into()),
+            Ok(()) => Err(Code::Unavailable.error("spilled rows were damaged on disk")),
+            Err(error) => Err(Code::Unavailable.error(format!("cannot read spilled rows: {error}"))),
+        }
+    }
+}
+
+fn cannot_spill(error: std::io::Error) -> berth_plan::Error {
+    Code::DiskFull.error(format!("cannot spill rows to disk: {error}"))
+}

@@ -1,0 +1,87 @@
+//! However rows are routed, kept and cut, shares that cover the units read each row exactly once.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray};
+use arrow::datatypes::{Int64Type, Schema};
+use berth_exchange::{Budget, Buffer, Builder, Room, Selection, decode, encode, route};
+use berth_plan::{Cut, GroupId, Output, Piece, Share};
+use proptest::prelude::*;
+
+struct Bytes(usize);
+
+impl Budget for Bytes {
+    fn try_grow(&mut self, bytes: usize) -> bool {
+        self.0.checked_sub(bytes).map(|left| self.0 = left).is_some()
+    }
+}
+
+/// Row `id` has the key `id % keys`.
+fn fill(rows: i64, keys: i64, output: &Output, memory_bytes: usize) -> Arc<Buffer> {
+    let room = Room { budget: Box::new(Bytes(memory_bytes)), spill_directory: std::env::temp_dir().into() };
+    let mut builder = Builder::new(output.units().is_some(), Some(room));
+    for start in (0..rows).step_by(5000) {
+        let ids = start..rows.min(start + 5000);
+        let keys = StringViewArray::from_iter_values(
+            ids.clone().map(|id| format!("a rather long key {}", id % keys)),
+        );
+        let columns: [(_, ArrayRef); 2] =
+            [("id", Arc::new(Int64Array::from_iter_values(ids))), ("key", Arc::new(keys))];
+        builder.push(route(&RecordBatch::try_from_iter(columns).unwrap(), output).unwrap()).unwrap();
+    }
+    Arc::new(builder.finish().unwrap())
+}
+
+fn ids(buffer: &Arc<Buffer>, selection: Option<Selection>) -> Vec<i64> {
+    let sent = buffer.clone().read(selection).map(|batch| decode(encode(&batch.unwrap()).unwrap()).unwrap());
+    sent.flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values().to_vec()).collect()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(40))]
+    #[test]
+    fn shares_read_each_row_once(
+        rows in prop_oneof![0..50i64, 0..120_000i64],
+        keys in 1..500i64,
+        buckets in prop_oneof![1..20u32, Just(8192)],
+        readers in 1..6u32,
+        memory_bytes in 0..6_000_000usize,
+    ) {
+        let buffer = fill(rows, keys, &Output::BucketsOf { group: GroupId(0), buckets, by: vec![1] }, memory_bytes);
+        let mut seen = Vec::new();
+        for reader in 0..readers {
+            // Bucket 0 is cut in two pieces for each reader, and the others are dealt out whole.
+            let piece = |half| Piece { unit: 0, index: (2 * reader + half) as u16, of: 2 * readers as u16 };
+            let whole = (1..buckets).filter(|bucket| bucket % readers == reader).collect();
+            let share = Share { whole, pieces: vec![piece(0), piece(1)] };
+            seen.extend(ids(&buffer, Some(Selection::new(&share, &Cut::By(vec![0])))));
+        }
+        seen.sort_unstable();
+        prop_assert!(seen.into_iter().eq(0..rows));
+    }
+}
+
+#[test]
+fn a_result_keeps_its_order_through_a_spill() {
+    assert!(ids(&fill(150_000, 7, &Output::Result, 3 << 20), None).into_iter().eq(0..150_000));
+}
+
+#[test]
+fn a_hot_key_is_reported() {
+    let by_key = Output::Hash { by: vec![1] };
+    assert_eq!(fill(20_000, 1, &by_key, usize::MAX).heavy()[0].1, 20_000);
+    assert_eq!(fill(20_000, 20_000, &by_key, usize::MAX).heavy(), []);
+}
+
+#[test]
+fn rows_without_columns_are_still_counted() {
+    let options = RecordBatchOptions::new().with_row_count(Some(9000));
+    let batch = RecordBatch::try_new_with_options(Arc::new(Schema::empty()), vec![], &options).unwrap();
+    let mut builder = Builder::new(false, None);
+    for _ in 0..2 {
+        builder.push(route(&batch, &Output::Gather).unwrap()).unwrap();
+    }
+    let sent =
+        Arc::new(builder.finish().unwrap()).read(None).map(|batch| decode(encode(&batch.unwrap()).unwrap()));
+    assert_eq!(sent.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 18_000);
+}
