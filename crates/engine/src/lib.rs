@@ -1,1 +1,21 @@
 //! DataFusion with PostgreSQL's meaning, and the running of one fragment body.
+//!
+//! A planner builds a logical plan in a [`session`], with an [`InputNode`] for each leaf, makes it
+//! [`physical`] and [`encode`]s it. A worker decodes that into a [`Body`] and runs it over streams.
+
+mod body;
+mod codec;
+mod concat;
+mod error;
+mod input;
+mod memory;
+mod physical;
+mod session;
+
+pub use body::{Batches, Body, RunContext};
+pub use codec::encode;
+pub use error::error;
+pub use input::{InputExec, InputNode};
+pub use memory::{Memory, QueryMemory, Reservation};
+pub use physical::physical;
+pub use session::session;

@@ -1,0 +1,109 @@
+//! Physical plans to bytes and back: datafusion-proto, and the operators that it does not know.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{Schema, SchemaRef};
+use berth_plan::{Code, Error};
+use bytes::Bytes;
+use datafusion::common::{internal_datafusion_err, internal_err, not_impl_err};
+use datafusion::error::Result;
+use datafusion::execution::TaskContext;
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::physical_plan::work_table::WorkTableExec;
+use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
+use datafusion_proto::physical_plan::{
+    AsExecutionPlan, PhysicalExtensionCodec, PhysicalProtoConverterExtension,
+};
+use datafusion_proto::protobuf::{self, PhysicalPlanNode};
+use prost::Message;
+use serde::{Deserialize, Serialize};
+
+use crate::concat::ConcatExec;
+use crate::session::SESSION;
+use crate::{InputExec, error};
+
+/// Where functions are looked up by name.
+static FUNCTIONS: LazyLock<Arc<TaskContext>> = LazyLock::new(|| SESSION.task_ctx());
+
+/// Makes a `Program.body`. Only an identical build can decode it.
+pub fn encode(plan: Arc<dyn ExecutionPlan>) -> berth_plan::Result<Bytes> {
+    let plan = if plan.output_partitioning().partition_count() == 1 { plan } else { ConcatExec::over(plan) };
+    let node = PhysicalPlanNode::try_from_physical_plan(plan, &Codec).map_err(|cause| {
+        // After the reason comes a dump of the whole plan.
+        let message = cause.message();
+        let reason = message.split(". Plan: ").next().unwrap_or_default();
+        Code::Unsupported.error(format!("this query cannot be sent to workers: {reason}"))
+    })?;
+    Ok(node.encode_to_vec().into())
+}
+
+pub(crate) fn decode(bytes: &[u8]) -> berth_plan::Result<Arc<dyn ExecutionPlan>> {
+    let node = PhysicalPlanNode::decode(bytes).map_err(Error::internal)?;
+    node.try_into_physical_plan(&FUNCTIONS, &Codec).map_err(error)
+}
+
+#[derive(Debug)]
+struct Codec;
+
+/// Schemas are in DataFusion's own encoding. Row estimates are left out: they have done their work, and
+/// without them a body stays the same bytes as its tables grow.
+#[derive(Serialize, Deserialize)]
+enum Operator {
+    Input { index: usize, schema: Vec<u8> },
+    Concat,
+    Recursive { name: String, schema: Vec<u8>, distinct: bool },
+    WorkTable { name: String, schema: Vec<u8> },
+}
+
+impl PhysicalExtensionCodec for Codec {
+    fn try_decode(
+        &self,
+        bytes: &[u8],
+        children: &[Arc<dyn ExecutionPlan>],
+        _: &TaskContext,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        let operator = postcard::from_bytes(bytes).map_err(|cause| internal_datafusion_err!("{cause}"))?;
+        Ok(match (operator, children) {
+            (Operator::Input { index, schema }, []) => {
+                Arc::new(InputExec::new(index, decode_schema(&schema)?, None))
+            }
+            (Operator::Concat, [child]) => ConcatExec::over(child.clone()),
+            (Operator::Recursive { name, schema, distinct }, [first, again]) => {
+                let schema = decode_schema(&schema)?;
+                Arc::new(RecursiveQueryExec::try_new(name, schema, first.clone(), again.clone(), distinct)?)
+            }
+            (Operator::WorkTable { name, schema }, []) => {
+                Arc::new(WorkTableExec::new(name, decode_schema(&schema)?, None)?)
+            }
+            _ => return internal_err!("an operator has the wrong number of inputs"),
+        })
+    }
+
+    fn try_encode(
+        &self,
+        node: Arc<dyn ExecutionPlan>,
+        bytes: &mut Vec<u8>,
+        _: &dyn PhysicalProtoConverterExtension,
+    ) -> Result<()> {
+        let schema = protobuf::Schema::try_from(node.schema().as_ref())?.encode_to_vec();
+        let operator = if let Some(input) = node.downcast_ref::<InputExec>() {
+            Operator::Input { index: input.index(), schema }
+        } else if node.is::<ConcatExec>() {
+            Operator::Concat
+        } else if let Some(query) = node.downcast_ref::<RecursiveQueryExec>() {
+            Operator::Recursive { name: query.name().into(), schema, distinct: query.is_distinct() }
+        } else if let Some(table) = node.downcast_ref::<WorkTableExec>() {
+            Operator::WorkTable { name: table.name().into(), schema }
+        } else {
+            return not_impl_err!("{}", node.name());
+        };
+        *bytes = postcard::to_stdvec(&operator).map_err(|cause| internal_datafusion_err!("{cause}"))?;
+        Ok(())
+    }
+}
+
+fn decode_schema(bytes: &[u8]) -> Result<SchemaRef> {
+    let schema = protobuf::Schema::decode(bytes).map_err(|cause| internal_datafusion_err!("{cause}"))?;
+    Ok(Arc::new(Schema::try_from(&schema)?))
+}

@@ -1,0 +1,199 @@
+//! The leaves of a body: each stands for one of the streams that a run is given.
+
+use std::cmp::Ordering;
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
+use berth_plan::{Code, Error};
+use datafusion::common::stats::Precision;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{DFSchemaRef, Statistics};
+use datafusion::error::Result;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::logical_expr::{Expr, Extension, LogicalPlan, UserDefinedLogicalNodeCore};
+use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_plan::coop::cooperative;
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
+use datafusion::physical_plan::statistics::StatisticsArgs;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+
+use crate::error::wrap;
+use crate::{Batches, Reservation};
+
+/// The logical leaf for `Program.inputs[index]`. `rows` is an estimate, which orders the sides of joins.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct InputNode {
+    pub index: usize,
+    pub schema: DFSchemaRef,
+    pub rows: Option<usize>,
+}
+
+/// The physical form of an [`InputNode`].
+#[derive(Debug)]
+pub struct InputExec {
+    index: usize,
+    rows: Option<usize>,
+    properties: Arc<PlanProperties>,
+}
+
+/// The streams of one run, which reach its leaves through the task's context.
+pub(crate) struct Inputs(Mutex<Vec<Source>>);
+
+pub(crate) enum Source {
+    Once(Option<Batches>),
+    /// For a leaf under a recursive query, which reads it again in every round.
+    Kept(Shared<BoxFuture<'static, berth_plan::Result<Arc<Kept>>>>),
+}
+
+pub(crate) struct Kept {
+    batches: Vec<RecordBatch>,
+    reservation: Reservation,
+}
+
+impl InputNode {
+    pub fn plan(index: usize, schema: DFSchemaRef, rows: Option<usize>) -> LogicalPlan {
+        LogicalPlan::Extension(Extension { node: Arc::new(InputNode { index, schema, rows }) })
+    }
+}
+
+impl PartialOrd for InputNode {
+    fn partial_cmp(&self, other: &InputNode) -> Option<Ordering> {
+        self.index.partial_cmp(&other.index).filter(|order| order.is_ne() || self == other)
+    }
+}
+
+impl UserDefinedLogicalNodeCore for InputNode {
+    fn name(&self) -> &str {
+        "Input"
+    }
+
+    fn inputs(&self) -> Vec<&LogicalPlan> {
+        Vec::new()
+    }
+
+    fn schema(&self) -> &DFSchemaRef {
+        &self.schema
+    }
+
+    fn expressions(&self) -> Vec<Expr> {
+        Vec::new()
+    }
+
+    fn fmt_for_explain(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Input: {}", self.index)
+    }
+
+    fn with_exprs_and_inputs(&self, _: Vec<Expr>, _: Vec<LogicalPlan>) -> Result<InputNode> {
+        Ok(self.clone())
+    }
+}
+
+impl InputExec {
+    pub fn new(index: usize, schema: SchemaRef, rows: Option<usize>) -> InputExec {
+        InputExec { index, rows, properties: one_stream(schema) }
+    }
+
+    pub fn index(&self) -> usize {
+        self.index
+    }
+}
+
+/// The properties of an operator with one partition, in no known order.
+pub(crate) fn one_stream(schema: SchemaRef) -> Arc<PlanProperties> {
+    let properties = PlanProperties::new(
+        EquivalenceProperties::new(schema),
+        Partitioning::UnknownPartitioning(1),
+        EmissionType::Incremental,
+        Boundedness::Bounded,
+    );
+    Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative))
+}
+
+impl DisplayAs for InputExec {
+    fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "InputExec: {}", self.index)
+    }
+}
+
+impl ExecutionPlan for InputExec {
+    fn name(&self) -> &str {
+        "InputExec"
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Arc<dyn ExecutionPlan>> {
+        Vec::new()
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Arc<dyn PhysicalExpr>) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, _: Vec<Arc<dyn ExecutionPlan>>) -> Result<Arc<dyn ExecutionPlan>> {
+        Ok(self)
+    }
+
+    fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        let inputs = context.session_config().get_extension::<Inputs>();
+        let inputs = inputs.ok_or_else(|| wrap(Error::internal("an input was read outside a body")))?;
+        let schema = self.schema();
+        let batches = inputs.open(self.index).map_err(wrap)?;
+        let named = batches.map(move |batch| batch.and_then(|batch| rename(batch, &schema)).map_err(wrap));
+        Ok(Box::pin(cooperative(RecordBatchStreamAdapter::new(self.schema(), named))))
+    }
+
+    // Never exact, or `count(*)` would be answered from it.
+    fn statistics_from_inputs(&self, _: &[Arc<Statistics>], _: &StatisticsArgs) -> Result<Arc<Statistics>> {
+        let rows = self.rows.map_or(Precision::Absent, Precision::Inexact);
+        Ok(Arc::new(Statistics::new_unknown(&self.schema()).with_num_rows(rows)))
+    }
+}
+
+fn rename(batch: RecordBatch, schema: &SchemaRef) -> berth_plan::Result<RecordBatch> {
+    let (_, columns, rows) = batch.into_parts();
+    let options = RecordBatchOptions::new().with_row_count(Some(rows)).with_match_field_names(false);
+    RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(Error::internal)
+}
+
+impl Source {
+    pub(crate) fn kept(batches: Batches, reservation: Reservation) -> Source {
+        let kept = batches.try_fold(Kept { batches: Vec::new(), reservation }, |mut kept, batch| async {
+            kept.reservation.try_grow(batch.get_array_memory_size())?;
+            kept.batches.push(batch);
+            Ok(kept)
+        });
+        Source::Kept(kept.map_ok(Arc::new).boxed().shared())
+    }
+}
+
+impl Inputs {
+    pub(crate) fn new(sources: Vec<Source>) -> Inputs {
+        Inputs(Mutex::new(sources))
+    }
+
+    fn open(&self, index: usize) -> berth_plan::Result<Batches> {
+        match self.0.lock().get_mut(index) {
+            None => Err(Error::internal(format!("the body was not given input {index}"))),
+            // A nested-loop join starts its build side again when that did not fit in memory.
+            Some(Source::Once(batches)) => batches.take().ok_or_else(|| {
+                Code::OutOfMemory.error("a join without an equality needs more memory than the query may use")
+            }),
+            Some(Source::Kept(kept)) => {
+                let batches = kept.clone().map_ok(|kept| stream::iter(kept.batches.clone()).map(Ok));
+                Ok(batches.try_flatten_stream().boxed())
+            }
+        }
+    }
+}

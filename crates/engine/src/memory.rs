@@ -1,0 +1,180 @@
+//! Memory limits: one for the process, and within it one for each query.
+
+use std::fmt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use berth_plan::{Code, Result};
+use datafusion::error::DataFusionError;
+use datafusion::execution::disk_manager::DiskManagerMode;
+use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
+use datafusion::execution::runtime_env::RuntimeEnv;
+
+/// What all the queries of one process may hold together, and where they spill.
+#[derive(Debug, Clone)]
+pub struct Memory {
+    budget: Arc<Budget>,
+    runtime: Arc<RuntimeEnv>,
+}
+
+/// What one query may hold in this process. Clones share it.
+#[derive(Debug, Clone)]
+pub struct QueryMemory {
+    pool: Arc<Pool>,
+    runtime: Arc<RuntimeEnv>,
+}
+
+/// Bytes that are charged to a query until they are given back, or this is dropped.
+#[derive(Debug)]
+pub struct Reservation {
+    pool: Arc<Pool>,
+    bytes: usize,
+}
+
+#[derive(Debug)]
+struct Budget {
+    limit_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+#[derive(Debug)]
+struct Pool {
+    query: Budget,
+    worker: Arc<Budget>,
+}
+
+impl Memory {
+    /// Deletes whatever an earlier process left in `spill_dir`.
+    pub fn new(worker_limit_bytes: usize, spill_dir: PathBuf) -> Result<Memory> {
+        let unusable = |cause: &dyn fmt::Display| {
+            Code::Unavailable.error(format!("cannot spill to {}: {cause}", spill_dir.display()))
+        };
+        std::fs::create_dir_all(&spill_dir).map_err(|cause| unusable(&cause))?;
+        for entry in std::fs::read_dir(&spill_dir).map_err(|cause| unusable(&cause))?.flatten() {
+            if entry.file_name().to_string_lossy().starts_with("datafusion-") {
+                std::fs::remove_dir_all(entry.path()).map_err(|cause| unusable(&cause))?;
+            }
+        }
+        let runtime = crate::session::runtime(DiskManagerMode::Directories(vec![spill_dir.clone()]))
+            .map_err(|cause| unusable(&cause))?;
+        Ok(Memory { budget: Arc::new(Budget::new(worker_limit_bytes)), runtime: Arc::new(runtime) })
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.budget.used_bytes.load(Relaxed)
+    }
+
+    pub fn query(&self, query_limit_bytes: usize) -> QueryMemory {
+        let pool = Arc::new(Pool { query: Budget::new(query_limit_bytes), worker: self.budget.clone() });
+        let runtime = Arc::new(RuntimeEnv { memory_pool: pool.clone(), ..RuntimeEnv::clone(&self.runtime) });
+        QueryMemory { pool, runtime }
+    }
+}
+
+impl QueryMemory {
+    pub fn reserve(&self) -> Reservation {
+        Reservation { pool: self.pool.clone(), bytes: 0 }
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.pool.reserved()
+    }
+
+    pub(crate) fn runtime(&self) -> Arc<RuntimeEnv> {
+        self.runtime.clone()
+    }
+}
+
+impl Reservation {
+    pub fn try_grow(&mut self, bytes: usize) -> Result<()> {
+        self.pool.take(bytes).map_err(|message| Code::OutOfMemory.error(message))?;
+        self.bytes += bytes;
+        Ok(())
+    }
+
+    pub fn shrink(&mut self, bytes: usize) {
+        self.bytes -= bytes;
+        self.pool.give_back(bytes);
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.pool.give_back(self.bytes);
+    }
+}
+
+impl Budget {
+    fn new(limit_bytes: usize) -> Budget {
+        Budget { limit_bytes, used_bytes: AtomicUsize::new(0) }
+    }
+
+    fn take(&self, bytes: usize) -> bool {
+        let grown = |used: usize| used.checked_add(bytes).filter(|total| *total <= self.limit_bytes);
+        self.used_bytes.fetch_update(Relaxed, Relaxed, grown).is_ok()
+    }
+}
+
+impl Pool {
+    fn take(&self, bytes: usize) -> Result<(), String> {
+        if !self.query.take(bytes) {
+            return Err(format!(
+                "the query needs more than the {} MiB that it may use on one node: \
+                 filter earlier, or select fewer columns",
+                self.query.limit_bytes >> 20
+            ));
+        }
+        if !self.worker.take(bytes) {
+            self.query.used_bytes.fetch_sub(bytes, Relaxed);
+            return Err(format!(
+                "this query and others have used up a node's {} MiB: try again when fewer are running",
+                self.worker.limit_bytes >> 20
+            ));
+        }
+        Ok(())
+    }
+
+    fn give_back(&self, bytes: usize) {
+        self.query.used_bytes.fetch_sub(bytes, Relaxed);
+        self.worker.used_bytes.fetch_sub(bytes, Relaxed);
+    }
+}
+
+impl MemoryPool for Pool {
+    fn name(&self) -> &str {
+        "query"
+    }
+
+    fn grow(&self, _: &MemoryReservation, bytes: usize) {
+        self.query.used_bytes.fetch_add(bytes, Relaxed);
+        self.worker.used_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    fn shrink(&self, _: &MemoryReservation, bytes: usize) {
+        self.give_back(bytes);
+    }
+
+    // Operators spill on this variant, and on no other.
+    fn try_grow(&self, _: &MemoryReservation, bytes: usize) -> datafusion::error::Result<()> {
+        self.take(bytes).map_err(DataFusionError::ResourcesExhausted)
+    }
+
+    fn reserved(&self) -> usize {
+        self.query.used_bytes.load(Relaxed)
+    }
+
+    fn memory_limit(&self) -> MemoryLimit {
+        MemoryLimit::Finite(self.query.limit_bytes.min(self.worker.limit_bytes))
+    }
+}
+
+impl fmt::Display for Pool {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} of {} bytes", self.reserved(), self.query.limit_bytes)
+    }
+}
