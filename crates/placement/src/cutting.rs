@@ -1,0 +1,103 @@
+//! Which units are cut, into how many pieces, and which guests may help with them.
+
+use berth_plan::hash::mix;
+use berth_plan::{Piece, Unit, WorkerId};
+
+use crate::{Cutting, Health, Problem, Work};
+
+/// Every piece reads the whole unit to find its own rows. This is the part of the unit's cost that it
+/// repeats, and the reason why more than [`MOST_PIECES`] gain nothing.
+const REREAD: f32 = 0.1;
+const MOST_PIECES: u16 = 16;
+
+/// In fixed costs: no piece is smaller, and no guest is asked to save less.
+const LEAST_PIECE: f32 = 20.0;
+const LEAST_FOR_A_COPY: f32 = 200.0;
+
+/// Only this many of the largest units get guests, so that one query never copies a whole table.
+const MOST_WITH_GUESTS: usize = 8;
+const MOST_FORCED: usize = 48;
+
+pub struct Knife<'a> {
+    problem: &'a Problem<'a>,
+    /// The cost that one core can take without finishing after the others.
+    fair_us: f32,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Pieces {
+    unit: Unit,
+    pub of: u16,
+    pub each_us: f32,
+    pub guests: usize,
+}
+
+impl Pieces {
+    pub fn iter(self) -> impl Iterator<Item = Piece> {
+        (0..self.of).map(move |index| Piece { unit: self.unit, index, of: self.of })
+    }
+}
+
+impl<'a> Knife<'a> {
+    pub fn new(problem: &'a Problem<'a>, fair_us: f32) -> Knife<'a> {
+        Knife { problem, fair_us: fair_us.max(LEAST_PIECE * problem.fixed_cost_us) }
+    }
+
+    /// Work that costs this or less is never cut.
+    pub fn spares_us(&self) -> f32 {
+        match self.problem.policy.cutting {
+            _ if !self.problem.may_cut => f32::INFINITY,
+            Cutting::Auto => 1.25 * self.fair_us,
+            Cutting::Off => f32::INFINITY,
+            Cutting::Always => f32::NEG_INFINITY,
+        }
+    }
+
+    /// `rank` counts the larger units. Those who can run it without a copy have `cores` in all, and the
+    /// first of them is free in `wait_us`.
+    pub fn cut(&self, work: &Work, rank: usize, cores: u32, wait_us: f32) -> Option<Pieces> {
+        if work.piece.is_some() || work.cost_us <= self.spares_us() {
+            return None;
+        }
+        let (of, guests) = if self.problem.policy.cutting == Cutting::Always {
+            let draw = mix(self.problem.seed ^ u64::from(work.unit));
+            (if rank < MOST_FORCED { 2 + (draw % 3) as u16 } else { 1 }, usize::from(draw >> 62 == 0))
+        } else {
+            // Cutting adds work, which a long queue cannot afford for a gain that is small beside it.
+            let target_us = self.fair_us.max(wait_us);
+            let room_us = (target_us - REREAD * work.cost_us).max(target_us / 2.0);
+            let wanted = if work.cost_us > target_us { (work.cost_us / room_us).ceil() } else { 1.0 };
+            let wanted = (wanted as u16).min(MOST_PIECES);
+            let at_home = wanted.min(cores.min(u32::from(MOST_PIECES)) as u16).max(1);
+            let saved_us = work.cost_us / f32::from(at_home) - work.cost_us / f32::from(wanted);
+            if rank < MOST_WITH_GUESTS && saved_us > LEAST_FOR_A_COPY * self.problem.fixed_cost_us {
+                (wanted, usize::from(wanted - at_home))
+            } else {
+                (at_home, 0)
+            }
+        };
+        let each_us = work.cost_us * (REREAD + (1.0 - REREAD) / f32::from(of));
+        (of > 1).then_some(Pieces { unit: work.unit, of, each_us, guests })
+    }
+
+    pub fn guests(&self, unit: Unit, count: usize, holders: &[WorkerId]) -> Vec<WorkerId> {
+        let up = |worker: &WorkerId| self.problem.health(*worker) == Health::Up && !holders.contains(worker);
+        rendezvous(unit, count, self.problem.everyone().filter(up))
+    }
+}
+
+/// The first `count` of `workers` in an order that depends on `unit` alone. Every query of every
+/// coordinator therefore asks the same guests, and finds the copy that the first one made.
+pub fn rendezvous(unit: Unit, count: usize, workers: impl Iterator<Item = WorkerId>) -> Vec<WorkerId> {
+    if count == 0 {
+        return Vec::new();
+    }
+    let mut ranked: Vec<_> =
+        workers.map(|worker| (mix(u64::from(unit) << 32 | u64::from(worker.0)), worker)).collect();
+    if count < ranked.len() {
+        ranked.select_nth_unstable(count);
+        ranked.truncate(count);
+    }
+    ranked.sort_unstable();
+    ranked.into_iter().map(|(_, worker)| worker).collect()
+}

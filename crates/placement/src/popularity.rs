@@ -1,0 +1,123 @@
+//! Guest copies for buckets that stay popular, given up when they cool.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use berth_plan::{Bucket, BucketMap, GroupId, WorkerId};
+use rustc_hash::FxHashMap;
+
+use crate::cutting::rendezvous;
+use crate::{Health, WorkerView};
+
+/// Demand is averaged over about this long, so that one burst earns no copy.
+const MEMORY: Duration = Duration::from_secs(5);
+
+/// A bucket gets guests until it keeps no more than this part of each copy's cores busy. It is low because
+/// a coordinator sees only its own queries, and because the holders have other buckets too.
+const BUSY_PART: f64 = 0.08;
+
+/// A guest stays until the rest would be this far under the limit without it.
+const HYSTERESIS: f64 = 0.5;
+
+const MOST_GUESTS: usize = 29;
+const MOST_BUCKETS: usize = 64;
+
+/// Demand, in cores, below which a bucket is forgotten.
+const FORGOTTEN: f64 = 1e-4;
+
+type Extra = BTreeMap<Bucket, Vec<WorkerId>>;
+
+#[derive(Debug, Default)]
+pub struct Popularity {
+    demand: FxHashMap<(GroupId, Bucket), Demand>,
+    extra: BTreeMap<GroupId, Extra>,
+}
+
+#[derive(Debug, Default)]
+struct Demand {
+    since_tick_us: f64,
+    cores: f64,
+    guests: usize,
+}
+
+impl Popularity {
+    /// For the buckets of queries that read only a few. A query that reads all favours none.
+    pub fn charge(&mut self, group: GroupId, bucket: Bucket, cost_us: f32) {
+        self.demand.entry((group, bucket)).or_default().since_tick_us += f64::from(cost_us);
+    }
+
+    pub fn extra(&self, group: GroupId) -> &Extra {
+        static NONE: Extra = BTreeMap::new();
+        self.extra.get(&group).unwrap_or(&NONE)
+    }
+
+    /// Takes in the charges of the last `elapsed`, and chooses the guests anew. `maps` gives none for a group
+    /// that has been dropped.
+    pub fn tick<'a>(
+        &mut self,
+        elapsed: Duration,
+        maps: impl Fn(GroupId) -> Option<&'a BucketMap>,
+        workers: &[WorkerView],
+    ) {
+        if elapsed.is_zero() {
+            return;
+        }
+        let kept = (-elapsed.div_duration_f64(MEMORY)).exp();
+        self.demand.retain(|(group, _), demand| {
+            let cores = std::mem::take(&mut demand.since_tick_us) / (elapsed.as_secs_f64() * 1e6);
+            demand.cores = kept * demand.cores + (1.0 - kept) * cores;
+            demand.cores > FORGOTTEN && maps(*group).is_some()
+        });
+        let up = || (0..).map(WorkerId).zip(workers).filter(|(_, view)| view.health == Health::Up);
+        let count = up().count().max(1) as f64;
+        let cores_each = up().map(|(_, view)| f64::from(view.cores)).sum::<f64>().max(1.0) / count;
+        // A copy on a worker that is just as busy with other buckets helps nobody.
+        let mean = self.demand.values().map(|demand| demand.cores).sum::<f64>() / count;
+        let limit = (BUSY_PART * cores_each).max(mean);
+
+        let mut hottest: Vec<_> = self.demand.iter_mut().collect();
+        hottest.sort_unstable_by(|a, b| b.1.cores.total_cmp(&a.1.cores).then(a.0.cmp(b.0)));
+        self.extra.clear();
+        for (rank, (&(group, bucket), demand)) in hottest.into_iter().enumerate() {
+            let holders = maps(group).expect("dropped groups are forgotten").holders(bucket);
+            let needed = |limit: f64| ((demand.cores / limit).ceil() as usize).saturating_sub(holders.len());
+            let most = if rank < MOST_BUCKETS { MOST_GUESTS } else { 0 };
+            demand.guests = demand.guests.clamp(needed(limit), needed(HYSTERESIS * limit)).min(most);
+            let others = up().map(|(worker, _)| worker).filter(|worker| !holders.contains(worker));
+            let guests = rendezvous(bucket, demand.guests, others);
+            if !guests.is_empty() {
+                self.extra.entry(group).or_default().insert(bucket, guests);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use berth_plan::Zone;
+
+    use super::*;
+
+    #[test]
+    fn a_bucket_gains_guests_while_it_is_popular_and_then_loses_them() {
+        let map = BucketMap::new(3, (0..6).map(WorkerId).collect());
+        let workers = vec![WorkerView::idle(Zone(0), 1); 60];
+        let mut popularity = Popularity::default();
+        let mut run = |seconds: u32, cost_us: f32| {
+            for _ in 0..seconds {
+                popularity.charge(GroupId(0), 0, cost_us);
+                popularity.charge(GroupId(0), 1, 50_000.0);
+                popularity.tick(Duration::from_secs(1), |_| Some(&map), &workers);
+            }
+            assert!(!popularity.extra(GroupId(0)).contains_key(&1));
+            popularity.extra(GroupId(0)).get(&0).cloned().unwrap_or_default()
+        };
+        assert_eq!(run(1, 1e6), [], "one busy second is no trend");
+        let guests = run(20, 1e6);
+        assert_eq!(guests.len(), 10);
+        assert!(guests.iter().all(|guest| !map.holders(0).contains(guest)));
+        assert_eq!(run(20, 0.7e6), guests, "a dip moves no copy");
+        assert!(run(20, 1.5e6).starts_with(&guests), "new guests join the old ones");
+        assert_eq!(run(30, 0.0), []);
+    }
+}

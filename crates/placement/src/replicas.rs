@@ -1,0 +1,189 @@
+//! Buckets to the workers that hold them.
+
+use std::collections::BTreeMap;
+
+use berth_plan::hash::mix;
+use berth_plan::{Bucket, BucketMap, WorkerId, Zone};
+use smallvec::SmallVec;
+
+use crate::cutting::Knife;
+use crate::tally::{Seat, Tally, largest_first};
+use crate::width::{self, PAYBACK, Span};
+use crate::{Choice, Health, Problem, Reason, Solution, Unplaceable, Width};
+
+/// With fewer buckets than this, or than half the workers, a zone would save no instances.
+const FEW_BUCKETS: usize = 8;
+
+/// A worker is overloaded if it would finish this much later than the middle one of its zone.
+const OVERLOAD: f32 = 1.1;
+
+/// One in so many of a zone's workers may be relieved. Each brings several outsiders in, so without a
+/// limit noisy reports would make every query wide just when the cluster can least afford it.
+const RELIEVED_ONE_IN: usize = 64;
+
+pub fn place(
+    problem: &Problem,
+    map: &BucketMap,
+    extra: &BTreeMap<Bucket, Vec<WorkerId>>,
+) -> Result<Solution, Unplaceable> {
+    let cost_us = problem.total_cost_us();
+    let thrifty_us =
+        if problem.policy.width == Width::Widest { 0.0 } else { PAYBACK * problem.fixed_cost_us };
+    let solver = |toll_us, fair_us, extra| Solver {
+        problem,
+        map,
+        extra,
+        tally: Tally::new(problem, toll_us),
+        knife: Knife::new(problem, fair_us),
+        mean_us: cost_us / problem.work.len() as f32,
+    };
+    let everything = || (0..problem.work.len()).collect();
+    let (solver, reason) = if problem.work.len() < FEW_BUCKETS.max(problem.workers.len() / 2) {
+        // Exact only if the workers are alike, but it spares a small query a look at all of them.
+        let cores =
+            problem.workers.len() as f32 * problem.workers.first().map_or(1, |view| view.cores) as f32;
+        let mut solver = solver(thrifty_us, cost_us / cores.max(1.0), Some(extra));
+        solver.choose_each(everything())?;
+        (solver, Reason::FewBuckets)
+    } else {
+        match width::span(problem, cost_us) {
+            Span::All(pool) => {
+                let mut solver = solver(0.0, pool.run_us(cost_us), None);
+                solver.choose_each(everything())?;
+                let chosen = problem.policy.choice == Choice::Ledger && problem.policy.width == Width::Auto;
+                (solver, if chosen { Reason::AllZones } else { Reason::Policy })
+            }
+            Span::Zone { zone, pool, busy } => {
+                let mut solver = solver(thrifty_us, pool.run_us(cost_us), None);
+                let outsiders = solver.keep_to(zone)?;
+                (solver, Reason::OneZone { zone, busy, outsiders })
+            }
+        }
+    };
+    Ok(Solution { instances: solver.tally.instances(), reason })
+}
+
+struct Solver<'a> {
+    problem: &'a Problem<'a>,
+    map: &'a BucketMap,
+    /// Only for a few buckets: such queries are the ones that keep a guest's copy fresh.
+    extra: Option<&'a BTreeMap<Bucket, Vec<WorkerId>>>,
+    tally: Tally<'a>,
+    knife: Knife<'a>,
+    mean_us: f32,
+}
+
+impl Solver<'_> {
+    /// Gives each bucket to its holder in `zone`, and chooses only where that will not do. Returns how many
+    /// workers of other zones it brought in.
+    fn keep_to(&mut self, zone: Zone) -> Result<usize, Unplaceable> {
+        let problem = self.problem;
+        let inside = |worker: WorkerId| problem.workers[worker.index()].zone == zone;
+        let seat = |worker| {
+            (inside(worker) && problem.health(worker) == Health::Up).then(|| self.tally.seat(worker))
+        };
+        let seats: Vec<Option<Seat>> = problem.everyone().map(seat).collect();
+        let spares_us = self.knife.spares_us();
+        let mut open = Vec::new();
+        for (position, work) in problem.work.iter().enumerate() {
+            let mut holders =
+                self.map.holders(work.unit).iter().filter_map(|holder| *seats.get(holder.index())?);
+            match (holders.next(), holders.next()) {
+                (Some(seat), None) if work.cost_us <= spares_us => self.tally.give(position, seat),
+                _ => open.push(position),
+            }
+        }
+        let overloaded = self.overloaded();
+        if !overloaded.is_empty() {
+            open.extend(self.tally.take_back(&overloaded));
+        }
+        self.choose_each(open)?;
+        Ok(self
+            .tally
+            .accounts()
+            .iter()
+            .filter(|account| account.parts > 0 && !inside(account.worker))
+            .count())
+    }
+
+    /// The few workers that would finish long after the others, because of their backlog, speed or share.
+    fn overloaded(&self) -> Vec<Seat> {
+        let used = self.tally.accounts().iter().enumerate().filter(|(_, account)| account.parts > 0);
+        let mut finishes: Vec<(f32, Seat)> =
+            used.map(|(seat, account)| (account.finish_us(), seat)).collect();
+        finishes.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        let Some(last) = finishes.len().checked_sub(1) else { return Vec::new() };
+        let (middle_us, upper_us) = (finishes[last / 2].0, finishes[last * 3 / 4].0);
+        // Where loads scatter widely, being late is no news.
+        let usual_us = (OVERLOAD * middle_us).max(middle_us + 4.0 * (upper_us - middle_us));
+        let limit_us = usual_us + PAYBACK * self.problem.fixed_cost_us;
+        let latest = finishes.iter().rev().take(1 + last / RELIEVED_ONE_IN);
+        latest.filter(|(finish_us, _)| *finish_us > limit_us).map(|(_, seat)| *seat).collect()
+    }
+
+    fn choose_each(&mut self, mut positions: Vec<usize>) -> Result<(), Unplaceable> {
+        let large_us = self.knife.spares_us().min(1.5 * self.mean_us);
+        let large = largest_first(self.problem, &mut positions, large_us);
+        for (rank, position) in positions.into_iter().enumerate() {
+            if rank >= large || !self.cut(position, rank) {
+                self.choose(position)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn choose(&mut self, position: usize) -> Result<(), Unplaceable> {
+        let work = &self.problem.work[position];
+        let holders = self.map.holders(work.unit);
+        let salt = u64::from(work.unit);
+        let seat = match self.extra {
+            None => self.tally.best(holders.iter().map(|holder| (*holder, 0.0)), work.cost_us, salt),
+            Some(_) => {
+                // Where loads are close, a bucket keeps going to one holder, whose cache is then warm.
+                let warm = holders[mix(salt) as usize % holders.len()];
+                let cold_us = self.problem.fixed_cost_us / 2.0;
+                let candidates = self.copies(work.unit).into_iter();
+                let candidates =
+                    candidates.map(|worker| (worker, if worker == warm { 0.0 } else { cold_us }));
+                self.tally.best(candidates, work.cost_us, salt)
+            }
+        };
+        self.tally.give(position, seat.ok_or(Unplaceable { unit: Some(work.unit) })?);
+        Ok(())
+    }
+
+    /// Places the work in pieces, if it is worth cutting.
+    fn cut(&mut self, position: usize, rank: usize) -> bool {
+        let problem = self.problem;
+        let work = &problem.work[position];
+        if work.cost_us <= self.knife.spares_us() {
+            return false;
+        }
+        let mut copies = self.copies(work.unit);
+        copies.retain(|worker| problem.health(*worker) == Health::Up);
+        let views = copies.iter().map(|worker| &problem.workers[worker.index()]);
+        let Some(wait_us) = views.clone().map(|view| view.wait_us()).reduce(f32::min) else { return false };
+        let cores = views.map(|view| view.cores).sum();
+        let Some(pieces) = self.knife.cut(work, rank, cores, wait_us) else { return false };
+        let guests = self.knife.guests(work.unit, pieces.guests, &copies);
+        for piece in pieces.iter() {
+            let at_home = copies.iter().map(|worker| (*worker, 0.0));
+            let candidates = at_home.chain(guests.iter().map(|guest| (*guest, pieces.each_us / 4.0)));
+            let salt = u64::from(piece.index) << 32 | u64::from(work.unit);
+            let seat = self.tally.best(candidates, pieces.each_us, salt).expect("a holder is up");
+            self.tally.give_piece(piece, pieces.each_us, seat);
+        }
+        true
+    }
+
+    /// The holders, and the bucket's guests for as long as a holder is there to bring them up to date.
+    fn copies(&self, bucket: Bucket) -> SmallVec<[WorkerId; 8]> {
+        let mut copies = SmallVec::from_slice(self.map.holders(bucket));
+        if let Some(guests) = self.extra.and_then(|extra| extra.get(&bucket))
+            && copies.iter().any(|holder| self.problem.health(*holder) == Health::Up)
+        {
+            copies.extend_from_slice(guests);
+        }
+        copies
+    }
+}
