@@ -1,0 +1,317 @@
+//! One coordinator's handle on the catalog.
+
+use std::net::SocketAddr;
+use std::ops::Deref;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use berth_plan::{Code, Error, Result, Version};
+use tokio::sync::{Mutex, mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+use crate::holds::Holds;
+use crate::log::Log;
+use crate::sessions::{self, BEAT_EVERY, Session};
+use crate::store::{self, Embedded, Etcd, Store, Transaction, Write};
+use crate::{Change, EtcdConfig, Hold, Presence, Roll, SessionId, Snapshot};
+
+const READERS_MAX: usize = 4096;
+const READ_WAIT_MAX: Duration = Duration::from_secs(5);
+const CONFIRMATION_WAIT_MAX: Duration = Duration::from_secs(12);
+const CHANGE_TRIES: u32 = 100;
+/// A coordinator that starts replays this many at most, and the store keeps twice as many.
+const ENTRIES_BETWEEN_CHECKPOINTS: u64 = 1000;
+
+/// Cheap to clone. Its background work stops with the last clone.
+#[derive(Clone)]
+pub struct Catalog {
+    shared: Arc<Shared>,
+    readers: mpsc::Sender<oneshot::Sender<Result<()>>>,
+    _tasks: Arc<JoinSet<()>>,
+}
+
+struct Shared {
+    log: Log,
+    id: SessionId,
+    /// Locked for the whole of a beat.
+    session: Mutex<Session>,
+    roll: ArcSwap<Roll>,
+    pins: Holds,
+    loads: Holds,
+    trust: watch::Sender<Trust>,
+}
+
+/// A version that stays readable on the workers until this is dropped.
+pub struct Pinned {
+    snapshot: Arc<Snapshot>,
+    _hold: Hold,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Swap {
+    Won(Version),
+    /// Another change took that place in the log.
+    Lost,
+}
+
+/// Whether the log is known to be no older than what the workers remember of it.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Trust {
+    Confirmed,
+    /// Pins and changes wait for a while.
+    Unconfirmed,
+    /// Pins and changes fail.
+    Refused(Error),
+}
+
+impl Catalog {
+    pub async fn embedded(dir: &Path) -> Result<Catalog> {
+        let store = Embedded::new(dir);
+        // Whoever had the file open before is gone.
+        store.transact(Transaction::writing(vec![Write::Delete(sessions::read_all().keys)])).await?;
+        Catalog::open(Box::new(store)).await
+    }
+
+    pub async fn etcd(config: EtcdConfig) -> Result<Catalog> {
+        Catalog::open(Box::new(Etcd::new(&config).await?)).await
+    }
+
+    pub(crate) async fn open(store: Box<dyn Store>) -> Result<Catalog> {
+        let id = SessionId(rand::random());
+        let session =
+            Session { id, beat: 0, oldest_pin: Version(0), oldest_load: Version(0), presence: None };
+        let shared = Arc::new(Shared {
+            log: Log::open(store).await?,
+            id,
+            session: Mutex::new(session),
+            roll: ArcSwap::default(),
+            pins: Holds::default(),
+            loads: Holds::default(),
+            trust: watch::Sender::new(Trust::Confirmed),
+        });
+        // Before the first pin, so that any floor that overlooks this session is below its pins.
+        shared.beat().await?;
+        let (readers, queue) = mpsc::channel(READERS_MAX);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(shared.clone().serve_readers(queue));
+        tasks.spawn(shared.clone().keep_beating());
+        Ok(Catalog { shared, readers, _tasks: Arc::new(tasks) })
+    }
+
+    /// The newest version seen here, which is about half a second old at most while the store answers.
+    pub fn cached(&self) -> Arc<Snapshot> {
+        self.shared.log.cached()
+    }
+
+    /// A version with every change that was appended before the call. Concurrent callers share one read.
+    pub async fn latest(&self) -> Result<Arc<Snapshot>> {
+        if !self.is_embedded() {
+            let (reader, outcome) = oneshot::channel();
+            let read = async {
+                self.readers.send(reader).await.map_err(Error::internal)?;
+                outcome.await.map_err(Error::internal)?
+            };
+            let late = "the catalog is out of reach; a majority of etcd's members must be running";
+            timeout(READ_WAIT_MAX, read).await.map_err(|_| Code::Unavailable.error(late))??;
+        }
+        Ok(self.cached())
+    }
+
+    /// Like [`Catalog::latest`], and the floor stays at or below it for as long as it is held.
+    pub async fn pin(&self) -> Result<Pinned> {
+        self.confirmed().await?;
+        self.latest().await?;
+        let (snapshot, _hold) = self.shared.pins.take(&self.shared.log);
+        Ok(Pinned { snapshot, _hold })
+    }
+
+    /// Says that segments are being staged by the cached bucket maps or later ones. Moves that are planned
+    /// from now on wait for it, since their newcomers would lack those segments.
+    pub fn begin_load(&self) -> Hold {
+        self.shared.loads.take(&self.shared.log).1
+    }
+
+    /// Appends `change` if `version` is still the newest. After [`Swap::Lost`] the cached snapshot is a
+    /// later one. After any error but [`Code::OutcomeUnknown`] it was not appended, and never will be.
+    pub async fn append(&self, version: Version, change: &Change) -> Result<Swap> {
+        self.confirmed().await?;
+        let (shared, change) = (self.shared.clone(), change.clone());
+        // It runs to its end even if the caller leaves, or the cached snapshot could miss what was written.
+        let append = tokio::spawn(async move { shared.log.append(version, &change).await });
+        append.await.map_err(|error| Code::OutcomeUnknown.error(error.to_string()))?
+    }
+
+    /// Appends what `decide` makes of the newest snapshot, asking again whenever another change comes first.
+    pub async fn change(
+        &self,
+        mut decide: impl FnMut(&Snapshot) -> Result<Option<Change>>,
+    ) -> Result<Option<Version>> {
+        self.confirmed().await?;
+        let mut snapshot = self.latest().await?;
+        for tries in 0..CHANGE_TRIES {
+            let Some(change) = decide(&snapshot)? else { return Ok(None) };
+            if let Swap::Won(version) = self.append(snapshot.version, &change).await? {
+                return Ok(Some(version));
+            }
+            if tries % 4 == 3 {
+                sleep(Duration::from_millis(rand::random_range(0..20))).await;
+                self.latest().await?;
+            }
+            snapshot = self.cached();
+        }
+        Err(Code::Busy.error("the catalog is changing too fast for this to get in; try again"))
+    }
+
+    /// Lists this coordinator, in place of any earlier run of it. A failure is made good by a later beat.
+    pub async fn announce(&self, presence: Presence) {
+        let address = presence.address;
+        self.shared.session.lock().await.presence = Some(presence);
+        let roll = self.roll();
+        let is_earlier_run = |session: &&Session| {
+            session.id != self.session() && session.presence.as_ref().is_some_and(|it| it.address == address)
+        };
+        let announced = async {
+            self.shared.end_sessions(roll.all().filter(is_earlier_run).collect()).await?;
+            self.shared.beat().await
+        };
+        if let Err(error) = announced.await {
+            tracing::warn!(%error, "cannot announce this coordinator yet");
+        }
+    }
+
+    /// Those that have been heard from in the last few seconds, by name.
+    pub fn coordinators(&self) -> Vec<Presence> {
+        self.shared.roll.load().coordinators()
+    }
+
+    pub fn roll(&self) -> Arc<Roll> {
+        self.shared.roll.load_full()
+    }
+
+    pub fn session(&self) -> SessionId {
+        self.shared.id
+    }
+
+    pub fn is_embedded(&self) -> bool {
+        self.shared.log.store.is_exclusive()
+    }
+
+    pub fn trust(&self) -> Trust {
+        self.shared.trust.borrow().clone()
+    }
+
+    /// A refusal is final.
+    pub fn set_trust(&self, trust: Trust) {
+        self.shared.trust.send_modify(|current| {
+            if !matches!(current, Trust::Refused(_)) {
+                *current = trust;
+            }
+        });
+    }
+
+    /// Keeps the log short. One coordinator calls it now and then.
+    pub async fn checkpoint(&self) -> Result<()> {
+        self.confirmed().await?;
+        self.shared.log.checkpoint(ENTRIES_BETWEEN_CHECKPOINTS).await
+    }
+
+    /// Has the store forget values that were overwritten before the previous call.
+    pub async fn reclaim(&self) -> Result<()> {
+        self.shared.log.store.reclaim().await
+    }
+
+    async fn confirmed(&self) -> Result<()> {
+        if self.trust() == Trust::Unconfirmed {
+            let mut trust = self.shared.trust.subscribe();
+            let _ = timeout(CONFIRMATION_WAIT_MAX, trust.wait_for(|it| *it != Trust::Unconfirmed)).await;
+        }
+        self.trust().check()
+    }
+}
+
+impl Trust {
+    pub fn check(self) -> Result<()> {
+        match self {
+            Trust::Confirmed => Ok(()),
+            Trust::Unconfirmed => Err(Code::Unavailable.error(
+                "no worker has confirmed yet that this coordinator's catalog is up to date; start the workers",
+            )),
+            Trust::Refused(error) => Err(error),
+        }
+    }
+}
+
+impl Shared {
+    /// Each read answers those who asked before it began.
+    async fn serve_readers(self: Arc<Self>, mut queue: mpsc::Receiver<oneshot::Sender<Result<()>>>) {
+        let mut readers = Vec::new();
+        while queue.recv_many(&mut readers, READERS_MAX).await > 0 {
+            let outcome = self.log.sync().await;
+            for reader in readers.drain(..) {
+                let _ = reader.send(outcome.clone());
+            }
+        }
+    }
+
+    async fn keep_beating(self: Arc<Self>) {
+        let mut was_well = true;
+        loop {
+            sleep(BEAT_EVERY).await;
+            let outcome = self.beat().await;
+            match &outcome {
+                Err(error) if was_well => tracing::warn!(%error, "lost the catalog"),
+                Ok(()) if !was_well => tracing::info!("the catalog is back"),
+                _ => {}
+            }
+            was_well = outcome.is_ok();
+        }
+    }
+
+    async fn beat(&self) -> Result<()> {
+        let mut session = self.session.lock().await;
+        session.beat += 1;
+        session.oldest_pin = self.pins.oldest(&self.log);
+        session.oldest_load = self.loads.oldest(&self.log);
+        let writes = vec![Write::Put(self.id.key(), store::encode(&*session))];
+        let beat = Transaction { guard: None, writes, reads: vec![sessions::read_all()] };
+        let (version, reply) = self.log.sync_with(beat).await?;
+        let roll = Arc::new(self.roll.load().next(version, &reply.concat())?);
+        self.roll.store(roll.clone());
+        self.end_sessions(roll.lapsed().collect()).await
+    }
+
+    /// Spares any that has beaten since it was read.
+    async fn end_sessions(&self, sessions: Vec<&Session>) -> Result<()> {
+        for session in sessions {
+            let key = session.id.key();
+            let writes = vec![Write::Delete(store::only(&key))];
+            let guard = Some((key, Some(store::encode(session))));
+            self.log.store.transact(Transaction { guard, writes, reads: Vec::new() }).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Pinned {
+    pub fn snapshot(&self) -> &Arc<Snapshot> {
+        &self.snapshot
+    }
+}
+
+impl Deref for Pinned {
+    type Target = Snapshot;
+
+    fn deref(&self) -> &Snapshot {
+        &self.snapshot
+    }
+}
+
+/// Where the coordinators are, for a worker that only knows etcd. Some may have stopped lately.
+pub async fn coordinators_in(config: EtcdConfig) -> Result<Vec<SocketAddr>> {
+    let reply = Etcd::new(&config).await?.transact(Transaction::reading(vec![sessions::read_all()])).await?;
+    let roll = Roll::default().next(Version(0), &reply.concat())?;
+    Ok(roll.coordinators().iter().map(|presence| presence.address).collect())
+}

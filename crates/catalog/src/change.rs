@@ -1,0 +1,94 @@
+//! The entries of the log.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use berth_plan::{Bucket, BucketMap, CommitId, GroupId, Table, TableId, Version, WorkerId, WriterId};
+use serde::{Deserialize, Serialize};
+
+use crate::{ColumnSummary, Incoming, SessionId, Ticket, Turn};
+
+/// Stored by position: add new variants at the end.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// The table takes the next table id, and a new group the next group id.
+    CreateTable {
+        table: Table,
+        group: Option<NewGroup>,
+    },
+    DropTable(TableId),
+    Commit(Arc<Commit>),
+    /// Adds workers, or records where known ones now are and takes back those that were given up for lost.
+    Join(Vec<Joiner>),
+    /// Their buckets are to move away. Workers that are `dismissed` do not come back by checking in.
+    Drain {
+        workers: Vec<WorkerId>,
+        dismissed: bool,
+    },
+    /// Draining workers that no query can need any more.
+    Remove(Vec<WorkerId>),
+    /// Replaces a group's pending moves, which tells the newcomers to fetch and keep those buckets.
+    PlanMoves {
+        group: GroupId,
+        incoming: Vec<Incoming>,
+    },
+    /// The newcomers of these buckets hold the latest commit of every table in the group, and now vote.
+    FinishMoves {
+        group: GroupId,
+        buckets: Vec<Bucket>,
+        ticket: Ticket,
+    },
+    /// Takes the next writer id.
+    RegisterWriter(SessionId),
+    /// Aborts the writer's commits below this sequence number, unless they have already won.
+    Fence {
+        writer: WriterId,
+        lowest_open: u64,
+    },
+    /// Aborts all that these writers have not yet committed.
+    RetireWriters(Vec<WriterId>),
+    TakeTurn(Turn),
+    /// No query reads a version before this one, and none will.
+    Floor(Version),
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct NewGroup {
+    pub name: Option<String>,
+    pub replicas_wanted: usize,
+    pub map: BucketMap,
+}
+
+/// Names no parents: they are the heads at the version that it is appended to.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    pub id: CommitId,
+    /// Moves the writer's fence too, which saves a change of its own.
+    pub lowest_open: u64,
+    pub tables: Vec<TableDelta>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct TableDelta {
+    pub table: TableId,
+    /// Ascending.
+    pub buckets: Vec<BucketDelta>,
+    pub columns: Vec<ColumnSummary>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketDelta {
+    pub bucket: Bucket,
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Joiner {
+    pub name: String,
+    pub zone: String,
+    pub address: SocketAddr,
+    pub cores: u32,
+    /// Its disk is empty. That is how a dismissed worker's name is put to use again.
+    pub is_new: bool,
+}

@@ -1,0 +1,273 @@
+//! How each change makes the next snapshot, and when it may not. Every coordinator runs this over the
+//! same log, so it uses no clock and no chance.
+
+use std::sync::Arc;
+
+use berth_plan::{
+    Bucket, BucketMap, BucketState, Code, ColumnStats, GroupId, Head, Result, Table, TableId, TableState,
+    Version, WorkerId, Zone,
+};
+
+use crate::snapshot::Retained;
+use crate::{
+    Change, ColumnSummary, Commit, Group, Incoming, Joiner, Member, MemberState, NewGroup, Registration,
+    Snapshot, Ticket,
+};
+
+fn require(holds: bool, otherwise: &str) -> Result<()> {
+    if holds { Ok(()) } else { Err(conflict(otherwise)) }
+}
+
+fn conflict(reason: &str) -> berth_plan::Error {
+    Code::Conflict.error(format!("the catalog refused a change: {reason}"))
+}
+
+impl Snapshot {
+    /// The next version, or why `change` cannot follow this one.
+    pub fn then(&self, change: &Change) -> Result<Snapshot> {
+        self.clone().into_next(change)
+    }
+
+    pub(crate) fn into_next(mut self, change: &Change) -> Result<Snapshot> {
+        self.version.0 += 1;
+        match change {
+            Change::CreateTable { table, group } => self.create_table(table, group.as_ref())?,
+            Change::DropTable(table) => self.drop_table(*table)?,
+            Change::Commit(commit) => self.commit(commit)?,
+            Change::Join(joiners) => joiners.iter().for_each(|joiner| self.join(joiner)),
+            Change::Drain { workers, dismissed } => self.drain(workers, *dismissed)?,
+            Change::Remove(workers) => self.remove(workers)?,
+            Change::PlanMoves { group, incoming } => self.plan_moves(*group, incoming)?,
+            Change::FinishMoves { group, buckets, ticket } => self.finish_moves(*group, buckets, *ticket)?,
+            Change::RegisterWriter(session) => {
+                let registration = Registration { session: *session, since: self.version, lowest_open: 0 };
+                self.writers.insert(self.next_writer, registration);
+                self.next_writer.0 += 1;
+            }
+            Change::Fence { writer, lowest_open } => {
+                let writer = self.writers.get_mut(writer).ok_or_else(|| conflict("no such writer"))?;
+                writer.lowest_open = writer.lowest_open.max(*lowest_open);
+            }
+            Change::RetireWriters(writers) => self.writers.retain(|writer, _| !writers.contains(writer)),
+            Change::TakeTurn(turn) => self.turns.push((self.version, turn.clone())),
+            Change::Floor(floor) => self.raise_floor(*floor)?,
+        }
+        Ok(self)
+    }
+
+    fn create_table(&mut self, table: &Table, group: Option<&NewGroup>) -> Result<()> {
+        require(table.id == self.next_table, "the table's id is not the next one")?;
+        require(!self.tables.contains_key(&table.name), "the table's name is taken")?;
+        if let Some(NewGroup { name, replicas_wanted, map }) = group.cloned() {
+            require(table.group == self.next_group, "the group's id is not the next one")?;
+            let is_taken = name.is_some() && self.groups.values().any(|group| group.name == name);
+            require(!is_taken, "the group's name is taken")?;
+            let group = Group { name, map, replicas_wanted, incoming: Vec::new(), former: Vec::new() };
+            require(group.copies().all(|(_, worker)| self.is_active(worker)), "a holder is not active")?;
+            self.groups.insert(table.group, Arc::new(group));
+            self.next_group.0 += 1;
+        }
+        let buckets = self.group(table.group)?.map.buckets();
+        require(buckets == table.buckets(), "the table and its group differ in buckets")?;
+        let state = TableState {
+            table: Arc::new(table.clone()),
+            buckets: vec![BucketState::default(); buckets as usize],
+            rows: 0,
+            bytes: 0,
+            columns: vec![ColumnStats::default(); table.columns.len()],
+        };
+        let retained = Retained {
+            name: table.name.clone(),
+            floor_heads: Arc::new(vec![Head::EMPTY; buckets as usize]),
+            columns: Arc::new(vec![ColumnSummary::default(); table.columns.len()]),
+            dropped: None,
+        };
+        self.tables.insert(table.name.clone(), Arc::new(state));
+        self.retained.insert(table.id, retained);
+        self.next_table.0 += 1;
+        Ok(())
+    }
+
+    fn drop_table(&mut self, id: TableId) -> Result<()> {
+        let state = self.table(id).ok_or_else(|| conflict("no such table"))?.clone();
+        self.tables.remove(&state.table.name);
+        if self.tables_in(state.table.group).next().is_none() {
+            let group = self.group_mut(state.table.group)?;
+            group.name = None;
+            group.incoming.clear();
+        }
+        self.retained.get_mut(&id).expect("a live table is retained").dropped = Some((self.version, state));
+        Ok(())
+    }
+
+    fn commit(&mut self, commit: &Arc<Commit>) -> Result<()> {
+        require(self.may_still_win(commit.id), "the commit was aborted")?;
+        let tables: Vec<TableId> = commit.tables.iter().map(|delta| delta.table).collect();
+        require(tables.is_sorted_by(|a, b| a < b), "the commit's tables are out of order")?;
+        for delta in &commit.tables {
+            require(self.table(delta.table).is_some(), "no such table")?;
+            require(delta.buckets.is_sorted_by(|a, b| a.bucket < b.bucket), "buckets are out of order")?;
+            let retained = self.retained.get_mut(&delta.table).expect("a live table is retained");
+            let state = Arc::make_mut(self.tables.get_mut(&retained.name).expect("it was just found"));
+            for added in &delta.buckets {
+                let bucket =
+                    state.buckets.get_mut(added.bucket as usize).ok_or_else(|| conflict("no such bucket"))?;
+                bucket.head = bucket.head.then(commit.id);
+                bucket.rows += added.rows;
+                bucket.bytes += added.bytes;
+                state.rows += added.rows;
+                state.bytes += added.bytes;
+            }
+            let columns = Arc::make_mut(&mut retained.columns);
+            columns.iter_mut().zip(&delta.columns).for_each(|(all, added)| all.merge(added));
+            state.columns = columns.iter().map(|column| column.stats(state.rows)).collect();
+        }
+        let writer = self.writers.get_mut(&commit.id.writer).expect("it could still win");
+        writer.lowest_open = writer.lowest_open.max(commit.lowest_open);
+        self.recent.push_back((self.version, commit.clone()));
+        self.end_turn(commit.id.into(), &tables);
+        Ok(())
+    }
+
+    /// Those that were ahead for the same tables have been passed over, and queue again if they live.
+    fn end_turn(&mut self, ticket: Ticket, tables: &[TableId]) {
+        let mut is_ahead = true;
+        self.turns.retain(|(_, turn)| {
+            is_ahead &= turn.ticket != ticket;
+            turn.ticket != ticket && !(is_ahead && turn.touches(tables))
+        });
+    }
+
+    fn join(&mut self, joiner: &Joiner) {
+        let same_zone = self.workers.iter().find(|member| member.zone_name == joiner.zone);
+        let new_zone = || Zone(self.workers.iter().map(|member| member.zone.0 + 1).max().unwrap_or(0));
+        let mut joined = Member {
+            name: joiner.name.clone(),
+            zone: same_zone.map_or_else(new_zone, |member| member.zone),
+            zone_name: joiner.zone.clone(),
+            address: joiner.address,
+            cores: joiner.cores,
+            state: MemberState::Active,
+            dismissed: false,
+        };
+        let workers = Arc::make_mut(&mut self.workers);
+        let Some(known) = workers.iter_mut().find(|member| member.name == joiner.name) else {
+            return workers.push(joined);
+        };
+        if known.stays_out(joiner) {
+            (joined.state, joined.dismissed) = (known.state, true);
+        }
+        *known = joined;
+    }
+
+    fn drain(&mut self, workers: &[WorkerId], dismissed: bool) -> Result<()> {
+        for &worker in workers {
+            let member = self.member_mut(worker)?;
+            member.dismissed |= dismissed;
+            if member.state == MemberState::Active {
+                member.state = MemberState::Draining;
+            }
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, workers: &[WorkerId]) -> Result<()> {
+        let holds_none = |group: &Arc<Group>| group.copies().all(|(_, worker)| !workers.contains(&worker));
+        require(self.groups.values().all(holds_none), "the worker still holds buckets")?;
+        for &worker in workers {
+            let member = self.member_mut(worker)?;
+            require(member.state == MemberState::Draining, "the worker is not draining")?;
+            member.state = MemberState::Removed;
+        }
+        Ok(())
+    }
+
+    fn plan_moves(&mut self, id: GroupId, incoming: &[Incoming]) -> Result<()> {
+        let map = &self.group(id)?.map;
+        require(incoming.is_sorted_by(|a, b| a.bucket < b.bucket), "moves are out of order")?;
+        let additions = incoming.iter().filter(|incoming| incoming.from.is_none()).count();
+        require([0, map.buckets() as usize].contains(&additions), "only some buckets gain a replica")?;
+        for &Incoming { bucket, from, to, .. } in incoming {
+            require(bucket < map.buckets(), "no such bucket")?;
+            let holders = map.holders(bucket);
+            require(from.is_none_or(|from| holders.contains(&from)), "a move is from no holder")?;
+            require(!holders.contains(&to) && self.is_active(to), "a move is to an unfit worker")?;
+        }
+        self.group_mut(id)?.incoming = incoming.to_vec();
+        Ok(())
+    }
+
+    fn finish_moves(&mut self, id: GroupId, buckets: &[Bucket], ticket: Ticket) -> Result<()> {
+        let version = self.version;
+        let group = self.group_mut(id)?;
+        require(buckets.is_sorted(), "moves are out of order")?;
+        let is_finished = |incoming: &mut Incoming| buckets.binary_search(&incoming.bucket).is_ok();
+        let finished: Vec<Incoming> = group.incoming.extract_if(.., is_finished).collect();
+        require(finished.len() == buckets.len(), "a move was never planned")?;
+        if finished.iter().any(|incoming| incoming.from.is_none()) {
+            require(group.incoming.is_empty(), "only some buckets gain a replica")?;
+            let widened = |new: &Incoming| group.map.holders(new.bucket).iter().copied().chain([new.to]);
+            group.map = BucketMap::new(group.map.replicas() + 1, finished.iter().flat_map(widened).collect());
+        }
+        for Incoming { bucket, from, to, .. } in finished {
+            if let Some(holder) = group.map.holders_mut(bucket).iter_mut().find(|held| Some(**held) == from) {
+                group.former.push((version, bucket, std::mem::replace(holder, to)));
+            }
+        }
+        self.end_turn(ticket, &[]);
+        Ok(())
+    }
+
+    fn raise_floor(&mut self, floor: Version) -> Result<()> {
+        require(self.floor <= floor && floor < self.version, "the floor is out of range")?;
+        self.floor = floor;
+        while let Some((_, commit)) = self.recent.pop_front_if(|(at, _)| *at <= floor) {
+            for delta in &commit.tables {
+                let retained = self.retained.get_mut(&delta.table).expect("a drop follows its commits");
+                let heads = Arc::make_mut(&mut retained.floor_heads);
+                for added in &delta.buckets {
+                    let head = &mut heads[added.bucket as usize];
+                    *head = head.then(commit.id);
+                }
+            }
+        }
+        self.retained.retain(|_, table| table.dropped.as_ref().is_none_or(|(at, _)| *at > floor));
+        let used: Vec<GroupId> = self.retained_tables().map(|(state, _)| state.table.group).collect();
+        self.groups.retain(|id, _| used.contains(id));
+        for group in self.groups.values_mut() {
+            if group.former.first().is_some_and(|(at, ..)| *at <= floor) {
+                Arc::make_mut(group).former.retain(|(at, ..)| *at > floor);
+            }
+        }
+        self.turns.retain(|(at, _)| *at > floor);
+        Ok(())
+    }
+
+    fn is_active(&self, worker: WorkerId) -> bool {
+        self.workers.get(worker.index()).is_some_and(|member| member.state == MemberState::Active)
+    }
+
+    fn member_mut(&mut self, worker: WorkerId) -> Result<&mut Member> {
+        Arc::make_mut(&mut self.workers).get_mut(worker.index()).ok_or_else(|| conflict("no such worker"))
+    }
+
+    fn group(&self, id: GroupId) -> Result<&Arc<Group>> {
+        self.groups.get(&id).ok_or_else(|| conflict("no such group"))
+    }
+
+    fn group_mut(&mut self, id: GroupId) -> Result<&mut Group> {
+        self.groups.get_mut(&id).map(Arc::make_mut).ok_or_else(|| conflict("no such group"))
+    }
+}
+
+impl Member {
+    /// Whether joining again would leave the record as it is.
+    pub fn describes(&self, joiner: &Joiner) -> bool {
+        (&self.zone_name, self.address, self.cores) == (&joiner.zone, joiner.address, joiner.cores)
+            && (self.state == MemberState::Active || self.stays_out(joiner))
+    }
+
+    fn stays_out(&self, joiner: &Joiner) -> bool {
+        self.dismissed && !(joiner.is_new && self.state == MemberState::Removed)
+    }
+}

@@ -1,0 +1,273 @@
+//! The log in a store, and this process's fold of it.
+//!
+//! | Key | Value |
+//! |---|---|
+//! | `tip` | the newest version; every append swaps it |
+//! | `log/VERSION` | the change that made that version |
+//! | `checkpoint` | a snapshot, from which the log that remains can be folded |
+//! | `chunk/VERSION/NONCE/N` | parts of a change or a snapshot that is too large for one request |
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use berth_plan::{ClusterId, Code, Error, Result, Version};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::store::{Read, Reply, Store, Transaction, Write, decode, encode};
+use crate::{Change, Snapshot, Swap};
+
+const TIP: &str = "tip";
+const CHECKPOINT: &str = "checkpoint";
+/// etcd takes 1.5 MiB in a request, and stalls its other clients while it does.
+const CHUNK_BYTES: usize = 512 << 10;
+const ENTRIES_PER_READ: usize = 128;
+/// A swap whose outcome is in doubt is repeated, since the reply then shows who won.
+const SWAP_TRIES: usize = 3;
+
+/// The nonce tells apart two changes that were proposed for one version, and so two histories as well.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Position {
+    version: Version,
+    nonce: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    position: Position,
+    /// Of the version that a change follows, or that a checkpoint is of.
+    previous_nonce: u64,
+    body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Body {
+    Inline(Vec<u8>),
+    Chunks(usize),
+}
+
+#[derive(Default)]
+struct Folded {
+    position: Position,
+    snapshot: Arc<Snapshot>,
+}
+
+pub(crate) struct Log {
+    pub store: Box<dyn Store>,
+    newest: ArcSwap<Folded>,
+}
+
+impl Log {
+    /// Starts a new cluster if the store is empty.
+    pub async fn open(store: Box<dyn Store>) -> Result<Log> {
+        let position = Position { version: Version(0), nonce: rand::random() };
+        let body = Body::Inline(encode(&Snapshot::empty(ClusterId(rand::random()))));
+        let writes = vec![
+            Write::Put(TIP.into(), encode(&position)),
+            Write::Put(CHECKPOINT.into(), encode(&Record { position, previous_nonce: position.nonce, body })),
+        ];
+        store.transact(Transaction { guard: Some((TIP.into(), None)), writes, reads: Vec::new() }).await?;
+        let log = Log { store, newest: ArcSwap::default() };
+        log.newest.store(log.load_checkpoint().await?);
+        log.sync().await?;
+        Ok(log)
+    }
+
+    pub fn cached(&self) -> Arc<Snapshot> {
+        self.newest.load().snapshot.clone()
+    }
+
+    /// Afterwards the cached snapshot has every change that was appended before the call.
+    pub async fn sync(&self) -> Result<()> {
+        self.sync_with(Transaction::default()).await.map(drop)
+    }
+
+    /// Syncs within another transaction, and says which version that one saw.
+    pub async fn sync_with(&self, mut transaction: Transaction) -> Result<(Version, Reply)> {
+        let base = self.newest.load_full();
+        transaction.reads.extend(news_after(base.position.version));
+        let mut reply = self.store.transact(transaction).await?;
+        let news = News::take_from(&mut reply)?;
+        let version = news.tip.version;
+        self.catch_up(base, news).await?;
+        Ok((version, reply))
+    }
+
+    /// Appends `change` if `version` is still the newest. Either way the cached snapshot moves on.
+    pub async fn append(&self, version: Version, change: &Change) -> Result<Swap> {
+        let base = self.newest.load_full();
+        if base.position.version != version {
+            return Ok(Swap::Lost);
+        }
+        let snapshot = Arc::new(base.snapshot.then(change)?);
+        let position = Position { version: snapshot.version, nonce: rand::random() };
+        let body = self.store_body(position, encode(change)).await?;
+        let record = Record { position, previous_nonce: base.position.nonce, body };
+        let swap = Transaction {
+            guard: Some((TIP.into(), Some(encode(&base.position)))),
+            writes: vec![
+                Write::Put(TIP.into(), encode(&position)),
+                Write::Put(entry_key(position.version), encode(&record)),
+            ],
+            reads: news_after(version).into(),
+        };
+        let mut reply = self.store.transact(swap.clone()).await;
+        for _ in 1..SWAP_TRIES {
+            if reply.is_err() {
+                reply = self.store.transact(swap.clone()).await;
+            }
+        }
+        let news = reply.and_then(|mut reply| News::take_from(&mut reply)).map_err(outcome_unknown)?;
+        match news.records.first().map(|record| record.position) {
+            Some(winner) if winner == position => {
+                self.publish(&Arc::new(Folded { position, snapshot }));
+                Ok(Swap::Won(position.version))
+            }
+            Some(winner) if winner.version == position.version => {
+                self.catch_up(base, news).await.map(|()| Swap::Lost)
+            }
+            Some(_) => Err(outcome_unknown("its place in the log has been trimmed since")),
+            None => Err(rewritten()),
+        }
+    }
+
+    /// Writes a checkpoint if the last is `entries` old, and trims up to that last one. Whoever is still
+    /// reading it, or is a little behind, finds all that it needs.
+    pub async fn checkpoint(&self, entries: u64) -> Result<()> {
+        let newest = self.newest.load_full();
+        let stored = self.read_one(CHECKPOINT).await?;
+        let last = decode::<Record>(&stored)?.position.version;
+        if newest.position.version.0 < last.0 + entries {
+            return Ok(());
+        }
+        // Under a nonce of its own, since the change that made this version may have chunks too.
+        let position = Position { nonce: rand::random(), ..newest.position };
+        let body = self.store_body(position, encode(&newest.snapshot)).await?;
+        let record = Record { position, previous_nonce: newest.position.nonce, body };
+        let writes = vec![
+            Write::Put(CHECKPOINT.into(), encode(&record)),
+            Write::Delete(entry_key(Version(0))..entry_key(last)),
+            Write::Delete(chunks_key(Version(0))..chunks_key(last)),
+        ];
+        let guard = Some((CHECKPOINT.into(), Some(stored)));
+        self.store.transact(Transaction { guard, writes, reads: Vec::new() }).await.map(drop)
+    }
+
+    async fn catch_up(&self, mut folded: Arc<Folded>, mut news: News) -> Result<()> {
+        let tip = news.tip;
+        loop {
+            let next = Version(folded.position.version.0 + 1);
+            folded = match news.records.first() {
+                None if folded.position == news.tip => return Ok(()),
+                None => return Err(rewritten()),
+                Some(first) if first.position.version == next => self.fold(&folded, &news.records).await?,
+                Some(_) => self.load_checkpoint().await?,
+            };
+            if folded.snapshot.cluster != self.cached().cluster {
+                return Err(rewritten());
+            }
+            self.publish(&folded);
+            if folded.position.version >= tip.version {
+                return Ok(());
+            }
+            let reads = news_after(folded.position.version).into();
+            news = News::take_from(&mut self.store.transact(Transaction::reading(reads)).await?)?;
+        }
+    }
+
+    async fn fold(&self, base: &Folded, records: &[Record]) -> Result<Arc<Folded>> {
+        let (mut position, mut snapshot) = (base.position, Snapshot::clone(&base.snapshot));
+        for record in records {
+            if record.previous_nonce != position.nonce {
+                return Err(rewritten());
+            }
+            snapshot = snapshot.into_next(&self.load_body(record).await?).map_err(Error::internal)?;
+            position = record.position;
+        }
+        Ok(Arc::new(Folded { position, snapshot: Arc::new(snapshot) }))
+    }
+
+    fn publish(&self, folded: &Arc<Folded>) {
+        let is_news = |newest: &Folded| folded.position.version > newest.position.version;
+        self.newest.rcu(|newest| if is_news(newest) { folded.clone() } else { newest.clone() });
+    }
+
+    async fn load_checkpoint(&self) -> Result<Arc<Folded>> {
+        let record: Record = decode(&self.read_one(CHECKPOINT).await?)?;
+        let position = Position { nonce: record.previous_nonce, ..record.position };
+        Ok(Arc::new(Folded { position, snapshot: self.load_body(&record).await? }))
+    }
+
+    async fn store_body(&self, position: Position, bytes: Vec<u8>) -> Result<Body> {
+        if bytes.len() <= CHUNK_BYTES {
+            return Ok(Body::Inline(bytes));
+        }
+        for (index, chunk) in bytes.chunks(CHUNK_BYTES).enumerate() {
+            let write = Write::Put(chunk_key(position, index), chunk.to_vec());
+            self.store.transact(Transaction::writing(vec![write])).await?;
+        }
+        Ok(Body::Chunks(bytes.len().div_ceil(CHUNK_BYTES)))
+    }
+
+    async fn load_body<T: DeserializeOwned>(&self, record: &Record) -> Result<T> {
+        let chunks = match &record.body {
+            Body::Inline(bytes) => return decode(bytes),
+            Body::Chunks(chunks) => *chunks,
+        };
+        let mut bytes = Vec::new();
+        for index in 0..chunks {
+            bytes.extend(self.read_one(&chunk_key(record.position, index)).await?);
+        }
+        decode(&bytes)
+    }
+
+    async fn read_one(&self, key: &str) -> Result<Vec<u8>> {
+        let reply = self.store.transact(Transaction::reading(vec![Read::one(key)])).await?;
+        let missing = || Code::Unavailable.error(format!("the catalog no longer has {key}; try again"));
+        reply.into_iter().flatten().next().ok_or_else(missing)
+    }
+}
+
+/// The tip, and the first of the entries after some version.
+struct News {
+    tip: Position,
+    records: Vec<Record>,
+}
+
+impl News {
+    /// From the end of a reply to [`news_after`].
+    fn take_from(reply: &mut Reply) -> Result<News> {
+        let entries = reply.pop().unwrap_or_default();
+        let tip = decode(reply.pop().unwrap_or_default().first().ok_or_else(rewritten)?)?;
+        Ok(News { tip, records: entries.iter().map(|entry| decode(entry)).collect::<Result<_>>()? })
+    }
+}
+
+fn news_after(version: Version) -> [Read; 2] {
+    let keys = entry_key(Version(version.0 + 1))..entry_key(Version(u64::MAX));
+    [Read::one(TIP), Read { keys, limit: ENTRIES_PER_READ }]
+}
+
+fn entry_key(version: Version) -> String {
+    format!("log/{:020}", version.0)
+}
+
+fn chunks_key(version: Version) -> String {
+    format!("chunk/{:020}", version.0)
+}
+
+fn chunk_key(position: Position, index: usize) -> String {
+    format!("{}/{:016x}/{index}", chunks_key(position.version), position.nonce)
+}
+
+fn rewritten() -> Error {
+    Code::Unavailable.error(
+        "the catalog no longer has changes that this coordinator read from it, so it was wiped or restored \
+         from an old copy; put its newest data back",
+    )
+}
+
+fn outcome_unknown(cause: impl std::fmt::Display) -> Error {
+    Code::OutcomeUnknown
+        .error(format!("it is unknown whether this took effect, so check before repeating it: {cause}"))
+}

@@ -1,0 +1,175 @@
+//! The cluster as of one version. Its large parts are shared with the versions before and after.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use berth_plan::{
+    Bucket, BucketMap, ClusterId, CommitId, GroupId, Head, TableId, TableState, Version, WorkerId, WriterId,
+    Zone,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{ColumnSummary, Commit, SessionId, Turn};
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub cluster: ClusterId,
+    pub version: Version,
+    /// No query reads a version before this one, and none will.
+    pub floor: Version,
+    pub tables: BTreeMap<String, Arc<TableState>>,
+    /// Those of dropped tables too, until the floor has passed the drop.
+    pub groups: BTreeMap<GroupId, Arc<Group>>,
+    /// By [`WorkerId`].
+    pub workers: Arc<Vec<Member>>,
+    pub writers: BTreeMap<WriterId, Registration>,
+    pub next_table: TableId,
+    pub next_group: GroupId,
+    pub next_writer: WriterId,
+    pub(crate) retained: BTreeMap<TableId, Retained>,
+    /// The commits after the floor, oldest first.
+    pub(crate) recent: VecDeque<(Version, Arc<Commit>)>,
+    pub(crate) turns: Vec<(Version, Turn)>,
+}
+
+/// A table that exists at some version from the floor on.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Retained {
+    pub name: String,
+    pub floor_heads: Arc<Vec<Head>>,
+    pub columns: Arc<Vec<ColumnSummary>>,
+    /// When it was dropped, and what it held then.
+    pub dropped: Option<(Version, Arc<TableState>)>,
+}
+
+/// Tables whose buckets lie, and move, together.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    /// What `colocate_with` calls it. Only while it has a table.
+    pub name: Option<String>,
+    pub map: BucketMap,
+    /// More than the map has, while there are too few workers.
+    pub replicas_wanted: usize,
+    /// Moves under way: ascending by bucket, and one for each at most.
+    pub incoming: Vec<Incoming>,
+    /// Holders that gave a bucket up at a version after the floor, so that queries may still ask them.
+    pub former: Vec<(Version, Bucket, WorkerId)>,
+}
+
+/// A worker that keeps a bucket and is sent its commits, but does not vote yet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incoming {
+    pub bucket: Bucket,
+    /// The holder that it will replace. None if every bucket of the group is gaining a replica.
+    pub from: Option<WorkerId>,
+    pub to: WorkerId,
+    /// The version that planned it.
+    pub since: Version,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub name: String,
+    pub zone: Zone,
+    pub zone_name: String,
+    pub address: SocketAddr,
+    pub cores: u32,
+    pub state: MemberState,
+    /// Drained on request, as against given up for lost.
+    pub dismissed: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MemberState {
+    Active,
+    /// Still votes on and serves what it holds, but is given nothing new.
+    Draining,
+    /// Holds nothing that any query can need.
+    Removed,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Registration {
+    pub session: SessionId,
+    pub since: Version,
+    /// Its commits below this sequence number can no longer win a swap.
+    pub lowest_open: u64,
+}
+
+impl Snapshot {
+    /// The version before any change.
+    pub fn empty(cluster: ClusterId) -> Snapshot {
+        Snapshot { cluster, ..Snapshot::default() }
+    }
+
+    pub fn table(&self, id: TableId) -> Option<&Arc<TableState>> {
+        self.tables.get(&self.retained.get(&id)?.name).filter(|state| state.table.id == id)
+    }
+
+    /// Like [`Snapshot::table`], but it also finds a dropped table that a query may still be reading.
+    pub fn retained_table(&self, id: TableId) -> Option<&Arc<TableState>> {
+        self.retained.get(&id)?.dropped.as_ref().map(|(_, state)| state).or_else(|| self.table(id))
+    }
+
+    /// Every table that exists at some version from the floor on, with its heads at the floor.
+    pub fn retained_tables(&self) -> impl Iterator<Item = (&Arc<TableState>, &[Head])> {
+        self.retained.iter().map(|(&id, retained)| {
+            (self.retained_table(id).expect("it is live or dropped"), retained.floor_heads.as_slice())
+        })
+    }
+
+    pub fn tables_in(&self, group: GroupId) -> impl Iterator<Item = &Arc<TableState>> {
+        self.tables.values().filter(move |state| state.table.group == group)
+    }
+
+    pub fn members(&self) -> impl Iterator<Item = (WorkerId, &Member)> {
+        (0..).map(WorkerId).zip(self.workers.iter())
+    }
+
+    pub fn active_members(&self) -> impl Iterator<Item = (WorkerId, &Member)> {
+        self.members().filter(|(_, member)| member.state == MemberState::Active)
+    }
+
+    pub fn member_named(&self, name: &str) -> Option<(WorkerId, &Member)> {
+        self.members().find(|(_, member)| member.name == name)
+    }
+
+    pub fn may_still_win(&self, commit: CommitId) -> bool {
+        self.writers.get(&commit.writer).is_some_and(|writer| commit.sequence >= writer.lowest_open)
+    }
+
+    pub fn turns(&self) -> impl Iterator<Item = &Turn> {
+        self.turns.iter().map(|(_, turn)| turn)
+    }
+
+    /// Whether raising the floor to `floor` would let anything go. Raising it makes a version too, so
+    /// without this an idle cluster's log would grow for ever.
+    pub fn retains_up_to(&self, floor: Version) -> bool {
+        let commits = self.recent.front().map(|(at, _)| *at);
+        let drops = self.retained.values().filter_map(|table| Some(table.dropped.as_ref()?.0));
+        let moves = self.groups.values().filter_map(|group| Some(group.former.first()?.0));
+        let turns = self.turns.first().map(|(at, _)| *at);
+        drops.chain(moves).chain(commits).chain(turns).any(|at| at <= floor)
+    }
+}
+
+impl Group {
+    pub fn incoming(&self, bucket: Bucket) -> Option<&Incoming> {
+        let index = self.incoming.binary_search_by_key(&bucket, |incoming| incoming.bucket).ok()?;
+        Some(&self.incoming[index])
+    }
+
+    /// The workers that a commit to `bucket` is sent to: its holders, and then its newcomer.
+    pub fn recipients(&self, bucket: Bucket) -> impl Iterator<Item = WorkerId> {
+        self.map.holders(bucket).iter().copied().chain(self.incoming(bucket).map(|incoming| incoming.to))
+    }
+
+    /// Every copy that must be kept: of holders, newcomers and former holders. It may repeat one.
+    pub fn copies(&self) -> impl Iterator<Item = (Bucket, WorkerId)> {
+        let held = (0..self.map.buckets())
+            .flat_map(|bucket| self.map.holders(bucket).iter().map(move |&worker| (bucket, worker)));
+        let incoming = self.incoming.iter().map(|incoming| (incoming.bucket, incoming.to));
+        held.chain(incoming).chain(self.former.iter().map(|&(_, bucket, worker)| (bucket, worker)))
+    }
+}

@@ -1,0 +1,217 @@
+//! An etcd cluster, for several coordinators.
+//!
+//! A paused or cut-off member does not fail, it only says nothing, and a request that was on its way to a
+//! lost leader is never answered. So a request that is slow is repeated to the next member, and the first
+//! answer counts.
+
+use std::net::IpAddr;
+use std::sync::atomic::{AtomicI64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use berth_plan::{Code, Error, Result};
+use etcd_client::{
+    Client, Compare, CompareOp, DeleteOptions, GetOptions, KvClient, Txn, TxnOp, TxnOpResponse, TxnResponse,
+};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep_until};
+use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
+
+use super::{Reply, Store, Transaction, Write};
+
+const PREFIX: &str = "/berth/";
+/// Long enough for an election with etcd's default timing.
+const WAIT_MAX: Duration = Duration::from_secs(4);
+const REPEAT_AFTER_FIRST: Duration = Duration::from_millis(100);
+const REPEAT_AFTER_MAX: Duration = Duration::from_millis(250);
+const REPEAT_AFTER_REFUSAL: Duration = Duration::from_millis(20);
+/// etcd hangs up on a client that pings more often than every five seconds.
+const PING_EVERY: Duration = Duration::from_secs(6);
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+const REPLY_BYTES_MAX: usize = 256 << 20;
+
+#[derive(Clone, Default)]
+pub struct EtcdConfig {
+    /// As `host:port` or as URLs.
+    pub endpoints: Vec<String>,
+    pub tls: Option<Tls>,
+    /// The address to dial from.
+    pub from: Option<IpAddr>,
+}
+
+/// All in PEM. A member's certificate must name the host of its endpoint.
+#[derive(Clone)]
+pub struct Tls {
+    pub authority: Vec<u8>,
+    pub certificate: Vec<u8>,
+    pub key: Vec<u8>,
+}
+
+pub(crate) struct Etcd {
+    members: Vec<(String, KvClient)>,
+    /// The member that answered last.
+    preferred: AtomicUsize,
+    highest_revision: AtomicI64,
+    revision_at_last_reclaim: AtomicI64,
+}
+
+impl Etcd {
+    pub async fn new(config: &EtcdConfig) -> Result<Etcd> {
+        if config.endpoints.is_empty() {
+            return Err(Code::InvalidDefinition.error("no etcd endpoint is given: name at least one"));
+        }
+        let mut members = Vec::new();
+        for endpoint in &config.endpoints {
+            let client = connect(endpoint, config).await.map_err(|error| {
+                Code::InvalidDefinition.error(format!("cannot use {endpoint} as an etcd endpoint: {error}"))
+            })?;
+            members.push((endpoint.clone(), client));
+        }
+        Ok(Etcd {
+            preferred: AtomicUsize::new(rand::random_range(0..members.len())),
+            members,
+            highest_revision: AtomicI64::new(0),
+            revision_at_last_reclaim: AtomicI64::new(0),
+        })
+    }
+
+    async fn ask(&self, member: usize, request: Txn) -> (usize, Result<TxnResponse, String>) {
+        let seen = self.highest_revision.load(Relaxed);
+        let response = self.members[member].1.clone().txn(request).await.map_err(|error| match error {
+            etcd_client::Error::GRpcStatus(status) => status.message().to_owned(),
+            other => other.to_string(),
+        });
+        let checked = response.and_then(|response| {
+            let revision = response.header().map_or(0, |header| header.revision());
+            if revision < seen {
+                return Err(format!("it went back from revision {seen} to {revision}"));
+            }
+            self.highest_revision.fetch_max(revision, Relaxed);
+            Ok(response)
+        });
+        (member, checked)
+    }
+
+    fn out_of_reach(&self, failures: &[String]) -> Error {
+        let each = self.members.iter().zip(failures).map(|((name, _), failure)| format!("{name}: {failure}"));
+        Code::Unavailable.error(format!(
+            "the catalog is out of reach ({}); a majority of etcd's members must be running",
+            each.collect::<Vec<_>>().join("; ")
+        ))
+    }
+}
+
+#[async_trait]
+impl Store for Etcd {
+    async fn transact(&self, transaction: Transaction) -> Result<Reply> {
+        let request = request(transaction);
+        let mut failures = vec!["no answer".to_owned(); self.members.len()];
+        let mut asked = FuturesUnordered::new();
+        let mut member = self.preferred.load(Relaxed);
+        let (mut repeat_at, mut repeat_after) = (Instant::now(), REPEAT_AFTER_FIRST);
+        // Added up from the waits and not read off the clock, so that a paused process does not blame etcd.
+        let mut waited = Duration::ZERO;
+        asked.push(self.ask(member, request.clone()));
+        repeat_at += repeat_after;
+        while waited < WAIT_MAX {
+            let began = Instant::now();
+            tokio::select! {
+                biased;
+                Some((member, response)) = asked.next() => match response {
+                    Ok(response) => {
+                        self.preferred.store(member, Relaxed);
+                        return Ok(reply(&response));
+                    }
+                    Err(failure) => {
+                        failures[member] = failure;
+                        repeat_at = repeat_at.min(Instant::now() + REPEAT_AFTER_REFUSAL);
+                    }
+                },
+                () = sleep_until(repeat_at) => {
+                    member = (member + 1) % self.members.len();
+                    asked.push(self.ask(member, request.clone()));
+                    repeat_after = (repeat_after * 3 / 2).min(REPEAT_AFTER_MAX);
+                    repeat_at = Instant::now() + repeat_after;
+                }
+            }
+            waited += began.elapsed().min(2 * REPEAT_AFTER_MAX);
+        }
+        Err(self.out_of_reach(&failures))
+    }
+
+    fn is_exclusive(&self) -> bool {
+        false
+    }
+
+    /// etcd keeps every old value until told otherwise, and stops at its quota.
+    async fn reclaim(&self) -> Result<()> {
+        let revision = self.revision_at_last_reclaim.swap(self.highest_revision.load(Relaxed), Relaxed);
+        let mut client = self.members[self.preferred.load(Relaxed)].1.clone();
+        if revision > 0 {
+            let compacted = tokio::time::timeout(WAIT_MAX, client.compact(revision, None)).await;
+            let failed = |error: String| Code::Unavailable.error(format!("cannot compact etcd: {error}"));
+            compacted
+                .map_err(|error| failed(error.to_string()))?
+                .map_err(|error| failed(error.to_string()))?;
+        }
+        Ok(())
+    }
+}
+
+async fn connect(endpoint: &str, config: &EtcdConfig) -> Result<KvClient, etcd_client::Error> {
+    let scheme = if config.tls.is_some() { "https" } else { "http" };
+    let host = endpoint.split_once("://").map_or(endpoint, |(_, host)| host);
+    if endpoint.starts_with("https://") && config.tls.is_none() {
+        return Err(etcd_client::Error::InvalidArgs(
+            "https needs a certificate, a key and an authority".into(),
+        ));
+    }
+    let mut endpoint = Endpoint::from_shared(format!("{scheme}://{host}"))?
+        .local_address(config.from)
+        .connect_timeout(SILENCE_MAX)
+        .http2_keep_alive_interval(PING_EVERY)
+        .keep_alive_timeout(SILENCE_MAX);
+    if let Some(Tls { authority, certificate, key }) = &config.tls {
+        let tls = ClientTlsConfig::new()
+            .ca_certificate(Certificate::from_pem(authority))
+            .identity(Identity::from_pem(certificate, key))
+            .timeout(SILENCE_MAX);
+        endpoint = endpoint.tls_config(tls)?;
+    }
+    let client = Client::from_channel(etcd_client::Channel::Tonic(endpoint.connect_lazy()), None).await?;
+    Ok(client.kv_client().max_decoding_message_size(REPLY_BYTES_MAX))
+}
+
+fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
+    let key = |key: String| format!("{PREFIX}{key}");
+    let guard = guard.map(|(guarded, expected)| match expected {
+        Some(value) => Compare::value(key(guarded), CompareOp::Equal, value),
+        None => Compare::version(key(guarded), CompareOp::Equal, 0),
+    });
+    let writes = writes.into_iter().map(|write| match write {
+        Write::Put(name, value) => TxnOp::put(key(name), value, None),
+        Write::Delete(keys) => {
+            TxnOp::delete(key(keys.start), Some(DeleteOptions::new().with_range(key(keys.end))))
+        }
+    });
+    let reads = reads.into_iter().map(|read| {
+        let options = GetOptions::new().with_range(key(read.keys.end)).with_limit(read.limit as i64);
+        TxnOp::get(key(read.keys.start), Some(options))
+    });
+    // A member that was paused can answer a plain read with old data (etcd issue 20418). Deleting a key
+    // that never exists sends the whole transaction through the Raft log.
+    let always: Vec<TxnOp> = reads.chain([TxnOp::delete(key("absent".into()), None)]).collect();
+    let guarded: Vec<TxnOp> = writes.chain(always.iter().cloned()).collect();
+    Txn::new().when(Vec::from_iter(guard)).and_then(guarded).or_else(always)
+}
+
+fn reply(response: &TxnResponse) -> Reply {
+    let values = |response| match response {
+        TxnOpResponse::Get(mut found) => {
+            Some(found.take_kvs().into_iter().map(|pair| pair.into_key_value().1).collect())
+        }
+        _ => None,
+    };
+    response.op_responses().into_iter().filter_map(values).collect()
+}

@@ -1,0 +1,81 @@
+//! All that the catalog asks of a database: one kind of transaction over ordered keys.
+
+mod embedded;
+mod etcd;
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use berth_plan::{Error, Result};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) use embedded::Embedded;
+pub(crate) use etcd::Etcd;
+pub use etcd::{EtcdConfig, Tls};
+
+#[async_trait]
+pub(crate) trait Store: Send + Sync {
+    /// Linearizable, durable and bounded in time. It may take effect more than once, and after an error
+    /// it may still take effect later.
+    async fn transact(&self, transaction: Transaction) -> Result<Reply>;
+
+    /// Whether this process is the only one that can write.
+    fn is_exclusive(&self) -> bool;
+
+    /// Gives back the space of overwritten values. Called every few minutes.
+    async fn reclaim(&self) -> Result<()>;
+}
+
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Transaction {
+    /// The writes happen only if this key has this value, or is absent.
+    pub guard: Option<(String, Option<Vec<u8>>)>,
+    pub writes: Vec<Write>,
+    /// Made either way, after the writes.
+    pub reads: Vec<Read>,
+}
+
+#[derive(Debug, Clone)]
+pub(crate) enum Write {
+    Put(String, Vec<u8>),
+    Delete(Range<String>),
+}
+
+#[derive(Debug, Clone)]
+pub(crate) struct Read {
+    pub keys: Range<String>,
+    pub limit: usize,
+}
+
+/// The values that each read found, in the order of their keys.
+pub(crate) type Reply = Vec<Vec<Vec<u8>>>;
+
+impl Read {
+    pub fn one(key: &str) -> Read {
+        Read { keys: only(key), limit: 1 }
+    }
+}
+
+impl Transaction {
+    pub fn reading(reads: Vec<Read>) -> Transaction {
+        Transaction { reads, ..Transaction::default() }
+    }
+
+    pub fn writing(writes: Vec<Write>) -> Transaction {
+        Transaction { writes, ..Transaction::default() }
+    }
+}
+
+pub(crate) fn only(key: &str) -> Range<String> {
+    key.to_owned()..format!("{key}\0")
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("the catalog is plain data")
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|error| Error::internal(format!("the catalog is damaged, or of another build: {error}")))
+}

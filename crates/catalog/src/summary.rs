@@ -1,0 +1,77 @@
+//! What is known of a column's values, in a form that commits can add to.
+
+use berth_plan::ColumnStats;
+use serde::{Deserialize, Serialize};
+
+/// 512 registers: a standard error of 4.6%, for half a kilobyte in each commit.
+const REGISTER_BITS: u32 = 9;
+const REGISTERS: usize = 1 << REGISTER_BITS;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ColumnSummary {
+    pub range: Option<(f64, f64)>,
+    pub nulls: u64,
+    /// A HyperLogLog sketch of the values' hashes.
+    registers: Vec<u8>,
+}
+
+impl Default for ColumnSummary {
+    fn default() -> Self {
+        ColumnSummary { range: None, nulls: 0, registers: vec![0; REGISTERS] }
+    }
+}
+
+impl ColumnSummary {
+    #[inline]
+    pub fn add_hash(&mut self, hash: u64) {
+        let register = &mut self.registers[hash as usize % REGISTERS];
+        *register = (*register).max(hash.leading_zeros().min(u64::BITS - REGISTER_BITS) as u8 + 1);
+    }
+
+    pub fn add_range(&mut self, (least, greatest): (f64, f64)) {
+        let (low, high) = self.range.unwrap_or((least, greatest));
+        self.range = Some((low.min(least), high.max(greatest)));
+    }
+
+    pub fn merge(&mut self, other: &ColumnSummary) {
+        if let Some(range) = other.range {
+            self.add_range(range);
+        }
+        self.nulls += other.nulls;
+        for (mine, theirs) in self.registers.iter_mut().zip(&other.registers) {
+            *mine = (*mine).max(*theirs);
+        }
+    }
+
+    pub fn stats(&self, rows: u64) -> ColumnStats {
+        let distinct = (self.distinct().round() as u64).min(rows.saturating_sub(self.nulls));
+        ColumnStats { range: self.range, distinct, nulls: self.nulls }
+    }
+
+    fn distinct(&self) -> f64 {
+        let count = REGISTERS as f64;
+        let sum: f64 = self.registers.iter().map(|&rank| 1.0 / (1u64 << rank) as f64).sum();
+        let estimate = 0.7213 / (1.0 + 1.079 / count) * count * count / sum;
+        let empty = self.registers.iter().filter(|&&rank| rank == 0).count();
+        if estimate <= 2.5 * count && empty > 0 { count * (count / empty as f64).ln() } else { estimate }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use berth_plan::hash::mix;
+
+    use super::*;
+
+    #[test]
+    fn overlapping_commits_count_each_value_once() {
+        for distinct in [1u64, 6, 300, 5_000, 400_000] {
+            let (mut first, mut second) = (ColumnSummary::default(), ColumnSummary::default());
+            (0..distinct * 2 / 3).for_each(|value| first.add_hash(mix(value)));
+            (distinct / 3..distinct).for_each(|value| second.add_hash(mix(value)));
+            first.merge(&second);
+            let estimate = first.stats(u64::MAX).distinct;
+            assert!(estimate.abs_diff(distinct) <= distinct * 15 / 100, "{estimate} for {distinct}");
+        }
+    }
+}
