@@ -33,10 +33,10 @@ pub fn deal(buckets: u32, replicas: usize, members: &[Member], seed: u64) -> Buc
     let mut shared: Vec<FxHashMap<usize, usize>> = vec![FxHashMap::default(); members.len()];
     let mut holders = Vec::with_capacity(buckets * replicas);
     while holders.len() < buckets * replicas {
-        // Runs shorten towards the end, so that the counts come out even. Short ones reuse old teams.
+        // Runs shorten towards the end, so that the counts come out even. Single buckets reuse old teams.
         let left = buckets - holders.len() / replicas;
         let run = (fair / TEAMS).min(left / members.len()).max(1);
-        let strangers = run == fair / TEAMS;
+        let new_team = run > 1;
         let draw = mix(mix(seed) ^ holders.len() as u64);
         let mut team: Vec<usize> = Vec::with_capacity(replicas);
         while team.len() < replicas {
@@ -49,8 +49,9 @@ pub fn deal(buckets: u32, replicas: usize, members: &[Member], seed: u64) -> Buc
             };
             let least = free.clone().map(need).min();
             let next = free.filter(|member| Some(need(*member)) == least).min_by_key(|member| {
-                let together: usize = team.iter().filter_map(|mate| shared[*mate].get(member)).sum();
-                (if strangers { together } else { usize::MAX - together }, mix(draw ^ *member as u64))
+                let together = team.iter().filter_map(|mate| shared[*mate].get(member));
+                let strangers = if new_team { 0 } else { team.len() - together.clone().count() };
+                (strangers, together.sum::<usize>(), mix(draw ^ *member as u64))
             });
             team.push(next.expect("there are enough members"));
         }

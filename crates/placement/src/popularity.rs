@@ -7,7 +7,8 @@ use berth_plan::{Bucket, BucketMap, GroupId, WorkerId};
 use rustc_hash::FxHashMap;
 
 use crate::cutting::rendezvous;
-use crate::{Health, WorkerView};
+use crate::replicas::notable_us;
+use crate::{Health, Work, WorkerView};
 
 /// Demand is averaged over about this long, so that one burst earns no copy.
 const MEMORY: Duration = Duration::from_secs(5);
@@ -41,7 +42,14 @@ struct Demand {
 }
 
 impl Popularity {
-    /// For the buckets of queries that read only a few. A query that reads all favours none.
+    /// Charges the buckets that stand out in one fragment's work: all of a few, or the largest of many.
+    pub fn observe(&mut self, group: GroupId, work: &[Work], workers: usize) {
+        let notable_us = notable_us(work, workers);
+        for work in work.iter().filter(|work| work.cost_us > notable_us) {
+            self.charge(group, work.unit, work.cost_us);
+        }
+    }
+
     pub fn charge(&mut self, group: GroupId, bucket: Bucket, cost_us: f32) {
         self.demand.entry((group, bucket)).or_default().since_tick_us += f64::from(cost_us);
     }

@@ -9,10 +9,10 @@ use smallvec::SmallVec;
 use crate::cutting::Knife;
 use crate::tally::{Seat, Tally, largest_first};
 use crate::width::{self, PAYBACK, Span};
-use crate::{Choice, Health, Problem, Reason, Solution, Unplaceable, Width};
+use crate::{Choice, Health, Problem, Reason, Solution, Unplaceable, Width, Work};
 
-/// With fewer buckets than this, or than half the workers, a zone would save no instances.
-const FEW_BUCKETS: usize = 8;
+/// Among many buckets, one that costs this many times their mean is placed by itself, guests included.
+const OUTLIER: f32 = 8.0;
 
 /// A worker is overloaded if it would finish this much later than the middle one of its zone.
 const OVERLOAD: f32 = 1.1;
@@ -20,6 +20,17 @@ const OVERLOAD: f32 = 1.1;
 /// One in so many of a zone's workers may be relieved. Each brings several outsiders in, so without a
 /// limit noisy reports would make every query wide just when the cluster can least afford it.
 const RELIEVED_ONE_IN: usize = 64;
+
+/// Whether there are so few buckets that keeping to one zone would save no instances.
+fn is_few(buckets: usize, workers: usize) -> bool {
+    buckets < (workers / 2).max(8)
+}
+
+/// The cost above which a bucket is worth a guest's copy. A query that reads all buckets alike favours none.
+pub fn notable_us(work: &[Work], workers: usize) -> f32 {
+    let mean_us = || work.iter().map(|work| work.cost_us).sum::<f32>() / work.len() as f32;
+    if is_few(work.len(), workers) { f32::NEG_INFINITY } else { OUTLIER * mean_us() }
+}
 
 pub fn place(
     problem: &Problem,
@@ -29,32 +40,33 @@ pub fn place(
     let cost_us = problem.total_cost_us();
     let thrifty_us =
         if problem.policy.width == Width::Widest { 0.0 } else { PAYBACK * problem.fixed_cost_us };
-    let solver = |toll_us, fair_us, extra| Solver {
+    let solver = |toll_us, fair_us| Solver {
         problem,
         map,
         extra,
         tally: Tally::new(problem, toll_us),
         knife: Knife::new(problem, fair_us),
+        notable_us: notable_us(problem.work, problem.workers.len()),
         mean_us: cost_us / problem.work.len() as f32,
     };
     let everything = || (0..problem.work.len()).collect();
-    let (solver, reason) = if problem.work.len() < FEW_BUCKETS.max(problem.workers.len() / 2) {
+    let (solver, reason) = if is_few(problem.work.len(), problem.workers.len()) {
         // Exact only if the workers are alike, but it spares a small query a look at all of them.
         let cores =
             problem.workers.len() as f32 * problem.workers.first().map_or(1, |view| view.cores) as f32;
-        let mut solver = solver(thrifty_us, cost_us / cores.max(1.0), Some(extra));
+        let mut solver = solver(thrifty_us, cost_us / cores.max(1.0));
         solver.choose_each(everything())?;
         (solver, Reason::FewBuckets)
     } else {
         match width::span(problem, cost_us) {
             Span::All(pool) => {
-                let mut solver = solver(0.0, pool.run_us(cost_us), None);
+                let mut solver = solver(0.0, pool.run_us(cost_us));
                 solver.choose_each(everything())?;
                 let chosen = problem.policy.choice == Choice::Ledger && problem.policy.width == Width::Auto;
                 (solver, if chosen { Reason::AllZones } else { Reason::Policy })
             }
             Span::Zone { zone, pool, busy } => {
-                let mut solver = solver(thrifty_us, pool.run_us(cost_us), None);
+                let mut solver = solver(thrifty_us, pool.run_us(cost_us));
                 let outsiders = solver.keep_to(zone)?;
                 (solver, Reason::OneZone { zone, busy, outsiders })
             }
@@ -66,11 +78,11 @@ pub fn place(
 struct Solver<'a> {
     problem: &'a Problem<'a>,
     map: &'a BucketMap,
-    /// Only for a few buckets: such queries are the ones that keep a guest's copy fresh.
-    extra: Option<&'a BTreeMap<Bucket, Vec<WorkerId>>>,
+    extra: &'a BTreeMap<Bucket, Vec<WorkerId>>,
     tally: Tally<'a>,
     knife: Knife<'a>,
     mean_us: f32,
+    notable_us: f32,
 }
 
 impl Solver<'_> {
@@ -83,13 +95,13 @@ impl Solver<'_> {
             (inside(worker) && problem.health(worker) == Health::Up).then(|| self.tally.seat(worker))
         };
         let seats: Vec<Option<Seat>> = problem.everyone().map(seat).collect();
-        let spares_us = self.knife.spares_us();
+        let ordinary_us = self.knife.spares_us().min(self.notable_us);
         let mut open = Vec::new();
         for (position, work) in problem.work.iter().enumerate() {
             let mut holders =
                 self.map.holders(work.unit).iter().filter_map(|holder| *seats.get(holder.index())?);
             match (holders.next(), holders.next()) {
-                (Some(seat), None) if work.cost_us <= spares_us => self.tally.give(position, seat),
+                (Some(seat), None) if work.cost_us <= ordinary_us => self.tally.give(position, seat),
                 _ => open.push(position),
             }
         }
@@ -136,17 +148,15 @@ impl Solver<'_> {
         let work = &self.problem.work[position];
         let holders = self.map.holders(work.unit);
         let salt = u64::from(work.unit);
-        let seat = match self.extra {
-            None => self.tally.best(holders.iter().map(|holder| (*holder, 0.0)), work.cost_us, salt),
-            Some(_) => {
-                // Where loads are close, a bucket keeps going to one holder, whose cache is then warm.
-                let warm = holders[mix(salt) as usize % holders.len()];
-                let cold_us = self.problem.fixed_cost_us / 2.0;
-                let candidates = self.copies(work.unit).into_iter();
-                let candidates =
-                    candidates.map(|worker| (worker, if worker == warm { 0.0 } else { cold_us }));
-                self.tally.best(candidates, work.cost_us, salt)
-            }
+        let seat = if work.cost_us <= self.notable_us {
+            self.tally.best(holders.iter().map(|holder| (*holder, 0.0)), work.cost_us, salt)
+        } else {
+            // Where loads are close, a bucket keeps going to one holder, whose cache is then warm.
+            let warm = holders[mix(salt) as usize % holders.len()];
+            let cold_us = self.problem.fixed_cost_us / 2.0;
+            let candidates = self.copies(work.unit).into_iter();
+            let candidates = candidates.map(|worker| (worker, if worker == warm { 0.0 } else { cold_us }));
+            self.tally.best(candidates, work.cost_us, salt)
         };
         self.tally.give(position, seat.ok_or(Unplaceable { unit: Some(work.unit) })?);
         Ok(())
@@ -179,7 +189,7 @@ impl Solver<'_> {
     /// The holders, and the bucket's guests for as long as a holder is there to bring them up to date.
     fn copies(&self, bucket: Bucket) -> SmallVec<[WorkerId; 8]> {
         let mut copies = SmallVec::from_slice(self.map.holders(bucket));
-        if let Some(guests) = self.extra.and_then(|extra| extra.get(&bucket))
+        if let Some(guests) = self.extra.get(&bucket)
             && copies.iter().any(|holder| self.problem.health(*holder) == Health::Up)
         {
             copies.extend_from_slice(guests);
