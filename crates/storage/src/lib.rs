@@ -1,1 +1,4 @@
 //! One worker's replicas, on disk and in cache.
+
+pub mod segment;
+mod zone;

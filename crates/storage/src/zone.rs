@@ -1,0 +1,69 @@
+//! The least and greatest value of a column in a row group, for skipping it unread.
+
+use std::ops::Bound;
+
+use arrow::array::{Array, AsArray};
+use arrow::compute::{max, max_boolean, max_string_view, min, min_boolean, min_string_view};
+use arrow::datatypes::*;
+use berth_plan::{ColumnRange, ColumnType, Value};
+use serde::{Deserialize, Serialize};
+
+/// Bounds on the values that are not NULL. Text is ranked by its first 16 bytes, so that a zone has a
+/// fixed size; two strings of equal rank may still differ.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Zone {
+    pub least: i128,
+    pub greatest: i128,
+}
+
+impl Zone {
+    const ALL: Zone = Zone { least: i128::MIN, greatest: i128::MAX };
+    const NONE: Zone = Zone { least: i128::MAX, greatest: i128::MIN };
+
+    pub fn of(kind: ColumnType, array: &dyn Array) -> Zone {
+        fn numbers<T: ArrowNumericType<Native: Into<i128>>>(array: &dyn Array) -> Option<(i128, i128)> {
+            let array = array.as_primitive::<T>();
+            Some((min(array)?.into(), max(array)?.into()))
+        }
+        let bounds = match kind {
+            ColumnType::Real | ColumnType::Double => return Zone::ALL,
+            ColumnType::SmallInt => numbers::<Int16Type>(array),
+            ColumnType::Integer => numbers::<Int32Type>(array),
+            ColumnType::BigInt => numbers::<Int64Type>(array),
+            ColumnType::Decimal { .. } => numbers::<Decimal128Type>(array),
+            ColumnType::Date => numbers::<Date32Type>(array),
+            ColumnType::Timestamp | ColumnType::TimestampTz => numbers::<TimestampMicrosecondType>(array),
+            ColumnType::Boolean => {
+                let array = array.as_boolean();
+                min_boolean(array).map(i128::from).zip(max_boolean(array).map(i128::from))
+            }
+            ColumnType::Text => {
+                let array = array.as_string_view();
+                min_string_view(array).map(rank).zip(max_string_view(array).map(rank))
+            }
+        };
+        bounds.map_or(Zone::NONE, |(least, greatest)| Zone { least, greatest })
+    }
+
+    /// Holds every value in `range`: exactly those if they are numbers.
+    pub fn around(range: &ColumnRange) -> Zone {
+        let end = |bound: &Bound<Value>, inward: i128, open: i128| match bound {
+            Bound::Unbounded => open,
+            Bound::Included(Value::Number(number)) => *number,
+            Bound::Excluded(Value::Number(number)) => number.saturating_add(inward),
+            Bound::Included(Value::Text(text)) | Bound::Excluded(Value::Text(text)) => rank(text),
+        };
+        Zone { least: end(&range.low, 1, i128::MIN), greatest: end(&range.high, -1, i128::MAX) }
+    }
+
+    pub fn overlaps(&self, other: &Zone) -> bool {
+        self.least.max(other.least) <= self.greatest.min(other.greatest)
+    }
+}
+
+fn rank(text: &str) -> i128 {
+    let mut prefix = [0; 16];
+    let length = text.len().min(16);
+    prefix[..length].copy_from_slice(&text.as_bytes()[..length]);
+    (u128::from_be_bytes(prefix) ^ (1 << 127)) as i128
+}
