@@ -1,0 +1,77 @@
+"""Draws the reports that `berth-bench run --json` wrote. Each file is one series, named by its stem.
+
+usage: plot.py load|timeline|workers OUTPUT.png REPORT.json...
+
+  load      p95 against queries a second, for a sweep of rates
+  timeline  p95 of each second, with the faults marked
+  workers   each worker's CPU over the mean, busiest first
+"""
+
+import json
+import sys
+from pathlib import Path
+
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+
+TARGET_S = 3
+CLASSES = {"network": "-", "account": ":"}
+
+
+def p95_s(classes: list[dict], name: str) -> float:
+    """Not a number where there was no such query, or where too many failed."""
+    p95_ms = next((row["p95_ms"] for row in classes if row["name"] == name), None)
+    return float("nan") if p95_ms is None else p95_ms / 1000
+
+
+def load(axes: Axes, label: str, runs: list[dict], colour: str) -> None:
+    rates = [run["queries_per_s"] for run in runs]
+    for name, style in CLASSES.items():
+        times = [p95_s(run["classes"], name) for run in runs]
+        axes.plot(rates, times, style, marker="o", color=colour, label=f"{label}, {name}")
+    axes.set(xlabel="queries answered a second", ylabel="p95 (s)", yscale="log")
+
+
+def timeline(axes: Axes, label: str, runs: list[dict], colour: str) -> None:
+    seconds = runs[-1]["timeline"]
+    for name, style in CLASSES.items():
+        axes.plot([p95_s(s["classes"], name) for s in seconds], style, color=colour, label=f"{label}, {name}")
+    edge = axes.get_xaxis_transform()
+    failed = [time for time, second in enumerate(seconds) if any(row["failed"] for row in second["classes"])]
+    if failed:
+        axes.plot(failed, [0.97] * len(failed), "x", color=colour, transform=edge, label=f"{label}, failures")
+    for fault in runs[-1]["faults"]:
+        axes.axvline(fault["at_s"], color="grey", linewidth=0.8)
+        axes.text(fault["at_s"], 1.01, fault["what"], transform=edge, ha="center", fontsize=8)
+    axes.set(xlabel="second in which the query was due", ylabel="p95 (s)", yscale="log")
+
+
+def workers(axes: Axes, label: str, runs: list[dict], colour: str) -> None:
+    loads = sorted((worker["cpu_s"] for worker in runs[-1]["workers"]), reverse=True)
+    shares = [each * len(loads) / sum(loads) for each in loads]
+    axes.stairs(shares, baseline=None, color=colour, label=f"{label}: busiest {shares[0]:.2f}")
+    axes.set(xlabel="workers, busiest first", ylabel="CPU over the mean")
+
+
+PLOTS = {"load": load, "timeline": timeline, "workers": workers}
+
+
+def main(kind: str, output: str, reports: list[Path]) -> None:
+    figure = Figure(figsize=(8, 4), layout="constrained")
+    axes = figure.subplots()
+    for number, path in enumerate(reports):
+        PLOTS[kind](axes, path.stem, json.loads(path.read_text()), f"C{number}")
+    if kind == "workers":
+        axes.set_ylim(bottom=0)
+    else:
+        axes.axhline(TARGET_S, color="firebrick", linewidth=0.8, label="target")
+        axes.yaxis.set_major_formatter("{x:g}")
+    axes.spines[["top", "right"]].set_visible(False)
+    figure.legend(loc="outside lower center", ncols=3, frameon=False)
+    figure.savefig(output, dpi=130)
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 4 or sys.argv[1] not in PLOTS:
+        sys.exit(__doc__)
+    main(sys.argv[1], sys.argv[2], [Path(argument) for argument in sys.argv[3:]])

@@ -1,0 +1,202 @@
+//! One client's connection, which moves to the next coordinator when its own is lost.
+
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper::Request;
+use serde::Deserialize;
+use serde_json::Value;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::error::SqlState;
+use tokio_postgres::{NoTls, SimpleQueryMessage};
+
+use crate::http::Http;
+
+/// Cells as PostgreSQL prints them.
+pub type Rows = Vec<Vec<Option<String>>>;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// The pause once every coordinator has been tried in vain.
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub enum Failure {
+    /// The server answered with an error.
+    Refused { code: String, message: String },
+    /// The connection broke, so the statement may or may not have run.
+    Lost(String),
+    /// Nothing came back in all the time that a client waits.
+    Hung,
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Self::Refused { code, message } => write!(f, "{code}: {message}"),
+            Self::Lost(why) => write!(f, "lost: {why}"),
+            Self::Hung => write!(f, "hung: no answer within --patience"),
+        }
+    }
+}
+
+impl std::error::Error for Failure {}
+
+impl From<tokio_postgres::Error> for Failure {
+    fn from(error: tokio_postgres::Error) -> Self {
+        match error.as_db_error() {
+            Some(db) if ![SqlState::ADMIN_SHUTDOWN, SqlState::CANNOT_CONNECT_NOW].contains(db.code()) => {
+                Self::Refused { code: db.code().code().to_owned(), message: db.message().to_owned() }
+            }
+            _ => Self::Lost(format!("{:#}", anyhow::Error::new(error))),
+        }
+    }
+}
+
+/// What all clients of a run have in common.
+pub struct Target {
+    pub urls: Vec<String>,
+    /// Names and values that each session sets.
+    pub settings: Vec<(String, String)>,
+    pub patience: Duration,
+    pub http: Http,
+}
+
+impl Target {
+    pub fn speaks_postgres(&self) -> bool {
+        !self.urls[0].starts_with("http://")
+    }
+}
+
+pub struct Client {
+    target: Arc<Target>,
+    url: usize,
+    session: Option<tokio_postgres::Client>,
+}
+
+impl Client {
+    /// Clients take turns over the coordinators by their number.
+    pub async fn open(target: &Arc<Target>, number: usize) -> Result<Self, Failure> {
+        let mut client = Self::lazy(target, number);
+        if target.speaks_postgres() {
+            client.session().await?;
+        }
+        Ok(client)
+    }
+
+    pub fn lazy(target: &Arc<Target>, number: usize) -> Self {
+        Self { target: target.clone(), url: number % target.urls.len(), session: None }
+    }
+
+    /// Runs a query, and again elsewhere for as long as it is the connection that fails.
+    pub async fn read(&mut self, sql: &str) -> Result<Rows, Failure> {
+        let (patience, urls) = (self.target.patience, self.target.urls.len());
+        let mut failure = Failure::Hung;
+        let tries = async {
+            for tried in 1.. {
+                match self.send(sql).await {
+                    Err(lost @ Failure::Lost(_)) => failure = lost,
+                    other => return other,
+                }
+                self.move_on();
+                if tried % urls == 0 {
+                    sleep(RECONNECT_PAUSE).await;
+                }
+            }
+            unreachable!("the timeout ends the tries")
+        };
+        timeout(patience, tries).await.unwrap_or_else(|_| {
+            self.move_on();
+            Err(failure)
+        })
+    }
+
+    /// Runs a transaction at most once.
+    pub async fn write(&mut self, sql: &str) -> Result<(), Failure> {
+        let result = timeout(self.target.patience, self.send(sql)).await.unwrap_or(Err(Failure::Hung));
+        match result {
+            Ok(_) => {}
+            // A new session is outside the failed transaction.
+            Err(Failure::Refused { .. }) => self.session = None,
+            Err(_) => self.move_on(),
+        }
+        result.map(drop)
+    }
+
+    fn move_on(&mut self) {
+        self.session = None;
+        self.url = (self.url + 1) % self.target.urls.len();
+    }
+
+    async fn session(&mut self) -> Result<&tokio_postgres::Client, Failure> {
+        if let Some(session) = self.session.take() {
+            return Ok(self.session.insert(session));
+        }
+        let session = connect(&self.target.urls[self.url]).await?;
+        for (name, value) in &self.target.settings {
+            session.batch_execute(&format!("SET {name} = '{}'", value.replace('\'', "''"))).await?;
+        }
+        Ok(self.session.insert(session))
+    }
+
+    async fn send(&mut self, sql: &str) -> Result<Rows, Failure> {
+        if !self.target.speaks_postgres() {
+            return statement(&self.target.http, &self.target.urls[self.url], sql).await;
+        }
+        let messages = self.session().await?.simple_query(sql).await?;
+        let rows = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => {
+                Some((0..row.len()).map(|i| row.get(i).map(Into::into)).collect())
+            }
+            _ => None,
+        });
+        Ok(rows.collect())
+    }
+}
+
+pub async fn connect(url: &str) -> Result<tokio_postgres::Client, Failure> {
+    let connecting = timeout(CONNECT_TIMEOUT, tokio_postgres::connect(url, NoTls));
+    let (client, connection) =
+        connecting.await.map_err(|_| Failure::Lost("cannot connect in time".into()))??;
+    tokio::spawn(connection);
+    Ok(client)
+}
+
+/// One reply of Trino's client protocol.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Page {
+    next_uri: Option<String>,
+    data: Option<Vec<Vec<Value>>>,
+    error: Option<PageError>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct PageError {
+    error_name: String,
+    message: String,
+}
+
+async fn statement(http: &Http, url: &str, sql: &str) -> Result<Rows, Failure> {
+    let text = |cell| match cell {
+        Value::Null => None,
+        Value::String(text) => Some(text),
+        other => Some(other.to_string()),
+    };
+    let (mut request, mut body) = (Request::post(format!("{url}/v1/statement")), sql);
+    let mut rows = Rows::new();
+    loop {
+        let session = [("User", "bench"), ("Catalog", "hive"), ("Schema", "freight")];
+        request =
+            session.iter().fold(request, |r, (name, value)| r.header(format!("X-Trino-{name}"), *value));
+        let reply = http.send(request, body).await.map_err(|error| Failure::Lost(format!("{error:#}")))?;
+        let page: Page = serde_json::from_slice(&reply).map_err(|error| Failure::Lost(error.to_string()))?;
+        if let Some(PageError { error_name, message }) = page.error {
+            return Err(Failure::Refused { code: error_name, message });
+        }
+        rows.extend(page.data.into_iter().flatten().map(|row| row.into_iter().map(text).collect()));
+        let Some(next) = page.next_uri else { return Ok(rows) };
+        (request, body) = (Request::get(next), "");
+    }
+}

@@ -1,0 +1,271 @@
+//! Puts a run together: connections, traffic, the trickle, faults and meters.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use berth_freight::{Class, Generator};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::task::JoinSet;
+
+use crate::answers::Answers;
+use crate::client::{Client, Target};
+use crate::cluster::{self, Node, Role};
+use crate::faults::Fault;
+use crate::http::Http;
+use crate::meter::{self, CPU_S, Usage};
+use crate::print;
+use crate::record::{FaultMark, Record, Recorder, Setup};
+use crate::report::Report;
+use crate::traffic::{self, Traffic};
+use crate::trickle::Trickle;
+
+const CONNECTS_AT_ONCE: usize = 32;
+
+#[derive(clap::Args)]
+pub struct Common {
+    #[command(flatten)]
+    cluster: cluster::Options,
+    /// The file that bench/answers.py made, which also gives the scale and the seed.
+    #[arg(long)]
+    answers: PathBuf,
+    /// NAME=VALUE, set in every session.
+    #[arg(long, value_parser = setting)]
+    set: Vec<(String, String)>,
+    /// Only the queries with these names or classes.
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<String>,
+    /// Seconds after which a query counts as hung.
+    #[arg(long, default_value_t = 120)]
+    patience: u64,
+}
+
+#[derive(clap::Args)]
+pub struct CheckOptions {
+    #[command(flatten)]
+    common: Common,
+    /// Sets of parameters to try for each query.
+    #[arg(long, default_value_t = 3)]
+    variants: usize,
+}
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[command(flatten)]
+    common: Common,
+    /// Clients that send their next query as soon as they have an answer.
+    #[arg(long, default_value_t = 150, conflicts_with = "rate")]
+    clients: usize,
+    /// Scheduled arrivals a second, in place of waiting clients. Several rates make a sweep.
+    #[arg(long, value_delimiter = ',')]
+    rate: Vec<u32>,
+    /// Queries that arrive at once every 15 s, on top of --rate.
+    #[arg(long, default_value_t = 150)]
+    burst: usize,
+    /// More clients, which run ad hoc queries back to back and are scored apart.
+    #[arg(long, default_value_t = 0)]
+    heavy: usize,
+    /// More connections, which stay open and do nothing.
+    #[arg(long, default_value_t = 0)]
+    idle: usize,
+    /// Commit nothing meanwhile.
+    #[arg(long)]
+    no_trickle: bool,
+    /// Seconds.
+    #[arg(long, default_value_t = 20)]
+    warm_up: u32,
+    /// Seconds.
+    #[arg(long, default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..))]
+    duration: u32,
+    /// SECOND:kill|pause|cut:worker|busiest|coordinator|catalog|NAME[:SECONDS], counted from the end of
+    /// the warm-up, and undone after 10 s unless it says otherwise.
+    #[arg(long, value_delimiter = ',')]
+    fault: Vec<Fault>,
+    /// Write the reports here.
+    #[arg(long)]
+    json: Option<PathBuf>,
+    /// Write every query's times here, for `score`.
+    #[arg(long)]
+    record: Option<PathBuf>,
+}
+
+#[derive(clap::Args)]
+pub struct ScoreOptions {
+    record: PathBuf,
+    /// Unix times of faults, in seconds.
+    #[arg(long, value_delimiter = ',')]
+    fault_at: Vec<f64>,
+    /// Write the reports here.
+    #[arg(long)]
+    json: Option<PathBuf>,
+}
+
+fn setting(text: &str) -> Result<(String, String)> {
+    let (name, value) = text.split_once('=').context("write it as NAME=VALUE")?;
+    Ok((name.to_owned(), value.to_owned()))
+}
+
+/// What the runs of a sweep share.
+struct Bench {
+    answers: Arc<Answers>,
+    target: Arc<Target>,
+    nodes: Mutex<Vec<Node>>,
+}
+
+impl Common {
+    fn bench(&self) -> Result<Bench> {
+        let cluster = self.cluster.cluster()?;
+        let patience = Duration::from_secs(self.patience);
+        let target = Target { urls: cluster.urls, settings: self.set.clone(), patience, http: Http::new() };
+        Ok(Bench {
+            answers: Answers::read(&self.answers)?.into(),
+            target: target.into(),
+            nodes: cluster.nodes.into(),
+        })
+    }
+
+    fn wants(&self, query: &berth_freight::Query) -> bool {
+        self.only.is_empty() || self.only.iter().any(|only| only == query.name || only == query.class.name())
+    }
+}
+
+pub async fn check(options: &CheckOptions) -> Result<()> {
+    let bench = options.common.bench()?;
+    let mut client = Client::open(&bench.target, 0).await?;
+    let mut faults = Vec::new();
+    for dashboard in bench.answers.dashboards.iter().filter(|each| options.common.wants(&each.query)) {
+        print!("{:<22}", dashboard.query.name);
+        for variant in dashboard.variants.iter().take(options.variants) {
+            let began = Instant::now();
+            let result = client.read(&variant.sql).await;
+            let took_ms = began.elapsed().as_secs_f64() * 1e3;
+            let fault = result.map_or_else(|error| Some(error.to_string()), |rows| variant.difference(&rows));
+            print!("{took_ms:>9.1} ms{}", if fault.is_some() { " FAILED" } else { "" });
+            faults.extend(fault.map(|fault| format!("{}: {fault}", dashboard.query.name)));
+        }
+        println!();
+    }
+    ensure!(faults.is_empty(), "{} answers are wrong or missing\n{}", faults.len(), faults.join("\n"));
+    Ok(())
+}
+
+pub async fn run(options: &Options) -> Result<()> {
+    let bench = options.common.bench()?;
+    let _idle = bench.connect(options.idle).await?;
+    let mut rates: Vec<Option<f64>> = options.rate.iter().map(|&rate| Some(rate.into())).collect();
+    if rates.is_empty() {
+        rates.push(None);
+    }
+    let mut records = Vec::new();
+    for rate in rates {
+        records.push(bench.once(options, rate).await?);
+        if let Some(path) = &options.record {
+            fs::write(path, serde_json::to_vec(&records)?)?;
+        }
+    }
+    publish(&records, options.json.as_deref())
+}
+
+pub fn score(options: &ScoreOptions) -> Result<()> {
+    let mut records: Vec<Record> = serde_json::from_slice(&fs::read(&options.record)?)?;
+    for Record { setup, events, .. } in &mut records {
+        let times_s = options.fault_at.iter().map(|unix_s| unix_s - setup.began_unix_s);
+        let times_s = times_s.filter(|at_s| (0.0..setup.duration_s).contains(at_s));
+        events.faults.extend(times_s.map(|at_s| FaultMark { at_s, what: "fault".to_owned() }));
+    }
+    publish(&records, options.json.as_deref())
+}
+
+fn publish(records: &[Record], json: Option<&Path>) -> Result<()> {
+    let reports: Vec<Report> = records.iter().map(Report::new).collect();
+    if let Some(path) = json {
+        fs::write(path, serde_json::to_vec(&reports)?)?;
+    }
+    reports.iter().for_each(print::tables);
+    reports.iter().for_each(print::key_figures);
+    ensure!(reports.iter().all(|report| report.wrong == 0), "a wrong answer voids the run");
+    Ok(())
+}
+
+impl Bench {
+    async fn connect(&self, count: usize) -> Result<Vec<Client>> {
+        let opening = stream::iter(0..count).map(|number| Client::open(&self.target, number));
+        opening.buffered(CONNECTS_AT_ONCE).try_collect().await.context("cannot connect")
+    }
+
+    async fn once(&self, options: &Options, rate: Option<f64>) -> Result<Record> {
+        let (answers, seed) = (&self.answers, self.answers.seed);
+        let mix = answers.mix(|query| options.common.wants(query))?.into();
+        let heavy_mix = Arc::new(answers.mix(|query| query.class == Class::Adhoc)?);
+        let clients =
+            self.connect(rate.map_or(options.clients, |rate| rate as usize + options.burst)).await?;
+        let heavy_clients = self.connect(options.heavy).await?;
+        let commits = self.target.speaks_postgres() && !options.no_trickle;
+        let trickle = if commits { Some(Trickle::open(&self.target).await?) } else { None };
+
+        let recorder = Recorder::new(Duration::from_secs(options.warm_up.into()), options.duration.into());
+        let recorder = Arc::new(recorder);
+        eprintln!("measuring for {} s from Unix time {:.1}", options.duration, recorder.began_unix_s);
+        let traffic = Traffic { answers: answers.clone(), recorder: recorder.clone(), mix, heavy: false };
+        let mut seeds = (0..).map(|client| seed.rotate_left(32) ^ client);
+        let mut tasks = JoinSet::new();
+        for (client, seed) in heavy_clients.into_iter().zip(&mut seeds) {
+            tasks.spawn(
+                Traffic { mix: heavy_mix.clone(), heavy: true, ..traffic.clone() }.waiting(client, seed),
+            );
+        }
+        if let Some(rate) = rate {
+            let times_s =
+                traffic::arrivals(rate, options.burst, recorder.now_s()..recorder.duration_s, !seed);
+            tasks.spawn(traffic.scheduled(self.target.clone(), clients, times_s, seed));
+        } else {
+            for (client, seed) in clients.into_iter().zip(seeds) {
+                tasks.spawn(traffic.clone().waiting(client, seed));
+            }
+        }
+        if let Some(trickle) = trickle {
+            tasks.spawn(trickle.run(Generator::new(answers.scale, seed), recorder.clone()));
+        }
+
+        let faults = options.fault.iter().map(|fault| fault.run(&self.nodes, &self.target.http, &recorder));
+        let ((usage, client_cpu_s), _) = tokio::try_join!(self.meter(&recorder), try_join_all(faults))?;
+        tasks.join_all().await;
+        let events = std::mem::take(&mut *recorder.events.lock());
+        Ok(Record { setup: self.setup(options, rate, &recorder), events, usage, client_cpu_s })
+    }
+
+    /// What each node spent over the measured time, and this client's CPU seconds.
+    async fn meter(&self, recorder: &Recorder) -> Result<(Vec<Usage>, f64)> {
+        let read = async |time_s| {
+            recorder.until(time_s).await;
+            let own = meter::read_process(std::process::id().try_into()?).context("cannot read /proc")?;
+            let nodes = self.nodes.lock().clone();
+            anyhow::Ok((meter::read_all(&self.target.http, &nodes).await, own[CPU_S]))
+        };
+        let ((before, own_before_s), (after, own_after_s)) =
+            (read(0.0).await?, read(recorder.duration_s).await?);
+        Ok((Usage::between(&self.nodes.lock(), before, after), own_after_s - own_before_s))
+    }
+
+    fn setup(&self, options: &Options, rate: Option<f64>, recorder: &Recorder) -> Setup {
+        Setup {
+            scale: self.answers.scale,
+            seed: self.answers.seed,
+            coordinators: self.target.urls.len(),
+            workers: self.nodes.lock().iter().filter(|node| node.role == Role::Worker).count(),
+            waiting_clients: rate.map_or(options.clients, |_| 0),
+            arrivals_per_s: rate,
+            burst: rate.map_or(0, |_| options.burst),
+            heavy_clients: options.heavy,
+            idle_connections: options.idle,
+            only: options.common.only.clone(),
+            settings: options.common.set.clone(),
+            duration_s: recorder.duration_s,
+            began_unix_s: recorder.began_unix_s,
+        }
+    }
+}
