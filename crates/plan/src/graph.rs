@@ -10,7 +10,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, FragmentId, GroupId, TableId};
+use crate::{Bucket, Error, FragmentId, GroupId, Result, TableId};
 
 /// Rows are hashed to this many partitions however wide the exchange is, so that its width can be chosen
 /// after its bytes are known. It divides evenly by most widths up to 600.
@@ -144,6 +144,53 @@ pub enum Cut {
 }
 
 impl Graph {
+    /// What the scheduler relies on. A graph that broke one of these could lose or repeat rows unnoticed.
+    pub fn check(&self) -> Result<()> {
+        for (index, fragment) in self.fragments.iter().enumerate() {
+            if let Err(broken) = self.check_fragment(index, fragment) {
+                return Err(Error::internal(format!("fragment {} {broken}", fragment.name)));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_fragment(&self, index: usize, fragment: &Fragment) -> Result<(), &'static str> {
+        let Program { inputs, output, split, .. } = &*fragment.program;
+        let require = |holds: bool, broken| if holds { Ok(()) } else { Err(broken) };
+        let runs_once = match &fragment.partitioning {
+            Partitioning::Single => true,
+            Partitioning::Buckets { buckets: BucketSet::Only(buckets), .. } => {
+                buckets.len() <= 1 && split.is_none()
+            }
+            _ => false,
+        };
+        require((*output == Output::Result) == (index + 1 == self.fragments.len()), "is out of order")?;
+        require(*output != Output::Result || runs_once, "gives the result from several instances")?;
+        require(
+            split.as_ref().is_none_or(|split| split.cuts.len() == inputs.len()),
+            "has a malformed split",
+        )?;
+        for input in inputs {
+            let fits = match (input, &fragment.partitioning) {
+                (Input::Scan(_), Partitioning::Buckets { .. }) => true,
+                (Input::Scan(scan), _) => scan.replicated || scan.buckets == BucketSet::Only(Vec::new()),
+                (Input::Exchange { from, partitioned }, partitioning) => {
+                    require(from.index() < index, "reads a later fragment")?;
+                    match (&self.fragment(*from).program.output, partitioning) {
+                        (Output::Hash { .. }, Partitioning::Hash) => *partitioned,
+                        (Output::BucketsOf { group, .. }, Partitioning::Buckets { group: own, .. }) => {
+                            *partitioned && group == own
+                        }
+                        (Output::Gather | Output::Broadcast, _) => !*partitioned,
+                        _ => false,
+                    }
+                }
+            };
+            require(fits, "has an input that is partitioned otherwise")?;
+        }
+        Ok(())
+    }
+
     pub fn fragment(&self, id: FragmentId) -> &Fragment {
         &self.fragments[id.index()]
     }
@@ -154,6 +201,11 @@ impl Graph {
 }
 
 impl Program {
+    /// How a piece is cut from this input.
+    pub fn cut(&self, input: usize) -> &Cut {
+        self.split.as_ref().map_or(&Cut::Repeat, |split| &split.cuts[input])
+    }
+
     pub fn scans(&self) -> impl Iterator<Item = &Scan> {
         self.inputs.iter().filter_map(|input| match input {
             Input::Scan(scan) => Some(scan),

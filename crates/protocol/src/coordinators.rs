@@ -1,0 +1,122 @@
+//! What coordinators tell each other, so that each can show, cancel and make room for all queries.
+
+use berth_plan::{Error, FragmentId, Incarnation, QueryId, Version, WorkerId};
+use serde::{Deserialize, Serialize};
+
+use crate::call;
+use crate::query::Usage;
+
+/// The estimated cost of the queries that the sender has admitted.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct InFlight {
+    pub coordinator: Incarnation,
+    pub cost_us: u64,
+}
+call!(10, Control, InFlight => ());
+
+/// Asks for running and recent queries.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListQueries {
+    /// Only this user's, if given.
+    pub user: Option<String>,
+    pub detail: Detail,
+}
+call!(11, Bulk, ListQueries => Vec<QueryRecord>);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detail {
+    /// Every query, without its fragments and attempts.
+    None,
+    /// Running queries and the last few, with them.
+    Latest,
+    Of(QueryId),
+}
+
+/// The reply says whether it was running, and was this user's if one is given.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Cancel {
+    pub query: QueryId,
+    pub user: Option<String>,
+}
+call!(12, Control, Cancel => bool);
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct QueryRecord {
+    pub id: QueryId,
+    pub coordinator: String,
+    pub user: String,
+    pub text: String,
+    pub state: QueryState,
+    pub started_unix_us: i64,
+    pub elapsed_us: u64,
+    pub planned_us: u64,
+    pub queued_us: u64,
+    pub version: Option<Version>,
+    pub totals: Totals,
+    pub fragments: Vec<FragmentRecord>,
+    /// By attempt id.
+    pub attempts: Vec<AttemptRecord>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum QueryState {
+    Planning,
+    Queued,
+    Running,
+    Finished,
+    Failed(Error),
+}
+
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub rows: u64,
+    pub cpu_us: u64,
+    pub instances: u32,
+    pub retries: u32,
+    pub races: u32,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FragmentRecord {
+    pub name: String,
+    pub outline: String,
+    pub reads: Vec<FragmentId>,
+    /// How many instances it has, and why. Empty until it is placed.
+    pub placement: String,
+    pub streams: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AttemptRecord {
+    pub fragment: FragmentId,
+    pub worker: WorkerId,
+    pub is_relay: bool,
+    pub cause: AttemptCause,
+    pub units: u32,
+    pub pieces: u32,
+    pub cost_us: u64,
+    /// What the worker had in flight when it was chosen.
+    pub backlog_us: u64,
+    /// Since the query began.
+    pub started_us: u64,
+    pub ended_us: Option<u64>,
+    pub state: AttemptState,
+    pub rows: u64,
+    pub bytes: u64,
+    pub usage: Usage,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttemptCause {
+    First,
+    Retry,
+    Race,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AttemptState {
+    Running,
+    Done,
+    Failed,
+    Aborted,
+}

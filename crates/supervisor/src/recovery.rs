@@ -1,0 +1,239 @@
+//! One query, when things fail: redo what was lost, race what is late, and give up within bounds.
+
+use std::time::Duration;
+
+use berth_placement::{Instance, Unplaceable};
+use berth_plan::{AttemptId, Code, Error, FragmentId, Input, Result, WorkerId};
+use berth_protocol::query::Failure;
+
+use crate::attempts::State;
+use crate::stage::{Phase, Stage};
+use crate::{Cause, Cluster, Demand, Race, Role, Supervisor, Task, cost, query};
+
+/// Long enough for a worker to restart, and short enough to tell a dashboard the truth.
+const WAIT_FOR_WORKERS_MAX: Duration = Duration::from_secs(4);
+/// Before a share goes back to a worker that has already failed it.
+const RETRY_PAUSE: Duration = Duration::from_millis(400);
+const TRIES_OF_ONE_SHARE_MAX: usize = 12;
+const RACES_OF_ONE_ATTEMPT_MAX: u8 = 3;
+const LOST_OUTPUTS_MAX: u32 = 16;
+const ATTEMPTS_MAX: usize = 200_000;
+
+#[derive(Default)]
+pub(crate) struct Trouble {
+    /// Both ends of every exchange that failed, since either may be the one that is cut off.
+    pub shunned: Vec<WorkerId>,
+    /// Attempts that are out and could not be given stand-ins yet, each with the time of its next try.
+    unplaced: Vec<(AttemptId, Duration)>,
+    stuck: Option<Stuck>,
+    lost_outputs: u32,
+    last_error: Option<Error>,
+}
+
+/// A time during which, at every tick, something had nowhere to run.
+#[derive(Clone, Copy)]
+struct Stuck {
+    since: Duration,
+    last_seen: Duration,
+}
+
+impl Supervisor {
+    pub(crate) fn tick(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
+        for (id, due) in std::mem::take(&mut self.trouble.unplaced) {
+            if self.attempts[id].state != State::Out {
+                continue;
+            }
+            match self.now >= due {
+                true => self.redo(id, &[], cluster)?,
+                false => self.trouble.unplaced.push((id, due)),
+            }
+        }
+        self.start_ready_stages(cluster)?;
+        if self.trouble.unplaced.is_empty() {
+            self.trouble.stuck.take_if(|stuck| stuck.last_seen < self.now);
+        }
+        for id in self.attempts.ids() {
+            if let Some(why) = self.reason_to_race(id, cluster) {
+                self.race(id, why, cluster);
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) fn recover(
+        &mut self,
+        id: AttemptId,
+        failure: Failure,
+        cluster: &mut dyn Cluster,
+    ) -> Result<()> {
+        match failure {
+            Failure::Query(error) => Err(error),
+            Failure::Worker(error) => {
+                self.trouble.last_error = Some(error);
+                self.replace(id, cluster)
+            }
+            Failure::Source(source) => {
+                assert!(self.is_accepted(source), "readers are dropped with the outputs that they read");
+                self.trouble.shunned.push(self.attempts[id].worker);
+                self.lose_output(source, cluster)
+            }
+        }
+    }
+
+    /// A second run may not give the same rows to the same units, so nothing that was made from the lost
+    /// output can be mixed with what will be made from the new one. Every reader starts again.
+    pub(crate) fn lose_output(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+        if !self.is_accepted(id) {
+            return Ok(());
+        }
+        let (worker, task) = (self.attempts[id].worker, self.attempts[id].task.clone());
+        self.trouble.shunned.push(worker);
+        self.trouble.lost_outputs += 1;
+        if self.trouble.lost_outputs > LOST_OUTPUTS_MAX {
+            return Err(self.give_up(task.fragment, "workers keep failing to read each other's rows"));
+        }
+        self.reset_readers(task.fragment);
+        if task.role != Role::Body {
+            self.reset(task.fragment);
+            return self.start_ready_stages(cluster);
+        }
+        let stage = &mut self.stages[task.fragment.index()];
+        assert!(matches!(stage.phase, Phase::Complete(_)), "only a complete stage has readers");
+        stage.phase = Phase::Running;
+        stage.pace.uncovered = 1;
+        self.replace(id, cluster)
+    }
+
+    fn reset_readers(&mut self, of: FragmentId) {
+        let mut stale = vec![of];
+        let graph = self.graph.clone();
+        for (id, fragment) in (0..).map(FragmentId).zip(&graph.fragments) {
+            let reads_stale =
+                |input: &Input| matches!(input, Input::Exchange { from, .. } if stale.contains(from));
+            if fragment.program.inputs.iter().any(reads_stale) {
+                stale.push(id);
+                self.reset(id);
+            }
+        }
+    }
+
+    fn reset(&mut self, id: FragmentId) {
+        let Stage { relays, roots, .. } = std::mem::take(&mut self.stages[id.index()]);
+        for root in relays.into_iter().chain(roots) {
+            self.attempts.drop_tree(root, &mut self.actions);
+        }
+    }
+
+    fn replace(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+        self.attempts.end(id, State::Out, &mut self.actions);
+        if !self.attempts[id].stand_ins.is_empty() {
+            return Ok(());
+        }
+        let is_running = |parent: &AttemptId| self.attempts[*parent].state == State::Running;
+        let raced = self.attempts.line(id).filter_map(|attempt| attempt.parent).find(is_running);
+        if let Some(raced) = raced {
+            // The race is off, not the query: the attempt that was raced may yet finish.
+            self.attempts.drop_stand_ins(raced, &mut self.actions);
+            return Ok(());
+        }
+        self.redo(id, &self.tried(id), cluster)
+    }
+
+    fn redo(&mut self, id: AttemptId, avoid: &[WorkerId], cluster: &mut dyn Cluster) -> Result<()> {
+        let fragment = self.attempts[id].task.fragment;
+        if self.attempts.line(id).count() >= TRIES_OF_ONE_SHARE_MAX || self.attempts.len() >= ATTEMPTS_MAX {
+            return Err(self.give_up(fragment, "every worker that was tried has failed it"));
+        }
+        match self.place_again(id, avoid, cluster) {
+            Ok(instances) => self.stand_in(Cause::Redo { of: id }, id, instances),
+            Err(unplaceable) => {
+                self.trouble.unplaced.push((id, self.now + RETRY_PAUSE));
+                self.wait_for_workers(fragment, unplaceable)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn reason_to_race(&self, id: AttemptId, cluster: &dyn Cluster) -> Option<Race> {
+        let attempt = &self.attempts[id];
+        if attempt.state != State::Running
+            || !attempt.stand_ins.is_empty()
+            || attempt.times_raced >= RACES_OF_ONE_ATTEMPT_MAX
+        {
+            return None;
+        }
+        if cluster.is_silent(attempt.worker) {
+            return Some(Race::Silent);
+        }
+        let pace = &self.stages[attempt.task.fragment.index()].pace;
+        let is_first = attempt.parent.is_none();
+        (is_first && pace.is_lagging(self.now - attempt.started, attempt.task.cost_us))
+            .then_some(Race::Lagging)
+    }
+
+    pub(crate) fn race(&mut self, id: AttemptId, why: Race, cluster: &mut dyn Cluster) {
+        let has_tries_left =
+            self.attempts.line(id).count() < TRIES_OF_ONE_SHARE_MAX && self.attempts.len() < ATTEMPTS_MAX;
+        if !has_tries_left || !cluster.may_race(why, self.attempts[id].task.cost_us) {
+            return;
+        }
+        self.attempts[id].times_raced += 1;
+        if let Ok(instances) = self.place_again(id, &self.tried(id), cluster) {
+            self.stand_in(Cause::Race { of: id, why }, id, instances);
+        }
+    }
+
+    fn tried(&self, id: AttemptId) -> Vec<WorkerId> {
+        self.attempts.line(id).map(|attempt| attempt.worker).collect()
+    }
+
+    fn place_again(
+        &self,
+        id: AttemptId,
+        avoid: &[WorkerId],
+        cluster: &mut dyn Cluster,
+    ) -> Result<Vec<Instance>, Unplaceable> {
+        let task = &self.attempts[id].task;
+        let stage = &self.stages[task.fragment.index()];
+        if task.role == Role::Body {
+            let work = cost::work_in(&stage.work, &task.share);
+            let demand =
+                Demand { avoid, ..query::demand(self.graph.fragment(task.fragment), &work, &stage.prefer) };
+            return Ok(self.place(&demand, cluster)?.instances);
+        }
+        let anywhere = Demand { work: &[], group: None, prefer: &stage.prefer, avoid, may_cut: false };
+        let worker = self.place(&anywhere, cluster)?.instances[0].worker;
+        Ok(vec![Instance { worker, share: task.share.clone(), cost_us: task.cost_us }])
+    }
+
+    fn stand_in(&mut self, cause: Cause, of: AttemptId, instances: Vec<Instance>) {
+        let task = self.attempts[of].task.clone();
+        for Instance { worker, share, cost_us } in instances {
+            self.run(Task { share, cost_us, feeds: task.feeds.clone(), ..*task }, worker, cause);
+        }
+    }
+
+    /// An error once the wait has been too long.
+    pub(crate) fn wait_for_workers(&mut self, fragment: FragmentId, unplaceable: Unplaceable) -> Result<()> {
+        let stuck = self.trouble.stuck.get_or_insert(Stuck { since: self.now, last_seen: self.now });
+        stuck.last_seen = self.now;
+        if self.now - stuck.since < WAIT_FOR_WORKERS_MAX {
+            return Ok(());
+        }
+        Err(match unplaceable.unit {
+            Some(bucket) => self.give_up(
+                fragment,
+                &format!("no reachable replica has bucket {bucket} at the query's version"),
+            ),
+            None => self.give_up(fragment, "no worker is within reach"),
+        })
+    }
+
+    fn give_up(&self, fragment: FragmentId, why: &str) -> Error {
+        let name = &self.graph.fragment(fragment).name;
+        let last =
+            self.trouble.last_error.as_ref().map_or(String::new(), |error| format!(" (last: {error})"));
+        Code::Unavailable
+            .error(format!("cannot run fragment {name}: {why}{last}; see system.workers, and try again"))
+    }
+}

@@ -1,0 +1,156 @@
+//! What a supervisor is told, what it may ask, and what it orders.
+
+use std::sync::Arc;
+
+use berth_placement::{Solution, Unplaceable, Work};
+use berth_plan::{AttemptId, Error, FragmentId, GroupId, Share, WorkerId};
+use berth_protocol::query::{Failure, Product};
+
+/// The workers as they are now, with every other query's load.
+pub trait Cluster {
+    fn workers(&self) -> usize;
+    /// It has not answered even a probe for a while. A worker that is only busy still does.
+    fn is_silent(&self, worker: WorkerId) -> bool;
+    fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable>;
+    /// Takes from a budget that all queries share, so that racing never becomes a storm.
+    fn may_race(&mut self, why: Race, cost_us: u64) -> bool;
+}
+
+pub struct Demand<'a> {
+    pub work: &'a [Work],
+    /// Whose replicas the units are. With none, any worker will do, and those in `prefer` come first.
+    pub group: Option<GroupId>,
+    pub prefer: &'a [WorkerId],
+    pub avoid: &'a [WorkerId],
+    pub may_cut: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Options {
+    /// What one fragment's attempts together may send back in their replies.
+    pub inline_bytes: u32,
+    pub routing: Routing,
+    /// Races every first attempt from its start. For tests.
+    pub always_race: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Routing {
+    Cheapest,
+    Direct,
+    Relayed,
+}
+
+#[derive(Debug, Clone)]
+pub enum Event {
+    /// The first event, and then one every few tens of milliseconds.
+    Tick,
+    Done(AttemptId, Product),
+    /// Also when its worker is out of reach.
+    Failed(AttemptId, Failure),
+    /// The result that this attempt holds could not be read, and none of it has gone to the client.
+    Undelivered(AttemptId),
+}
+
+#[derive(Debug, Clone)]
+pub enum Action {
+    Run(Order),
+    /// Its output will never be named to a reader.
+    Abort {
+        attempt: AttemptId,
+        worker: WorkerId,
+    },
+    Deliver(Delivery),
+    /// The last action.
+    Fail(Error),
+}
+
+#[derive(Debug, Clone)]
+pub struct Order {
+    pub attempt: AttemptId,
+    pub worker: WorkerId,
+    pub task: Arc<Task>,
+    pub cause: Cause,
+    pub inline_bytes_max: u32,
+}
+
+/// What an attempt is to do, wherever it runs.
+#[derive(Debug)]
+pub struct Task {
+    /// For a relay, the fragment that will read it.
+    pub fragment: FragmentId,
+    pub role: Role,
+    pub share: Share,
+    pub feeds: Feeds,
+    pub cost_us: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Body,
+    /// Collects part of this input of the fragment.
+    Relay {
+        input: usize,
+        partitioned: bool,
+    },
+}
+
+/// One for each input of a body, with none for a scan. A relay has one.
+pub type Feeds = Arc<[Option<Arc<Sources>>]>;
+
+/// The attempts that a reader must read, and no others. Attempts without rows are left out.
+#[derive(Debug, Clone, Default)]
+pub struct Sources {
+    /// Those whose rows came back to the coordinator.
+    pub inline: Vec<AttemptId>,
+    pub held: Vec<(WorkerId, AttemptId)>,
+    pub rows: u64,
+    pub inline_bytes: u64,
+    pub held_bytes: u64,
+}
+
+#[derive(Debug, Clone)]
+pub enum Delivery {
+    /// The coordinator runs the result fragment itself, over rows that it already has.
+    Merge(Feeds),
+    /// The result is one attempt's output, or has no rows.
+    Read(Arc<Sources>),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Cause {
+    First,
+    Redo { of: AttemptId },
+    Race { of: AttemptId, why: Race },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Race {
+    /// Its worker has stopped answering.
+    Silent,
+    /// Its siblings finished long ago.
+    Lagging,
+    Forced,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { inline_bytes: 8 << 20, routing: Routing::Cheapest, always_race: false }
+    }
+}
+
+impl Sources {
+    pub(crate) fn add(&mut self, attempt: AttemptId, worker: WorkerId, product: &Product) {
+        if product.rows == 0 {
+            return;
+        }
+        self.rows += product.rows;
+        if product.is_held {
+            self.held.push((worker, attempt));
+            self.held_bytes += product.bytes;
+        } else {
+            self.inline.push(attempt);
+            self.inline_bytes += product.bytes;
+        }
+    }
+}

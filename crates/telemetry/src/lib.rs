@@ -1,0 +1,83 @@
+//! The metrics that every node has: its process's CPU time and memory, and what it has sent.
+
+use std::fmt;
+use std::time::Duration;
+
+use berth_transport::Traffic;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+use rustix::time::{ClockId, clock_gettime};
+
+pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// Names in it are whole: each starts with `berth_`.
+pub fn registry() -> Registry {
+    let mut registry = Registry::default();
+    let mut add = |name, help, read: fn() -> f64| gauge(&mut registry, name, help, read);
+    add("berth_process_cpu_seconds", "CPU time since the process began", || {
+        cpu_time(ClockId::ProcessCPUTime).as_secs_f64()
+    });
+    add("berth_process_resident_bytes", "Resident memory", || status_bytes("VmRSS:"));
+    add("berth_process_peak_resident_bytes", "The most resident memory so far", || status_bytes("VmHWM:"));
+    add("berth_messages_sent", "Messages sent to other nodes", || Traffic::sent().messages as f64);
+    add("berth_bytes_sent", "Bytes sent to other nodes", || Traffic::sent().bytes as f64);
+    registry
+}
+
+/// A gauge that is read when it is scraped, and so costs nothing in between.
+pub fn gauge(
+    registry: &mut Registry,
+    name: &'static str,
+    help: &'static str,
+    read: impl Fn() -> f64 + Send + Sync + 'static,
+) {
+    registry.register_collector(Box::new(Reading { name, help, read }));
+}
+
+pub fn render(registry: &Registry) -> String {
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, registry).expect("a string takes any text");
+    text
+}
+
+pub fn thread_cpu_time() -> Duration {
+    cpu_time(ClockId::ThreadCPUTime)
+}
+
+fn cpu_time(clock: ClockId) -> Duration {
+    let time = clock_gettime(clock);
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+fn status_bytes(field: &str) -> f64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let kibibytes =
+        status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next()?.parse().ok());
+    kibibytes.unwrap_or(0.0) * 1024.0
+}
+
+struct Reading<F> {
+    name: &'static str,
+    help: &'static str,
+    read: F,
+}
+
+impl<F: Fn() -> f64 + Send + Sync + 'static> Collector for Reading<F> {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        ConstGauge::new((self.read)()).encode(encoder.encode_descriptor(
+            self.name,
+            self.help,
+            None,
+            MetricType::Gauge,
+        )?)
+    }
+}
+
+impl<F> fmt::Debug for Reading<F> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(self.name)
+    }
+}
