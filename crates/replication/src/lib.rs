@@ -1,1 +1,141 @@
-//! A worker's side of commits, repair and compaction.
+//! A worker's side of commits, repair and compaction: it keeps the store at what the cluster assigns, and
+//! lets queries read it.
+
+mod assignment;
+mod check_in;
+mod commit;
+mod identity;
+mod metrics;
+mod pull;
+mod repair;
+mod upkeep;
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use berth_plan::{Bucket, ClusterId, Code, Error, Head, ReplicaKey, Result, Scan, TableId, WorkerId};
+use berth_storage::{Contents, Scanner, Store};
+use berth_transport::{Network, Router};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use tokio::sync::watch;
+
+use crate::assignment::Current;
+use crate::commit::Scribe;
+use crate::identity::Identity;
+use crate::metrics::Counters;
+use crate::pull::{Pulls, Urgency};
+
+/// How long a query waits for heads that are being fetched.
+const READ_WAIT: Duration = Duration::from_secs(10);
+/// How long it waits for a replica that is under repair: another holder can answer sooner.
+const READ_WAIT_LAGGING: Duration = Duration::from_millis(200);
+
+pub struct Config {
+    pub name: String,
+    pub zone: String,
+    pub address: SocketAddr,
+    pub cores: u32,
+    pub data_dir: PathBuf,
+    pub cache_bytes: usize,
+    pub coordinators: watch::Receiver<Vec<SocketAddr>>,
+}
+
+pub struct Replicas {
+    config: Config,
+    network: Network,
+    /// Where calls are made and answered, whichever thread reads.
+    runtime: tokio::runtime::Handle,
+    store: Arc<Store>,
+    identity: Identity,
+    scribe: Scribe,
+    pulls: Pulls,
+    current: watch::Sender<Option<Current>>,
+    /// The one that last answered a check-in.
+    coordinator: Mutex<Option<SocketAddr>>,
+    /// Assigned replicas that it cannot serve yet.
+    lagging: Mutex<FxHashSet<ReplicaKey>>,
+    counters: Counters,
+}
+
+impl Replicas {
+    /// Blocks while it reads the disk. Call it within the runtime that does the I/O.
+    pub fn open(config: Config, network: Network) -> Result<Arc<Replicas>> {
+        let identity = Identity::open(&config.data_dir)?;
+        let store = Store::open(&config.data_dir.join("packs"), config.cache_bytes)?;
+        Ok(Arc::new(Replicas {
+            config,
+            network,
+            runtime: tokio::runtime::Handle::current(),
+            store,
+            identity,
+            scribe: Scribe::start()?,
+            pulls: Pulls::default(),
+            current: watch::Sender::new(None),
+            coordinator: Mutex::default(),
+            lagging: Mutex::default(),
+            counters: Counters::default(),
+        }))
+    }
+
+    pub fn route(self: &Arc<Self>, router: &mut Router) {
+        self.route_commits(router);
+        self.route_pulls(router);
+    }
+
+    /// Never returns.
+    pub async fn maintain(self: Arc<Self>) {
+        tokio::join!(self.keep_checking_in(), self.keep_repairing(), self.keep_tidy(), self.keep_scrubbing());
+    }
+
+    /// None until a coordinator has answered.
+    pub fn identity(&self) -> Option<(ClusterId, WorkerId)> {
+        self.identity.joined()
+    }
+
+    /// Exactly these heads, in order. What it lacks it fetches from the peers that `coordinator` names, and
+    /// it refuses the buckets that it still cannot prove after a bounded wait.
+    pub async fn read(
+        self: &Arc<Self>,
+        coordinator: SocketAddr,
+        table: TableId,
+        heads: &[(Bucket, Head)],
+    ) -> Result<Vec<Contents>, Vec<Bucket>> {
+        let missing = match self.store.read(table, heads) {
+            Ok(contents) => return Ok(contents),
+            Err(missing) => missing,
+        };
+        let key = |bucket| ReplicaKey { table, bucket };
+        let is_lagging = missing.iter().any(|&bucket| self.lagging.lock().contains(&key(bucket)));
+        let wait = if is_lagging { READ_WAIT_LAGGING } else { READ_WAIT };
+        let wants = heads.iter().map(|&(bucket, head)| (key(bucket), head)).collect();
+        let _ = tokio::time::timeout(wait, self.obtain(Some(coordinator), wants, Urgency::Awaited)).await;
+        self.store.read(table, heads).inspect_err(|_| {
+            self.counters.refused_reads.fetch_add(1, Relaxed);
+        })
+    }
+
+    /// Blocks. A damaged segment ends it with [`Code::Unavailable`], and is then repaired.
+    pub fn scan(&self, contents: Vec<Contents>, scan: &Scan) -> Scanner {
+        self.store.scan(contents, scan)
+    }
+
+    fn check_cluster(&self, cluster: ClusterId) -> Result<()> {
+        match self.identity.cluster() {
+            Some(own) if own == cluster => Ok(()),
+            Some(own) => {
+                Err(Code::Unavailable.error(format!("{} belongs to cluster {own}", self.config.name)))
+            }
+            None => Err(Code::Unavailable.error(format!("{} has not joined yet", self.config.name))),
+        }
+    }
+
+    /// Runs `work` off the I/O thread.
+    async fn on_disk<T: Send + 'static>(&self, work: impl FnOnce(&Store) -> T + Send + 'static) -> Result<T> {
+        let store = self.store.clone();
+        self.runtime.spawn_blocking(move || work(&store)).await.map_err(Error::internal)
+    }
+}

@@ -1,4 +1,29 @@
 //! One worker's replicas, on disk and in cache.
+//!
+//! A replica is a set of links, each naming its parent and the segments that it adds. Links and segments
+//! are immutable facts, so the disk may forget any of them: a head is then unreadable, never wrong.
+//! Everything here blocks, except [`Store::read`].
 
+mod cache;
+mod collect;
+mod compact;
+mod contents;
+mod decoded;
+mod frame;
+mod gather;
+mod log;
+mod reclaim;
+mod replica;
+mod scan;
 pub mod segment;
+mod store;
+mod stored;
 mod zone;
+
+pub use collect::{Intent, Vote};
+pub use contents::Contents;
+pub use reclaim::ScrubCursor;
+pub use replica::Link;
+pub use scan::Scanner;
+pub use store::{Arrival, Store, Usage};
+pub use stored::SegmentId;

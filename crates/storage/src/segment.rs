@@ -24,7 +24,7 @@ const GROUP_ROWS: usize = 32_768;
 /// With fewer rows, setting up a dictionary and a compressor costs more than they save.
 const COMPRESS_ROWS_MIN: usize = 64;
 /// The summary's length and its checksum.
-pub(crate) const PREFIX_BYTES: usize = 8;
+const PREFIX_BYTES: usize = 8;
 
 /// What all segments of a table have in common.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,9 +63,13 @@ pub fn encode(table: &Table, rows: &RecordBatch) -> Result<Bytes> {
 
 impl Shape {
     /// Names and NOT NULL are the catalog's business: here a column is its position.
+    pub fn schema_of(&self, columns: impl Iterator<Item = usize>) -> SchemaRef {
+        let field = |column: usize| Field::new(format!("c{column}"), self.kinds[column].arrow(), true);
+        Arc::new(Schema::new(columns.map(field).collect::<Vec<_>>()))
+    }
+
     pub fn schema(&self) -> SchemaRef {
-        let field = |(index, kind): (usize, &ColumnType)| Field::new(format!("c{index}"), kind.arrow(), true);
-        Arc::new(Schema::new(self.kinds.iter().enumerate().map(field).collect::<Vec<_>>()))
+        self.schema_of(0..self.kinds.len())
     }
 
     pub fn encode(&self, columns: &[ArrayRef]) -> Result<Bytes> {
@@ -110,7 +114,41 @@ impl Shape {
     }
 }
 
+impl Summary {
+    /// The length of the prefix and summary that `start` is the beginning of.
+    pub fn length(start: &[u8]) -> Option<usize> {
+        Some(PREFIX_BYTES + u32::from_le_bytes(*start.first_chunk()?) as usize)
+    }
+
+    /// Also says where the Parquet file begins.
+    pub fn parse(start: &[u8]) -> Option<(Summary, usize)> {
+        let end = Summary::length(start)?;
+        let summary = start.get(PREFIX_BYTES..end)?;
+        if start[4..PREFIX_BYTES] != crc32fast::hash(summary).to_le_bytes() {
+            return None;
+        }
+        Some((postcard::from_bytes(summary).ok()?, end))
+    }
+
+    /// Parses a whole segment, if every checksum in it holds.
+    pub fn verify(segment: &[u8]) -> Option<(Summary, usize)> {
+        let (summary, end) = Summary::parse(segment)?;
+        let holds =
+            |extent: &Extent| segment[end..].get(extent.range()).is_some_and(|bytes| extent.matches(bytes));
+        let mut chunks = summary.groups.iter().flat_map(|group| &group.columns);
+        (holds(&summary.footer) && chunks.all(|(_, extent)| holds(extent))).then_some((summary, end))
+    }
+}
+
 impl Extent {
+    pub fn range(&self) -> Range<usize> {
+        self.start as usize..self.start as usize + self.length as usize
+    }
+
+    pub fn matches(&self, bytes: &[u8]) -> bool {
+        crc32fast::hash(bytes) == self.checksum
+    }
+
     fn of(parquet: &[u8], range: Range<usize>) -> Extent {
         let (start, length) = (range.start as u32, range.len() as u32);
         Extent { start, length, checksum: crc32fast::hash(&parquet[range]) }

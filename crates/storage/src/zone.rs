@@ -17,8 +17,12 @@ pub(crate) struct Zone {
 }
 
 impl Zone {
-    const ALL: Zone = Zone { least: i128::MIN, greatest: i128::MAX };
-    const NONE: Zone = Zone { least: i128::MAX, greatest: i128::MIN };
+    pub const ALL: Zone = Zone { least: i128::MIN, greatest: i128::MAX };
+    pub const NONE: Zone = Zone { least: i128::MAX, greatest: i128::MIN };
+
+    pub fn ranks(kind: ColumnType) -> bool {
+        !matches!(kind, ColumnType::Real | ColumnType::Double)
+    }
 
     pub fn of(kind: ColumnType, array: &dyn Array) -> Zone {
         fn numbers<T: ArrowNumericType<Native: Into<i128>>>(array: &dyn Array) -> Option<(i128, i128)> {
@@ -59,11 +63,23 @@ impl Zone {
     pub fn overlaps(&self, other: &Zone) -> bool {
         self.least.max(other.least) <= self.greatest.min(other.greatest)
     }
+
+    pub fn join(self, other: Zone) -> Zone {
+        Zone { least: self.least.min(other.least), greatest: self.greatest.max(other.greatest) }
+    }
+
+    pub fn meet(self, other: Zone) -> Zone {
+        Zone { least: self.least.max(other.least), greatest: self.greatest.min(other.greatest) }
+    }
+
+    pub fn rank(text: &[u8]) -> i128 {
+        let mut prefix = [0; 16];
+        let length = text.len().min(16);
+        prefix[..length].copy_from_slice(&text[..length]);
+        (u128::from_be_bytes(prefix) ^ (1 << 127)) as i128
+    }
 }
 
 fn rank(text: &str) -> i128 {
-    let mut prefix = [0; 16];
-    let length = text.len().min(16);
-    prefix[..length].copy_from_slice(&text.as_bytes()[..length]);
-    (u128::from_be_bytes(prefix) ^ (1 << 127)) as i128
+    Zone::rank(text.as_bytes())
 }

@@ -1,0 +1,132 @@
+//! Answers a coordinator's commits: write, make readable, sync, and only then acknowledge.
+
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use berth_plan::{Code, CommitId, Error, Head, ReplicaKey, Result};
+use berth_protocol::data::{CatchUp, Link, Linked, Stage};
+use berth_storage::{Arrival, SegmentId, Store};
+use berth_transport::Router;
+use tokio::sync::{Mutex, oneshot};
+
+use crate::Replicas;
+use crate::pull::Urgency;
+
+const QUEUED_WRITES_MAX: usize = 1024;
+/// How long a link waits for its missing parent. The other replicas have usually made a majority by then.
+const PARENT_WAIT: Duration = Duration::from_secs(1);
+/// The fetching goes on afterwards, and the caller asks again.
+const CATCH_UP_WAIT: Duration = Duration::from_secs(2);
+
+/// Applies writes in the order of their arrival, so that a link never overtakes its segments or its parent.
+pub(crate) struct Scribe {
+    queue: mpsc::SyncSender<Box<dyn FnOnce() + Send>>,
+    /// Those who wait for a sync wait here, without a thread each.
+    syncing: Mutex<()>,
+}
+
+impl Scribe {
+    pub fn start() -> Result<Scribe> {
+        let (queue, jobs) = mpsc::sync_channel::<Box<dyn FnOnce() + Send>>(QUEUED_WRITES_MAX);
+        let thread = std::thread::Builder::new().name("scribe".into());
+        thread.spawn(move || jobs.into_iter().for_each(|job| job())).map_err(Error::internal)?;
+        Ok(Scribe { queue, syncing: Mutex::default() })
+    }
+}
+
+impl Replicas {
+    pub(crate) fn route_commits(self: &Arc<Self>, router: &mut Router) {
+        let this = self.clone();
+        router.on(move |stage: Stage| {
+            let checked = this.check_cluster(stage.cluster);
+            let written = checked.map(|()| this.write(|store| store.stage(arrivals(stage))));
+            let this = this.clone();
+            async move {
+                written?.await?;
+                this.sync().await
+            }
+        });
+        let this = self.clone();
+        router.on(move |Link { stage, links }: Link| {
+            let links: Vec<_> = links.iter().map(|link| (link.key, link.parent, link.segments)).collect();
+            let (commit, to_make) = (stage.commit, links.clone());
+            let checked = this.check_cluster(stage.cluster);
+            let written =
+                checked.map(|()| this.write(move |store| store.link(commit, arrivals(stage), &to_make)));
+            let this = this.clone();
+            async move {
+                let refused = this.link_after_parents(commit, links, written?.await?).await?;
+                this.sync().await?;
+                Ok(Linked { refused })
+            }
+        });
+        let this = self.clone();
+        router.on(move |catch_up: CatchUp| this.clone().catch_up(catch_up));
+    }
+
+    /// Queues `work` at once, whether or not the future is polled.
+    pub(crate) fn write<T, W>(self: &Arc<Self>, work: W) -> impl Future<Output = Result<T>> + use<T, W>
+    where
+        T: Send + 'static,
+        W: FnOnce(&Store) -> Result<T> + Send + 'static,
+    {
+        let (reply, outcome) = oneshot::channel();
+        let this = self.clone();
+        let job = move || {
+            let _ = reply.send(work(&this.store));
+            this.pulls.progress.notify_waiters();
+        };
+        // A job that is not queued is dropped, and its reply with it.
+        let _ = self.scribe.queue.try_send(Box::new(job));
+        async {
+            outcome
+                .await
+                .unwrap_or_else(|_| Err(Code::Busy.error("a worker's disk is too far behind: try again")))
+        }
+    }
+
+    pub(crate) async fn sync(&self) -> Result<()> {
+        let _turn = self.scribe.syncing.lock().await;
+        self.on_disk(Store::sync).await?
+    }
+
+    /// Fetches the parents that `refused` links lack and tries those again. Returns what is still refused.
+    async fn link_after_parents(
+        self: &Arc<Self>,
+        commit: CommitId,
+        mut links: Vec<(ReplicaKey, Head, u32)>,
+        mut refused: Vec<ReplicaKey>,
+    ) -> Result<Vec<ReplicaKey>> {
+        if refused.is_empty() {
+            return Ok(refused);
+        }
+        refused.sort_unstable();
+        links.retain(|(key, ..)| refused.binary_search(key).is_ok());
+        let parents = links.iter().map(|&(key, parent, _)| (key, parent)).collect();
+        let _ = tokio::time::timeout(PARENT_WAIT, self.obtain(None, parents, Urgency::Awaited)).await;
+        self.write(move |store| store.link(commit, Vec::new(), &links)).await
+    }
+
+    async fn catch_up(self: Arc<Self>, CatchUp { cluster, heads }: CatchUp) -> Result<Vec<ReplicaKey>> {
+        self.check_cluster(cluster)?;
+        if heads.is_empty() {
+            return Ok(Vec::new());
+        }
+        let _ =
+            tokio::time::timeout(CATCH_UP_WAIT, self.obtain(None, heads.clone(), Urgency::Background)).await;
+        // Before the sync, which then covers all that was found.
+        let lacking = self.store.lacking(heads);
+        self.sync().await?;
+        Ok(lacking.into_iter().map(|(key, _)| key).collect())
+    }
+}
+
+fn arrivals(Stage { commit, segments, .. }: Stage) -> Vec<Arrival> {
+    let arrivals = segments.into_iter().map(|staged| Arrival {
+        key: staged.key,
+        id: SegmentId::staged(commit, staged.ordinal),
+        commit,
+        bytes: staged.bytes,
+    });
+    arrivals.collect()
+}

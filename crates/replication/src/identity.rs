@@ -1,0 +1,124 @@
+//! Whose disk this is: the lock on it, its cluster, and the highest version that it has seen.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use berth_plan::hash::mix;
+use berth_plan::{ClusterId, Code, Error, Result, Version, WorkerId};
+
+/// The cluster's id is in the file's name, where damage to its contents cannot change it.
+const PREFIX: &str = "cluster-";
+
+pub(crate) struct Identity {
+    directory: PathBuf,
+    _lock: File,
+    cluster: OnceLock<(ClusterId, File)>,
+    worker: OnceLock<WorkerId>,
+    version: AtomicU64,
+}
+
+impl Identity {
+    pub fn open(directory: &Path) -> Result<Identity> {
+        let unusable = |error| unusable(directory, error);
+        fs::create_dir_all(directory).map_err(unusable)?;
+        let lock = open_file(&directory.join("worker.lock")).map_err(unusable)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::Error(error) => unusable(error),
+            TryLockError::WouldBlock => Code::Unavailable.error(format!(
+                "another worker is using {}: stop it, or choose another directory",
+                directory.display()
+            )),
+        })?;
+        let (cluster, mut version) = (OnceLock::new(), 0);
+        for entry in fs::read_dir(directory).map_err(unusable)? {
+            let path = entry.map_err(unusable)?.path();
+            let digits = path.file_name().and_then(|name| name.to_str()?.strip_prefix(PREFIX));
+            let Some(id) = digits.and_then(|digits| u64::from_str_radix(digits, 16).ok()) else { continue };
+            let file = open_file(&path).map_err(unusable)?;
+            version = read_version(&file).unwrap_or(0);
+            if cluster.set((ClusterId(id), file)).is_err() {
+                return Err(unusable(io::Error::other("it holds the files of two clusters")));
+            }
+        }
+        Ok(Identity {
+            directory: directory.into(),
+            _lock: lock,
+            cluster,
+            worker: OnceLock::new(),
+            version: version.into(),
+        })
+    }
+
+    pub fn cluster(&self) -> Option<ClusterId> {
+        self.cluster.get().map(|(cluster, _)| *cluster)
+    }
+
+    pub fn joined(&self) -> Option<(ClusterId, WorkerId)> {
+        self.cluster().zip(self.worker.get().copied())
+    }
+
+    pub fn version(&self) -> Version {
+        Version(self.version.load(SeqCst))
+    }
+
+    /// Blocks. The first cluster to answer owns the disk from then on.
+    pub fn join(&self, cluster: ClusterId, worker: WorkerId) -> Result<()> {
+        if self.cluster().is_none() {
+            let file = self.claim(cluster).map_err(|error| unusable(&self.directory, error))?;
+            let _ = self.cluster.set((cluster, file));
+        }
+        if self.cluster() != Some(cluster) {
+            return Err(Code::Forbidden.error(format!(
+                "{} holds the data of another cluster than {cluster}: name its own coordinators, or empty it",
+                self.directory.display()
+            )));
+        }
+        if *self.worker.get_or_init(|| worker) != worker {
+            return Err(
+                Code::Unavailable.error(format!("the cluster now knows this worker as {worker}: restart it"))
+            );
+        }
+        Ok(())
+    }
+
+    fn claim(&self, cluster: ClusterId) -> io::Result<File> {
+        let file = open_file(&self.directory.join(format!("{PREFIX}{cluster}")))?;
+        file.sync_all()?;
+        File::open(&self.directory)?.sync_all()?;
+        // It may be as new as this file. A parent that cannot be opened was not made by this worker.
+        if let Ok(parent) = File::open(self.directory.join("..")) {
+            parent.sync_all()?;
+        }
+        Ok(file)
+    }
+
+    /// Blocks. It is not synced, and may fail: it guards against a catalog that was restored from an old
+    /// backup, and any one worker's memory is enough for that.
+    pub fn remember(&self, version: Version) {
+        if let Some((_, file)) = self.cluster.get()
+            && self.version.fetch_max(version.0, SeqCst) < version.0
+        {
+            let _ =
+                file.write_all_at([version.0.to_le_bytes(), mix(version.0).to_le_bytes()].as_flattened(), 0);
+        }
+    }
+}
+
+fn read_version(file: &File) -> Option<u64> {
+    let mut words = [[0; 8]; 2];
+    file.read_exact_at(words.as_flattened_mut(), 0).ok()?;
+    let [version, check] = words.map(u64::from_le_bytes);
+    (mix(version) == check).then_some(version)
+}
+
+fn open_file(path: &Path) -> io::Result<File> {
+    File::options().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+fn unusable(directory: &Path, error: io::Error) -> Error {
+    Code::Unavailable.error(format!("cannot use the data directory {}: {error}", directory.display()))
+}

@@ -1,0 +1,84 @@
+//! What a worker's data plane shows to Prometheus.
+
+use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
+
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
+use prometheus_client::metrics::counter::ConstCounter;
+use prometheus_client::metrics::gauge::ConstGauge;
+use prometheus_client::registry::Registry;
+
+use crate::Replicas;
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub repaired: AtomicU64,
+    pub pulled_links: AtomicU64,
+    pub pulled_bytes: AtomicU64,
+    pub refused_reads: AtomicU64,
+}
+
+#[derive(Debug)]
+struct Metrics(Weak<Replicas>);
+
+impl Replicas {
+    pub fn register_metrics(self: &Arc<Self>, registry: &mut Registry) {
+        registry.register_collector(Box::new(Metrics(Arc::downgrade(self))));
+    }
+
+    pub fn usage(&self) -> berth_storage::Usage {
+        self.store.usage()
+    }
+}
+
+impl Collector for Metrics {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let Some(replicas) = self.0.upgrade() else { return Ok(()) };
+        let (usage, counters) = (replicas.usage(), &replicas.counters);
+        let gauges = [
+            ("replicas", "Replicas held, guest copies too", usage.replicas),
+            (
+                "replicas_lagging",
+                "Assigned replicas that cannot be served yet",
+                replicas.lagging.lock().len() as u64,
+            ),
+            ("links", "Commits not yet compacted, and one for each replica", usage.links),
+            ("segments", "Segments held, staged ones too", usage.segments),
+            ("disk_bytes", "Size of the packs, garbage too", usage.disk_bytes),
+            ("cache_bytes", "Size of the decoded columns", usage.cache_bytes),
+        ];
+        for (name, help, value) in gauges {
+            ConstGauge::new(value as i64).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Gauge,
+            )?)?;
+        }
+        let totals = [
+            ("cache_misses", "Columns of row groups decoded from disk", usage.cache_misses),
+            ("segments_damaged", "Segments that failed a check", usage.damaged_segments),
+            ("segment_merges", "Merges done by compaction", usage.merges),
+            ("replicas_repaired", "Lagging replicas brought up to date", counters.repaired.load(Relaxed)),
+            ("pulled_links", "Links fetched from peers", counters.pulled_links.load(Relaxed)),
+            ("pulled_bytes", "Segment bytes fetched from peers", counters.pulled_bytes.load(Relaxed)),
+            (
+                "reads_refused",
+                "Reads of heads that could not be proved",
+                counters.refused_reads.load(Relaxed),
+            ),
+        ];
+        for (name, help, value) in totals {
+            ConstCounter::new(value).encode(encoder.encode_descriptor(
+                name,
+                help,
+                None,
+                MetricType::Counter,
+            )?)?;
+        }
+        Ok(())
+    }
+}

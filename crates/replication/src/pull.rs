@@ -1,0 +1,284 @@
+//! Fetches heads from peers: first the links that prove them, then only the segments that are not here.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use berth_plan::{ClusterId, Code, CommitId, Head, ReplicaKey, Result};
+use berth_protocol::members::Locate;
+use berth_storage::{Arrival, Link, SegmentId};
+use berth_transport::{Call, Lane, Router};
+use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, Semaphore};
+
+use crate::Replicas;
+
+/// A page holds this much, and one more segment.
+const PAGE_BYTES: usize = 4 << 20;
+const SEGMENTS_PER_PAGE_MAX: usize = 4096;
+const KEYS_PER_PULL: usize = 256;
+/// A peer may compact, or find its own copy damaged, between describing a head and sending it.
+const ROUNDS: usize = 3;
+const PATIENCE: Duration = Duration::from_secs(3);
+/// For a peer that answers probes while its disk hangs.
+const CALL_DEADLINE: Duration = Duration::from_secs(30);
+const BACKGROUND_BYTES_PER_SECOND: f64 = 100e6;
+const AWAITED_PULLS_MAX: usize = 4;
+const PAGES_SERVED_MAX: usize = 4;
+
+/// The reply has, for each head that the peer can prove, its links from the newest down.
+#[derive(Serialize, Deserialize)]
+struct Describe {
+    cluster: ClusterId,
+    heads: Vec<(ReplicaKey, Head)>,
+}
+
+impl Call for Describe {
+    const NUMBER: u16 = 23;
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Result<Vec<Option<Vec<Link>>>>;
+}
+
+/// The reply is one page: the first of these, in order, with None for any that the peer lacks.
+#[derive(Serialize, Deserialize)]
+struct Fetch {
+    cluster: ClusterId,
+    segments: Vec<(ReplicaKey, SegmentId)>,
+}
+
+impl Call for Fetch {
+    const NUMBER: u16 = 24;
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Result<Vec<Option<Bytes>>>;
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    /// By a query or a commit.
+    Awaited,
+    /// One pull at a time, at a bounded rate.
+    Background,
+}
+
+pub(crate) struct Pulls {
+    /// After every write, and every pull.
+    pub progress: Notify,
+    /// Replicas that a pull has taken on, so that 150 queries fetch a bucket once.
+    claimed: Mutex<FxHashSet<ReplicaKey>>,
+    awaited: Semaphore,
+    background: Semaphore,
+    serving: Semaphore,
+}
+
+impl Default for Pulls {
+    fn default() -> Pulls {
+        Pulls {
+            progress: Notify::new(),
+            claimed: Mutex::default(),
+            awaited: Semaphore::new(AWAITED_PULLS_MAX),
+            background: Semaphore::new(1),
+            serving: Semaphore::new(PAGES_SERVED_MAX),
+        }
+    }
+}
+
+/// Some heads that one task fetches. It outlives those who wait for it, and gives up its claim when dropped.
+struct Pull {
+    replicas: Arc<Replicas>,
+    coordinator: Option<SocketAddr>,
+    heads: Vec<(ReplicaKey, Head)>,
+    urgency: Urgency,
+}
+
+impl Replicas {
+    pub(crate) fn route_pulls(self: &Arc<Self>, router: &mut Router) {
+        let this = self.clone();
+        router.on(move |Describe { cluster, heads }| {
+            let chains = || heads.iter().map(|&(key, head)| this.store.chain(key, head)).collect();
+            std::future::ready(this.check_cluster(cluster).map(|()| chains()))
+        });
+        let this = self.clone();
+        router.on(move |fetch: Fetch| this.clone().serve_page(fetch));
+    }
+
+    async fn serve_page(self: Arc<Self>, Fetch { cluster, segments }: Fetch) -> Result<Vec<Option<Bytes>>> {
+        self.check_cluster(cluster)?;
+        let _turn = self.pulls.serving.acquire().await;
+        self.on_disk(move |store| {
+            let (mut page, mut bytes) = (Vec::new(), 0);
+            for (key, id) in segments {
+                let segment = store.export(key, id);
+                bytes += segment.as_ref().map_or(0, Bytes::len);
+                page.push(segment);
+                if bytes >= PAGE_BYTES {
+                    break;
+                }
+            }
+            page
+        })
+        .await
+    }
+
+    /// Returns once each head is here, by whatever way, or a pull of this call's own has failed to get it.
+    /// What arrives is readable, but not yet synced.
+    pub(crate) async fn obtain(
+        self: &Arc<Self>,
+        coordinator: Option<SocketAddr>,
+        mut heads: Vec<(ReplicaKey, Head)>,
+        urgency: Urgency,
+    ) {
+        let mut tried = FxHashSet::default();
+        loop {
+            let progress = self.pulls.progress.notified();
+            heads = self.store.lacking(heads);
+            let mut ours = Vec::new();
+            {
+                let mut claimed = self.pulls.claimed.lock();
+                heads.retain(|want| claimed.contains(&want.0) || !tried.contains(want));
+                ours.extend(
+                    heads.iter().filter(|want| !tried.contains(*want) && claimed.insert(want.0)).copied(),
+                );
+            }
+            if heads.is_empty() {
+                return;
+            }
+            tried.extend(ours.iter().copied());
+            for heads in ours.chunks(KEYS_PER_PULL) {
+                self.runtime.spawn(
+                    Pull { replicas: self.clone(), coordinator, heads: heads.to_vec(), urgency }.run(),
+                );
+            }
+            progress.await;
+        }
+    }
+}
+
+impl Pull {
+    async fn run(self) {
+        let pulls = &self.replicas.pulls;
+        let _turn = match self.urgency {
+            Urgency::Awaited => pulls.awaited.acquire().await,
+            Urgency::Background => pulls.background.acquire().await,
+        };
+        for _ in 0..ROUNDS {
+            match self.round().await {
+                Ok(true) => {}
+                Ok(false) => return,
+                Err(error) => return tracing::debug!(%error, "cannot fetch from peers"),
+            }
+        }
+    }
+
+    /// Asks all holders at once and takes each head from the first that has it, so that a paused holder costs
+    /// nothing. Says whether another round may get more.
+    async fn round(&self) -> Result<bool> {
+        let Replicas { store, identity, .. } = &*self.replicas;
+        let mut lacking: FxHashMap<_, _> = store.lacking(self.heads.iter().copied()).into_iter().collect();
+        let coordinator = self.coordinator.or(*self.replicas.coordinator.lock());
+        let (Some(cluster), Some(coordinator), false) = (identity.cluster(), coordinator, lacking.is_empty())
+        else {
+            return Ok(false);
+        };
+        let locate = Locate { keys: lacking.keys().copied().collect() };
+        let mut asks: BTreeMap<SocketAddr, Vec<_>> = BTreeMap::new();
+        for (&key, holders) in locate.keys.iter().zip(self.call(coordinator, &locate).await?) {
+            for holder in holders.into_iter().filter(|holder| *holder != self.replicas.config.address) {
+                asks.entry(holder).or_default().push((key, lacking[&key]));
+            }
+        }
+        let ask = |(peer, heads)| async move {
+            let describe = Describe { cluster, heads };
+            (peer, self.call(peer, &describe).await.unwrap_or_default(), describe.heads)
+        };
+        let mut replies: FuturesUnordered<_> = asks.into_iter().map(ask).collect();
+        let mut was_offered = false;
+        while !lacking.is_empty()
+            && let Some((peer, chains, heads)) = replies.next().await
+        {
+            let offers = heads.iter().zip(chains).filter_map(|(&(key, _), chain)| Some((key, chain?)));
+            let offers: Vec<_> = offers.filter(|(key, _)| lacking.contains_key(key)).collect();
+            if offers.is_empty() {
+                continue;
+            }
+            was_offered = true;
+            match self.copy(cluster, peer, offers).await {
+                Err(error) if error.code == Code::DiskFull => return Err(error),
+                Err(error) => tracing::debug!(%error, %peer, "cannot fetch from a peer"),
+                Ok(()) => {}
+            }
+            lacking = store.lacking(lacking).into_iter().collect();
+        }
+        Ok(was_offered && !lacking.is_empty())
+    }
+
+    async fn copy(
+        &self,
+        cluster: ClusterId,
+        peer: SocketAddr,
+        offers: Vec<(ReplicaKey, Vec<Link>)>,
+    ) -> Result<()> {
+        let (mut links, mut missing) = (Vec::new(), Vec::<(ReplicaKey, CommitId, SegmentId)>::new());
+        for (key, chain) in offers {
+            let (new_links, new_segments) = self.replicas.store.shortfall(key, chain);
+            links.extend(new_links.into_iter().map(|link| (key, link)));
+            missing.extend(new_segments.into_iter().map(|(commit, id)| (key, commit, id)));
+        }
+        let (mut rest, mut spoiled, mut arrivals) = (&missing[..], FxHashSet::default(), Vec::new());
+        while !rest.is_empty() {
+            if !arrivals.is_empty() {
+                self.adopt(std::mem::take(&mut arrivals), Vec::new()).await?;
+            }
+            let segments = rest.iter().take(SEGMENTS_PER_PAGE_MAX).map(|&(key, _, id)| (key, id)).collect();
+            let page = self.call(peer, &Fetch { cluster, segments }).await?;
+            let Some((answered, later)) = rest.split_at_checked(page.len()).filter(|_| !page.is_empty())
+            else {
+                return Err(Code::Unavailable.error(format!("{peer} sent a malformed page")));
+            };
+            for (&(key, commit, id), bytes) in answered.iter().zip(page) {
+                match bytes {
+                    Some(bytes) => arrivals.push(Arrival { key, id, commit, bytes }),
+                    None => spoiled.extend([key]),
+                }
+            }
+            rest = later;
+        }
+        links.retain(|(key, _)| !spoiled.contains(key));
+        self.replicas.counters.pulled_links.fetch_add(links.len() as u64, Relaxed);
+        self.adopt(arrivals, links).await
+    }
+
+    async fn adopt(&self, segments: Vec<Arrival>, links: Vec<(ReplicaKey, Link)>) -> Result<()> {
+        let bytes: usize = segments.iter().map(|segment| segment.bytes.len()).sum();
+        self.replicas.write(|store| store.adopt(segments, links)).await?;
+        self.replicas.counters.pulled_bytes.fetch_add(bytes as u64, Relaxed);
+        if self.urgency == Urgency::Background {
+            tokio::time::sleep(Duration::from_secs_f64(bytes as f64 / BACKGROUND_BYTES_PER_SECOND)).await;
+        }
+        Ok(())
+    }
+
+    async fn call<T, C: Call<Reply = Result<T>>>(&self, to: SocketAddr, call: &C) -> Result<T> {
+        match tokio::time::timeout(CALL_DEADLINE, self.replicas.network.peer(to).call(call, PATIENCE)).await {
+            Ok(Ok(reply)) => reply,
+            Ok(Err(unreachable)) => Err(Code::Unavailable.error(unreachable.to_string())),
+            Err(_) => Err(Code::Unavailable.error(format!("{to} did not answer in time"))),
+        }
+    }
+}
+
+impl Drop for Pull {
+    fn drop(&mut self) {
+        let mut claimed = self.replicas.pulls.claimed.lock();
+        for (key, _) in &self.heads {
+            claimed.remove(key);
+        }
+        drop(claimed);
+        self.replicas.pulls.progress.notify_waiters();
+    }
+}

@@ -1,0 +1,62 @@
+//! Brings lagging, wiped, rolled-back and damaged replicas up to their assigned heads.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use berth_plan::{Head, ReplicaKey, Result};
+
+use crate::Replicas;
+use crate::assignment::Current;
+use crate::pull::Urgency;
+
+/// A head that an assignment names may still be on its way here, since a majority is enough to commit.
+const IN_FLIGHT_GRACE: Duration = Duration::from_millis(200);
+/// After this it starts over from the newest assignment, whose heads the peers are sure to have.
+const PASS_MAX: Duration = Duration::from_secs(5);
+
+impl Replicas {
+    pub(crate) async fn keep_repairing(self: &Arc<Self>) {
+        let mut assignments = self.current.subscribe();
+        let mut whole_at = None;
+        while assignments.changed().await.is_ok() {
+            let Some(current) = assignments.borrow_and_update().clone() else { continue };
+            let state = Some((current.assignment.stamp, self.store.damaged_segments()));
+            if state != whole_at {
+                match self.repair(current).await {
+                    Ok(true) => whole_at = state,
+                    Ok(false) => {}
+                    Err(error) => tracing::warn!(%error, "cannot repair replicas"),
+                }
+            }
+        }
+    }
+
+    /// Says whether every assigned head is here now.
+    async fn repair(self: &Arc<Self>, current: Current) -> Result<bool> {
+        let mut lacking = self.on_disk(move |store| store.lacking(current.heads())).await?;
+        if !lacking.is_empty() {
+            tokio::time::sleep(IN_FLIGHT_GRACE).await;
+            lacking = self.store.lacking(lacking);
+        }
+        self.set_lagging(&lacking);
+        if lacking.is_empty() {
+            return Ok(true);
+        }
+        let before = lacking.len();
+        let _ = tokio::time::timeout(PASS_MAX, self.obtain(None, lacking.clone(), Urgency::Background)).await;
+        lacking = self.store.lacking(lacking);
+        self.set_lagging(&lacking);
+        let repaired = before - lacking.len();
+        if repaired > 0 {
+            tracing::info!(repaired, lagging = lacking.len(), "fetched replicas from peers");
+            self.counters.repaired.fetch_add(repaired as u64, Relaxed);
+            self.sync().await?;
+        }
+        Ok(lacking.is_empty())
+    }
+
+    fn set_lagging(&self, lacking: &[(ReplicaKey, Head)]) {
+        *self.lagging.lock() = lacking.iter().map(|(key, _)| *key).collect();
+    }
+}

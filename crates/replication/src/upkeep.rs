@@ -1,0 +1,83 @@
+//! Compaction, collection and the scrub, all off the I/O thread.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use berth_plan::{Head, ReplicaKey, Result};
+use berth_storage::{ScrubCursor, Store};
+use futures::stream::{self, StreamExt, TryStreamExt};
+
+use crate::Replicas;
+use crate::assignment::Current;
+
+/// With no new version there are still guest copies to expire.
+const IDLE_INTERVAL: Duration = Duration::from_secs(20);
+const KEYS_PER_JOB: usize = 512;
+/// It takes half of the cores, up to this many.
+const JOBS_MAX: u32 = 8;
+/// 4 TB in about a week, and a small store once a minute.
+const SCRUB_STEP_BYTES: u64 = 32 << 20;
+const SCRUB_STEP_PAUSE: Duration = Duration::from_secs(5);
+const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(60);
+
+impl Replicas {
+    pub(crate) async fn keep_tidy(self: &Arc<Self>) {
+        let mut assignments = self.current.subscribe();
+        let (mut tidy_at, mut last_error) = (None::<(u64, Instant)>, None);
+        while assignments.changed().await.is_ok() {
+            let Some(current) = assignments.borrow_and_update().clone() else { continue };
+            let stamp = current.assignment.stamp;
+            if tidy_at.is_some_and(|(tidied, at)| tidied == stamp && at.elapsed() < IDLE_INTERVAL) {
+                continue;
+            }
+            let outcome = self.tidy(current).await;
+            let is_done = outcome == Ok(false) && self.lagging.lock().is_empty();
+            tidy_at = is_done.then(|| (stamp, Instant::now()));
+            if let Err(error) = &outcome
+                && last_error.as_ref() != Some(error)
+            {
+                tracing::warn!(%error, "cannot tidy the disk, and will keep trying");
+            }
+            last_error = outcome.err();
+        }
+    }
+
+    /// Says whether there may be more to merge.
+    async fn tidy(&self, current: Current) -> Result<bool> {
+        let floors = current.floors();
+        let merged = self.in_jobs(&floors, Store::compact).await;
+        // Even if compaction failed: on a full disk, this is what makes room.
+        let reclaimed = self.on_disk(move |store| {
+            store.collect(&current, current.confirmed_at);
+            store.reclaim()
+        });
+        let reclaimed = reclaimed.await?;
+        self.in_jobs(&floors, |store, floors| {
+            store.warm(floors);
+            Ok(())
+        })
+        .await?;
+        reclaimed.and(merged).map(|merged| merged.contains(&true))
+    }
+
+    async fn in_jobs<T: Send + 'static>(
+        &self,
+        heads: &[(ReplicaKey, Head)],
+        work: impl Fn(&Store, &[(ReplicaKey, Head)]) -> Result<T> + Copy + Send + Sync + 'static,
+    ) -> Result<Vec<T>> {
+        let chunks: Vec<_> = heads.chunks(KEYS_PER_JOB).map(<[_]>::to_vec).collect();
+        let jobs = stream::iter(chunks)
+            .map(|heads| async move { self.on_disk(move |store| work(store, &heads)).await? });
+        jobs.buffer_unordered((self.config.cores / 2).clamp(1, JOBS_MAX) as usize).try_collect().await
+    }
+
+    pub(crate) async fn keep_scrubbing(&self) {
+        let mut next = None::<ScrubCursor>;
+        loop {
+            let pause = if next.is_some() { SCRUB_STEP_PAUSE } else { SCRUB_PASS_PAUSE };
+            tokio::time::sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
+            let step = self.on_disk(move |store| store.scrub(next.unwrap_or_default(), SCRUB_STEP_BYTES));
+            next = step.await.ok().flatten();
+        }
+    }
+}

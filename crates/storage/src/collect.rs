@@ -1,0 +1,113 @@
+//! Forgets the links, segments and replicas that nobody can need again.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use berth_plan::{CommitId, Head, ReplicaKey, TableId};
+use rustc_hash::FxHashSet;
+
+use crate::Store;
+use crate::replica::Replica;
+use crate::store::CHANGES_PER_LOCK;
+
+/// How long fetched segments wait for their link.
+const PULL_GRACE: Duration = Duration::from_secs(600);
+
+/// What the cluster asked of this worker at one version. It may be old: whatever has happened since must
+/// come out as a commit that may still win, a table that is not dropped, or a copy that is in use.
+pub trait Intent {
+    fn is_dropped(&self, table: TableId) -> bool;
+    /// None for a guest copy.
+    fn vote(&self, key: ReplicaKey) -> Option<Vote>;
+    fn may_still_win(&self, commit: CommitId) -> bool;
+    /// How long a guest copy outlives its last use; None for ever.
+    fn guest_lifetime(&self, table: TableId) -> Option<Duration>;
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Vote {
+    pub head: Head,
+    /// No earlier head is read again.
+    pub floor: Head,
+}
+
+impl Store {
+    /// Their bytes stay on disk until [`Store::reclaim`]. `intent` was known to be current at `now`.
+    pub fn collect(&self, intent: &impl Intent, now: Instant) {
+        let keys: Vec<ReplicaKey> = self.replicas.read().keys().copied().collect();
+        for keys in keys.chunks(CHANGES_PER_LOCK) {
+            let _tail = self.log.tail();
+            let mut replicas = self.replicas.write();
+            for key in keys {
+                if replicas.get_mut(key).is_some_and(|replica| !replica.collect(*key, intent, now)) {
+                    replicas.remove(key);
+                }
+            }
+        }
+        self.forget_shapes(|table| intent.is_dropped(table));
+        self.cache.forget_dropped();
+    }
+}
+
+impl Replica {
+    /// Says whether anything is left.
+    fn collect(&mut self, key: ReplicaKey, intent: &impl Intent, now: Instant) -> bool {
+        if intent.is_dropped(key.table) {
+            return false;
+        }
+        match intent.vote(key) {
+            // What looks like garbage may be the only copy of what the head lacks.
+            Some(vote) if !self.holds(vote.head) => {
+                self.idle_since = None;
+                return true;
+            }
+            Some(vote) => {
+                self.idle_since = None;
+                self.drop_lost_links(vote.head, intent);
+            }
+            None if self.is_abandoned(key, intent, now) => return false,
+            None if self.pulled_at.is_some_and(|at| now < at + PULL_GRACE) => return true,
+            None => {}
+        }
+        self.drop_loose_segments(intent);
+        !self.entries.is_empty() || !self.segments.is_empty()
+    }
+
+    fn is_abandoned(&mut self, key: ReplicaKey, intent: &impl Intent, now: Instant) -> bool {
+        if self.used.swap(false, Relaxed) {
+            self.idle_since = None;
+        }
+        // By the clock, not by `now`: only an intent from well after the last use can tell of a move.
+        let idle_since = *self.idle_since.get_or_insert_with(Instant::now);
+        intent.guest_lifetime(key.table).is_some_and(|lifetime| now > idle_since + lifetime)
+            && !self.segments.values().any(|segment| intent.may_still_win(segment.label.commit))
+    }
+
+    fn drop_lost_links(&mut self, head: Head, intent: &impl Intent) {
+        if self.chain(head).count() == self.entries.len() {
+            return;
+        }
+        let chain: FxHashSet<Head> = self.chain(head).map(|entry| entry.link.head).collect();
+        // A compacted link is committed, so one that is not on the chain is from after the intent.
+        let keep = |link: &crate::Link| {
+            chain.contains(&link.head) || link.compacted || intent.may_still_win(link.commit)
+        };
+        let before = self.entries.len();
+        self.entries.retain(|entry| keep(&entry.link));
+        if self.entries.len() < before {
+            self.prove();
+        }
+    }
+
+    fn drop_loose_segments(&mut self, intent: &impl Intent) {
+        if let [entry] = &self.entries[..]
+            && entry.contents.is_some()
+            && entry.link.segments.len() == self.segments.len()
+        {
+            return;
+        }
+        let listed: FxHashSet<_> =
+            self.entries.iter().flat_map(|entry| &entry.link.segments).copied().collect();
+        self.segments.retain(|id, segment| listed.contains(id) || intent.may_still_win(segment.label.commit));
+    }
+}

@@ -1,0 +1,67 @@
+//! One bucket at one head.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use crate::stored::Segment;
+use crate::zone::Zone;
+
+/// It exists only if every link down to the empty head does, with all their segments: holding one is the
+/// proof. The segments stay readable while it lives, whatever is compacted or collected meanwhile.
+#[derive(Clone, Default)]
+pub struct Contents(Option<Arc<Layer>>);
+
+/// What one link adds.
+pub(crate) struct Layer {
+    pub parts: SmallVec<[Part; 2]>,
+    pub below: Contents,
+    rows: u64,
+    bytes: u64,
+}
+
+pub(crate) struct Part {
+    /// A copy, so that a scan skips the segment without a cache miss.
+    pub sort_zone: Zone,
+    pub segment: Arc<Segment>,
+}
+
+impl Contents {
+    pub fn rows(&self) -> u64 {
+        self.top().map_or(0, |layer| layer.rows)
+    }
+
+    /// As Arrow in memory.
+    pub fn bytes(&self) -> u64 {
+        self.top().map_or(0, |layer| layer.bytes)
+    }
+
+    pub(crate) fn with(&self, segments: impl Iterator<Item = Arc<Segment>>) -> Contents {
+        let parts: SmallVec<[Part; 2]> =
+            segments.map(|segment| Part { sort_zone: segment.sort_zone(), segment }).collect();
+        let rows = self.rows() + parts.iter().map(|part| part.segment.rows).sum::<u64>();
+        let bytes = self.bytes() + parts.iter().map(|part| part.segment.arrow_bytes).sum::<u64>();
+        Contents(Some(Arc::new(Layer { parts, below: self.clone(), rows, bytes })))
+    }
+
+    pub(crate) fn top(&self) -> Option<&Layer> {
+        self.0.as_deref()
+    }
+
+    pub(crate) fn layers(&self) -> impl Iterator<Item = &Layer> {
+        std::iter::successors(self.top(), |layer| layer.below.top())
+    }
+
+    pub(crate) fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.layers().flat_map(|layer| &layer.parts).map(|part| &part.segment)
+    }
+}
+
+impl Drop for Layer {
+    /// In a loop, because a long chain would overflow the stack.
+    fn drop(&mut self) {
+        while let Some(mut layer) = self.below.0.take().and_then(Arc::into_inner) {
+            self.below = std::mem::take(&mut layer.below);
+        }
+    }
+}

@@ -1,0 +1,187 @@
+//! A column of a row group as the cache holds it: a few times smaller than Arrow, and as quick to copy from.
+
+use std::ops::Range;
+
+use arrow::array::{Array, AsArray, StringViewArray};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::*;
+use berth_plan::ColumnType;
+use rustc_hash::FxHashMap;
+
+use crate::zone::Zone;
+
+/// The longest string that a view holds by itself.
+pub(crate) const INLINE_BYTES: usize = 12;
+
+pub(crate) struct Decoded {
+    pub values: Values,
+    pub nulls: Option<Box<NullBuffer>>,
+}
+
+pub(crate) enum Values {
+    /// Integers, booleans, instants, decimals and the bits of floats, as offsets from the least.
+    Numbers { base: i64, offsets: Offsets },
+    /// Decimals that do not fit 64 bits.
+    Wide(Box<[i128]>),
+    /// Arrow's views into `data`: one for each row, or with `codes` one for each distinct string.
+    Text { codes: Option<Box<[u8]>>, views: Box<[u128]>, data: Box<[u8]> },
+}
+
+pub(crate) enum Offsets {
+    U8(Box<[u8]>),
+    U16(Box<[u16]>),
+    U32(Box<[u32]>),
+    U64(Box<[u64]>),
+}
+
+/// Compiles `$body` once for each width.
+macro_rules! each_width {
+    ($offsets:expr, $slice:ident => $body:expr) => {
+        match $offsets {
+            $crate::decoded::Offsets::U8($slice) => $body,
+            $crate::decoded::Offsets::U16($slice) => $body,
+            $crate::decoded::Offsets::U32($slice) => $body,
+            $crate::decoded::Offsets::U64($slice) => $body,
+        }
+    };
+}
+pub(crate) use each_width;
+
+pub(crate) fn number(base: i64, offset: impl Into<u64>) -> i64 {
+    base.wrapping_add_unsigned(offset.into())
+}
+
+impl Decoded {
+    pub fn of(kind: ColumnType, array: &dyn Array) -> Decoded {
+        let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
+        macro_rules! numbers {
+            ($kind:ty, $widen:expr) => {
+                numbers(array.as_primitive::<$kind>().values().iter().copied().map($widen).collect(), nulls)
+            };
+        }
+        let values = match kind {
+            ColumnType::Boolean => {
+                numbers(array.as_boolean().values().iter().map(i64::from).collect(), nulls)
+            }
+            ColumnType::SmallInt => numbers!(Int16Type, i64::from),
+            ColumnType::Integer => numbers!(Int32Type, i64::from),
+            ColumnType::BigInt => numbers!(Int64Type, i64::from),
+            ColumnType::Date => numbers!(Date32Type, i64::from),
+            ColumnType::Timestamp | ColumnType::TimestampTz => numbers!(TimestampMicrosecondType, i64::from),
+            ColumnType::Real => numbers!(Float32Type, |value| i64::from(value.to_bits())),
+            ColumnType::Double => numbers!(Float64Type, |value| value.to_bits() as i64),
+            ColumnType::Decimal { .. } => {
+                let values = array.as_primitive::<Decimal128Type>().values();
+                if values.iter().all(|&value| i64::try_from(value).is_ok()) {
+                    numbers!(Decimal128Type, |value| value as i64)
+                } else {
+                    Values::Wide(values[..].into())
+                }
+            }
+            ColumnType::Text => {
+                few_strings(array.as_string_view()).unwrap_or_else(|| strings(array.as_string_view()))
+            }
+        };
+        Decoded { values, nulls: nulls.cloned().map(Box::new) }
+    }
+
+    pub fn bytes(&self) -> usize {
+        let values = match &self.values {
+            Values::Numbers { offsets, .. } => each_width!(offsets, slice => size_of_val(&**slice)),
+            Values::Wide(values) => size_of_val(&**values),
+            Values::Text { codes, views, data } => {
+                codes.as_ref().map_or(0, |codes| codes.len()) + size_of_val(&**views) + data.len()
+            }
+        };
+        values + self.nulls.as_ref().map_or(0, |nulls| size_of::<NullBuffer>() + nulls.buffer().capacity())
+    }
+
+    /// The rows that may lie in `wanted`, given that these `rows` are sorted with NULLs last.
+    pub fn search(&self, rows: usize, wanted: &Zone) -> Range<usize> {
+        let rows = rows - self.nulls.as_ref().map_or(0, |nulls| nulls.null_count());
+        match &self.values {
+            Values::Numbers { base, offsets } => each_width!(offsets, slice => {
+                between(&slice[..rows], wanted, |&offset| i128::from(number(*base, offset)))
+            }),
+            Values::Wide(values) => between(&values[..rows], wanted, |&value| value),
+            Values::Text { codes: None, views, data } => {
+                between(&views[..rows], wanted, |&view| rank(view, data))
+            }
+            Values::Text { codes: Some(codes), views, data } => {
+                between(&codes[..rows], wanted, |&code| rank(views[usize::from(code)], data))
+            }
+        }
+    }
+}
+
+fn between<T>(sorted: &[T], wanted: &Zone, rank: impl Fn(&T) -> i128) -> Range<usize> {
+    let start = sorted.partition_point(|item| rank(item) < wanted.least);
+    start..sorted.partition_point(|item| rank(item) <= wanted.greatest).max(start)
+}
+
+fn rank(view: u128, data: &[u8]) -> i128 {
+    match view as u32 as usize {
+        length @ ..=INLINE_BYTES => Zone::rank(&view.to_le_bytes()[4..4 + length]),
+        _ => Zone::rank(long_string(view, data)),
+    }
+}
+
+pub(crate) fn long_string(view: u128, data: &[u8]) -> &[u8] {
+    &data[(view >> 96) as usize..][..view as u32 as usize]
+}
+
+/// Appends a string that is too long for its view to `data`, and points the view there.
+pub(crate) fn moved(view: u128, string: &[u8], data: &mut Vec<u8>) -> u128 {
+    let offset = u32::try_from(data.len()).expect("a row group's text is under 4 GiB");
+    data.extend_from_slice(string);
+    u128::from(view as u64) | u128::from(offset) << 96
+}
+
+fn numbers(mut values: Vec<i64>, nulls: Option<&NullBuffer>) -> Values {
+    if let Some(nulls) = nulls {
+        // Whatever lies under a NULL must not widen the offsets.
+        let filler = nulls.valid_indices().next().map_or(0, |row| values[row]);
+        values.iter_mut().zip(nulls).filter(|(_, valid)| !valid).for_each(|(value, _)| *value = filler);
+    }
+    let (base, top) =
+        values.iter().fold((i64::MAX, i64::MIN), |(low, high), &value| (low.min(value), high.max(value)));
+    let offsets = values.iter().map(|value| value.wrapping_sub(base) as u64);
+    let offsets = match top.abs_diff(base) {
+        ..0x100 => Offsets::U8(offsets.map(|offset| offset as u8).collect()),
+        0x100..0x1_0000 => Offsets::U16(offsets.map(|offset| offset as u16).collect()),
+        0x1_0000..0x1_0000_0000 => Offsets::U32(offsets.map(|offset| offset as u32).collect()),
+        _ => Offsets::U64(offsets.collect()),
+    };
+    Values::Numbers { base, offsets }
+}
+
+fn own_view(array: &StringViewArray, row: usize, data: &mut Vec<u8>) -> u128 {
+    match array.views()[row] {
+        _ if array.is_null(row) => 0,
+        view if view as u32 as usize <= INLINE_BYTES => view,
+        view => moved(view, array.value(row).as_bytes(), data),
+    }
+}
+
+fn strings(array: &StringViewArray) -> Values {
+    let mut data = Vec::new();
+    let views = (0..array.len()).map(|row| own_view(array, row, &mut data)).collect();
+    Values::Text { codes: None, views, data: data.into() }
+}
+
+/// Equal strings have equal views when they come from a Parquet dictionary, so no text is compared.
+fn few_strings(array: &StringViewArray) -> Option<Values> {
+    let most = (array.len() / 2).min(256);
+    let (mut seen, mut views, mut data) = (FxHashMap::default(), Vec::new(), Vec::new());
+    let mut codes = Vec::with_capacity(array.len());
+    for (row, &view) in array.views().iter().enumerate() {
+        codes.push(*seen.entry(if array.is_null(row) { 0 } else { view }).or_insert_with(|| {
+            views.push(own_view(array, row, &mut data));
+            (views.len() - 1) as u8
+        }));
+        if views.len() > most {
+            return None;
+        }
+    }
+    Some(Values::Text { codes: Some(codes.into()), views: views.into(), data: data.into() })
+}

@@ -1,0 +1,352 @@
+//! All of a worker's replicas: opening them, reading them and adding to them.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
+
+use berth_plan::{Bucket, Code, CommitId, Error, Head, ReplicaKey, Result, TableId};
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::cache::Cache;
+use crate::frame::{self, Manifest};
+use crate::log::{Log, Place, Tail};
+use crate::replica::Replica;
+use crate::segment::{Shape, Summary};
+use crate::stored::{Label, Segment};
+use crate::{Contents, Link, SegmentId};
+
+/// How many changes are made before readers, who are on the I/O thread, get the lock back.
+pub(crate) const CHANGES_PER_LOCK: usize = 256;
+/// Enough for most summaries, so that one read finds them.
+const SUMMARY_BYTES_GUESS: usize = 1024;
+/// A replica that is never compacted takes a peer's compacted chain once its own is this much longer.
+const CHAIN_SLACK: usize = 32;
+
+pub struct Store {
+    pub(crate) log: Log,
+    /// Links and segments are added and removed only under [`Log::tail`].
+    pub(crate) replicas: RwLock<FxHashMap<ReplicaKey, Replica>>,
+    pub(crate) cache: Arc<Cache>,
+    pub(crate) merges: AtomicU64,
+    shapes: Mutex<FxHashMap<TableId, Arc<Shape>>>,
+    damaged_segments: AtomicU64,
+}
+
+/// A segment on its way in.
+#[derive(Debug, Clone)]
+pub struct Arrival {
+    pub key: ReplicaKey,
+    pub id: SegmentId,
+    /// While this commit may still win, the segment is kept even if no link lists it.
+    pub commit: CommitId,
+    pub bytes: Bytes,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Usage {
+    pub replicas: u64,
+    pub links: u64,
+    pub segments: u64,
+    pub disk_bytes: u64,
+    pub cache_bytes: u64,
+    /// These three count from start-up.
+    pub cache_misses: u64,
+    pub damaged_segments: u64,
+    pub merges: u64,
+}
+
+pub(crate) fn disk_error(error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
+            Code::DiskFull.error("a worker's disk is full: free some space, drop a table or add workers")
+        }
+        _ => Code::Unavailable.error(format!("a worker's disk failed: {error}")),
+    }
+}
+
+impl Store {
+    /// Takes whatever is intact in `directory`. That may include garbage, which is collected again.
+    pub fn open(directory: &Path, cache_bytes: usize) -> Result<Arc<Store>> {
+        let store = Store {
+            log: Log::open(directory).map_err(disk_error)?,
+            replicas: RwLock::default(),
+            cache: Arc::new(Cache::new(cache_bytes)),
+            merges: AtomicU64::new(0),
+            shapes: Mutex::default(),
+            damaged_segments: AtomicU64::new(0),
+        };
+        store.replay();
+        Ok(Arc::new(store))
+    }
+
+    fn replay(&self) {
+        let mut replicas = self.replicas.write();
+        let mut links = Vec::new();
+        for pack in self.log.packs() {
+            let frames = frame::read_all(&pack);
+            let synced_bytes = frames.last().map_or(0, |frame| frame.manifest.synced_bytes);
+            for frame in frames {
+                let mut place = Place { pack: pack.clone(), offset: frame.payload_offset };
+                for label in frame.manifest.segments {
+                    if let Some(parsed) =
+                        read_summary(&place, label.length as usize, place.offset >= synced_bytes)
+                    {
+                        replicas
+                            .entry(label.key)
+                            .or_default()
+                            .add_segment(self.segment(label, &place, parsed));
+                    }
+                    place.offset += u64::from(label.length);
+                }
+                links.extend(frame.manifest.links.into_iter().map(|(key, link)| (key, link, pack.number)));
+            }
+        }
+        // Rewriting a pack moves old links behind new ones.
+        links.sort_by_key(|(_, link, _)| link.height);
+        for (key, link, pack) in links {
+            replicas.entry(key).or_default().add_link(link, pack);
+        }
+    }
+
+    fn segment(&self, label: Label, place: &Place, parsed: (Summary, usize)) -> Arc<Segment> {
+        let mut shapes = self.shapes.lock();
+        let shape = shapes.entry(label.key.table).or_insert_with(|| Arc::new(parsed.0.shape.clone()));
+        Arc::new(Segment::new(label, place.clone(), parsed, shape.clone(), self.cache.clone()))
+    }
+
+    /// Exactly these heads, in order, or the buckets whose heads it cannot prove. Never waits for the disk.
+    pub fn read(&self, table: TableId, heads: &[(Bucket, Head)]) -> Result<Vec<Contents>, Vec<Bucket>> {
+        let replicas = self.replicas.read();
+        let (mut found, mut missing) = (Vec::with_capacity(heads.len()), Vec::new());
+        for &(bucket, head) in heads {
+            let replica = replicas.get(&ReplicaKey { table, bucket }).inspect(|replica| replica.touch());
+            match replica.and_then(|replica| replica.contents(head)) {
+                Some(contents) => found.push(contents),
+                None if head == Head::EMPTY => found.push(Contents::default()),
+                None => missing.push(bucket),
+            }
+        }
+        if missing.is_empty() { Ok(found) } else { Err(missing) }
+    }
+
+    /// Those of `heads` that it cannot prove. Asking counts as use. Never waits for the disk.
+    pub fn lacking(&self, heads: impl IntoIterator<Item = (ReplicaKey, Head)>) -> Vec<(ReplicaKey, Head)> {
+        let replicas = self.replicas.read();
+        let holds = |key, head| {
+            replicas.get(&key).inspect(|replica| replica.touch()).is_some_and(|replica| replica.holds(head))
+        };
+        heads.into_iter().filter(|&(key, head)| head != Head::EMPTY && !holds(key, head)).collect()
+    }
+
+    /// Keeps segments where no reader sees them.
+    pub fn stage(&self, segments: Vec<Arrival>) -> Result<()> {
+        self.add(segments, Vec::new())
+    }
+
+    /// Stages `segments`, and makes `parent.then(commit)` readable for each `(key, parent, segment count)`
+    /// whose parent and segments are here. Returns the other keys.
+    pub fn link(
+        &self,
+        commit: CommitId,
+        segments: Vec<Arrival>,
+        links: &[(ReplicaKey, Head, u32)],
+    ) -> Result<Vec<ReplicaKey>> {
+        let arriving: FxHashSet<_> = segments.iter().map(|new| (new.key, new.id)).collect();
+        let segments = verify(segments)?;
+        let mut tail = self.log.tail();
+        let (mut made, mut refused) = (Vec::new(), Vec::new());
+        let (replicas, absent) = (self.replicas.read(), Replica::default());
+        for &(key, parent, count) in links {
+            let (replica, head) = (replicas.get(&key).unwrap_or(&absent), parent.then(commit));
+            if replica.holds(head) {
+                continue;
+            }
+            let list = |ordinal| {
+                let id = SegmentId::staged(commit, ordinal);
+                (arriving.contains(&(key, id)) || replica.segment(id).is_some()).then_some(id)
+            };
+            match (0..count).map(list).collect() {
+                Some(segments) if replica.holds(parent) => {
+                    let height = replica.entry(parent).map_or(0, |entry| entry.link.height) + 1;
+                    made.push((key, Link { head, parent, height, commit, compacted: false, segments }));
+                }
+                _ => refused.push(key),
+            }
+        }
+        drop(replicas);
+        self.append(&mut tail, segments, made)?;
+        Ok(refused)
+    }
+
+    /// Adds what was fetched from a peer. A link's segments come with it or before it, and so does its parent.
+    pub fn adopt(&self, segments: Vec<Arrival>, links: Vec<(ReplicaKey, Link)>) -> Result<()> {
+        let (mut replicas, now) = (self.replicas.write(), Instant::now());
+        segments.iter().for_each(|new| replicas.entry(new.key).or_default().pulled_at = Some(now));
+        links.iter().for_each(|(key, _)| replicas.entry(*key).or_default().pulled_at = None);
+        drop(replicas);
+        self.add(segments, links)
+    }
+
+    pub(crate) fn add(&self, segments: Vec<Arrival>, links: Vec<(ReplicaKey, Link)>) -> Result<()> {
+        let segments = verify(segments)?;
+        self.append(&mut self.log.tail(), segments, links)
+    }
+
+    fn append(
+        &self,
+        tail: &mut Tail,
+        mut segments: Vec<Verified>,
+        links: Vec<(ReplicaKey, Link)>,
+    ) -> Result<()> {
+        let replicas = self.replicas.read();
+        segments.retain(|(new, _)| {
+            replicas.get(&new.key).is_none_or(|replica| replica.segment(new.id).is_none())
+        });
+        drop(replicas);
+        if segments.is_empty() && links.is_empty() {
+            return Ok(());
+        }
+        let label = |new: &Arrival| Label {
+            key: new.key,
+            id: new.id,
+            commit: new.commit,
+            length: new.bytes.len() as u32,
+        };
+        let mut manifest = Manifest {
+            segments: segments.iter().map(|(new, _)| label(new)).collect(),
+            links,
+            ..Manifest::default()
+        };
+        let payload: Vec<_> = segments.iter().map(|(new, _)| new.bytes.clone()).collect();
+        let mut place = self.log.append(tail, &mut manifest, &payload).map_err(disk_error)?;
+
+        let segments = manifest.segments.iter().zip(segments).map(|(&label, (_, parsed))| {
+            let segment = self.segment(label, &place, parsed);
+            place.offset += u64::from(label.length);
+            (label.key, segment)
+        });
+        self.change(segments.collect(), |replica, segment| {
+            if replica.add_segment(segment) {
+                replica.prove();
+            }
+        });
+        self.change(manifest.links, |replica, link| replica.add_link(link, place.pack.number));
+        Ok(())
+    }
+
+    fn change<T>(&self, changes: Vec<(ReplicaKey, T)>, apply: impl Fn(&mut Replica, T)) {
+        let mut changes = changes.into_iter().peekable();
+        while changes.peek().is_some() {
+            let mut replicas = self.replicas.write();
+            for (key, change) in changes.by_ref().take(CHANGES_PER_LOCK) {
+                let replica = replicas.entry(key).or_default();
+                replica.touch();
+                apply(replica, change);
+            }
+        }
+    }
+
+    /// Makes all that was readable or staged before the call durable.
+    pub fn sync(&self) -> Result<()> {
+        self.log.sync().map_err(disk_error)?;
+        if self.log.packs().iter().any(|pack| pack.is_tainted()) {
+            return Err(Code::Unavailable.error("a worker's disk failed a sync, and is being rewritten"));
+        }
+        Ok(())
+    }
+
+    /// The links that prove `head`, newest first, for a peer.
+    pub fn chain(&self, key: ReplicaKey, head: Head) -> Option<Vec<Link>> {
+        let replicas = self.replicas.read();
+        let replica = replicas.get(&key).filter(|replica| replica.holds(head))?;
+        Some(replica.chain(head).map(|entry| entry.link.clone()).collect())
+    }
+
+    /// Of a peer's [`Store::chain`], the links to adopt, oldest first, and the segments to fetch for them.
+    pub fn shortfall(
+        &self,
+        key: ReplicaKey,
+        mut chain: Vec<Link>,
+    ) -> (Vec<Link>, Vec<(CommitId, SegmentId)>) {
+        let (replicas, absent) = (self.replicas.read(), Replica::default());
+        let replica = replicas.get(&key).unwrap_or(&absent);
+        if let Some(shared) = chain.iter().position(|link| replica.holds(link.head))
+            && replica.chain(chain[shared].head).count() <= chain.len() + CHAIN_SLACK
+        {
+            chain.truncate(shared);
+        }
+        chain.reverse();
+        let listed = chain.iter().flat_map(|link| link.segments.iter().map(|&id| (link.commit, id)));
+        let missing = listed.filter(|&(_, id)| replica.segment(id).is_none()).collect();
+        (chain, missing)
+    }
+
+    /// A segment's bytes for a peer, if they are here and sound.
+    pub fn export(&self, key: ReplicaKey, id: SegmentId) -> Option<Bytes> {
+        let segment = self.replicas.read().get(&key)?.segment(id)?.clone();
+        segment.checked_bytes().inspect_err(|error| self.quarantine(&segment, error)).ok()
+    }
+
+    /// Makes every head that needs `segment` unreadable, until a good copy arrives.
+    pub(crate) fn quarantine(&self, segment: &Segment, cause: &Error) {
+        let mut replicas = self.replicas.write();
+        if !segment.damaged.swap(true, Relaxed) {
+            replicas.get_mut(&segment.label.key).map(Replica::prove);
+            drop(replicas);
+            self.damaged_segments.fetch_add(1, Relaxed);
+            tracing::warn!(%cause, "refusing to read a segment until it is repaired");
+        }
+    }
+
+    pub fn damaged_segments(&self) -> u64 {
+        self.damaged_segments.load(Relaxed)
+    }
+
+    pub fn usage(&self) -> Usage {
+        let mut usage = Usage {
+            disk_bytes: self.log.bytes(),
+            cache_bytes: self.cache.used_bytes.load(Relaxed) as u64,
+            cache_misses: self.cache.misses.load(Relaxed),
+            damaged_segments: self.damaged_segments(),
+            merges: self.merges.load(Relaxed),
+            ..Usage::default()
+        };
+        for replica in self.replicas.read().values() {
+            usage.replicas += 1;
+            usage.links += replica.entries.len() as u64;
+            usage.segments += replica.segments.len() as u64;
+        }
+        usage
+    }
+
+    pub(crate) fn forget_shapes(&self, dropped: impl Fn(TableId) -> bool) {
+        self.shapes.lock().retain(|&table, _| !dropped(table));
+    }
+}
+
+type Verified = (Arrival, (Summary, usize));
+
+fn verify(segments: Vec<Arrival>) -> Result<Vec<Verified>> {
+    let verify = |new: Arrival| match Summary::verify(&new.bytes) {
+        Some(parsed) => Ok((new, parsed)),
+        None => Err(Code::Unavailable.error(format!("a segment of {} arrived damaged", new.key))),
+    };
+    segments.into_iter().map(verify).collect()
+}
+
+/// A segment that may be torn is checked in full now, or a link to it would be acknowledged as synced.
+fn read_summary(place: &Place, length: usize, may_be_torn: bool) -> Option<(Summary, usize)> {
+    let read = |length| place.pack.read(place.offset, length).ok();
+    if may_be_torn {
+        return Summary::verify(&read(length)?);
+    }
+    let start = read(length.min(SUMMARY_BYTES_GUESS))?;
+    match Summary::length(&start)? {
+        needed if needed <= start.len() => Summary::parse(&start),
+        needed => Summary::parse(&read(needed.min(length))?),
+    }
+}
