@@ -9,5 +9,5 @@ mod spill;
 
 pub use buffer::{Buffer, Page};
 pub use builder::{Budget, Builder, Room};
-pub use rows::{decode, encode, route, without_units};
+pub use rows::{decode, encode, route, size_bytes, without_units};
 pub use select::{Selection, keep_piece};

@@ -85,7 +85,7 @@ pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
 }
 
 /// Of these rows alone, not of the allocations that they share with others.
-pub(crate) fn size_bytes(batch: &RecordBatch) -> usize {
+pub fn size_bytes(batch: &RecordBatch) -> usize {
     let size = |column: &ArrayRef| match column.data_type() {
         DataType::Utf8View => 16 * column.len() + column.as_string_view().total_buffer_bytes_used(),
         other => match other.primitive_width() {

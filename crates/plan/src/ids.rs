@@ -5,6 +5,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use crate::hash::mix;
+use crate::{Code, Error};
 
 macro_rules! identifier {
     ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
@@ -118,6 +119,19 @@ impl fmt::Display for CommitId {
 impl fmt::Display for QueryId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}-{}", self.coordinator, self.sequence)
+    }
+}
+
+impl std::str::FromStr for QueryId {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<QueryId, Error> {
+        let parse = |(coordinator, sequence): (&str, &str)| {
+            let coordinator = Incarnation(u64::from_str_radix(coordinator, 16).ok()?);
+            Some(QueryId { coordinator, sequence: sequence.parse().ok()? })
+        };
+        let malformed = || Code::InvalidData.error(format!("'{text}' is no query id: see system.queries"));
+        text.split_once('-').and_then(parse).ok_or_else(malformed)
     }
 }
 

@@ -1,1 +1,15 @@
-//! Instances, leases and memory on one worker.
+//! A worker runs attempts over its replicas, and holds their outputs for as long as their leases last.
+//! It decides nothing about placement, and knows nothing of a query beyond the attempts that it is sent.
+
+mod attempt;
+mod cpu;
+mod fetch;
+mod holdings;
+mod http;
+mod lanes;
+mod listing;
+mod metrics;
+mod programs;
+mod worker;
+
+pub use worker::{Config, Worker};

@@ -1,0 +1,269 @@
+//! One attempt, from its inputs to its output.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use berth_engine::{Batches, QueryMemory, Reservation, RunContext};
+use berth_exchange::{Budget, Buffer, Builder, Room, Selection};
+use berth_plan::{Bucket, Code, Cut, Error, Head, Input, Result, Scan, Share, Unit};
+use berth_protocol::query::{Failure, Feed, Job, Product, Run};
+use berth_storage::Contents;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+use crate::cpu::Account;
+use crate::lanes::{self, Outlook};
+use crate::listing::Listed;
+use crate::programs::Prepared;
+use crate::{Worker, fetch};
+
+/// Beyond this a lane's hash table gains nothing, and misses the processor's caches more.
+const LANE_BYTES_MAX: u64 = 64 << 20;
+/// A guess that is only used to size lanes.
+const BYTES_FOR_EACH_VALUE: u64 = 12;
+
+pub struct Attempt {
+    pub worker: Arc<Worker>,
+    pub run: Run,
+    pub memory: QueryMemory,
+    pub memory_bytes_max: u64,
+    pub account: Arc<Account>,
+    pub cancel: CancellationToken,
+    pub scanned_rows: AtomicU64,
+    pub _listed: Listed,
+}
+
+pub struct Finished {
+    pub product: Product,
+    pub output: Kept,
+    pub lanes: usize,
+}
+
+pub enum Kept {
+    Inline(Option<Bytes>),
+    Held(Buffer),
+}
+
+/// An input that is wholly on this worker.
+enum Ready {
+    /// Ascending.
+    Buckets(Vec<(Bucket, Contents)>),
+    Rows(Arc<Buffer>),
+}
+
+/// What an attempt's lanes share.
+struct Lanes {
+    attempt: Arc<Attempt>,
+    prepared: Arc<Prepared>,
+    inputs: Vec<Ready>,
+    is_only_lane: bool,
+    output: Mutex<Option<Builder>>,
+}
+
+impl Attempt {
+    pub async fn finish(self: Arc<Self>) -> Result<Finished, Failure> {
+        let (buffer, received, lanes) = match &self.run.job {
+            Job::Body(program) => self.run_body(self.worker.programs.prepare(program)?).await?,
+            Job::Relay { partitioned } => {
+                let buffer = self.collect(&self.run.feeds[0], partitioned.then_some(&Cut::Repeat)).await?;
+                let received = vec![buffer.rows()];
+                (buffer, received, 0)
+            }
+        };
+        let inline_bytes_max = u64::from(self.run.terms.inline_bytes_max);
+        let is_held = buffer.rows() > 0 && buffer.bytes() >= inline_bytes_max;
+        let product = Product {
+            rows: buffer.rows(),
+            bytes: buffer.bytes(),
+            is_held,
+            heavy: buffer.heavy().to_vec(),
+            received,
+        };
+        let output = match is_held {
+            true => Kept::Held(buffer),
+            false => Kept::Inline(
+                buffer.page(None, 0, usize::MAX)?.rows.as_ref().map(berth_exchange::encode).transpose()?,
+            ),
+        };
+        Ok(Finished { product, output, lanes })
+    }
+
+    async fn run_body(
+        self: &Arc<Self>,
+        prepared: Arc<Prepared>,
+    ) -> Result<(Buffer, Vec<u64>, usize), Failure> {
+        let program = &prepared.program;
+        assert_eq!(program.inputs.len(), self.run.feeds.len());
+        let mut inputs = Vec::with_capacity(program.inputs.len());
+        for (index, (input, feed)) in program.inputs.iter().zip(&self.run.feeds).enumerate() {
+            inputs.push(match (input, feed) {
+                (Input::Scan(scan), Feed::Heads(heads)) => Ready::Buckets(self.read(scan, heads).await?),
+                _ => Ready::Rows(Arc::new(
+                    self.collect(feed, input.is_partitioned().then(|| program.cut(index))).await?,
+                )),
+            });
+        }
+        let received =
+            inputs.iter().map(|input| if let Ready::Rows(rows) = input { rows.rows() } else { 0 }).collect();
+        let shares = self.divide(&program.inputs, &inputs);
+        let count = shares.len();
+        let output = Mutex::new(Some(self.builder(program.output.units().is_some())));
+        let lanes =
+            Arc::new(Lanes { attempt: self.clone(), prepared, inputs, is_only_lane: count == 1, output });
+        let cpu = &self.worker.cpu;
+        if count == 1 || cpu.threads() == 1 {
+            for share in shares {
+                lanes.clone().run(share).await?;
+            }
+        } else {
+            let _waiting = cpu.waiting();
+            let running =
+                stream::iter(shares).map(|share| cpu.spawn(self.account.clone(), lanes.clone().run(share)));
+            let ended =
+                running.buffer_unordered(cpu.threads()).map(|ended| ended.map_err(Error::internal)?);
+            ended.try_collect::<()>().await?;
+        }
+        let output = lanes.output.lock().take().expect("the output is taken once");
+        Ok((output.finish()?, received, count))
+    }
+
+    async fn read(&self, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<Vec<(Bucket, Contents)>> {
+        match self.worker.replicas.read(self.run.coordinator, scan.table, heads).await {
+            Ok(contents) => Ok(heads.iter().map(|(bucket, _)| *bucket).zip(contents).collect()),
+            Err(missing) => Err(Code::Unavailable.error(format!(
+                "{} cannot get {} buckets of {} at the query's version, such as {}",
+                self.worker.name,
+                missing.len(),
+                scan.table,
+                missing[0],
+            ))),
+        }
+    }
+
+    /// `cut` is given for a partitioned input.
+    async fn collect(&self, feed: &Feed, cut: Option<&Cut>) -> Result<Buffer, Failure> {
+        let Feed::Rows { inline, held } = feed else {
+            return Err(Error::internal("buckets for an exchange").into());
+        };
+        let mut builder = self.builder(cut.is_some());
+        for rows in inline {
+            builder.push(berth_exchange::decode(rows.clone())?)?;
+        }
+        if !held.is_empty() {
+            let _waiting = self.worker.cpu.waiting();
+            self.worker.metrics.streams.inc_by(held.len() as u64);
+            let part = cut.map(|cut| (self.run.share.clone(), cut.clone()));
+            let wanted =
+                fetch::Wanted { query: self.run.query, part, held, turn: self.run.attempt.0 as usize };
+            fetch::collect(&self.worker.network, wanted, &mut builder).await?;
+        }
+        Ok(builder.finish()?)
+    }
+
+    fn builder(&self, is_routed: bool) -> Builder {
+        // Operators that cannot spill need the memory more than a buffer does.
+        let budget = Box::new(Allowance {
+            reservation: self.memory.reserve(),
+            bytes_left: self.memory_bytes_max as usize / 8,
+        });
+        Builder::new(is_routed, Some(Room { budget, spill_directory: self.worker.spill_directory.clone() }))
+    }
+
+    fn divide(&self, inputs: &[Input], ready: &[Ready]) -> Vec<Share> {
+        let bytes = |partitioned: bool| -> u64 {
+            let of_kind = inputs.iter().zip(ready).filter(|(input, _)| input.is_partitioned() == partitioned);
+            of_kind.map(|(input, ready)| ready.bytes(input)).sum()
+        };
+        let cpu = &self.worker.cpu;
+        let outlook = Outlook {
+            cost_us: self.run.cost_us,
+            partitioned_bytes: bytes(true),
+            repeated_bytes: bytes(false),
+            lane_bytes_max: (self.memory_bytes_max / 8 / cpu.threads() as u64).clamp(1 << 20, LANE_BYTES_MAX),
+            threads: cpu.idle_threads() + 1,
+        };
+        let partitioned = || inputs.iter().zip(ready).filter(|(input, _)| input.is_partitioned());
+        let rows = |unit| partitioned().filter_map(|(_, ready)| ready.bucket(unit)).map(Contents::rows).sum();
+        lanes::divide(&self.run.share, &outlook, rows)
+    }
+}
+
+impl Ready {
+    fn bytes(&self, input: &Input) -> u64 {
+        match (self, input) {
+            (Ready::Buckets(buckets), Input::Scan(scan)) => {
+                let rows: u64 = buckets.iter().map(|(_, contents)| contents.rows()).sum();
+                rows * scan.columns.len().max(1) as u64 * BYTES_FOR_EACH_VALUE
+            }
+            (Ready::Rows(rows), _) => rows.bytes(),
+            (Ready::Buckets(_), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
+        }
+    }
+
+    fn bucket(&self, unit: Unit) -> Option<&Contents> {
+        let Ready::Buckets(buckets) = self else { return None };
+        buckets.binary_search_by_key(&unit, |(bucket, _)| *bucket).ok().map(|index| &buckets[index].1)
+    }
+}
+
+impl Lanes {
+    async fn run(self: Arc<Self>, share: Share) -> Result<()> {
+        let Prepared { program, body } = &*self.prepared;
+        let inputs = (0..program.inputs.len()).map(|index| self.input(index, &share)).collect();
+        let context = RunContext { memory: self.attempt.memory.clone(), cancel: self.attempt.cancel.clone() };
+        let mut batches = body.run(inputs, &context)?;
+        while let Some(batch) = batches.try_next().await? {
+            let routed = berth_exchange::route(&batch, &program.output)?;
+            self.output.lock().as_mut().expect("lanes end before the output is taken").push(routed)?;
+        }
+        Ok(())
+    }
+
+    fn input(&self, index: usize, share: &Share) -> Batches {
+        let program = &self.prepared.program;
+        match (&self.inputs[index], &program.inputs[index]) {
+            (ready @ Ready::Buckets(buckets), Input::Scan(scan)) => {
+                let contents = match scan.replicated || self.is_only_lane {
+                    true => buckets.iter().map(|(_, contents)| contents.clone()).collect(),
+                    false => {
+                        share.units().into_iter().filter_map(|unit| ready.bucket(unit).cloned()).collect()
+                    }
+                };
+                let attempt = self.attempt.clone();
+                let batches =
+                    stream::iter(attempt.worker.replicas.scan(contents, scan)).inspect_ok(move |batch| {
+                        _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed)
+                    });
+                match (share.pieces.as_slice(), program.cut(index).clone()) {
+                    (&[piece], Cut::By(by)) if !scan.replicated => {
+                        batches.map(move |batch| berth_exchange::keep_piece(&batch?, &by, piece)).boxed()
+                    }
+                    _ => batches.boxed(),
+                }
+            }
+            (Ready::Rows(rows), input) if input.is_partitioned() => {
+                let selection = (!self.is_only_lane).then(|| Selection::new(share, program.cut(index)));
+                stream::iter(rows.clone().read(selection)).map_ok(berth_exchange::without_units).boxed()
+            }
+            (Ready::Rows(rows), _) => stream::iter(rows.clone().read(None)).boxed(),
+            (Ready::Buckets(_), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
+        }
+    }
+}
+
+struct Allowance {
+    reservation: Reservation,
+    bytes_left: usize,
+}
+
+impl Budget for Allowance {
+    fn try_grow(&mut self, bytes: usize) -> bool {
+        let fits = bytes <= self.bytes_left && self.reservation.try_grow(bytes).is_ok();
+        if fits {
+            self.bytes_left -= bytes;
+        }
+        fits
+    }
+}

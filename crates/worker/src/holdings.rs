@@ -1,0 +1,134 @@
+//! What each query has on this worker, under its coordinator's lease. Dropping it stops and frees it all.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Instant;
+
+use berth_engine::QueryMemory;
+use berth_exchange::Buffer;
+use berth_plan::{AttemptId, QueryId};
+use berth_protocol::query::Renew;
+use berth_supervisor::lease::Leases;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::listing::Listed;
+
+pub struct Holdings {
+    began: Instant,
+    leases: Mutex<Leases<Query>>,
+}
+
+struct Query {
+    shared: Shared,
+    attempts: FxHashMap<AttemptId, Slot>,
+}
+
+/// What a query's attempts on one worker have in common.
+#[derive(Clone)]
+pub struct Shared {
+    pub memory: QueryMemory,
+    pub cpu_us: Arc<AtomicU64>,
+}
+
+enum Slot {
+    Running { _cancel: DropGuard },
+    Held(Arc<Held>),
+}
+
+pub struct Held {
+    pub buffer: Buffer,
+    pub _listed: Listed,
+}
+
+/// A running attempt's slot, which is given up on drop unless an output was put in it.
+pub struct Tenancy {
+    holdings: Arc<Holdings>,
+    query: QueryId,
+    attempt: AttemptId,
+    pub shared: Shared,
+    pub cancel: CancellationToken,
+    is_kept: bool,
+}
+
+impl Holdings {
+    pub fn new() -> Arc<Holdings> {
+        Arc::new(Holdings { began: Instant::now(), leases: Mutex::default() })
+    }
+
+    /// None if the query has ended.
+    pub fn enter(
+        self: &Arc<Self>,
+        query: QueryId,
+        attempt: AttemptId,
+        memory: impl FnOnce() -> QueryMemory,
+    ) -> Option<Tenancy> {
+        let begin = || Query {
+            shared: Shared { memory: memory(), cpu_us: Arc::default() },
+            attempts: FxHashMap::default(),
+        };
+        let mut leases = self.leases.lock();
+        let entered = leases.enter(self.began.elapsed(), query, begin)?;
+        let cancel = CancellationToken::new();
+        entered.attempts.insert(attempt, Slot::Running { _cancel: cancel.clone().drop_guard() });
+        Some(Tenancy {
+            holdings: self.clone(),
+            query,
+            attempt,
+            shared: entered.shared.clone(),
+            cancel,
+            is_kept: false,
+        })
+    }
+
+    pub fn held(&self, query: QueryId, attempt: AttemptId) -> Option<Arc<Held>> {
+        match self.leases.lock().get(query)?.attempts.get(&attempt)? {
+            Slot::Held(held) => Some(held.clone()),
+            Slot::Running { .. } => None,
+        }
+    }
+
+    pub fn abort(&self, query: QueryId, attempt: AttemptId) {
+        let mut leases = self.leases.lock();
+        let Some(entered) = leases.get(query) else { return };
+        entered.attempts.remove(&attempt);
+        // So that a query whose outputs all went back in replies needs no message to release it.
+        if entered.attempts.is_empty() {
+            leases.vacate(query);
+        }
+    }
+
+    pub fn release(&self, query: QueryId) {
+        self.leases.lock().release(self.began.elapsed(), query);
+    }
+
+    pub fn renew(&self, renew: Renew) {
+        self.leases.lock().renew(self.began.elapsed(), renew);
+    }
+
+    /// How many queries lost their holdings.
+    pub fn expire(&self) -> usize {
+        self.leases.lock().expire(self.began.elapsed()).len()
+    }
+}
+
+impl Tenancy {
+    /// False if the attempt was stopped meanwhile.
+    pub fn keep(mut self, held: Held) -> bool {
+        let mut leases = self.holdings.leases.lock();
+        if let Some(slot) = leases.get(self.query).and_then(|query| query.attempts.get_mut(&self.attempt)) {
+            *slot = Slot::Held(Arc::new(held));
+            self.is_kept = true;
+        }
+        self.is_kept
+    }
+}
+
+impl Drop for Tenancy {
+    fn drop(&mut self) {
+        if !self.is_kept {
+            self.holdings.abort(self.query, self.attempt);
+        }
+    }
+}

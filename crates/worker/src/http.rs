@@ -1,0 +1,53 @@
+//! What a worker shows without a login: identifiers and counts, never SQL or data.
+
+use std::sync::Arc;
+
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use axum::{Json, Router};
+use serde::Serialize;
+
+use crate::Worker;
+use crate::listing::{Entry, Kind};
+
+#[derive(Serialize)]
+struct Shown {
+    query: String,
+    fragment: u16,
+    attempt: u32,
+    #[serde(flatten)]
+    kind: Kind,
+}
+
+impl Worker {
+    pub fn http(self: &Arc<Self>) -> Router {
+        Router::new()
+            .route("/healthz", get(health))
+            .route("/metrics", get(metrics))
+            .route("/v1/instances", get(instances))
+            .with_state(self.clone())
+    }
+}
+
+async fn health(State(worker): State<Arc<Worker>>) -> (StatusCode, &'static str) {
+    match worker.replicas.identity() {
+        Some(_) => (StatusCode::OK, "ok\n"),
+        None => (StatusCode::SERVICE_UNAVAILABLE, "no coordinator has let this worker join yet\n"),
+    }
+}
+
+async fn metrics(State(worker): State<Arc<Worker>>) -> impl IntoResponse {
+    ([(header::CONTENT_TYPE, berth_telemetry::CONTENT_TYPE)], berth_telemetry::render(&worker.registry))
+}
+
+async fn instances(State(worker): State<Arc<Worker>>) -> Json<Vec<Shown>> {
+    let show = |Entry { query, fragment, attempt, kind }| Shown {
+        query: query.to_string(),
+        fragment: fragment.0,
+        attempt: attempt.0,
+        kind,
+    };
+    Json(worker.listing.entries().into_iter().map(show).collect())
+}

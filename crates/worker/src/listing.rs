@@ -1,0 +1,81 @@
+//! What is really on this worker. An entry goes when the last thing that uses memory or CPU for it has
+//! gone, not when it is told to, so that a leak shows.
+
+use std::sync::Arc;
+
+use berth_plan::{AttemptId, FragmentId, Incarnation, QueryId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+#[derive(Default)]
+pub struct Listing {
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    next_key: u64,
+    entries: FxHashMap<u64, Entry>,
+    backlog_us: FxHashMap<Incarnation, u64>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Entry {
+    pub query: QueryId,
+    pub fragment: FragmentId,
+    pub attempt: AttemptId,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, Serialize)]
+#[serde(tag = "kind", rename_all = "snake_case")]
+pub enum Kind {
+    Instance { cost_us: u64 },
+    Buffer { rows: u64, bytes: u64 },
+}
+
+/// Takes its entry off the listing when it is dropped.
+pub struct Listed {
+    listing: Arc<Listing>,
+    key: u64,
+}
+
+impl Listing {
+    pub fn add(self: &Arc<Self>, entry: Entry) -> Listed {
+        let mut state = self.state.lock();
+        let key = state.next_key;
+        state.next_key += 1;
+        state.entries.insert(key, entry);
+        if let Kind::Instance { cost_us } = entry.kind {
+            *state.backlog_us.entry(entry.query.coordinator).or_default() += cost_us;
+        }
+        Listed { listing: self.clone(), key }
+    }
+
+    pub fn len(&self) -> usize {
+        self.state.lock().entries.len()
+    }
+
+    pub fn entries(&self) -> Vec<Entry> {
+        self.state.lock().entries.values().copied().collect()
+    }
+
+    pub fn backlog_of_others_us(&self, asker: Incarnation) -> u64 {
+        let state = self.state.lock();
+        state.backlog_us.iter().filter(|(coordinator, _)| **coordinator != asker).map(|(_, us)| us).sum()
+    }
+}
+
+impl Drop for Listed {
+    fn drop(&mut self) {
+        let mut state = self.listing.state.lock();
+        let entry = state.entries.remove(&self.key).expect("an entry is removed once");
+        if let Kind::Instance { cost_us } = entry.kind {
+            let backlog_us = state.backlog_us.remove(&entry.query.coordinator).unwrap_or(0) - cost_us;
+            if backlog_us > 0 {
+                state.backlog_us.insert(entry.query.coordinator, backlog_us);
+            }
+        }
+    }
+}

@@ -1,0 +1,254 @@
+//! A worker's parts, and its answers to coordinators' calls.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use berth_engine::Memory;
+use berth_plan::{Code, Error, Incarnation, Result};
+use berth_protocol::query::{Abort, Done, Failure, Fetch, Load, Page, Release, Renew, Report, Run, Usage};
+use berth_replication::Replicas;
+use berth_supervisor::lease::RENEW_EVERY;
+use berth_telemetry::gauge;
+use berth_transport::{Network, Router, Server};
+use prometheus_client::registry::Registry;
+use tokio::sync::watch;
+
+use crate::attempt::{Attempt, Finished, Kept};
+use crate::cpu::{Account, Cpu};
+use crate::fetch;
+use crate::holdings::{Held, Holdings, Tenancy};
+use crate::listing::{Entry, Kind, Listing};
+use crate::metrics::Metrics;
+use crate::programs::Programs;
+
+/// Admission keeps the count far below this.
+const LISTED_MAX: usize = 20_000;
+const EXPIRE_EVERY: Duration = Duration::from_millis(500);
+const DRAIN_MAX: Duration = Duration::from_secs(20);
+
+pub struct Config {
+    pub name: String,
+    pub zone: String,
+    pub data_dir: PathBuf,
+    pub advertise: SocketAddr,
+    pub threads: usize,
+    /// For all queries together, their exchange buffers included. One query may have half.
+    pub memory_bytes: usize,
+    pub cache_bytes: usize,
+    pub coordinators: watch::Receiver<Vec<SocketAddr>>,
+}
+
+pub struct Worker {
+    pub(crate) name: String,
+    pub(crate) network: Network,
+    pub(crate) replicas: Arc<Replicas>,
+    pub(crate) cpu: Arc<Cpu>,
+    pub(crate) programs: Programs,
+    pub(crate) listing: Arc<Listing>,
+    pub(crate) spill_directory: Arc<Path>,
+    pub(crate) metrics: Metrics,
+    pub(crate) registry: Registry,
+    holdings: Arc<Holdings>,
+    memory: Arc<Memory>,
+    memory_bytes: u64,
+    is_draining: AtomicBool,
+}
+
+impl Worker {
+    /// The runtime that calls this does the worker's I/O, for which one thread is enough.
+    pub async fn start(config: Config, server: Server, network: Network) -> Result<Arc<Worker>> {
+        let worker = Arc::new(Worker::open(config, network)?);
+        tokio::spawn(server.serve(worker.router()));
+        tokio::spawn(worker.replicas.clone().maintain());
+        tokio::spawn(worker.clone().expire_leases());
+        Ok(worker)
+    }
+
+    /// Tells coordinators to place work elsewhere, and returns when what is here has ended.
+    pub async fn drain(&self) {
+        self.is_draining.store(true, Relaxed);
+        let began = Instant::now();
+        // Every coordinator hears of it in the reply to its next renewal.
+        tokio::time::sleep(RENEW_EVERY.mul_f32(1.2)).await;
+        while self.listing.len() > 0 && began.elapsed() < DRAIN_MAX {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    fn open(config: Config, network: Network) -> Result<Worker> {
+        let Config { name, zone, data_dir, advertise, threads, memory_bytes, cache_bytes, coordinators } =
+            config;
+        let spill_directory = data_dir.join("spill");
+        let cores = threads as u32;
+        let replicas = Replicas::open(
+            berth_replication::Config {
+                name: name.clone(),
+                zone,
+                address: advertise,
+                cores,
+                data_dir,
+                cache_bytes,
+                coordinators,
+            },
+            network.clone(),
+        )?;
+        // Whatever an earlier process spilled belongs to queries that have ended.
+        let _ = std::fs::remove_dir_all(&spill_directory);
+        let memory = Arc::new(Memory::new(memory_bytes, spill_directory.clone())?);
+        let (listing, cpu, metrics) = (Arc::<Listing>::default(), Cpu::new(threads), Metrics::default());
+
+        let mut registry = berth_telemetry::registry();
+        metrics.register(&mut registry);
+        replicas.register_metrics(registry.sub_registry_with_prefix("berth"));
+        let (listed, used, meter) = (listing.clone(), memory.clone(), cpu.clone());
+        gauge(&mut registry, "berth_instances_and_buffers", "What queries hold here", move || {
+            listed.len() as f64
+        });
+        gauge(&mut registry, "berth_query_memory_bytes", "Memory reserved by queries", move || {
+            used.used_bytes() as f64
+        });
+        gauge(&mut registry, "berth_slowdown", "Busy time over CPU time", move || meter.slowdown().into());
+
+        Ok(Worker {
+            name,
+            network,
+            replicas,
+            cpu,
+            programs: Programs::new(),
+            listing,
+            spill_directory: spill_directory.into(),
+            metrics,
+            registry,
+            holdings: Holdings::new(),
+            memory,
+            memory_bytes: memory_bytes as u64,
+            is_draining: AtomicBool::new(false),
+        })
+    }
+
+    fn router(self: &Arc<Self>) -> Router {
+        let mut router = Router::default();
+        self.replicas.route(&mut router);
+        let worker = self.clone();
+        router.on(move |run: Run| worker.run(run));
+        let worker = self.clone();
+        router.on(move |fetch: Fetch| worker.clone().fetch(fetch));
+        let holdings = self.holdings.clone();
+        router.on(move |Abort { query, attempt }| {
+            holdings.abort(query, attempt);
+            async {}
+        });
+        let holdings = self.holdings.clone();
+        router.on(move |Release { query }| {
+            holdings.release(query);
+            async {}
+        });
+        let worker = self.clone();
+        router.on(move |renew: Renew| {
+            let load = worker.load(renew.coordinator);
+            worker.holdings.renew(renew);
+            async move { load }
+        });
+        router
+    }
+
+    /// Takes the attempt's slot before it returns, so that an abort that follows finds it.
+    fn run(self: &Arc<Self>, run: Run) -> impl Future<Output = Report> + use<> {
+        let memory_bytes_max =
+            run.terms.memory_bytes_max.unwrap_or(self.memory_bytes / 2).min(self.memory_bytes);
+        let tenancy = match self.listing.len() < LISTED_MAX {
+            true => {
+                self.holdings.enter(run.query, run.attempt, || self.memory.query(memory_bytes_max as usize))
+            }
+            false => None,
+        };
+        let worker = self.clone();
+        async move {
+            let coordinator = run.query.coordinator;
+            let outcome = match tenancy {
+                Some(tenancy) => worker.attempt(run, tenancy, memory_bytes_max).await,
+                None => Err(worker.refusal("has too many instances, or the query has ended")),
+            };
+            Report { outcome, load: worker.load(coordinator) }
+        }
+    }
+
+    async fn attempt(
+        self: &Arc<Self>,
+        run: Run,
+        tenancy: Tenancy,
+        memory_bytes_max: u64,
+    ) -> Result<Done, Failure> {
+        let began = Instant::now();
+        self.metrics.instances.inc();
+        let entry = Entry {
+            query: run.query,
+            fragment: run.fragment,
+            attempt: run.attempt,
+            kind: Kind::Instance { cost_us: run.cost_us },
+        };
+        let attempt = Arc::new(Attempt {
+            worker: self.clone(),
+            memory: tenancy.shared.memory.clone(),
+            memory_bytes_max,
+            account: Account::new(tenancy.shared.cpu_us.clone(), run.terms.background),
+            cancel: tenancy.cancel.clone(),
+            scanned_rows: AtomicU64::new(0),
+            _listed: self.listing.add(entry),
+            run,
+        });
+        let ended = attempt
+            .cancel
+            .run_until_cancelled(self.cpu.spawn(attempt.account.clone(), attempt.clone().finish()))
+            .await;
+        let (cpu_us, scanned_rows) = (attempt.account.used_us(), attempt.scanned_rows.load(Relaxed));
+        self.metrics.cpu_seconds.inc_by(cpu_us as f64 / 1e6);
+        self.metrics.scanned_rows.inc_by(scanned_rows);
+
+        // A body that saw the cancel ends in an error, which is no fault of the query's.
+        let stopped = || self.refusal("stopped the attempt: it was aborted, or its lease ran out");
+        let ended = ended.filter(|_| !attempt.cancel.is_cancelled()).ok_or_else(stopped)?;
+        let Finished { product, output, lanes } = ended.map_err(Error::internal)??;
+        let inline = match output {
+            Kept::Inline(rows) => rows,
+            Kept::Held(buffer) => {
+                let kind = Kind::Buffer { rows: product.rows, bytes: product.bytes };
+                let is_kept =
+                    tenancy.keep(Held { buffer, _listed: self.listing.add(Entry { kind, ..entry }) });
+                is_kept.then_some(None).ok_or_else(stopped)?
+            }
+        };
+        let usage =
+            Usage { cpu_us, wall_us: began.elapsed().as_micros() as u64, scanned_rows, lanes: lanes as u32 };
+        Ok(Done { product, inline, usage })
+    }
+
+    async fn fetch(self: Arc<Self>, fetch: Fetch) -> Option<Page> {
+        let held = self.holdings.held(fetch.query, fetch.attempt)?;
+        let page = self.cpu.spawn_short(move || fetch::serve(&held.buffer, &fetch)).await;
+        page.ok()?.inspect_err(|error| tracing::warn!(%error, "a held output cannot be read")).ok()
+    }
+
+    fn refusal(&self, why: &str) -> Failure {
+        Failure::Worker(Code::Unavailable.error(format!("{} {why}", self.name)))
+    }
+
+    fn load(&self, asker: Incarnation) -> Load {
+        let others_us = self.listing.backlog_of_others_us(asker);
+        Load { others_us, slowdown: self.cpu.slowdown(), is_draining: self.is_draining.load(Relaxed) }
+    }
+
+    async fn expire_leases(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(EXPIRE_EVERY).await;
+            let queries = self.holdings.expire();
+            if queries > 0 {
+                self.metrics.expired.inc_by(queries as u64);
+                tracing::warn!(queries, "freed the queries of a coordinator that has gone quiet");
+            }
+        }
+    }
+}
