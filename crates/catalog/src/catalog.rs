@@ -10,7 +10,7 @@ use arc_swap::ArcSwap;
 use berth_plan::{Code, Error, Result, Version};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::holds::Holds;
 use crate::log::Log;
@@ -21,6 +21,7 @@ use crate::{Change, EtcdConfig, Hold, Presence, Roll, SessionId, Snapshot};
 const READERS_MAX: usize = 4096;
 const READ_WAIT_MAX: Duration = Duration::from_secs(5);
 const CONFIRMATION_WAIT_MAX: Duration = Duration::from_secs(12);
+const RECENT_FOR: Duration = Duration::from_secs(1);
 const CHANGE_TRIES: u32 = 100;
 /// A coordinator that starts replays this many at most, and the store keeps twice as many.
 const ENTRIES_BETWEEN_CHECKPOINTS: u64 = 1000;
@@ -38,6 +39,8 @@ struct Shared {
     id: SessionId,
     /// Locked for the whole of a beat.
     session: Mutex<Session>,
+    /// Of those that succeeded.
+    last_beat_began: parking_lot::Mutex<Instant>,
     roll: ArcSwap<Roll>,
     pins: Holds,
     loads: Holds,
@@ -87,6 +90,7 @@ impl Catalog {
             log: Log::open(store).await?,
             id,
             session: Mutex::new(session),
+            last_beat_began: Instant::now().into(),
             roll: ArcSwap::default(),
             pins: Holds::default(),
             loads: Holds::default(),
@@ -118,6 +122,12 @@ impl Catalog {
             timeout(READ_WAIT_MAX, read).await.map_err(|_| Code::Unavailable.error(late))??;
         }
         Ok(self.cached())
+    }
+
+    /// The cached version if the store vouched for it a moment ago, and otherwise [`Catalog::latest`].
+    pub async fn recent(&self) -> Result<Arc<Snapshot>> {
+        let is_recent = self.shared.last_beat_began.lock().elapsed() < RECENT_FOR;
+        if is_recent { Ok(self.cached()) } else { self.latest().await }
     }
 
     /// Like [`Catalog::latest`], and the floor stays at or below it for as long as it is held.
@@ -272,6 +282,7 @@ impl Shared {
 
     async fn beat(&self) -> Result<()> {
         let mut session = self.session.lock().await;
+        let began = Instant::now();
         session.beat += 1;
         session.oldest_pin = self.pins.oldest(&self.log);
         session.oldest_load = self.loads.oldest(&self.log);
@@ -280,6 +291,7 @@ impl Shared {
         let (version, reply) = self.log.sync_with(beat).await?;
         let roll = Arc::new(self.roll.load().next(version, &reply.concat())?);
         self.roll.store(roll.clone());
+        *self.last_beat_began.lock() = began;
         self.end_sessions(roll.lapsed().collect()).await
     }
 
