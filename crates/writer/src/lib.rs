@@ -1,1 +1,106 @@
 //! Rows to segments, and segments to one committed version.
+//!
+//! A small transaction joins a [`group`] of others, and costs each worker one message. A large one becomes
+//! a [`load`], which stages its rows as they come. Both end in a [`commit`].
+
+mod budget;
+mod commit;
+mod definition;
+mod driver;
+mod group;
+mod ids;
+mod ledger;
+mod load;
+mod rows;
+mod segments;
+mod staging;
+mod transaction;
+
+use std::sync::Arc;
+
+use berth_catalog::{Catalog, Change};
+use berth_plan::{Code, Result};
+use berth_transport::Network;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+pub use definition::TableSpec;
+pub use transaction::Transaction;
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// For the rows of all loads together. The more there is, the larger their segments.
+    pub memory_bytes: usize,
+    /// That encode the segments of loads.
+    pub threads: usize,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Config {
+            memory_bytes: 1536 << 20,
+            threads: std::thread::available_parallelism().map_or(1, usize::from),
+        }
+    }
+}
+
+/// Cheap to clone. Its background work stops with the last clone.
+#[derive(Clone)]
+pub struct Writer {
+    context: Arc<Context>,
+    small_commits: mpsc::Sender<group::Request>,
+    _tasks: Arc<JoinSet<()>>,
+}
+
+/// What every transaction of one writer shares.
+struct Context {
+    catalog: Catalog,
+    network: Network,
+    ids: Arc<ids::Ids>,
+    budget: budget::Budget,
+    /// Apart, so that a small commit never waits behind a load.
+    small_encoder: segments::Encoder,
+    load_encoder: segments::Encoder,
+}
+
+impl Writer {
+    pub fn new(catalog: Catalog, network: Network, config: Config) -> Writer {
+        let context = Arc::new(Context {
+            ids: ids::Ids::new(catalog.clone()),
+            catalog,
+            network,
+            budget: budget::Budget::new(config.memory_bytes),
+            small_encoder: segments::Encoder::new(config.threads.min(4)),
+            load_encoder: segments::Encoder::new(config.threads),
+        });
+        let (small_commits, requests) = mpsc::channel(group::WAITING_MAX);
+        let mut tasks = JoinSet::new();
+        tasks.spawn(group::serve(context.clone(), requests));
+        tasks.spawn(context.ids.clone().keep_fencing());
+        Writer { context, small_commits, _tasks: Arc::new(tasks) }
+    }
+
+    /// Returns notices for the client.
+    pub async fn create_table(&self, spec: TableSpec) -> Result<Vec<String>> {
+        let mut notices = Vec::new();
+        let define = |snapshot: &_| {
+            let (change, said) = spec.define(snapshot)?;
+            notices = said;
+            Ok(Some(change))
+        };
+        self.context.catalog.change(define).await?;
+        Ok(notices)
+    }
+
+    pub async fn drop_table(&self, name: &str) -> Result<()> {
+        let missing = || Code::UndefinedTable.error(format!("table \"{name}\" does not exist"));
+        let dropped = self.context.catalog.change(|snapshot| {
+            Ok(Some(Change::DropTable(snapshot.tables.get(name).ok_or_else(missing)?.table.id)))
+        });
+        dropped.await.map(drop)
+    }
+
+    pub fn begin(&self) -> Transaction {
+        Transaction::new(self.clone())
+    }
+}

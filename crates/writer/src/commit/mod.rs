@@ -1,0 +1,230 @@
+//! One commit, from its links to its swap, as a state machine: events and time in, actions out.
+//!
+//! ```text
+//!           ┌── a head or a holder changed: only those buckets ──┐
+//!           ▼                                                    │
+//! start ─► link ─► a majority for every bucket ─► swap ─► lost ──┤
+//!           │ ▲                                    │             └─► again and again: wait for a turn
+//!           └─┘ refused: refresh, ask again        └─► won
+//! ```
+//!
+//! The swap is against the very version whose heads and holders the votes were counted for.
+
+mod ballots;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_catalog::{Change, Commit, Place, Snapshot, Swap};
+use berth_plan::{Code, Error, ReplicaKey, Result, Version, WorkerId};
+use berth_protocol::data::{Link, Linked, StagedSegment};
+
+use crate::ids::nothing_committed;
+use ballots::Ballots;
+pub(crate) use ballots::CallId;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+const LOOK_FOR_TURN_EVERY: Duration = Duration::from_millis(3);
+/// How long a bucket may be without a willing majority: time for a worker to restart or catch up.
+pub(crate) const STUCK_MAX: Duration = Duration::from_secs(8);
+/// For workers that are alive but never answer.
+pub(crate) const DURATION_MAX: Duration = Duration::from_secs(120);
+const RELINKS_BEFORE_QUEUEING: u32 = 2;
+
+pub(crate) struct Proposal {
+    pub commit: Arc<Commit>,
+    pub parts: Vec<Part>,
+}
+
+/// What a commit adds to one bucket.
+pub(crate) struct Part {
+    pub key: ReplicaKey,
+    pub segments: u32,
+    pub unstaged: Vec<StagedSegment>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Event {
+    /// At the start, and at [`Machine::wake_at`].
+    Tick,
+    Linked(CallId, Result<Linked>),
+    Refreshed(Result<Arc<Snapshot>>),
+    /// With the newest snapshot known afterwards.
+    Appended(Result<Swap>, Arc<Snapshot>),
+}
+
+pub(crate) enum Action {
+    Link { call: CallId, worker: WorkerId, address: SocketAddr, message: Link },
+    Refresh,
+    Append(Version, Change),
+    Finish(Result<Version>),
+}
+
+/// The one request that is with the catalog.
+#[derive(Clone, Copy, PartialEq)]
+enum Awaiting {
+    Snapshot,
+    Queueing,
+    Swap,
+}
+
+pub(crate) struct Machine {
+    commit: Arc<Commit>,
+    snapshot: Arc<Snapshot>,
+    /// Whether the ballots are yet to be brought up to `snapshot`.
+    is_new_snapshot: bool,
+    ballots: Ballots,
+    place: Place,
+    awaiting: Option<Awaiting>,
+    refresh_at: Option<Duration>,
+    relinks: u32,
+    linked_at: Duration,
+    /// How long the last links took to gain their majorities.
+    round: Duration,
+    stuck_since: Option<Duration>,
+}
+
+impl Machine {
+    /// Time starts at zero.
+    pub fn new(Proposal { commit, parts }: Proposal, snapshot: Arc<Snapshot>) -> Machine {
+        Machine {
+            ballots: Ballots::new(commit.id, parts),
+            place: Place::new(commit.id.into(), commit.tables.iter().map(|delta| delta.table).collect()),
+            commit,
+            snapshot,
+            is_new_snapshot: true,
+            awaiting: None,
+            refresh_at: None,
+            relinks: 0,
+            linked_at: Duration::ZERO,
+            round: Duration::ZERO,
+            stuck_since: None,
+        }
+    }
+
+    /// None while the catalog's answer, which comes in bounded time, is all that matters.
+    pub fn wake_at(&self) -> Option<Duration> {
+        self.awaiting.is_none().then(|| self.refresh_at.unwrap_or(DURATION_MAX))
+    }
+
+    /// Nothing may be handed to it after [`Action::Finish`].
+    pub fn handle(&mut self, now: Duration, event: Event) -> Vec<Action> {
+        match event {
+            Event::Tick => {}
+            Event::Linked(call, reply) => self.count(now, call, reply),
+            Event::Refreshed(Ok(snapshot)) => self.adopt(snapshot),
+            Event::Refreshed(Err(error)) => return vec![Action::Finish(Err(error))],
+            Event::Appended(outcome, snapshot) => match (self.awaiting == Some(Awaiting::Swap), outcome) {
+                (true, Ok(Swap::Won(version))) => return vec![Action::Finish(Ok(version))],
+                (true, Err(error)) => return vec![Action::Finish(Err(error))],
+                (false, Err(error)) => return vec![Action::Finish(Err(nothing_committed(error)))],
+                (_, Ok(_)) => self.adopt(snapshot),
+            },
+        }
+        if self.awaiting.is_some() {
+            return Vec::new();
+        }
+        self.advance(now).unwrap_or_else(|error| vec![Action::Finish(Err(error))])
+    }
+
+    fn count(&mut self, now: Duration, call: CallId, reply: Result<Linked>) {
+        let was_carried = self.ballots.are_carried();
+        let is_refused = self.ballots.count(call, reply);
+        if self.ballots.are_carried() && !was_carried {
+            self.round = now - self.linked_at;
+        } else if is_refused {
+            self.refresh_at.get_or_insert(now + ASK_AGAIN_AFTER);
+        }
+    }
+
+    fn adopt(&mut self, snapshot: Arc<Snapshot>) {
+        self.snapshot = snapshot;
+        self.is_new_snapshot = true;
+        self.awaiting = None;
+    }
+
+    fn advance(&mut self, now: Duration) -> Result<Vec<Action>> {
+        if now >= DURATION_MAX {
+            return Err(too_slow());
+        }
+        let is_queued = self.place.is_queued(&self.snapshot);
+        let must_wait = self.place.must_wait(&self.snapshot, now);
+        if is_queued && must_wait {
+            self.refresh_at.get_or_insert(now + LOOK_FOR_TURN_EVERY);
+            return Ok(Vec::from_iter(self.refresh_if_due(now)));
+        }
+        let mut actions = if self.is_new_snapshot { self.link(now)? } else { Vec::new() };
+        let is_carried = self.ballots.are_carried();
+        let should_queue = if is_carried { must_wait } else { self.relinks >= RELINKS_BEFORE_QUEUEING };
+        if should_queue && !is_queued && self.stuck_since.is_none() {
+            actions.push(self.append(Awaiting::Queueing, self.place.take(self.round)));
+        } else if is_carried {
+            actions.push(self.append(Awaiting::Swap, Change::Commit(self.commit.clone())));
+        } else {
+            actions.extend(self.refresh_if_due(now));
+        }
+        Ok(actions)
+    }
+
+    fn link(&mut self, now: Duration) -> Result<Vec<Action>> {
+        if !self.snapshot.may_still_win(self.commit.id) {
+            return Err(fenced());
+        }
+        self.is_new_snapshot = false;
+        if self.ballots.rebase(&self.snapshot)? {
+            self.relinks += 1;
+            self.linked_at = now;
+        }
+        match self.ballots.hopeless(&self.snapshot) {
+            Some(error) if now >= *self.stuck_since.get_or_insert(now) + STUCK_MAX => return Err(error),
+            Some(_) => self.refresh_at = Some(now + ASK_AGAIN_AFTER),
+            None => self.stuck_since = None,
+        }
+        Ok(self.ballots.ask(&self.snapshot))
+    }
+
+    fn refresh_if_due(&mut self, now: Duration) -> Option<Action> {
+        self.refresh_at.take_if(|at| *at <= now)?;
+        self.awaiting = Some(Awaiting::Snapshot);
+        Some(Action::Refresh)
+    }
+
+    fn append(&mut self, awaiting: Awaiting, change: Change) -> Action {
+        self.awaiting = Some(awaiting);
+        self.refresh_at = None;
+        Action::Append(self.snapshot.version, change)
+    }
+}
+
+pub(crate) fn fenced() -> Error {
+    Code::Conflict.error("this coordinator was away for so long that its commits were aborted; try again")
+}
+
+pub(crate) fn too_slow() -> Error {
+    Code::Unavailable
+        .error(format!("the workers did not store the rows within {DURATION_MAX:?}; nothing was committed"))
+}
+
+pub(crate) fn dropped() -> Error {
+    Code::UndefinedTable.error("a table was dropped while rows were being added to it; nothing was committed")
+}
+
+/// `failures` are those of the bucket's holders. A full disk keeps its code.
+pub(crate) fn no_majority<'a>(
+    snapshot: &Snapshot,
+    key: ReplicaKey,
+    failures: impl Iterator<Item = (WorkerId, &'a Error)>,
+) -> Error {
+    let (mut code, mut reasons) = (Code::Unavailable, Vec::new());
+    for (worker, failure) in failures {
+        code = if failure.code == Code::DiskFull { Code::DiskFull } else { code };
+        reasons.push(format!("{}: {failure}", snapshot.workers[worker.index()].name));
+    }
+    let table = snapshot.table(key.table).map_or("?", |state| &state.table.name);
+    code.error(format!(
+        "too few replicas of bucket {} of table \"{table}\" can store the rows ({}); nothing was committed",
+        key.bucket,
+        reasons.join("; ")
+    ))
+}

@@ -1,0 +1,183 @@
+//! From what CREATE TABLE asks for to a change in the catalog.
+
+use berth_catalog::{Change, Group, NewGroup, Snapshot};
+use berth_placement::layout;
+use berth_plan::{Code, Column, ColumnType, Error, GroupId, Layout, Result, Table};
+
+const COLUMNS_MAX: usize = 1600;
+const BUCKETS_MAX: u32 = 65_536;
+const REPLICAS_MAX: u32 = 7;
+const REPLICAS_DEFAULT: u32 = 3;
+/// Enough to share a table evenly, also once the cluster has grown severalfold.
+const BUCKETS_PER_WORKER: usize = 12;
+const BUCKETS_DEFAULT_MIN: usize = 64;
+
+#[derive(Debug, Clone, Default)]
+pub struct TableSpec {
+    pub name: String,
+    pub columns: Vec<Column>,
+    /// The first column, if none is named.
+    pub bucket_by: Vec<String>,
+    pub buckets: Option<u32>,
+    pub replicas: Option<u32>,
+    pub colocate_with: Option<String>,
+    pub sort_by: Vec<String>,
+    pub replicated: bool,
+}
+
+fn invalid(message: String) -> Error {
+    Code::InvalidDefinition.error(message)
+}
+
+impl TableSpec {
+    /// The change that creates it after `snapshot`, and notices for the client.
+    pub(crate) fn define(&self, snapshot: &Snapshot) -> Result<(Change, Vec<String>)> {
+        if snapshot.tables.contains_key(&self.name) {
+            return Err(Code::DuplicateTable.error(format!("table \"{}\" already exists", self.name)));
+        }
+        self.check_columns()?;
+        self.check_options()?;
+        let sort_by = self.positions("sort_by", &self.sort_by)?;
+        let key =
+            if self.bucket_by.is_empty() { vec![0] } else { self.positions("bucket_by", &self.bucket_by)? };
+        let (group, new_group) = match self.group_to_join(snapshot) {
+            Some((id, group)) => {
+                self.check_match(snapshot, id, group, &key)?;
+                (id, None)
+            }
+            None => (snapshot.next_group, Some(self.new_group(snapshot)?)),
+        };
+        let (map, wanted) = match &new_group {
+            Some(new) => (&new.map, new.replicas_wanted),
+            None => (&snapshot.groups[&group].map, snapshot.groups[&group].replicas_wanted),
+        };
+        let notice = (map.replicas() < wanted).then(|| {
+            format!(
+                "table \"{}\" has only {} of its {wanted} replicas, one on each worker; it gains the others \
+                 as workers join",
+                self.name,
+                map.replicas(),
+            )
+        });
+        let table = Table {
+            id: snapshot.next_table,
+            name: self.name.clone(),
+            columns: self.columns.clone(),
+            group,
+            layout: if self.replicated {
+                Layout::Replicated
+            } else {
+                Layout::Bucketed { key, buckets: map.buckets() }
+            },
+            sort_by,
+        };
+        Ok((Change::CreateTable { table, group: new_group }, Vec::from_iter(notice)))
+    }
+
+    fn check_columns(&self) -> Result<()> {
+        if !(1..=COLUMNS_MAX).contains(&self.columns.len()) {
+            return Err(invalid(format!("a table needs from 1 to {COLUMNS_MAX} columns")));
+        }
+        for (index, Column { name, kind, .. }) in self.columns.iter().enumerate() {
+            if self.columns[..index].iter().any(|earlier| earlier.name == *name) {
+                return Err(invalid(format!("column \"{name}\" is specified more than once")));
+            }
+            if let ColumnType::Decimal { precision, scale } = *kind
+                && !((1..=38).contains(&precision) && (0..=precision as i8).contains(&scale))
+            {
+                return Err(invalid(format!(
+                    "column \"{name}\": a DECIMAL needs a precision from 1 to 38, and a scale from 0 to that"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_options(&self) -> Result<()> {
+        let bucketing = [
+            ("bucket_by", !self.bucket_by.is_empty()),
+            ("buckets", self.buckets.is_some()),
+            ("colocate_with", self.colocate_with.is_some()),
+        ];
+        if let Some((option, _)) = bucketing.iter().find(|(_, is_set)| self.replicated && *is_set) {
+            return Err(invalid(format!("a replicated table is whole on every worker: leave out {option}")));
+        }
+        for (option, value, most) in
+            [("buckets", self.buckets, BUCKETS_MAX), ("replicas", self.replicas, REPLICAS_MAX)]
+        {
+            if value.is_some_and(|value| !(1..=most).contains(&value)) {
+                return Err(invalid(format!("{option} must be from 1 to {most}")));
+            }
+        }
+        Ok(())
+    }
+
+    fn positions(&self, option: &str, names: &[String]) -> Result<Vec<usize>> {
+        let mut positions = Vec::new();
+        for name in names {
+            let position = self.columns.iter().position(|column| column.name == *name).ok_or_else(|| {
+                Code::UndefinedColumn
+                    .error(format!("{option} names \"{name}\", which is no column of the table"))
+            })?;
+            if positions.contains(&position) {
+                return Err(invalid(format!("{option} names \"{name}\" more than once")));
+            }
+            positions.push(position);
+        }
+        Ok(positions)
+    }
+
+    fn group_to_join<'a>(&self, snapshot: &'a Snapshot) -> Option<(GroupId, &'a Group)> {
+        let name = self.colocate_with.as_ref()?;
+        let (id, group) = snapshot.groups.iter().find(|(_, group)| group.name.as_ref() == Some(name))?;
+        Some((*id, group))
+    }
+
+    fn check_match(&self, snapshot: &Snapshot, id: GroupId, group: &Group, key: &[usize]) -> Result<()> {
+        let other = &snapshot.tables_in(id).next().expect("a named group has a table").table;
+        let Layout::Bucketed { key: other_key, buckets } = &other.layout else {
+            return Err(Error::internal("a replicated table is in a named group"));
+        };
+        let (mine, theirs) = (key_types(&self.columns, key), key_types(&other.columns, other_key));
+        let wanted = group.replicas_wanted as u32;
+        let difference = if mine != theirs {
+            format!("a bucket key of type ({theirs}), not ({mine})")
+        } else if let Some(asked) = self.buckets.filter(|asked| asked != buckets) {
+            format!("{buckets} buckets, not {asked}")
+        } else if let Some(asked) = self.replicas.filter(|asked| *asked != wanted) {
+            format!("{wanted} replicas, not {asked}")
+        } else {
+            return Ok(());
+        };
+        Err(invalid(format!(
+            "cannot colocate \"{}\" with '{}': table \"{}\" there has {difference}; make them match, or give \
+             colocate_with another name",
+            self.name,
+            group.name.as_deref().unwrap_or_default(),
+            other.name,
+        )))
+    }
+
+    fn new_group(&self, snapshot: &Snapshot) -> Result<NewGroup> {
+        let members: Vec<_> =
+            snapshot.active_members().map(|(id, member)| layout::Member { id, zone: member.zone }).collect();
+        if members.is_empty() {
+            return Err(Code::Unavailable.error("the cluster has no worker to hold a table; start one"));
+        }
+        let by_default =
+            (members.len() * BUCKETS_PER_WORKER).next_power_of_two().max(BUCKETS_DEFAULT_MIN) as u32;
+        let buckets = if self.replicated { 1 } else { self.buckets.unwrap_or(by_default.min(BUCKETS_MAX)) };
+        let replicas_wanted = self.replicas.unwrap_or(REPLICAS_DEFAULT) as usize;
+        let map = layout::deal(buckets, replicas_wanted, &members, u64::from(snapshot.next_group.0));
+        Ok(NewGroup { name: self.colocate_with.clone(), replicas_wanted, map })
+    }
+}
+
+fn key_types(columns: &[Column], key: &[usize]) -> String {
+    let name = |&position: &usize| match columns[position].kind {
+        ColumnType::Decimal { precision, scale } => format!("DECIMAL({precision},{scale})"),
+        ColumnType::Double => "DOUBLE PRECISION".to_owned(),
+        other => format!("{other:?}").to_uppercase(),
+    };
+    key.iter().map(name).collect::<Vec<_>>().join(", ")
+}

@@ -1,0 +1,75 @@
+//! Runs a commit's state machine on real clocks, sockets and the catalog.
+
+use std::time::Duration;
+
+use berth_plan::{Code, Error, Result, Version};
+use berth_transport::Unreachable;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, sleep_until};
+
+use crate::Context;
+use crate::commit::{Action, DURATION_MAX, Event, Machine};
+use crate::ids::OpenCommit;
+use crate::ledger::Ledger;
+use crate::rows::Rows;
+
+/// Of a worker's silence. Nothing waits for it while the other replicas answer.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Commits what `ledger` says is staged, and with it `rest`, which is small enough to travel with the links.
+pub(crate) async fn commit(
+    context: &Context,
+    open: OpenCommit,
+    mut ledger: Ledger,
+    rest: Rows,
+) -> Result<Version> {
+    let unstaged = ledger.enter(context.small_encoder.encode(rest).await?);
+    // The pin keeps the parents from being compacted away, and finds a lost quorum while that is harmless.
+    let pinned = context.catalog.pin().await?;
+    let proposal = ledger.propose(open.id, open.fence_after(), unstaged);
+    drive(context, Machine::new(proposal, pinned.snapshot().clone())).await
+}
+
+async fn drive(context: &Context, mut machine: Machine) -> Result<Version> {
+    let (catalog, began) = (&context.catalog, Instant::now());
+    let mut pending: FuturesUnordered<BoxFuture<Event>> = FuturesUnordered::new();
+    let mut event = Event::Tick;
+    loop {
+        for action in machine.handle(began.elapsed(), event) {
+            pending.push(match action {
+                Action::Link { call, worker, address, message } => {
+                    tracing::trace!(%worker, buckets = message.links.len(), "linking");
+                    // A task, so that the slowest replica's call outlives the commit and is seen to its end.
+                    let reply = context.network.peer(address).call(&message, PATIENCE);
+                    let reply = tokio::spawn(tokio::time::timeout(DURATION_MAX, reply));
+                    let reply = async {
+                        reply
+                            .await
+                            .map_err(Error::internal)?
+                            .map_err(Error::internal)?
+                            .map_err(unreachable)?
+                    };
+                    reply.map(move |reply| Event::Linked(call, reply)).boxed()
+                }
+                Action::Refresh => catalog.latest().map(Event::Refreshed).boxed(),
+                Action::Append(version, change) => {
+                    async move { Event::Appended(catalog.append(version, &change).await, catalog.cached()) }
+                        .boxed()
+                }
+                Action::Finish(outcome) => return outcome,
+            });
+        }
+        let wake_at = machine.wake_at();
+        event = tokio::select! {
+            biased;
+            Some(event) = pending.next() => event,
+            () = sleep_until(began + wake_at.unwrap_or_default()), if wake_at.is_some() => Event::Tick,
+        };
+    }
+}
+
+pub(crate) fn unreachable(error: Unreachable) -> Error {
+    Code::Unavailable.error(error.to_string())
+}

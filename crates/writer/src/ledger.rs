@@ -1,0 +1,67 @@
+//! What a commit adds to each bucket, as its segments are made.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use berth_catalog::{BucketDelta, ColumnSummary, Commit, TableDelta};
+use berth_plan::{Bucket, CommitId, ReplicaKey, TableId};
+use berth_protocol::data::StagedSegment;
+
+use crate::commit::{Part, Proposal};
+use crate::segments::Encoded;
+
+#[derive(Default)]
+pub(crate) struct Ledger {
+    tables: BTreeMap<TableId, TableLedger>,
+}
+
+#[derive(Default)]
+struct TableLedger {
+    /// Each with its count of segments.
+    buckets: BTreeMap<Bucket, (BucketDelta, u32)>,
+    columns: Vec<ColumnSummary>,
+}
+
+impl Ledger {
+    /// Counts the segments in, and numbers them.
+    pub fn enter(&mut self, encoded: Vec<Encoded>) -> Vec<StagedSegment> {
+        let mut numbered = Vec::new();
+        for Encoded { table, segments, columns } in encoded {
+            let ledger = self.tables.entry(table.id).or_default();
+            ledger.columns.resize_with(columns.len(), ColumnSummary::default);
+            ledger.columns.iter_mut().zip(&columns).for_each(|(all, added)| all.merge(added));
+            for segment in segments {
+                let bucket = segment.bucket;
+                let (delta, count) =
+                    ledger.buckets.entry(bucket).or_insert((BucketDelta { bucket, rows: 0, bytes: 0 }, 0));
+                let key = ReplicaKey { table: table.id, bucket };
+                numbered.push(StagedSegment { key, ordinal: *count, bytes: segment.bytes });
+                delta.rows += segment.rows;
+                delta.bytes += segment.arrow_bytes;
+                *count += 1;
+            }
+        }
+        numbered
+    }
+
+    /// `unstaged` are the segments that travel with the links.
+    pub fn propose(self, id: CommitId, lowest_open: u64, unstaged: Vec<StagedSegment>) -> Proposal {
+        let mut by_key: BTreeMap<ReplicaKey, Vec<StagedSegment>> = BTreeMap::new();
+        for segment in unstaged {
+            by_key.entry(segment.key).or_default().push(segment);
+        }
+        let (mut tables, mut parts) = (Vec::new(), Vec::new());
+        for (table, TableLedger { buckets, columns }) in self.tables {
+            for (&bucket, &(_, segments)) in &buckets {
+                let key = ReplicaKey { table, bucket };
+                parts.push(Part { key, segments, unstaged: by_key.remove(&key).unwrap_or_default() });
+            }
+            tables.push(TableDelta {
+                table,
+                buckets: buckets.into_values().map(|(delta, _)| delta).collect(),
+                columns,
+            });
+        }
+        Proposal { commit: Arc::new(Commit { id, lowest_open, tables }), parts }
+    }
+}

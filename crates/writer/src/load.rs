@@ -1,0 +1,117 @@
+//! A transaction too large to hold: it fills one buffer while earlier ones are encoded and staged.
+
+use std::sync::Arc;
+
+use berth_catalog::Hold;
+use berth_plan::{Error, Result, Version};
+use tokio::sync::Mutex;
+use tokio::task::JoinSet;
+
+use crate::budget::{BUFFERS_PER_LOAD, Claim, Reserved};
+use crate::ids::OpenCommit;
+use crate::ledger::Ledger;
+use crate::rows::Rows;
+use crate::staging::Staging;
+use crate::transaction::SMALL_BYTES_MAX;
+use crate::{Context, driver};
+
+pub(crate) struct Load {
+    context: Arc<Context>,
+    claim: Claim,
+    buffer: Rows,
+    reserved: Vec<Reserved>,
+    flushes: JoinSet<Result<()>>,
+    /// Locked by the flush that is staging.
+    staged: Arc<Mutex<Staged>>,
+    /// From the first flush on.
+    open: Option<(OpenCommit, Hold)>,
+}
+
+#[derive(Default)]
+struct Staged {
+    ledger: Ledger,
+    staging: Staging,
+}
+
+impl Load {
+    pub fn new(context: Arc<Context>) -> Load {
+        Load {
+            claim: context.budget.claim(),
+            context,
+            buffer: Rows::default(),
+            reserved: Vec::new(),
+            flushes: JoinSet::new(),
+            staged: Arc::default(),
+            open: None,
+        }
+    }
+
+    pub async fn append(&mut self, rows: Rows) -> Result<()> {
+        while let Some(flushed) = self.flushes.try_join_next() {
+            flushed.map_err(Error::internal)??;
+        }
+        if self.buffer.bytes() + rows.bytes() > self.claim.buffer_bytes() {
+            self.flush().await?;
+        }
+        let mut reserved = self.claim.try_reserve(rows.bytes());
+        while reserved.is_none() && !self.flushes.is_empty() {
+            self.await_flushes(self.flushes.len() - 1).await?;
+            reserved = self.claim.try_reserve(rows.bytes());
+        }
+        let reserved = match reserved {
+            Some(reserved) => reserved,
+            None => {
+                self.flush().await?;
+                self.claim.reserve(rows.bytes()).await?
+            }
+        };
+        self.reserved.push(reserved);
+        self.buffer.extend(rows);
+        Ok(())
+    }
+
+    pub async fn commit(mut self) -> Result<Version> {
+        if self.buffer.bytes() > SMALL_BYTES_MAX {
+            self.flush().await?;
+        }
+        self.await_flushes(0).await?;
+        let (open, _hold) = self.take_open().await?;
+        let ledger = std::mem::take(&mut self.staged.lock().await.ledger);
+        driver::commit(&self.context, open, ledger, self.buffer).await
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        if self.buffer.is_empty() {
+            return Ok(());
+        }
+        let open = self.take_open().await?;
+        let commit = self.open.insert(open).0.id;
+        self.await_flushes(BUFFERS_PER_LOAD - 2).await?;
+        let (rows, reserved) = (std::mem::take(&mut self.buffer), std::mem::take(&mut self.reserved));
+        let (context, staged) = (self.context.clone(), self.staged.clone());
+        self.flushes.spawn(async move {
+            let _reserved = reserved;
+            let encoded = context.load_encoder.encode(rows).await?;
+            let mut staged = staged.lock().await;
+            let segments = staged.ledger.enter(encoded);
+            staged.staging.stage(&context, commit, segments).await
+        });
+        Ok(())
+    }
+
+    async fn take_open(&mut self) -> Result<(OpenCommit, Hold)> {
+        match self.open.take() {
+            Some(open) => Ok(open),
+            None => Ok((self.context.ids.open().await?, self.context.catalog.begin_load())),
+        }
+    }
+
+    async fn await_flushes(&mut self, left: usize) -> Result<()> {
+        while self.flushes.len() > left
+            && let Some(flushed) = self.flushes.join_next().await
+        {
+            flushed.map_err(Error::internal)??;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,166 @@
+//! Cuts rows into segments, one for each bucket unless it is large, on threads of their own.
+//!
+//! Picking each bucket's rows out of a large buffer would miss the cache for every value. So each batch is
+//! first put in bucket order, and then stripes of neighbouring buckets are copied out in runs.
+
+use std::sync::{Arc, OnceLock};
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
+use arrow::compute::{concat_batches, max, min, take_record_batch};
+use arrow::datatypes::*;
+use berth_catalog::ColumnSummary;
+use berth_plan::{Bucket, Error, Layout, Result, Table, hash};
+use bytes::Bytes;
+use rayon::ThreadPool;
+use rayon::prelude::*;
+
+use crate::rows::{Rows, bytes_of};
+
+const STRIPE_ROWS: usize = 32 << 10;
+/// As Arrow. It bounds a message, and lets one large bucket use every thread.
+const SEGMENT_BYTES_MAX: usize = 16 << 20;
+
+/// Some of one table's rows.
+pub(crate) struct Encoded {
+    pub table: Arc<Table>,
+    pub segments: Vec<Segment>,
+    pub columns: Vec<ColumnSummary>,
+}
+
+pub(crate) struct Segment {
+    pub bucket: Bucket,
+    pub rows: u64,
+    pub arrow_bytes: u64,
+    pub bytes: Bytes,
+}
+
+pub(crate) struct Encoder {
+    threads: usize,
+    /// Started on first use: most coordinators never load.
+    pool: OnceLock<Result<Arc<ThreadPool>>>,
+}
+
+/// A batch in bucket order.
+struct Ordered {
+    rows: RecordBatch,
+    buckets: Vec<Bucket>,
+}
+
+impl Encoder {
+    pub fn new(threads: usize) -> Encoder {
+        Encoder { threads, pool: OnceLock::new() }
+    }
+
+    pub async fn encode(&self, rows: Rows) -> Result<Vec<Encoded>> {
+        let pool = self.pool.get_or_init(|| {
+            let pool =
+                rayon::ThreadPoolBuilder::new().num_threads(self.threads).thread_name(|_| "encode".into());
+            pool.build().map(Arc::new).map_err(Error::internal)
+        });
+        let pool = pool.clone()?;
+        let all = move || {
+            let tables =
+                rows.into_tables().into_par_iter().map(|(table, batches)| encode_table(&table, batches));
+            Ok(tables.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+        };
+        tokio::task::spawn_blocking(move || pool.install(all)).await.map_err(Error::internal)?
+    }
+}
+
+fn encode_table(table: &Arc<Table>, batches: Vec<RecordBatch>) -> Result<Vec<Encoded>> {
+    let rows: usize = batches.iter().map(RecordBatch::num_rows).sum();
+    let ordered = batches.into_par_iter().map(|batch| order(table, batch)).collect::<Result<Vec<_>>>()?;
+    let width = table.buckets().div_ceil(rows.div_ceil(STRIPE_ROWS) as u32);
+    let stripes = (0..table.buckets().div_ceil(width)).into_par_iter().with_max_len(1);
+    stripes.map(|stripe| encode_stripe(table, &ordered, stripe * width, width)).collect()
+}
+
+fn order(table: &Table, batch: RecordBatch) -> Result<Ordered> {
+    let Layout::Bucketed { key, buckets } = &table.layout else {
+        return Ok(Ordered { buckets: vec![0; batch.num_rows()], rows: batch });
+    };
+    let key: Vec<ArrayRef> = key.iter().map(|&column| batch.column(column).clone()).collect();
+    let hashes = hash::rows(&key, batch.num_rows())?;
+    let bucket_and_row = |(hash, row): (u64, u64)| u64::from(hash::bucket(hash, *buckets)) << 32 | row;
+    let mut places: Vec<u64> = hashes.into_iter().zip(0..).map(bucket_and_row).collect();
+    places.sort_unstable();
+    let rows = UInt32Array::from_iter_values(places.iter().map(|&place| place as u32));
+    Ok(Ordered {
+        rows: take_record_batch(&batch, &rows).map_err(Error::internal)?,
+        buckets: places.iter().map(|&place| (place >> 32) as Bucket).collect(),
+    })
+}
+
+fn encode_stripe(table: &Arc<Table>, ordered: &[Ordered], first: Bucket, width: u32) -> Result<Encoded> {
+    let mut runs = Vec::new();
+    let mut rows_by_bucket: Vec<Vec<u32>> = vec![Vec::new(); width as usize];
+    let mut rows = 0..;
+    for Ordered { rows: batch, buckets } in ordered {
+        let start = buckets.partition_point(|&bucket| bucket < first);
+        let end = buckets.partition_point(|&bucket| bucket < first + width);
+        if start < end {
+            runs.push(batch.slice(start, end - start));
+        }
+        for (bucket, row) in buckets[start..end].iter().zip(&mut rows) {
+            rows_by_bucket[(bucket - first) as usize].push(row);
+        }
+    }
+    let stripe = compact(&concat_batches(&table.schema(), &runs).map_err(Error::internal)?)?;
+    let segment_rows = (SEGMENT_BYTES_MAX * stripe.num_rows() / bytes_of(&stripe).max(1)).max(1);
+    let cuts = (first..).zip(&rows_by_bucket);
+    let cuts: Vec<_> =
+        cuts.flat_map(|(bucket, rows)| rows.chunks(segment_rows).map(move |rows| (bucket, rows))).collect();
+    let segments = cuts.into_par_iter().map(|(bucket, rows)| {
+        let batch = take_record_batch(&stripe, &UInt32Array::from(rows.to_vec())).map_err(Error::internal)?;
+        let bytes = berth_storage::segment::encode(table, &batch)?;
+        Ok(Segment { bucket, rows: rows.len() as u64, arrow_bytes: bytes_of(&batch) as u64, bytes })
+    });
+    Ok(Encoded {
+        table: table.clone(),
+        segments: segments.collect::<Result<_>>()?,
+        columns: stripe.columns().iter().map(summarise).collect::<Result<_>>()?,
+    })
+}
+
+/// Strings that were gathered from many batches refer to the buffers of them all.
+fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
+    let compact = |column: &ArrayRef| match column.as_string_view_opt() {
+        Some(strings) => Arc::new(strings.gc()),
+        None => column.clone(),
+    };
+    RecordBatch::try_new(batch.schema(), batch.columns().iter().map(compact).collect())
+        .map_err(Error::internal)
+}
+
+fn summarise(column: &ArrayRef) -> Result<ColumnSummary> {
+    let mut summary = ColumnSummary::default();
+    summary.nulls = column.null_count() as u64;
+    summary.range = range(column).filter(|(least, greatest)| least.is_finite() && greatest.is_finite());
+    let nulls = column.nulls();
+    for (row, hash) in hash::rows(std::slice::from_ref(column), column.len())?.into_iter().enumerate() {
+        if nulls.is_none_or(|nulls| nulls.is_valid(row)) {
+            summary.add_hash(hash);
+        }
+    }
+    Ok(summary)
+}
+
+fn range(column: &ArrayRef) -> Option<(f64, f64)> {
+    macro_rules! range {
+        ($kind:ty, $unit:expr) => {{
+            let values = column.as_primitive::<$kind>();
+            Some((min(values)? as f64 / $unit, max(values)? as f64 / $unit))
+        }};
+    }
+    match column.data_type() {
+        DataType::Int16 => range!(Int16Type, 1.0),
+        DataType::Int32 => range!(Int32Type, 1.0),
+        DataType::Int64 => range!(Int64Type, 1.0),
+        DataType::Float32 => range!(Float32Type, 1.0),
+        DataType::Float64 => range!(Float64Type, 1.0),
+        DataType::Decimal128(_, scale) => range!(Decimal128Type, 10f64.powi(i32::from(*scale))),
+        DataType::Date32 => range!(Date32Type, 1.0),
+        DataType::Timestamp(..) => range!(TimestampMicrosecondType, 1.0),
+        _ => None,
+    }
+}

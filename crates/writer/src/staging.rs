@@ -1,0 +1,183 @@
+//! Sends a load's segments to their replicas, at the pace of each bucket's majority.
+//!
+//! A replica that misses one segment cannot vote on that bucket, so it is sent no more of it: it fetches
+//! the commit from its peers afterwards.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use berth_catalog::Snapshot;
+use berth_plan::{Code, CommitId, Error, ReplicaKey, Result, WorkerId};
+use berth_protocol::data::{Stage, StagedSegment};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::{Instant, sleep};
+
+use crate::Context;
+use crate::commit::{DURATION_MAX, STUCK_MAX, dropped, fenced, no_majority, too_slow};
+use crate::driver::{PATIENCE, unreachable};
+
+const MESSAGE_BYTES: usize = 8 << 20;
+/// So that a worker receives one while it syncs another.
+const MESSAGES_IN_FLIGHT: usize = 3;
+const SEND_AGAIN_AFTER: Duration = Duration::from_millis(250);
+const REVIEW_EVERY: Duration = Duration::from_millis(50);
+/// The rest get this, and as long again as the majorities took. Fetching the whole commit later costs more.
+const GRACE: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(crate) struct Staging {
+    /// The workers that have every segment of a bucket so far.
+    complete: FxHashMap<ReplicaKey, Vec<WorkerId>>,
+}
+
+/// One flush on its way.
+struct Round<'a> {
+    context: &'a Context,
+    commit: CommitId,
+    /// Of workers that are being tried again.
+    failures: Mutex<FxHashMap<WorkerId, Error>>,
+}
+
+impl Staging {
+    pub async fn stage(
+        &mut self,
+        context: &Context,
+        commit: CommitId,
+        segments: Vec<StagedSegment>,
+    ) -> Result<()> {
+        let snapshot = context.catalog.cached();
+        let keys: FxHashSet<ReplicaKey> = segments.iter().map(|segment| segment.key).collect();
+        let parcels = self.address(&snapshot, segments)?;
+        let mut waiting: FxHashSet<WorkerId> = parcels.keys().copied().collect();
+        let round = Round { context, commit, failures: Mutex::default() };
+        let mut deliveries: FuturesUnordered<_> =
+            parcels.into_iter().map(|(worker, segments)| round.deliver(worker, segments)).collect();
+        let began = Instant::now();
+        let (mut carried_after, mut stuck_since) = (None, None);
+        let mut review = tokio::time::interval(REVIEW_EVERY);
+        loop {
+            tokio::select! {
+                Some(worker) = deliveries.next(), if !waiting.is_empty() => {
+                    waiting.remove(&worker);
+                    if !waiting.is_empty() {
+                        continue;
+                    }
+                }
+                _ = review.tick() => {}
+            }
+            let failures = round.failures.lock();
+            if self.short_bucket(&snapshot, &keys, |worker| !waiting.contains(&worker)).is_none() {
+                let is_late = began.elapsed() > *carried_after.get_or_insert(began.elapsed()) * 2 + GRACE;
+                if is_late || waiting.iter().all(|worker| failures.contains_key(worker)) {
+                    break;
+                }
+            } else if let Some(key) =
+                self.short_bucket(&snapshot, &keys, |worker| !failures.contains_key(&worker))
+            {
+                if stuck_since.get_or_insert_with(Instant::now).elapsed() >= STUCK_MAX {
+                    return Err(self.explain(&snapshot, key, &failures));
+                }
+            } else if began.elapsed() >= DURATION_MAX {
+                return Err(too_slow());
+            } else {
+                stuck_since = None;
+            }
+        }
+        for key in &keys {
+            self.complete.entry(*key).or_default().retain(|worker| !waiting.contains(worker));
+        }
+        if context.catalog.cached().may_still_win(commit) { Ok(()) } else { Err(fenced()) }
+    }
+
+    fn address(
+        &mut self,
+        snapshot: &Snapshot,
+        segments: Vec<StagedSegment>,
+    ) -> Result<BTreeMap<WorkerId, Vec<StagedSegment>>> {
+        let mut parcels: BTreeMap<WorkerId, Vec<StagedSegment>> = BTreeMap::new();
+        for segment in segments {
+            let ReplicaKey { table, bucket } = segment.key;
+            let group = &snapshot.groups[&snapshot.table(table).ok_or_else(dropped)?.table.group];
+            let workers =
+                self.complete.entry(segment.key).or_insert_with(|| group.recipients(bucket).collect());
+            workers.retain(|worker| group.recipients(bucket).any(|recipient| recipient == *worker));
+            for worker in workers {
+                parcels.entry(*worker).or_default().push(segment.clone());
+            }
+        }
+        Ok(parcels)
+    }
+
+    /// A bucket where too few holders both have the earlier segments and `count`.
+    fn short_bucket(
+        &self,
+        snapshot: &Snapshot,
+        keys: &FxHashSet<ReplicaKey>,
+        counts: impl Fn(WorkerId) -> bool,
+    ) -> Option<ReplicaKey> {
+        keys.iter().copied().find(|key| {
+            let map = map_of(snapshot, *key);
+            let able = map
+                .holders(key.bucket)
+                .iter()
+                .filter(|worker| self.complete[key].contains(worker) && counts(**worker));
+            able.count() < map.majority()
+        })
+    }
+
+    fn explain(&self, snapshot: &Snapshot, key: ReplicaKey, failures: &FxHashMap<WorkerId, Error>) -> Error {
+        let missed = Code::Unavailable.error("it missed earlier rows of this load");
+        let failure = |worker: &WorkerId| {
+            let failure = if self.complete[&key].contains(worker) { failures.get(worker)? } else { &missed };
+            Some((*worker, failure))
+        };
+        no_majority(snapshot, key, map_of(snapshot, key).holders(key.bucket).iter().filter_map(failure))
+    }
+}
+
+fn map_of(snapshot: &Snapshot, key: ReplicaKey) -> &berth_plan::BucketMap {
+    &snapshot.groups[&snapshot.table(key.table).expect("it was addressed by this snapshot").table.group].map
+}
+
+impl Round<'_> {
+    /// Ends once the worker has synced them all, which may be never.
+    async fn deliver(&self, worker: WorkerId, segments: Vec<StagedSegment>) -> WorkerId {
+        let cluster = self.context.catalog.cached().cluster;
+        let mut messages: Vec<Stage> = Vec::new();
+        let mut bytes = MESSAGE_BYTES;
+        for segment in segments {
+            if bytes >= MESSAGE_BYTES {
+                messages.push(Stage { cluster, commit: self.commit, segments: Vec::new() });
+                bytes = 0;
+            }
+            bytes += segment.bytes.len();
+            messages.last_mut().expect("one was pushed").segments.push(segment);
+        }
+        stream::iter(messages)
+            .for_each_concurrent(MESSAGES_IN_FLIGHT, |message| self.send(worker, message))
+            .await;
+        worker
+    }
+
+    async fn send(&self, worker: WorkerId, message: Stage) {
+        loop {
+            let address = self.context.catalog.cached().workers[worker.index()].address;
+            match self
+                .context
+                .network
+                .peer(address)
+                .call(&message, PATIENCE)
+                .await
+                .map_err(unreachable)
+                .flatten()
+            {
+                Ok(()) => return drop(self.failures.lock().remove(&worker)),
+                Err(error) => drop(self.failures.lock().insert(worker, error)),
+            }
+            sleep(SEND_AGAIN_AFTER).await;
+        }
+    }
+}
