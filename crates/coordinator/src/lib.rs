@@ -1,1 +1,26 @@
-//! Admission, the load ledger and the driving of queries.
+//! A coordinator takes a query from its text to its rows: plan, admit, pin a version, and drive a
+//! supervisor with real clocks, sockets and load. It keeps nothing that another coordinator would miss.
+
+mod coordinator;
+mod delivery;
+mod driver;
+mod explain;
+mod forward;
+mod gate;
+mod ledger;
+mod metrics;
+mod peers;
+mod plans;
+mod query;
+mod races;
+mod records;
+mod renewal;
+mod settings;
+mod system;
+
+pub use berth_planner::Description;
+pub use coordinator::{Config, Coordinator};
+pub use gate::{Limits, ResourceGroup};
+pub use query::{Answer, Mode, Request, Source};
+pub use settings::Settings;
+pub use system::system_schema;

@@ -1,0 +1,184 @@
+//! A coordinator's parts.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use berth_catalog::{Catalog, Presence};
+use berth_engine::Memory;
+use berth_keeper::Keeper;
+use berth_placement::Health;
+use berth_plan::{Code, Error, Incarnation, Result};
+use berth_telemetry::gauge;
+use berth_transport::{Network, Router, Server};
+use berth_writer::Writer;
+use prometheus_client::registry::Registry;
+use tokio::runtime::Handle;
+
+use crate::gate::{Gate, Limits};
+use crate::ledger::Ledger;
+use crate::metrics::Metrics;
+use crate::plans::Plans;
+use crate::races::Races;
+use crate::records::Records;
+
+const DRAIN_MAX: Duration = Duration::from_secs(30);
+/// Planning recurses over the statement.
+const STACK_BYTES: usize = 64 << 20;
+
+pub struct Config {
+    pub name: String,
+    pub data_dir: PathBuf,
+    pub advertise: SocketAddr,
+    pub http: String,
+    /// For planning and merging.
+    pub threads: usize,
+    /// For the merges of all queries together.
+    pub memory_bytes: usize,
+    pub limits: Limits,
+    pub keeper: berth_keeper::Config,
+}
+
+pub struct Coordinator {
+    pub(crate) incarnation: Incarnation,
+    pub(crate) address: SocketAddr,
+    pub(crate) network: Network,
+    pub(crate) catalog: Catalog,
+    pub(crate) keeper: Arc<Keeper>,
+    pub(crate) ledger: Arc<Ledger>,
+    pub(crate) gate: Arc<Gate>,
+    pub(crate) races: Races,
+    pub(crate) plans: Plans,
+    pub(crate) records: Arc<Records>,
+    /// Apart from the threads that do I/O, so that no statement can delay a lease or a cancel.
+    pub(crate) compute: Handle,
+    pub(crate) memory: Memory,
+    pub(crate) memory_bytes: usize,
+    writer: Writer,
+    registry: Registry,
+    is_draining: AtomicBool,
+}
+
+impl Coordinator {
+    pub async fn start(
+        config: Config,
+        catalog: Catalog,
+        server: Server,
+        network: Network,
+    ) -> Result<Arc<Coordinator>> {
+        let Config { name, data_dir, advertise, http, threads, memory_bytes, limits, keeper } = config;
+        let incarnation = Incarnation(rand::random());
+        let compute = compute_pool(threads)?;
+        let (ledger, gate) = (Ledger::new(network.clone()), Gate::new(limits));
+        let keeper = Keeper::new(catalog.clone(), network.clone(), incarnation, keeper);
+        let mut registry = berth_telemetry::registry();
+        register_gauges(&mut registry, &ledger, &gate, &keeper, &catalog);
+        let coordinator = Arc::new(Coordinator {
+            incarnation,
+            address: advertise,
+            writer: Writer::new(catalog.clone(), network.clone(), berth_writer::Config::default()),
+            records: Records::new(name.clone(), incarnation, Metrics::new(&mut registry)),
+            plans: Plans::new(compute.clone()),
+            memory: Memory::new(memory_bytes, data_dir.join("spill"))?,
+            races: Races::default(),
+            is_draining: AtomicBool::new(false),
+            network,
+            catalog,
+            keeper,
+            ledger,
+            gate,
+            compute,
+            memory_bytes,
+            registry,
+        });
+        coordinator.catalog.announce(Presence { name, incarnation, address: advertise, http }).await;
+
+        let mut router = Router::default();
+        coordinator.keeper.route(&mut router);
+        coordinator.route_peers(&mut router);
+        tokio::spawn(server.serve(router));
+        tokio::spawn(coordinator.keeper.clone().run());
+        tokio::spawn(coordinator.clone().watch_workers());
+        tokio::spawn(coordinator.clone().share_admission());
+        Ok(coordinator)
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    pub fn writer(&self) -> &Writer {
+        &self.writer
+    }
+
+    pub fn keeper(&self) -> &Arc<Keeper> {
+        &self.keeper
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.gate.limits
+    }
+
+    pub fn metrics(&self) -> String {
+        berth_telemetry::render(&self.registry)
+    }
+
+    /// Whether new clients should come here.
+    pub fn ready(&self) -> Result<()> {
+        match self.is_draining.load(Relaxed) {
+            true => Err(Code::Unavailable.error("this coordinator is stopping: connect to another")),
+            false => self.keeper.check(),
+        }
+    }
+
+    /// Stops being ready, and returns when its queries have ended.
+    pub async fn drain(&self) {
+        self.is_draining.store(true, Relaxed);
+        let began = Instant::now();
+        while self.records.live() > 0 && began.elapsed() < DRAIN_MAX {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    }
+}
+
+/// The pool lasts as long as the process.
+fn compute_pool(threads: usize) -> Result<Handle> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder
+        .worker_threads(threads)
+        .thread_name("compute")
+        .thread_stack_size(STACK_BYTES)
+        .enable_time()
+        .build();
+    Ok(Box::leak(Box::new(runtime.map_err(Error::internal)?)).handle().clone())
+}
+
+fn register_gauges(
+    registry: &mut Registry,
+    ledger: &Arc<Ledger>,
+    gate: &Arc<Gate>,
+    keeper: &Arc<Keeper>,
+    catalog: &Catalog,
+) {
+    for (name, help, health) in [
+        ("berth_workers_up", "Workers that answer", Health::Up),
+        ("berth_workers_suspect", "Workers that are silent or stopping", Health::Suspect),
+        ("berth_workers_down", "Workers that are out of reach or removed", Health::Down),
+    ] {
+        let ledger = ledger.clone();
+        gauge(registry, name, help, move || ledger.count(health) as f64);
+    }
+    let (running, waiting, keeper, catalog) = (gate.clone(), gate.clone(), keeper.clone(), catalog.clone());
+    gauge(registry, "berth_queries_running", "Admitted queries", move || running.occupancy().running as f64);
+    gauge(registry, "berth_queries_waiting", "Queries that wait for admission", move || {
+        waiting.occupancy().waiting as f64
+    });
+    gauge(registry, "berth_replicas_lagging", "Replicas that are being repaired", move || {
+        keeper.lagging().len() as f64
+    });
+    gauge(registry, "berth_version", "The newest version seen here", move || {
+        catalog.cached().version.0 as f64
+    });
+}

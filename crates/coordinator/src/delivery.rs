@@ -1,0 +1,129 @@
+//! The result's last step, to this coordinator. It is held back while a retry could still replace it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
+use berth_engine::{Batches, RunContext};
+use berth_plan::{AttemptId, Code, Error, Result};
+use berth_protocol::query::Fetch;
+use berth_supervisor::{Delivery, Feeds, Sources};
+use berth_transport::Peer;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::driver::Driver;
+use crate::forward;
+
+/// A larger result is passed on as it is read, and losing its worker is then an error.
+const HELD_BACK_BYTES_MAX: usize = 16 << 20;
+const PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Rows {
+    pub first: Vec<RecordBatch>,
+    pub rest: Option<Pages>,
+}
+
+/// What is left of a result that a worker holds.
+pub struct Pages {
+    holder: Peer,
+    next: Option<Fetch>,
+    schema: SchemaRef,
+    rows_left: u64,
+}
+
+impl Driver {
+    /// The inner error names an attempt whose output could not be read.
+    pub(crate) async fn deliver(&mut self, delivery: Delivery) -> Result<Result<Rows, AttemptId>> {
+        let schema = self.planned.schema.clone();
+        let first = match delivery {
+            Delivery::Merge(feeds) => self.merge(&feeds).await?,
+            Delivery::Read(sources) if sources.held.is_empty() => self
+                .forwarder
+                .unmerged(&sources)
+                .into_iter()
+                .map(berth_exchange::decode)
+                .collect::<Result<_>>()?,
+            Delivery::Read(sources) => {
+                return Ok(self.read_held(&sources, schema).await.map_err(|_| sources.held[0].1));
+            }
+        };
+        Ok(Ok(Rows {
+            first: first.iter().map(|batch| named(batch, &schema)).collect::<Result<_>>()?,
+            rest: None,
+        }))
+    }
+
+    async fn merge(&mut self, feeds: &Feeds) -> Result<Vec<RecordBatch>> {
+        let coordinator = &self.workers.coordinator;
+        let body = self.planned.merge.clone().expect("a fragment that only merges has its body decoded");
+        let outputs: Vec<_> =
+            feeds.iter().flatten().map(|sources| self.forwarder.unmerged(sources)).collect();
+        let context = RunContext {
+            memory: coordinator.memory.query(coordinator.memory_bytes / 2),
+            cancel: CancellationToken::new(),
+        };
+        let _cancel = context.cancel.clone().drop_guard();
+        let merging = coordinator.compute.spawn(async move {
+            let input = |outputs| -> Result<Batches> {
+                Ok(stream::iter(Arc::new(forward::decode_all(outputs, false)?).read(None)).boxed())
+            };
+            let mut merged = body.run(outputs.into_iter().map(input).collect::<Result<_>>()?, &context)?;
+            let (mut batches, mut reservation) = (Vec::new(), context.memory.reserve());
+            while let Some(batch) = merged.try_next().await? {
+                reservation.try_grow(berth_exchange::size_bytes(&batch))?;
+                batches.push(batch);
+            }
+            Ok(batches)
+        });
+        AbortOnDropHandle::new(merging).await.map_err(Error::internal)?
+    }
+
+    async fn read_held(&mut self, sources: &Sources, schema: SchemaRef) -> Result<Rows> {
+        let (worker, attempt) = sources.held[0];
+        let next = Some(Fetch { query: self.live.id, attempt, part: None, cursor: 0 });
+        let mut pages = Pages {
+            holder: self.workers.coordinator.ledger.peer(worker),
+            next,
+            schema,
+            rows_left: sources.rows,
+        };
+        let (mut first, mut bytes) = (Vec::new(), 0);
+        while bytes < HELD_BACK_BYTES_MAX {
+            let Some(batch) = pages.next().await? else { return Ok(Rows { first, rest: None }) };
+            bytes += berth_exchange::size_bytes(&batch);
+            first.push(batch);
+        }
+        Ok(Rows { first, rest: Some(pages) })
+    }
+}
+
+impl Pages {
+    /// None only after as many rows as the attempt said that it made.
+    pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        while let Some(fetch) = self.next.take() {
+            let Ok(Some(page)) = self.holder.call(&fetch, PATIENCE).await else {
+                return Err(Code::Unavailable
+                    .error("the worker that held the rest of the result was lost: run the query again"));
+            };
+            self.next = page.next.map(|cursor| Fetch { cursor, ..fetch });
+            if let Some(rows) = page.rows {
+                let batch = named(&berth_exchange::decode(rows)?, &self.schema)?;
+                let rows_left = self.rows_left.checked_sub(batch.num_rows() as u64);
+                self.rows_left = rows_left.ok_or_else(|| Error::internal("a result has too many rows"))?;
+                return Ok(Some(batch));
+            }
+        }
+        if self.rows_left == 0 { Ok(None) } else { Err(Error::internal("a result ended early")) }
+    }
+}
+
+/// Exchanges carry neither names nor promises about NULLs.
+fn named(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let options =
+        RecordBatchOptions::new().with_row_count(Some(batch.num_rows())).with_match_field_names(false);
+    RecordBatch::try_new_with_options(schema.clone(), batch.columns().to_vec(), &options)
+        .map_err(Error::internal)
+}

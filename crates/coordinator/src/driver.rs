@@ -1,0 +1,305 @@
+//! Carries out one supervisor's orders, and tells it what came of them. Every decision is the supervisor's.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_catalog::Snapshot;
+use berth_exchange::Selection;
+use berth_placement::{Solution, Unplaceable};
+use berth_plan::{AttemptId, Code, Cut, FragmentId, Head, Input, Result, Scan, Share, WorkerId};
+use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState};
+use berth_protocol::query::{Abort, Failure, Feed, Job, Release, Report, Run, Source, Terms, Usage};
+use berth_supervisor::{
+    Action, Cause, Cluster, Demand, Event, Order, Race, Role, Sizes, Sources, Supervisor, Task,
+};
+use berth_transport::Unreachable;
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use rustc_hash::FxHashMap;
+
+use crate::delivery::Rows;
+use crate::forward::Forwarder;
+use crate::ledger::{FIXED_COST_US, Reservation};
+use crate::plans::Planned;
+use crate::records::Live;
+use crate::{Coordinator, Settings, explain};
+
+const TICK: Duration = Duration::from_millis(50);
+/// A silent worker is raced long before this, unless the budget is spent.
+const PATIENCE: Duration = Duration::from_millis(2500);
+
+/// The workers as one query sees them: its own version's bucket maps, and everyone's load.
+pub struct Workers {
+    pub coordinator: Arc<Coordinator>,
+    pub snapshot: Arc<Snapshot>,
+    pub settings: Settings,
+}
+
+/// Dropping it frees all that the query has on workers.
+pub struct Driver {
+    pub(crate) workers: Workers,
+    pub(crate) live: Arc<Live>,
+    pub(crate) planned: Arc<Planned>,
+    pub(crate) forwarder: Forwarder,
+    supervisor: Supervisor,
+    sizes: Sizes,
+    is_heavy: bool,
+    calls: FuturesUnordered<BoxFuture<'static, (AttemptId, Result<Report, Unreachable>)>>,
+    reservations: FxHashMap<AttemptId, Reservation>,
+    /// The attempts that are running or whose output is held.
+    on_workers: FxHashMap<AttemptId, WorkerId>,
+}
+
+impl Driver {
+    pub fn new(workers: Workers, live: Arc<Live>, planned: Arc<Planned>, is_heavy: bool) -> Driver {
+        let sizes = planned.sizes(&workers.snapshot);
+        Driver {
+            supervisor: Supervisor::new(planned.graph.clone(), sizes.clone(), workers.settings.supervisor),
+            workers,
+            live,
+            planned,
+            forwarder: Forwarder::default(),
+            sizes,
+            is_heavy,
+            calls: FuturesUnordered::new(),
+            reservations: FxHashMap::default(),
+            on_workers: FxHashMap::default(),
+        }
+    }
+
+    pub async fn run(&mut self) -> Result<Rows> {
+        let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + TICK, TICK);
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut event = Event::Tick;
+        loop {
+            let now = Duration::from_micros(self.live.elapsed_us());
+            let mut undelivered = None;
+            let mut placed = None;
+            for action in self.supervisor.handle(now, event, &mut self.workers) {
+                match action {
+                    Action::Run(order) => {
+                        if placed.replace(order.task.fragment) != Some(order.task.fragment) {
+                            explain::note_placement(&self.live, order.task.fragment, &self.supervisor);
+                        }
+                        self.start(order)?
+                    }
+                    Action::Abort { attempt, worker } => self.abort(attempt, worker),
+                    Action::Fail(error) => return Err(error),
+                    Action::Deliver(delivery) => match self.deliver(delivery).await? {
+                        Ok(rows) => {
+                            self.learn();
+                            return Ok(rows);
+                        }
+                        Err(holder) => undelivered = Some(Event::Undelivered(holder)),
+                    },
+                }
+            }
+            event = match undelivered {
+                Some(event) => event,
+                None => tokio::select! {
+                    Some((attempt, reply)) = self.calls.next() => self.hear(attempt, reply),
+                    _ = ticks.tick() => Event::Tick,
+                },
+            };
+        }
+    }
+
+    fn start(&mut self, Order { attempt, worker, task, cause, inline_bytes_max }: Order) -> Result<()> {
+        let coordinator = self.workers.coordinator.clone();
+        let reservation = coordinator.ledger.reserve(worker, task.cost_us);
+        let (job, feeds) = self.job(&task)?;
+        let run = Run {
+            query: self.live.id,
+            fragment: task.fragment,
+            attempt,
+            coordinator: coordinator.address,
+            job,
+            share: task.share.clone(),
+            feeds,
+            cost_us: task.cost_us,
+            terms: Terms {
+                inline_bytes_max,
+                memory_bytes_max: self.workers.settings.query_memory_bytes,
+                background: self.is_heavy,
+            },
+        };
+        let reply = reservation.peer.call(&run, PATIENCE);
+        self.calls.push(Box::pin(async move { (attempt, reply.await) }));
+        self.on_workers.insert(attempt, worker);
+        if cause == Cause::First {
+            coordinator.races.earn(task.cost_us);
+        }
+        self.note_start(&task, worker, cause, reservation.backlog_us);
+        self.reservations.insert(attempt, reservation);
+        Ok(())
+    }
+
+    fn job(&mut self, task: &Task) -> Result<(Job, Vec<Feed>)> {
+        let planned = self.planned.clone();
+        let program = &planned.graph.fragment(task.fragment).program;
+        if let Role::Relay { partitioned, .. } = task.role {
+            let sources = task.feeds[0].as_ref().expect("a relay has sources");
+            let feed = self.rows_feed(sources, &task.share, partitioned.then_some(&Cut::Repeat))?;
+            return Ok((Job::Relay { partitioned }, vec![feed]));
+        }
+        let feed = |(index, input): (usize, &Input)| match (input, &task.feeds[index]) {
+            (Input::Scan(scan), _) => Ok(self.heads_feed(scan, &task.share)),
+            (Input::Exchange { partitioned, .. }, sources) => {
+                let sources = sources.as_ref().expect("an exchange has sources");
+                self.rows_feed(sources, &task.share, partitioned.then(|| program.cut(index)))
+            }
+        };
+        let feeds = program.inputs.iter().enumerate().map(feed).collect::<Result<_>>()?;
+        Ok((Job::Body(planned.programs[task.fragment.index()].clone()), feeds))
+    }
+
+    fn heads_feed(&self, scan: &Scan, share: &Share) -> Feed {
+        let state = &self.sizes.tables[&scan.table].buckets;
+        let buckets = if scan.replicated { vec![0] } else { share.units() };
+        let read = buckets.into_iter().filter(|bucket| scan.replicated || scan.buckets.contains(*bucket));
+        Feed::Heads(
+            read.map(|bucket| (bucket, state[bucket as usize].head))
+                .filter(|(_, head)| *head != Head::EMPTY)
+                .collect(),
+        )
+    }
+
+    fn rows_feed(&mut self, sources: &Arc<Sources>, share: &Share, cut: Option<&Cut>) -> Result<Feed> {
+        let inline = self.forwarder.encoded(sources, || cut.map(|cut| Selection::new(share, cut)))?;
+        let members = &self.workers.snapshot.workers;
+        let address = |worker: WorkerId| match members.get(worker.index()) {
+            Some(member) => member.address,
+            None => self.workers.coordinator.ledger.peer(worker).address(),
+        };
+        let held = sources
+            .held
+            .iter()
+            .map(|&(worker, attempt)| Source { address: address(worker), attempt })
+            .collect();
+        Ok(Feed::Rows { inline, held })
+    }
+
+    fn abort(&mut self, attempt: AttemptId, worker: WorkerId) {
+        self.reservations.remove(&attempt);
+        if self.on_workers.remove(&attempt).is_some() {
+            self.workers.coordinator.ledger.peer(worker).notify(&Abort { query: self.live.id, attempt });
+        }
+        let record = &mut self.live.record().attempts[attempt.0 as usize];
+        if record.state != AttemptState::Failed {
+            record.state = AttemptState::Aborted;
+            record.ended_us.get_or_insert(self.live.elapsed_us());
+        }
+    }
+
+    fn hear(&mut self, attempt: AttemptId, reply: Result<Report, Unreachable>) -> Event {
+        let mut query = self.live.record();
+        let worker = query.attempts[attempt.0 as usize].worker;
+        self.workers.coordinator.ledger.observe(worker, reply.as_ref().ok().map(|report| report.load));
+        let outcome = reply.map_or_else(
+            |unreachable| Err(Failure::Worker(Code::Unavailable.error(unreachable.to_string()))),
+            |report| report.outcome,
+        );
+        query.totals.cpu_us += outcome.as_ref().map_or(0, |done| done.usage.cpu_us);
+        let record = &mut query.attempts[attempt.0 as usize];
+        if self.reservations.remove(&attempt).is_some() {
+            record.ended_us = Some(self.live.elapsed_us());
+            record.state = if outcome.is_ok() { AttemptState::Done } else { AttemptState::Failed };
+        }
+        let done = match outcome {
+            Ok(done) => done,
+            Err(failure) => return Event::Failed(attempt, failure),
+        };
+        (record.rows, record.bytes, record.usage) = (done.product.rows, done.product.bytes, done.usage);
+        if !done.product.is_held {
+            self.on_workers.remove(&attempt);
+        }
+        if let Some(rows) = done.inline {
+            self.forwarder.keep(attempt, rows);
+        }
+        Event::Done(attempt, done.product)
+    }
+
+    fn note_start(&self, task: &Task, worker: WorkerId, cause: Cause, backlog_us: u64) {
+        let query = &mut *self.live.record();
+        let (cause, count) = match cause {
+            Cause::First => (AttemptCause::First, &mut query.totals.instances),
+            Cause::Redo { .. } => (AttemptCause::Retry, &mut query.totals.retries),
+            Cause::Race { .. } => (AttemptCause::Race, &mut query.totals.races),
+        };
+        *count += 1;
+        query.attempts.push(AttemptRecord {
+            fragment: task.fragment,
+            worker,
+            is_relay: task.role != Role::Body,
+            cause,
+            units: task.share.whole.len() as u32,
+            pieces: task.share.pieces.len() as u32,
+            cost_us: task.cost_us,
+            backlog_us,
+            started_us: self.live.elapsed_us(),
+            ended_us: None,
+            state: AttemptState::Running,
+            rows: 0,
+            bytes: 0,
+            usage: Usage::default(),
+        });
+    }
+
+    /// Corrects the plan's costs by the CPU time that its attempts really took.
+    fn learn(&self) {
+        /// The part of the fixed cost that is spent inside an attempt, and so shows in its CPU time.
+        const FIXED_INSIDE_US: f64 = 0.4 * FIXED_COST_US as f64;
+        let mut estimated_and_observed_us = vec![(0.0, 0.0); self.sizes.ns_per_row.len()];
+        let query = self.live.record();
+        for attempt in
+            query.attempts.iter().filter(|attempt| attempt.state == AttemptState::Done && !attempt.is_relay)
+        {
+            let (estimated_us, observed_us) = &mut estimated_and_observed_us[attempt.fragment.index()];
+            *estimated_us += (attempt.cost_us as f64 - f64::from(FIXED_COST_US)).max(0.0);
+            *observed_us +=
+                (attempt.usage.cpu_us as f64 - FIXED_INSIDE_US).max(attempt.usage.cpu_us as f64 / 4.0);
+        }
+        for (fragment, (estimated_us, observed_us)) in (0..).map(FragmentId).zip(estimated_and_observed_us) {
+            if estimated_us >= 1.0 {
+                self.planned
+                    .learn(fragment, self.sizes.ns_per_row[fragment.index()] * observed_us / estimated_us);
+            }
+        }
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        let mut workers: Vec<WorkerId> = self.on_workers.values().copied().collect();
+        workers.sort_unstable();
+        workers.dedup();
+        for worker in workers {
+            self.workers.coordinator.ledger.peer(worker).notify(&Release { query: self.live.id });
+        }
+        let ended_us = self.live.elapsed_us();
+        for attempt in
+            self.live.record().attempts.iter_mut().filter(|attempt| attempt.state == AttemptState::Running)
+        {
+            (attempt.state, attempt.ended_us) = (AttemptState::Aborted, Some(ended_us));
+        }
+    }
+}
+
+impl Cluster for Workers {
+    fn workers(&self) -> usize {
+        self.coordinator.ledger.workers()
+    }
+
+    fn is_silent(&self, worker: WorkerId) -> bool {
+        self.coordinator.ledger.is_silent(worker)
+    }
+
+    fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable> {
+        self.coordinator.ledger.place(demand, &self.snapshot, self.settings.policy)
+    }
+
+    fn may_race(&mut self, why: Race, cost_us: u64) -> bool {
+        !self.settings.never_race && self.coordinator.races.allows(why, cost_us, &self.coordinator.ledger)
+    }
+}

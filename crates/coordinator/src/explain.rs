@@ -1,0 +1,175 @@
+//! EXPLAIN and EXPLAIN ANALYZE, as lines of text.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{RecordBatch, StringArray};
+use arrow::datatypes::{DataType, Field, Schema};
+use berth_catalog::Snapshot;
+use berth_placement::{Reason, Solution};
+use berth_plan::{Fragment, FragmentId, Graph, Input, Output, Version, WorkerId};
+use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, FragmentRecord};
+use berth_supervisor::{Preview, Supervisor};
+use futures::{StreamExt, stream};
+
+use crate::Answer;
+use crate::driver::Workers;
+use crate::plans::Planned;
+use crate::records::Live;
+
+const WORKERS_NAMED_MAX: usize = 12;
+const MERGED: &str = "1 instance, on the coordinator: it only merges, and its input is small";
+
+pub fn preview(planned: &Planned, workers: &mut Workers) -> Answer {
+    let snapshot = workers.snapshot.clone();
+    let previews = berth_supervisor::preview(&planned.graph, &planned.sizes(&snapshot), workers);
+    let mut lines = Vec::new();
+    for (fragment, preview) in planned.graph.fragments.iter().zip(previews) {
+        lines.push(heading(fragment));
+        match preview {
+            Preview::Merged => lines.push(format!("  {MERGED}")),
+            Preview::Placed(Err(unplaceable)) => lines.push(format!("  cannot run now: {unplaceable}")),
+            Preview::Placed(Ok(Solution { instances, reason })) => {
+                lines.push(format!("  {}", placement(instances.len(), reason)));
+                let shares = instances.iter().map(|instance| {
+                    (instance.worker, instance.share.whole.len(), instance.share.pieces.len())
+                });
+                lines.push(format!("  {}", shares_on_workers(shares.collect(), &snapshot)));
+            }
+        }
+        lines.extend(operators(fragment));
+    }
+    answer(lines, snapshot.version)
+}
+
+pub fn analysis(graph: &Graph, live: &Live, snapshot: &Snapshot) -> Answer {
+    let record = live.record();
+    let mut lines = Vec::new();
+    for (index, (fragment, noted)) in graph.fragments.iter().zip(&record.fragments).enumerate() {
+        let attempts: Vec<&AttemptRecord> =
+            record.attempts.iter().filter(|attempt| attempt.fragment.index() == index).collect();
+        lines.push(heading(fragment));
+        if attempts.is_empty() {
+            lines.push(format!("  {MERGED}"));
+        } else {
+            lines.push(format!("  {}", noted.placement));
+            lines.extend(measures(&attempts, noted.streams, snapshot).map(|line| format!("  {line}")));
+        }
+        lines.extend(operators(fragment));
+    }
+    lines.push(format!(
+        "Total: {} rows at version {} in {} (planning {}, queued {}), {} of CPU on workers",
+        record.totals.rows,
+        snapshot.version,
+        time(live.elapsed_us()),
+        time(record.planned_us),
+        time(record.queued_us),
+        time(record.totals.cpu_us),
+    ));
+    answer(lines, snapshot.version)
+}
+
+pub fn fragments(graph: &Graph) -> Vec<FragmentRecord> {
+    let source = |input: &Input| match input {
+        Input::Exchange { from, .. } => Some(*from),
+        Input::Scan(_) => None,
+    };
+    let record = |fragment: &Fragment| FragmentRecord {
+        name: fragment.name.clone(),
+        outline: fragment.outline.clone(),
+        reads: fragment.program.inputs.iter().filter_map(source).collect(),
+        placement: String::new(),
+        streams: 0,
+    };
+    graph.fragments.iter().map(record).collect()
+}
+
+pub fn note_placement(live: &Live, fragment: FragmentId, supervisor: &Supervisor) {
+    let summary = supervisor.summary(fragment);
+    let Some(reason) = summary.reason else { return };
+    let noted = &mut live.record().fragments[fragment.index()];
+    noted.streams = summary.streams as u64;
+    noted.placement = placement(summary.instances, reason);
+    for grid in summary.grids.iter().flatten() {
+        noted.placement += &format!("; an input comes over {} x {} relays", grid.rows, grid.columns);
+    }
+}
+
+fn heading(fragment: &Fragment) -> String {
+    let output = match fragment.program.output {
+        Output::Gather => "gather",
+        Output::Broadcast => "broadcast",
+        Output::Hash { .. } => "hash shuffle",
+        Output::BucketsOf { .. } => "bucket shuffle",
+        Output::Result => "result",
+    };
+    format!("Fragment {} (output: {output})", fragment.name)
+}
+
+fn operators(fragment: &Fragment) -> impl Iterator<Item = String> {
+    fragment.outline.lines().map(|line| format!("    {line}"))
+}
+
+fn placement(instances: usize, reason: Reason) -> String {
+    format!("{instances} instance{}: {reason}", if instances == 1 { "" } else { "s" })
+}
+
+/// Each share is a worker, its whole units and its pieces.
+fn shares_on_workers(mut shares: Vec<(WorkerId, usize, usize)>, snapshot: &Snapshot) -> String {
+    shares.sort_by_key(|&(worker, whole, pieces)| (std::cmp::Reverse((pieces, whole)), worker));
+    let describe = |&(worker, whole, pieces): &(WorkerId, usize, usize)| match (whole, pieces) {
+        (0, 0) => name(worker, snapshot),
+        (_, 0) => format!("{} ({whole})", name(worker, snapshot)),
+        _ => format!("{} ({whole} + {pieces} pieces)", name(worker, snapshot)),
+    };
+    let named: Vec<String> = shares.iter().take(WORKERS_NAMED_MAX).map(describe).collect();
+    match shares.len() - named.len() {
+        0 => format!("workers (units): {}", named.join(", ")),
+        more => format!("workers (units): {} and {more} more", named.join(", ")),
+    }
+}
+
+fn measures(attempts: &[&AttemptRecord], streams: u64, snapshot: &Snapshot) -> [String; 3] {
+    let done = || attempts.iter().filter(|attempt| attempt.state == AttemptState::Done && !attempt.is_relay);
+    let sum = |of: fn(&AttemptRecord) -> u64| done().map(|attempt| of(attempt)).sum::<u64>();
+    let count = |cause| attempts.iter().filter(|attempt| attempt.cause == cause).count();
+    let took_us = |attempt: &AttemptRecord| attempt.ended_us.unwrap_or(0).saturating_sub(attempt.started_us);
+    let began_us = attempts.iter().map(|attempt| attempt.started_us).min().unwrap_or(0);
+    let ended_us = done().filter_map(|attempt| attempt.ended_us).max().unwrap_or(began_us);
+    let shares = done().map(|attempt| (attempt.worker, attempt.units as usize, attempt.pieces as usize));
+    let totals = format!(
+        "time {}, cpu {}, rows scanned {}, rows {}, bytes sent {}, streams {streams}, retries {}, races {}",
+        time(ended_us - began_us),
+        time(sum(|attempt| attempt.usage.cpu_us)),
+        sum(|attempt| attempt.usage.scanned_rows),
+        sum(|attempt| attempt.rows),
+        sum(|attempt| attempt.bytes),
+        count(AttemptCause::Retry),
+        count(AttemptCause::Race),
+    );
+    let slowest = done().max_by_key(|attempt| took_us(attempt)).map_or(String::new(), |slowest| {
+        let (worker, cpu, lanes) =
+            (name(slowest.worker, snapshot), time(slowest.usage.cpu_us), slowest.usage.lanes);
+        let mean = time(sum(took_us) / done().count() as u64);
+        format!(
+            "slowest instance: {worker}, {} (cpu {cpu}, lanes {lanes}); mean {mean}",
+            time(took_us(slowest))
+        )
+    });
+    [shares_on_workers(shares.collect(), snapshot), totals, slowest]
+}
+
+pub fn name(worker: WorkerId, snapshot: &Snapshot) -> String {
+    snapshot.workers.get(worker.index()).map_or_else(|| worker.to_string(), |member| member.name.clone())
+}
+
+fn time(microseconds: u64) -> String {
+    format!("{:.1} ms", Duration::from_micros(microseconds).as_secs_f64() * 1000.0)
+}
+
+fn answer(lines: Vec<String>, version: Version) -> Answer {
+    let schema = Arc::new(Schema::new(vec![Field::new("QUERY PLAN", DataType::Utf8, false)]));
+    let batch = RecordBatch::try_new(schema.clone(), vec![Arc::new(StringArray::from(lines))])
+        .expect("one text column");
+    Answer { schema, batches: stream::iter([Ok(batch)]).boxed(), insert_into: None, version }
+}

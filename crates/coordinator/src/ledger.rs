@@ -1,0 +1,231 @@
+//! What every worker has in flight, and whether it can take more.
+//!
+//! Intended and observed load are kept apart. This coordinator's own choices are charged at once, so that
+//! queries that arrive together do not herd; what others have chosen is known from workers' replies.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_catalog::{Member, MemberState, Snapshot};
+use berth_placement::{Health, Home, Policy, Popularity, Problem, Solution, Unplaceable, WorkerView};
+use berth_plan::{Version, WorkerId};
+use berth_protocol::query::Load;
+use berth_supervisor::Demand;
+use berth_transport::{Network, Peer};
+use parking_lot::{Mutex, RwLock};
+
+/// The CPU time of an instance that reads nothing, with its two messages.
+pub const FIXED_COST_US: f32 = 500.0;
+/// After the transport has itself waited 200 ms before it probed.
+const SILENCE_MAX: Duration = Duration::from_millis(300);
+/// Workers of one kind differ by this much from moment to moment.
+const SLOWDOWN_NOTICED: f32 = 2.0;
+/// Only queries of a few buckets can make one popular.
+const NARROW_UNITS_MAX: usize = 64;
+
+pub struct Ledger {
+    network: Network,
+    book: Mutex<Book>,
+    popularity: RwLock<Popularity>,
+}
+
+#[derive(Default)]
+struct Book {
+    version: Version,
+    members: Arc<Vec<Member>>,
+    accounts: Vec<Account>,
+    /// Derived from the accounts, and kept ready because every placement copies it.
+    views: Vec<WorkerView>,
+    typical_slowdown: f32,
+}
+
+#[derive(Clone)]
+pub struct Account {
+    pub peer: Peer,
+    pub intended_us: u64,
+    pub observed: Load,
+    /// The last call failed, and no renewal has been answered since.
+    pub is_unreachable: bool,
+    pub is_silent: bool,
+}
+
+/// A charge to one worker, which is released on drop however its attempt ends.
+pub struct Reservation {
+    ledger: Arc<Ledger>,
+    worker: WorkerId,
+    cost_us: u64,
+    pub peer: Peer,
+    pub backlog_us: u64,
+}
+
+impl Ledger {
+    pub fn new(network: Network) -> Arc<Ledger> {
+        Arc::new(Ledger { network, book: Mutex::default(), popularity: RwLock::default() })
+    }
+
+    /// Learns of new workers and new addresses.
+    pub fn follow(&self, snapshot: &Snapshot) {
+        let mut book = self.book.lock();
+        if snapshot.version <= book.version || Arc::ptr_eq(&snapshot.workers, &book.members) {
+            return;
+        }
+        (book.version, book.members) = (snapshot.version, snapshot.workers.clone());
+        for (index, member) in snapshot.workers.iter().enumerate() {
+            let peer = self.network.peer(member.address);
+            match book.accounts.get_mut(index) {
+                Some(account) => account.peer = peer,
+                None => {
+                    let observed = Load { others_us: 0, slowdown: 1.0, is_draining: false };
+                    book.accounts.push(Account {
+                        peer,
+                        intended_us: 0,
+                        observed,
+                        is_unreachable: false,
+                        is_silent: false,
+                    });
+                    book.views.push(WorkerView::idle(member.zone, member.cores));
+                }
+            }
+            book.derive(index);
+        }
+    }
+
+    pub fn place(
+        &self,
+        demand: &Demand,
+        snapshot: &Snapshot,
+        policy: Policy,
+    ) -> Result<Solution, Unplaceable> {
+        let workers = self.book.lock().views.clone();
+        let solution = {
+            let popularity = self.popularity.read();
+            let home = match demand.group {
+                Some(group) => {
+                    Home::Replicas { map: &snapshot.groups[&group].map, extra: popularity.extra(group) }
+                }
+                None => Home::Anywhere { prefer: demand.prefer },
+            };
+            berth_placement::place(&Problem {
+                work: demand.work,
+                home,
+                workers: &workers,
+                avoid: demand.avoid,
+                may_cut: demand.may_cut,
+                fixed_cost_us: FIXED_COST_US,
+                policy,
+                seed: rand::random(),
+            })
+        };
+        if let Some(group) = demand.group.filter(|_| demand.work.len() <= NARROW_UNITS_MAX) {
+            let mut popularity = self.popularity.write();
+            for work in demand.work {
+                popularity.charge(group, work.unit, work.cost_us + FIXED_COST_US / demand.work.len() as f32);
+            }
+        }
+        solution
+    }
+
+    pub fn reserve(self: &Arc<Self>, worker: WorkerId, cost_us: u64) -> Reservation {
+        let (peer, backlog_us) = self.change(worker, |account| {
+            let before_us = account.intended_us + account.observed.others_us;
+            account.intended_us += cost_us;
+            (account.peer.clone(), before_us)
+        });
+        Reservation { ledger: self.clone(), worker, cost_us, peer, backlog_us }
+    }
+
+    /// What a call to the worker came to: its load, or nothing.
+    pub fn observe(&self, worker: WorkerId, load: Option<Load>) {
+        self.change(worker, |account| {
+            account.is_unreachable = load.is_none();
+            account.observed = load.unwrap_or(account.observed);
+        });
+    }
+
+    pub fn tick(&self, elapsed: Duration, snapshot: &Snapshot) {
+        self.follow(snapshot);
+        let views = {
+            let mut book = self.book.lock();
+            let mut slowdowns: Vec<f32> =
+                book.accounts.iter().map(|account| account.observed.slowdown).collect();
+            if !slowdowns.is_empty() {
+                let middle = (slowdowns.len() - 1) / 2;
+                book.typical_slowdown = *slowdowns.select_nth_unstable_by(middle, f32::total_cmp).1;
+            }
+            for index in 0..book.accounts.len() {
+                book.accounts[index].is_silent = book.accounts[index].peer.silence() >= SILENCE_MAX;
+                book.derive(index);
+            }
+            book.views.clone()
+        };
+        self.popularity.write().tick(
+            elapsed,
+            |group| snapshot.groups.get(&group).map(|group| &group.map),
+            &views,
+        );
+    }
+
+    pub fn workers(&self) -> usize {
+        self.book.lock().accounts.len()
+    }
+
+    pub fn peer(&self, worker: WorkerId) -> Peer {
+        self.book.lock().accounts[worker.index()].peer.clone()
+    }
+
+    pub fn is_silent(&self, worker: WorkerId) -> bool {
+        self.book.lock().accounts[worker.index()].is_silent
+    }
+
+    pub fn count(&self, health: Health) -> usize {
+        self.book.lock().views.iter().filter(|view| view.health == health).count()
+    }
+
+    /// The cores that workers really get, which is fewer than they have where they share hosts.
+    pub fn effective_cores(&self) -> f64 {
+        let book = self.book.lock();
+        let up = book.accounts.iter().zip(&book.views).filter(|(_, view)| view.health != Health::Down);
+        up.map(|(account, view)| f64::from(view.cores) / f64::from(account.observed.slowdown)).sum()
+    }
+
+    pub fn statement(&self) -> Vec<(Member, Account, WorkerView)> {
+        let book = self.book.lock();
+        (0..book.views.len())
+            .map(|index| (book.members[index].clone(), book.accounts[index].clone(), book.views[index]))
+            .collect()
+    }
+
+    fn change<T>(&self, worker: WorkerId, change: impl FnOnce(&mut Account) -> T) -> T {
+        let mut book = self.book.lock();
+        let result = change(&mut book.accounts[worker.index()]);
+        book.derive(worker.index());
+        result
+    }
+}
+
+impl Book {
+    fn derive(&mut self, index: usize) {
+        let (member, account) = (&self.members[index], &self.accounts[index]);
+        let health = if account.is_unreachable || member.state == MemberState::Removed {
+            Health::Down
+        } else if account.is_silent || account.observed.is_draining {
+            Health::Suspect
+        } else {
+            Health::Up
+        };
+        let slowdown = account.observed.slowdown / self.typical_slowdown.max(1.0);
+        self.views[index] = WorkerView {
+            zone: member.zone,
+            cores: member.cores,
+            health,
+            backlog_us: account.intended_us + account.observed.others_us,
+            slowdown: if slowdown < SLOWDOWN_NOTICED { 1.0 } else { slowdown },
+        };
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.ledger.change(self.worker, |account| account.intended_us -= self.cost_us);
+    }
+}

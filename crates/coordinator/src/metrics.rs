@@ -1,0 +1,56 @@
+//! What a coordinator counts.
+
+use berth_protocol::coordinators::{QueryRecord, QueryState};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::histogram::Histogram;
+use prometheus_client::registry::Registry;
+
+const SECONDS: [f64; 14] = [0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.0, 3.0, 5.0, 10.0, 30.0, 300.0];
+
+#[derive(Clone)]
+pub struct Metrics {
+    queries: Family<[(&'static str, &'static str); 1], Counter>,
+    seconds: Histogram,
+    queued_seconds: Histogram,
+    instances: Counter,
+    retries: Counter,
+    races: Counter,
+}
+
+impl Metrics {
+    pub fn new(registry: &mut Registry) -> Metrics {
+        let metrics = Metrics {
+            queries: Family::default(),
+            seconds: Histogram::new(SECONDS),
+            queued_seconds: Histogram::new(SECONDS),
+            instances: Counter::default(),
+            retries: Counter::default(),
+            races: Counter::default(),
+        };
+        registry.register("berth_queries", "Queries that have ended, by SQLSTATE", metrics.queries.clone());
+        registry.register(
+            "berth_query_seconds",
+            "From a query's arrival to its end",
+            metrics.seconds.clone(),
+        );
+        registry.register("berth_queued_seconds", "The wait for admission", metrics.queued_seconds.clone());
+        registry.register("berth_placed_instances", "First attempts", metrics.instances.clone());
+        registry.register("berth_retries", "Attempts that redid lost work", metrics.retries.clone());
+        registry.register("berth_races", "Attempts that raced a slow one", metrics.races.clone());
+        metrics
+    }
+
+    pub fn count(&self, ended: &QueryRecord) {
+        let sqlstate = match &ended.state {
+            QueryState::Failed(error) => error.code.sqlstate(),
+            _ => "00000",
+        };
+        self.queries.get_or_create(&[("sqlstate", sqlstate)]).inc();
+        self.seconds.observe(ended.elapsed_us as f64 / 1e6);
+        self.queued_seconds.observe(ended.queued_us as f64 / 1e6);
+        self.instances.inc_by(ended.totals.instances.into());
+        self.retries.inc_by(ended.totals.retries.into());
+        self.races.inc_by(ended.totals.races.into());
+    }
+}

@@ -1,0 +1,66 @@
+//! The other coordinators: what they have admitted, and their queries. No answer depends on any of it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_plan::Result;
+use berth_protocol::coordinators::{Cancel, Detail, InFlight, ListQueries, QueryRecord};
+use berth_transport::{Call, Peer, Router};
+use futures::future::{join_all, ready};
+
+use crate::Coordinator;
+
+const TELL_EVERY: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_millis(700);
+
+impl Coordinator {
+    /// Of all coordinators that answer, newest first. `viewer` sees only their own; None sees all.
+    pub async fn queries(&self, viewer: Option<&str>, detail: Detail) -> Vec<QueryRecord> {
+        let list = ListQueries { user: viewer.map(str::to_owned), detail };
+        let mut queries = self.records.list(&list);
+        queries.extend(self.ask_others(&list).await.flatten());
+        queries.sort_by_key(|query| std::cmp::Reverse(query.started_unix_us));
+        queries
+    }
+
+    /// False if no coordinator is running a query of that id that `viewer` may see.
+    pub async fn cancel(&self, query: &str, viewer: Option<&str>) -> Result<bool> {
+        let cancel = Cancel { query: query.parse()?, user: viewer.map(str::to_owned) };
+        Ok(self.records.cancel(cancel.clone()) || self.ask_others(&cancel).await.any(|found| found))
+    }
+
+    pub(crate) fn route_peers(self: &Arc<Self>, router: &mut Router) {
+        let gate = self.gate.clone();
+        router.on(move |news: InFlight| {
+            gate.hear(news);
+            ready(())
+        });
+        let records = self.records.clone();
+        router.on(move |list: ListQueries| ready(records.list(&list)));
+        let records = self.records.clone();
+        router.on(move |cancel: Cancel| ready(records.cancel(cancel)));
+    }
+
+    pub(crate) async fn share_admission(self: Arc<Self>) {
+        loop {
+            self.gate.tick(self.ledger.effective_cores());
+            let news =
+                InFlight { coordinator: self.incarnation, cost_us: self.gate.occupancy().in_flight_us };
+            for other in self.others() {
+                // A call and not a notice, so that the transport finds out when the connection is dead.
+                tokio::spawn(other.call(&news, PATIENCE));
+            }
+            tokio::time::sleep(TELL_EVERY).await;
+        }
+    }
+
+    pub(crate) async fn ask_others<C: Call>(&self, call: &C) -> impl Iterator<Item = C::Reply> + use<C> {
+        let calls: Vec<_> = self.others().map(|other| other.call(call, PATIENCE)).collect();
+        join_all(calls).await.into_iter().flatten()
+    }
+
+    fn others(&self) -> impl Iterator<Item = Peer> {
+        let others = self.catalog.coordinators().into_iter().filter(|other| other.address != self.address);
+        others.map(|other| self.network.peer(other.address))
+    }
+}

@@ -1,0 +1,163 @@
+//! Plans that are ready to send, kept for as long as their tables stay much the same.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Schema, SchemaRef};
+use berth_catalog::Snapshot;
+use berth_engine::Body;
+use berth_plan::{Error, FragmentId, Graph, Partitioning, Result, Table};
+use berth_planner::Options;
+use berth_supervisor::Sizes;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Source;
+
+const CACHE_BYTES: u64 = 256 << 20;
+/// A decoded plan is about this many times the size of its encoding.
+const DECODED_OVER_ENCODED: u64 = 8;
+/// How much one run moves a fragment's cost toward what was observed.
+const LEARNING_RATE: f64 = 0.3;
+
+pub struct Planned {
+    pub graph: Arc<Graph>,
+    /// Of the result. Any column may be NULL, since an outer join or a union can belie a planner's promise.
+    pub schema: SchemaRef,
+    pub insert_into: Option<Arc<Table>>,
+    /// Each fragment's program, encoded once for all of its attempts.
+    pub programs: Vec<Bytes>,
+    /// The result's body, if a coordinator may run it.
+    pub merge: Option<Arc<Body>>,
+    /// With the rows that each had at the time.
+    tables: Vec<(Arc<Table>, u64)>,
+    is_reusable: bool,
+    /// For each fragment, once a run has shown it.
+    observed_ns_per_row: Mutex<Vec<Option<f64>>>,
+}
+
+pub struct Plans {
+    cache: Cache<(Source, Options), Arc<Planned>, ByBytes>,
+    compute: Handle,
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Plans {
+    pub fn new(compute: Handle) -> Plans {
+        Plans { cache: Cache::with_weighter(8192, CACHE_BYTES, ByBytes), compute }
+    }
+
+    pub async fn get(
+        &self,
+        source: &Source,
+        options: &Options,
+        snapshot: Arc<Snapshot>,
+    ) -> Result<Arc<Planned>> {
+        let key = (source.clone(), Options { workers: snapshot.workers.len().max(1), ..options.clone() });
+        if let Some(planned) = self.cache.get(&key).filter(|planned| planned.is_still_good(&snapshot)) {
+            return Ok(planned);
+        }
+        let (source, options) = key.clone();
+        let planning = self.compute.spawn(async move { Planned::new(&source, &options, &snapshot).await });
+        let planned = Arc::new(AbortOnDropHandle::new(planning).await.map_err(Error::internal)??);
+        if planned.is_reusable && planned.insert_into.is_none() {
+            self.cache.insert(key, planned.clone());
+        }
+        Ok(planned)
+    }
+}
+
+impl Planned {
+    async fn new(source: &Source, options: &Options, snapshot: &Snapshot) -> Result<Planned> {
+        let plan = match source {
+            Source::Sql { text, parameters } => {
+                berth_planner::plan(text, parameters, &snapshot.tables, options).await?
+            }
+            Source::Plan(_) => return Err(berth_plan::Code::Unsupported.error("submitted plans")),
+        };
+        let graph = plan.graph;
+        graph.check()?;
+        let encode =
+            |fragment: &berth_plan::Fragment| postcard::to_stdvec(&fragment.program).map(Bytes::from);
+        let rows = |table: &Table| snapshot.table(table.id).map_or(0, |state| state.rows);
+        let result = graph.result();
+        let fields = result.schema.fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+        Ok(Planned {
+            schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())),
+            programs: graph
+                .fragments
+                .iter()
+                .map(encode)
+                .collect::<Result<_, _>>()
+                .map_err(Error::internal)?,
+            merge: result
+                .merges_only
+                .then(|| Body::decode(&result.program.body).map(Arc::new))
+                .transpose()?,
+            tables: plan
+                .tables
+                .iter()
+                .chain(&plan.insert_into)
+                .map(|table| (table.clone(), rows(table)))
+                .collect(),
+            is_reusable: plan.reusable,
+            observed_ns_per_row: Mutex::new(vec![None; graph.fragments.len()]),
+            insert_into: plan.insert_into,
+            graph: Arc::new(graph),
+        })
+    }
+
+    pub fn names_tables(&self) -> bool {
+        !self.tables.is_empty()
+    }
+
+    /// Whether its names still mean the same tables, without which it is wrong.
+    pub fn is_valid(&self, snapshot: &Snapshot) -> bool {
+        self.tables
+            .iter()
+            .all(|(table, _)| snapshot.tables.get(&table.name).is_some_and(|now| now.table.id == table.id))
+    }
+
+    fn is_still_good(&self, snapshot: &Snapshot) -> bool {
+        let has_doubled =
+            |(table, rows): &(Arc<Table>, u64)| snapshot.tables[&table.name].rows > 2 * rows + 1000;
+        self.is_valid(snapshot) && !self.tables.iter().any(has_doubled)
+    }
+
+    /// The plan must be valid in `snapshot`.
+    pub fn sizes(&self, snapshot: &Snapshot) -> Sizes {
+        let named = self.tables.iter().map(|(table, _)| &snapshot.tables[&table.name]);
+        // A submitted plan can send rows to the buckets of a table that it never scans.
+        let of_groups = self.graph.fragments.iter().filter_map(|fragment| match fragment.partitioning {
+            Partitioning::Buckets { group, .. } => {
+                snapshot.tables.values().find(|state| state.table.group == group)
+            }
+            _ => None,
+        });
+        let observed = self.observed_ns_per_row.lock();
+        let rates = self.graph.fragments.iter().zip(observed.iter());
+        Sizes {
+            tables: named.chain(of_groups).map(|state| (state.table.id, state.clone())).collect(),
+            ns_per_row: rates
+                .map(|(fragment, observed)| observed.unwrap_or(fragment.cost_ns_per_row).max(0.1))
+                .collect(),
+        }
+    }
+
+    pub fn learn(&self, fragment: FragmentId, ns_per_row: f64) {
+        let known = &mut self.observed_ns_per_row.lock()[fragment.index()];
+        *known = Some(known.map_or(ns_per_row, |known| known + LEARNING_RATE * (ns_per_row - known)));
+    }
+}
+
+impl Weighter<(Source, Options), Arc<Planned>> for ByBytes {
+    fn weight(&self, (source, _): &(Source, Options), planned: &Arc<Planned>) -> u64 {
+        let encoded: usize = planned.programs.iter().map(Bytes::len).sum();
+        source.text().len() as u64 + encoded as u64 * DECODED_OVER_ENCODED
+    }
+}

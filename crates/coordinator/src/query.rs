@@ -1,0 +1,251 @@
+//! One query from its text to its rows: plan, admit, pin a version, run.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use berth_catalog::{Pinned, Snapshot};
+use berth_engine::Batches;
+use berth_plan::{Code, Error, Result, Table, Version};
+use berth_planner::Description;
+use berth_protocol::coordinators::QueryState;
+use berth_supervisor::admission::Class;
+use datafusion::common::ScalarValue;
+use futures::{StreamExt, stream};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::delivery::{Pages, Rows};
+use crate::driver::{Driver, Workers};
+use crate::gate::Permit;
+use crate::ledger::FIXED_COST_US;
+use crate::plans::Planned;
+use crate::records::Live;
+use crate::{Coordinator, Settings, explain};
+
+/// How long a client may leave a large result unread while a worker holds the rest of it.
+const UNREAD_MAX: Duration = Duration::from_secs(60);
+
+pub struct Request {
+    pub source: Source,
+    pub mode: Mode,
+    pub user: String,
+    pub settings: Settings,
+    pub cancel: CancellationToken,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub enum Source {
+    Sql {
+        text: String,
+        parameters: Vec<ScalarValue>,
+    },
+    /// A fragmented plan, as JSON.
+    Plan(String),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Mode {
+    Run,
+    Explain,
+    Analyze,
+}
+
+/// Dropping it, or the future that makes it, frees all that the query holds.
+pub struct Answer {
+    pub schema: SchemaRef,
+    pub batches: Batches,
+    /// The table that the statement wants these rows in. Inserting them is the caller's job.
+    pub insert_into: Option<Arc<Table>>,
+    pub version: Version,
+}
+
+/// What ends a query from outside.
+struct Bounds {
+    cancel: CancellationToken,
+    timeout: Duration,
+    deadline: Instant,
+}
+
+/// An admitted query, and what it holds until its last row has been read.
+struct Admitted {
+    driver: Driver,
+    _pinned: Option<Pinned>,
+    _permit: Permit,
+}
+
+impl Coordinator {
+    pub async fn query(self: &Arc<Self>, request: Request) -> Result<Answer> {
+        let limits = &self.gate.limits;
+        let timeout = match request.settings.statement_timeout.unwrap_or(limits.statement_timeout) {
+            Duration::ZERO => limits.statement_timeout_max,
+            asked => asked.min(limits.statement_timeout_max),
+        };
+        // A child, so that cancelling the query by its id leaves its session alone.
+        let bounds =
+            Bounds { cancel: request.cancel.child_token(), timeout, deadline: Instant::now() + timeout };
+        let live = Arc::new(self.records.begin(&request.user, request.source.text(), bounds.cancel.clone()));
+        let answering = async {
+            if request.mode == Mode::Explain {
+                return Ok((self.explain(&request).await?, None));
+            }
+            let mut admitted = self.admit(&request, &live).await?;
+            let Rows { first, mut rest } = admitted.driver.run().await?;
+            live.record().totals.rows = first.iter().map(|batch| batch.num_rows() as u64).sum();
+            let (planned, snapshot) = (&admitted.driver.planned, &admitted.driver.workers.snapshot);
+            if request.mode == Mode::Analyze {
+                while let Some(pages) = &mut rest
+                    && let Some(batch) = pages.next().await?
+                {
+                    live.record().totals.rows += batch.num_rows() as u64;
+                }
+                return Ok((explain::analysis(&planned.graph, &live, snapshot), None));
+            }
+            let batches = stream::iter(first).map(Ok).boxed();
+            let (schema, insert_into) = (planned.schema.clone(), planned.insert_into.clone());
+            let answer = Answer { schema, batches, insert_into, version: snapshot.version };
+            Ok((answer, rest.map(|pages| (pages, admitted))))
+        };
+        match bounds.enforce(answering).await {
+            Ok((answer, Some((pages, admitted)))) => Ok(Answer {
+                batches: answer.batches.chain(pass_on(pages, admitted, bounds)).boxed(),
+                ..answer
+            }),
+            whole => {
+                live.end(&whole);
+                whole.map(|(answer, _)| answer)
+            }
+        }
+    }
+
+    pub async fn describe(&self, sql: &str) -> Result<Description> {
+        self.with_fresh_names(|snapshot| {
+            let sql = sql.to_owned();
+            let describing =
+                self.compute.spawn(async move { berth_planner::describe(&sql, &snapshot.tables).await });
+            async { AbortOnDropHandle::new(describing).await.map_err(Error::internal)? }
+        })
+        .await
+    }
+
+    /// Tries the tables as last seen, and before it reports an error, as they are: another coordinator
+    /// may have just made the one that the statement names.
+    async fn with_fresh_names<T, F>(&self, plan: impl Fn(Arc<Snapshot>) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let cached = self.catalog.cached();
+        let error = match plan(cached.clone()).await {
+            Err(error) if error.code != Code::Syntax => error,
+            outcome => return outcome,
+        };
+        let newest = self.catalog.latest().await?;
+        if newest.version == cached.version { Err(error) } else { plan(newest).await }
+    }
+
+    async fn explain(self: &Arc<Self>, Request { source, settings, .. }: &Request) -> Result<Answer> {
+        let snapshot = self.catalog.latest().await?;
+        let planned = self.plans.get(source, &settings.planner, snapshot.clone()).await?;
+        Ok(explain::preview(&planned, &mut self.workers(snapshot, settings)))
+    }
+
+    async fn admit(self: &Arc<Self>, request: &Request, live: &Arc<Live>) -> Result<Admitted> {
+        let Request { source, settings, user, .. } = request;
+        let plan = |snapshot: Arc<Snapshot>| async move {
+            let planned = self.plans.get(source, &settings.planner, snapshot.clone()).await?;
+            Ok((planned, snapshot))
+        };
+        let (mut planned, mut snapshot): (Arc<Planned>, _) = self.with_fresh_names(plan).await?;
+        let sizes = planned.sizes(&snapshot);
+        let cost_us = berth_supervisor::estimate_us(
+            &planned.graph,
+            &sizes,
+            FIXED_COST_US.into(),
+            snapshot.workers.len(),
+        );
+        let planned_us = live.elapsed_us();
+        {
+            let mut record = live.record();
+            (record.state, record.planned_us) = (QueryState::Queued, planned_us);
+        }
+        let permit = self.gate.enter(live.id.sequence, user, cost_us).await;
+        live.record().queued_us = live.elapsed_us() - planned_us;
+        let permit = permit?;
+
+        // Only now, so that the version is no older than the admission.
+        let pinned = if planned.names_tables() { Some(self.catalog.pin().await?) } else { None };
+        if let Some(pinned) = &pinned {
+            snapshot = pinned.snapshot().clone();
+            if !planned.is_valid(&snapshot) {
+                planned = self.plans.get(source, &settings.planner, snapshot.clone()).await?;
+            }
+        }
+        {
+            let mut record = live.record();
+            (record.state, record.version) = (QueryState::Running, Some(snapshot.version));
+            record.fragments = explain::fragments(&planned.graph);
+        }
+        let driver = Driver::new(
+            self.workers(snapshot, settings),
+            live.clone(),
+            planned,
+            permit.class == Class::Heavy,
+        );
+        Ok(Admitted { driver, _pinned: pinned, _permit: permit })
+    }
+
+    fn workers(self: &Arc<Self>, snapshot: Arc<Snapshot>, settings: &Settings) -> Workers {
+        self.ledger.follow(&snapshot);
+        Workers { coordinator: self.clone(), snapshot, settings: settings.clone() }
+    }
+}
+
+/// A task of its own reads the pages, so that the bounds hold even if the client stops reading.
+fn pass_on(mut pages: Pages, admitted: Admitted, bounds: Bounds) -> Batches {
+    let (batches, mut received) = mpsc::channel::<RecordBatch>(1);
+    let reading = AbortOnDropHandle::new(tokio::spawn(async move {
+        let live = admitted.driver.live.clone();
+        let passing = async {
+            while let Some(batch) = pages.next().await? {
+                live.record().totals.rows += batch.num_rows() as u64;
+                if batches.send_timeout(batch, UNREAD_MAX).await.is_err() {
+                    return Err(Code::Cancelled
+                        .error(format!("the client read none of the result for {UNREAD_MAX:?}")));
+                }
+            }
+            Ok(())
+        };
+        let outcome = bounds.enforce(passing).await;
+        live.end(&outcome);
+        drop(admitted);
+        outcome
+    }));
+    // The channel also closes on an error, so its end alone is no success.
+    let failure =
+        stream::once(reading).filter_map(|ended| async { ended.map_err(Error::internal).flatten().err() });
+    stream::poll_fn(move |context| received.poll_recv(context)).map(Ok).chain(failure.map(Err)).boxed()
+}
+
+impl Bounds {
+    async fn enforce<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            outcome = work => outcome,
+            () = self.cancel.cancelled() => Err(Code::Cancelled.error("canceling statement due to user request")),
+            () = tokio::time::sleep_until(self.deadline) => Err(Code::Cancelled.error(format!(
+                "canceling statement due to statement timeout ({:?}); SET statement_timeout changes it",
+                self.timeout
+            ))),
+        }
+    }
+}
+
+impl Source {
+    pub fn text(&self) -> &str {
+        match self {
+            Source::Sql { text, .. } | Source::Plan(text) => text,
+        }
+    }
+}

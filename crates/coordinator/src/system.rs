@@ -1,0 +1,195 @@
+//! The tables under `system`.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
+use arrow::datatypes::SchemaRef;
+use berth_catalog::{Member, MemberState, Snapshot};
+use berth_placement::{Health, WorkerView};
+use berth_plan::{BucketState, Code, ReplicaKey, Result, Table, WorkerId};
+use berth_protocol::coordinators::{AttemptRecord, Detail, QueryRecord, QueryState};
+
+use crate::ledger::Account;
+use crate::{Coordinator, explain};
+
+pub fn system_schema(name: &str) -> Option<SchemaRef> {
+    let empty = match name {
+        "queries" => queries(&[]),
+        "instances" => instances(&[]),
+        "workers" => workers(&[]),
+        "replicas" => replicas(&[]),
+        _ => return None,
+    };
+    Some(empty.schema())
+}
+
+impl Coordinator {
+    /// `viewer` sees only their own queries; None sees all.
+    pub async fn system_table(&self, name: &str, viewer: Option<&str>) -> Result<RecordBatch> {
+        match name {
+            "queries" => Ok(queries(&self.queries(viewer, Detail::None).await)),
+            "instances" => {
+                let (queries, snapshot) = (self.queries(viewer, Detail::Latest).await, self.catalog.cached());
+                let rows = queries.iter().flat_map(|query| {
+                    query.attempts.iter().enumerate().map(move |(id, attempt)| (query, id, attempt))
+                });
+                let named = rows.map(|(query, id, attempt)| Instance {
+                    query,
+                    id,
+                    attempt,
+                    worker: explain::name(attempt.worker, &snapshot),
+                });
+                Ok(instances(&named.collect::<Vec<_>>()))
+            }
+            "workers" => {
+                self.ledger.follow(&self.catalog.cached());
+                Ok(workers(&self.ledger.statement()))
+            }
+            "replicas" => {
+                let snapshot = self.catalog.latest().await?;
+                Ok(replicas(&all_replicas(&snapshot, &self.keeper.lagging().into_iter().collect())))
+            }
+            _ => Err(Code::UndefinedTable
+                .error(format!("there is no system.{name}: try queries, instances, workers or replicas"))),
+        }
+    }
+}
+
+fn queries(rows: &[QueryRecord]) -> RecordBatch {
+    let state = |query: &QueryRecord| match query.state {
+        QueryState::Planning => "planning",
+        QueryState::Queued => "queued",
+        QueryState::Running => "running",
+        QueryState::Finished => "finished",
+        QueryState::Failed(_) => "failed",
+    };
+    let error = |query: &QueryRecord| match &query.state {
+        QueryState::Failed(error) => Some(error.clone()),
+        _ => None,
+    };
+    let started = TimestampMicrosecondArray::from_iter_values(rows.iter().map(|query| query.started_unix_us));
+    table([
+        ("id", texts(rows, |query| Some(query.id.to_string()))),
+        ("coordinator", texts(rows, |query| Some(&query.coordinator))),
+        ("user_name", texts(rows, |query| Some(&query.user))),
+        ("state", texts(rows, |query| Some(state(query)))),
+        ("started_at", Arc::new(started.with_timezone("+00:00"))),
+        ("elapsed_ms", milliseconds(rows, |query| Some(query.elapsed_us))),
+        ("planning_ms", milliseconds(rows, |query| Some(query.planned_us))),
+        ("queued_ms", milliseconds(rows, |query| Some(query.queued_us))),
+        ("cpu_ms", milliseconds(rows, |query| Some(query.totals.cpu_us))),
+        ("version", counts(rows, |query| query.version.map(|version| version.0))),
+        ("rows", counts(rows, |query| Some(query.totals.rows))),
+        ("instances", counts(rows, |query| Some(query.totals.instances.into()))),
+        ("retries", counts(rows, |query| Some(query.totals.retries.into()))),
+        ("races", counts(rows, |query| Some(query.totals.races.into()))),
+        ("sqlstate", texts(rows, |query| error(query).map(|error| error.code.sqlstate()))),
+        ("error", texts(rows, |query| error(query).map(|error| error.message))),
+        ("sql", texts(rows, |query| Some(&query.text))),
+    ])
+}
+
+struct Instance<'a> {
+    query: &'a QueryRecord,
+    id: usize,
+    attempt: &'a AttemptRecord,
+    worker: String,
+}
+
+fn instances(rows: &[Instance]) -> RecordBatch {
+    let word = |variant: &dyn std::fmt::Debug| Some(format!("{variant:?}").to_lowercase());
+    table([
+        ("query_id", texts(rows, |row| Some(row.query.id.to_string()))),
+        ("fragment", texts(rows, |row| Some(&row.query.fragments[row.attempt.fragment.index()].name))),
+        ("attempt", counts(rows, |row| Some(row.id as u64))),
+        ("worker", texts(rows, |row| Some(&row.worker))),
+        ("role", texts(rows, |row| Some(if row.attempt.is_relay { "relay" } else { "body" }))),
+        ("cause", texts(rows, |row| word(&row.attempt.cause))),
+        ("state", texts(rows, |row| word(&row.attempt.state))),
+        ("units", counts(rows, |row| Some(row.attempt.units.into()))),
+        ("pieces", counts(rows, |row| Some(row.attempt.pieces.into()))),
+        ("started_ms", milliseconds(rows, |row| Some(row.attempt.started_us))),
+        ("ended_ms", milliseconds(rows, |row| row.attempt.ended_us)),
+        ("estimated_ms", milliseconds(rows, |row| Some(row.attempt.cost_us))),
+        ("cpu_ms", milliseconds(rows, |row| Some(row.attempt.usage.cpu_us))),
+        ("rows", counts(rows, |row| Some(row.attempt.rows))),
+        ("bytes", counts(rows, |row| Some(row.attempt.bytes))),
+    ])
+}
+
+fn workers(rows: &[(Member, Account, WorkerView)]) -> RecordBatch {
+    let state = |(member, account, view): &(Member, Account, WorkerView)| match (member.state, view.health) {
+        (MemberState::Removed, _) => "removed",
+        (_, Health::Down) => "down",
+        (_, Health::Suspect) if account.is_silent => "suspect",
+        (MemberState::Draining, _) | (_, Health::Suspect) => "draining",
+        (MemberState::Active, Health::Up) => "up",
+    };
+    table([
+        ("name", texts(rows, |(member, ..)| Some(&member.name))),
+        ("zone", texts(rows, |(member, ..)| Some(&member.zone_name))),
+        ("address", texts(rows, |(member, ..)| Some(member.address.to_string()))),
+        ("state", texts(rows, |row| Some(state(row)))),
+        ("cores", counts(rows, |(member, ..)| Some(member.cores.into()))),
+        ("backlog_ms", milliseconds(rows, |(.., view)| Some(view.backlog_us))),
+        (
+            "slowdown",
+            Arc::new(Float64Array::from_iter_values(rows.iter().map(|(.., view)| view.slowdown.into()))),
+        ),
+    ])
+}
+
+struct Replica<'a> {
+    table: &'a Table,
+    bucket: u32,
+    state: BucketState,
+    member: &'a Member,
+    is_lagging: bool,
+}
+
+fn all_replicas<'a>(snapshot: &'a Snapshot, lagging: &HashSet<(WorkerId, ReplicaKey)>) -> Vec<Replica<'a>> {
+    let mut rows = Vec::new();
+    for contents in snapshot.tables.values() {
+        let table = &*contents.table;
+        for (bucket, &state) in (0..).zip(&contents.buckets) {
+            rows.extend(snapshot.groups[&table.group].map.holders(bucket).iter().map(|&worker| Replica {
+                table,
+                bucket,
+                state,
+                member: &snapshot.workers[worker.index()],
+                is_lagging: lagging.contains(&(worker, ReplicaKey { table: table.id, bucket })),
+            }));
+        }
+    }
+    rows
+}
+
+fn replicas(rows: &[Replica]) -> RecordBatch {
+    table([
+        ("table_name", texts(rows, |row| Some(&row.table.name))),
+        ("bucket", counts(rows, |row| Some(row.bucket.into()))),
+        ("worker", texts(rows, |row| Some(&row.member.name))),
+        ("zone", texts(rows, |row| Some(&row.member.zone_name))),
+        ("state", texts(rows, |row| Some(if row.is_lagging { "lagging" } else { "ok" }))),
+        ("rows", counts(rows, |row| Some(row.state.rows))),
+        ("bytes", counts(rows, |row| Some(row.state.bytes))),
+    ])
+}
+
+fn table<const N: usize>(columns: [(&str, ArrayRef); N]) -> RecordBatch {
+    let columns = columns.map(|(name, values)| (name, values, true));
+    RecordBatch::try_from_iter_with_nullable(columns).expect("every column has a value for every row")
+}
+
+fn texts<'a, R, T: AsRef<str>>(rows: &'a [R], value: impl Fn(&'a R) -> Option<T>) -> ArrayRef {
+    Arc::new(rows.iter().map(value).collect::<StringArray>())
+}
+
+fn counts<R>(rows: &[R], value: impl Fn(&R) -> Option<u64>) -> ArrayRef {
+    Arc::new(rows.iter().map(|row| value(row).map(|count| count as i64)).collect::<Int64Array>())
+}
+
+fn milliseconds<R>(rows: &[R], microseconds: impl Fn(&R) -> Option<u64>) -> ArrayRef {
+    Arc::new(rows.iter().map(|row| microseconds(row).map(|us| us as f64 / 1000.0)).collect::<Float64Array>())
+}
