@@ -39,16 +39,16 @@ impl Collector for Metrics {
         let Some(replicas) = self.0.upgrade() else { return Ok(()) };
         let (usage, counters) = (replicas.usage(), &replicas.counters);
         let gauges = [
-            ("replicas", "Replicas held, guest copies too", usage.replicas),
+            ("berth_replicas", "Replicas held, guest copies too", usage.replicas),
             (
-                "replicas_lagging",
+                "berth_replicas_lagging",
                 "Assigned replicas that cannot be served yet",
                 replicas.lagging.lock().len() as u64,
             ),
-            ("links", "Commits not yet compacted, and one for each replica", usage.links),
-            ("segments", "Segments held, staged ones too", usage.segments),
-            ("disk_bytes", "Size of the packs, garbage too", usage.disk_bytes),
-            ("cache_bytes", "Size of the decoded columns", usage.cache_bytes),
+            ("berth_links", "Commits not yet compacted, and one for each replica", usage.links),
+            ("berth_segments", "Segments held, staged ones too", usage.segments),
+            ("berth_disk_bytes", "Size of the packs, garbage too", usage.disk_bytes),
+            ("berth_cache_bytes", "Size of the decoded columns", usage.cache_bytes),
         ];
         for (name, help, value) in gauges {
             ConstGauge::new(value as i64).encode(encoder.encode_descriptor(
@@ -59,12 +59,16 @@ impl Collector for Metrics {
             )?)?;
         }
         let totals = [
-            ("cache_misses", "Columns of row groups decoded from disk", usage.cache_misses),
-            ("segments_damaged", "Segments that failed a check", usage.damaged_segments),
-            ("segment_merges", "Merges done by compaction", usage.merges),
-            ("replicas_repaired", "Lagging replicas brought up to date", counters.repaired.load(Relaxed)),
-            ("pulled_links", "Links fetched from peers", counters.pulled_links.load(Relaxed)),
-            ("pulled_bytes", "Segment bytes fetched from peers", counters.pulled_bytes.load(Relaxed)),
+            ("berth_cache_misses", "Columns of row groups decoded from disk", usage.cache_misses),
+            ("berth_segments_damaged", "Segments that failed a check", usage.damaged_segments),
+            ("berth_segment_merges", "Merges done by compaction", usage.merges),
+            (
+                "berth_replicas_repaired",
+                "Lagging replicas brought up to date",
+                counters.repaired.load(Relaxed),
+            ),
+            ("berth_pulled_links", "Links fetched from peers", counters.pulled_links.load(Relaxed)),
+            ("berth_pulled_bytes", "Segment bytes fetched from peers", counters.pulled_bytes.load(Relaxed)),
             (
                 "reads_refused",
                 "Reads of heads that could not be proved",

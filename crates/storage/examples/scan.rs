@@ -1,0 +1,153 @@
+//! Times a worker's storage under a dashboard: a few days out of two years, from every bucket.
+//!
+//! `cargo run --release -p berth-storage --example scan -- [buckets] [rows in each] [flushes]`
+
+use std::ops::Bound;
+use std::sync::Arc;
+use std::time::Instant;
+
+use arrow::array::*;
+use berth_plan::*;
+use berth_storage::{Arrival, SegmentId, Store, segment};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+const DAYS: i32 = 730;
+const DAY: usize = 1;
+
+fn table() -> Table {
+    use ColumnType::*;
+    let kinds =
+        [BigInt, Date, Date, Text, Integer, Integer, Double, Decimal { precision: 12, scale: 2 }, Text];
+    Table {
+        id: TableId(0),
+        name: "facts".into(),
+        columns: kinds.map(|kind| Column { name: String::new(), kind, nullable: true }).into(),
+        group: GroupId(0),
+        layout: Layout::Replicated,
+        sort_by: vec![DAY],
+    }
+}
+
+fn rows(table: &Table, count: usize, random: &mut SmallRng) -> RecordBatch {
+    let mut draw =
+        |below: i32| (0..count).map(|_| random.random_range(0..below)).collect::<Vec<_>>().into_iter();
+    let status = |n| ["delivered", "in transit", "cancelled"][n as usize];
+    let columns: Vec<ArrayRef> = vec![
+        Arc::new(Int64Array::from_iter_values(draw(10_000_000).map(i64::from))),
+        Arc::new(Date32Array::from_iter_values(draw(DAYS))),
+        Arc::new(Date32Array::from_iter(draw(DAYS).map(|day| (day % 20 != 0).then_some(day)))),
+        Arc::new(StringViewArray::from_iter_values(draw(3).map(status))),
+        Arc::new(Int32Array::from_iter_values(draw(300))),
+        Arc::new(Int32Array::from_iter_values(draw(40))),
+        Arc::new(Float64Array::from_iter_values(draw(100_000).map(f64::from))),
+        Arc::new(
+            Decimal128Array::from_iter_values(draw(9_000_000).map(i128::from))
+                .with_data_type(table.columns[7].kind.arrow()),
+        ),
+        Arc::new(StringViewArray::from_iter_values(draw(400_000).map(|n| format!("Customer number {n}")))),
+    ];
+    RecordBatch::try_new(table.schema(), columns).unwrap()
+}
+
+fn between(column: usize, low: i32, high: i32) -> ColumnRange {
+    let bound = |value: i32| Bound::Included(Value::Number(value.into()));
+    ColumnRange { column, low: bound(low), high: bound(high) }
+}
+
+/// Prints the median of `runs`, for each of `buckets`.
+fn time(what: &str, buckets: u32, runs: i32, mut work: impl FnMut(i32) -> usize) {
+    let mut timings: Vec<_> = (0..runs)
+        .map(|run| (Instant::now(), work(run)))
+        .map(|(start, rows)| (start.elapsed(), rows))
+        .collect();
+    timings.sort();
+    let (elapsed, rows) = timings[timings.len() / 2];
+    let each_us = elapsed.as_secs_f64() * 1e6 / f64::from(buckets);
+    println!("{what:<44} {each_us:>9.3} us a bucket {:>8.1} rows a bucket", rows as f64 / f64::from(buckets));
+}
+
+fn load(store: &Store, table: &Table, buckets: u32, rows_each: usize, flushes: u32) -> Head {
+    let commit = CommitId { writer: WriterId(1), sequence: 1 };
+    let key = |bucket| ReplicaKey { table: table.id, bucket };
+    let mut random = SmallRng::seed_from_u64(1);
+    for flush in 0..flushes {
+        let batches: Vec<_> =
+            (0..buckets).map(|_| rows(table, rows_each / flushes as usize, &mut random)).collect();
+        let (id, mut arrivals) = (SegmentId::staged(commit, flush), Vec::new());
+        let mut encode = |_| {
+            let encoded = batches.iter().map(|batch| segment::encode(table, batch).unwrap());
+            arrivals.extend(encoded.zip(0..).map(|(bytes, bucket)| Arrival {
+                key: key(bucket),
+                id,
+                commit,
+                bytes,
+            }));
+            batches.iter().map(RecordBatch::num_rows).sum()
+        };
+        if flush == 0 {
+            time("encode", buckets, 1, encode)
+        } else {
+            _ = encode(0)
+        }
+        store.stage(arrivals).unwrap();
+    }
+    let links: Vec<_> = (0..buckets).map(|bucket| (key(bucket), Head::EMPTY, flushes)).collect();
+    assert_eq!(store.link(commit, Vec::new(), &links).unwrap(), []);
+    let head = Head::EMPTY.then(commit);
+    let floors: Vec<_> = (0..buckets).map(|bucket| (key(bucket), head)).collect();
+    time("compact", buckets, 1, |_| usize::from(store.compact(&floors).unwrap()));
+    store.reclaim().unwrap();
+    head
+}
+
+fn main() {
+    let argument =
+        |position, default: u32| std::env::args().nth(position).map_or(default, |text| text.parse().unwrap());
+    let (buckets, rows_each, flushes) = (argument(1, 8192), argument(2, 1200) as usize, argument(3, 4));
+    let (table, directory) = (table(), tempfile::tempdir().unwrap());
+    let open = || Store::open(directory.path(), 16 << 30).unwrap();
+    let head = load(&open(), &table, buckets, rows_each, flushes);
+    let store = open();
+    let heads: Vec<_> = (0..buckets).map(|bucket| (bucket, head)).collect();
+
+    let scan = |what, runs, columns: &[usize], days: i32, more: &[ColumnRange]| {
+        time(what, buckets, runs, |run| {
+            let first = (600 + run * 37) % (DAYS - days + 1);
+            let ranges = [&[between(DAY, first, first + days - 1)], more].concat();
+            let scan = Scan {
+                table: table.id,
+                replicated: false,
+                columns: columns.into(),
+                buckets: BucketSet::All,
+                ranges,
+            };
+            store
+                .scan(store.read(table.id, &heads).unwrap(), &scan)
+                .map(|batch| batch.unwrap().num_rows())
+                .sum()
+        })
+    };
+    time("read", buckets, 101, |_| store.read(table.id, &heads).unwrap().len());
+    scan("cold: 30 days, 4 columns", 1, &[DAY, 3, 5, 6], 30, &[]);
+    let floors: Vec<_> =
+        heads.iter().map(|&(bucket, head)| (ReplicaKey { table: table.id, bucket }, head)).collect();
+    time("warm the other 5 columns", buckets, 1, |_| {
+        store.warm(&floors);
+        0
+    });
+    scan("30 days, no column", 101, &[], 30, &[]);
+    scan("30 days, 4 columns", 101, &[DAY, 3, 5, 6], 30, &[]);
+    scan("7 days, 4 numbers", 101, &[0, DAY, 4, 7], 7, &[]);
+    scan("30 days, dates with NULLs", 101, &[2], 30, &[]);
+    scan("30 days, short strings", 101, &[3], 30, &[]);
+    scan("30 days, long strings", 101, &[8], 30, &[]);
+    scan("30 days, 4 columns, 1 in 300 wanted", 101, &[0, DAY, 4, 7], 30, &[between(4, 7, 7)]);
+    scan("30 days, 4 columns, 1 in 6 wanted", 101, &[0, DAY, 4, 7], 30, &[between(4, 0, 49)]);
+    scan("30 days, 4 columns, 9 in 10 wanted", 101, &[0, DAY, 4, 7], 30, &[between(4, 0, 269)]);
+    scan("all days, 4 columns", 11, &[DAY, 3, 5, 6], DAYS, &[]);
+    let (usage, rows) = (store.usage(), f64::from(buckets) * rows_each as f64);
+    let arrow: u64 = store.read(table.id, &heads).unwrap().iter().map(|contents| contents.bytes()).sum();
+    let [disk, cache, arrow] = [usage.disk_bytes, usage.cache_bytes, arrow].map(|bytes| bytes as f64 / rows);
+    println!("bytes a row: {disk:.1} on disk, {cache:.1} in cache, {arrow:.1} as Arrow");
+}

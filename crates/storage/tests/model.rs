@@ -1,0 +1,365 @@
+//! A store under commits, crashes, damage and upkeep, against a model of what each head holds.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::{AsArray, Int64Array, RecordBatch};
+use arrow::datatypes::Int64Type;
+use berth_plan::*;
+use berth_storage::{Arrival, Intent, ScrubCursor, SegmentId, Store, Vote, segment};
+use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tempfile::TempDir;
+
+const TABLE: TableId = TableId(0);
+const BUCKETS: usize = 3;
+
+fn key(bucket: usize) -> ReplicaKey {
+    ReplicaKey { table: TABLE, bucket: bucket as u32 }
+}
+
+fn encode(values: &[i64]) -> bytes::Bytes {
+    let columns = vec![Column { name: "n".into(), kind: ColumnType::BigInt, nullable: false }];
+    let table = Table {
+        id: TABLE,
+        name: "t".into(),
+        columns,
+        group: GroupId(0),
+        layout: Layout::Replicated,
+        sort_by: vec![0],
+    };
+    let rows =
+        RecordBatch::try_new(table.schema(), vec![Arc::new(Int64Array::from(values.to_vec()))]).unwrap();
+    segment::encode(&table, &rows).unwrap()
+}
+
+/// None if the store refuses.
+fn values(store: &Arc<Store>, bucket: usize, head: Head) -> Option<Vec<i64>> {
+    let contents = store.read(TABLE, &[(bucket as u32, head)]).ok()?;
+    let scan = Scan {
+        table: TABLE,
+        replicated: false,
+        columns: vec![0],
+        buckets: BucketSet::All,
+        ranges: Vec::new(),
+    };
+    let mut values = Vec::new();
+    for batch in store.scan(contents, &scan) {
+        let batch = batch.inspect_err(|error| assert_eq!(error.code, Code::Unavailable, "{error}")).ok()?;
+        values.extend(batch.column(0).as_primitive::<Int64Type>().values());
+    }
+    values.sort_unstable();
+    Some(values)
+}
+
+#[derive(Clone)]
+struct Catalog {
+    votes: Vec<Vote>,
+    lowest_open: u64,
+    dropped: bool,
+}
+
+impl Intent for Catalog {
+    fn is_dropped(&self, _: TableId) -> bool {
+        self.dropped
+    }
+    fn vote(&self, key: ReplicaKey) -> Option<Vote> {
+        self.votes.get(key.bucket as usize).copied()
+    }
+    fn may_still_win(&self, commit: CommitId) -> bool {
+        commit.sequence >= self.lowest_open
+    }
+    fn guest_lifetime(&self, _: TableId) -> Option<Duration> {
+        Some(Duration::from_secs(60))
+    }
+}
+
+/// A commit whose segments are staged, and that is not yet decided.
+struct Pending {
+    commit: CommitId,
+    bucket: usize,
+    segments: Vec<Vec<i64>>,
+    /// The store has acknowledged them, and nothing has damaged its disk since.
+    is_owed: bool,
+}
+
+struct World {
+    random: SmallRng,
+    directory: TempDir,
+    store: Arc<Store>,
+    /// Gets every commit, and no fault.
+    peer: (Arc<Store>, TempDir),
+    /// For each bucket, from the floor on: a head, its rows, and whether the store owes it.
+    history: Vec<Vec<(Head, Vec<i64>, bool)>>,
+    pending: Vec<Pending>,
+    next_sequence: u64,
+    /// The newest that upkeep has heard of.
+    heard: Catalog,
+    synced: BTreeMap<PathBuf, u64>,
+}
+
+impl World {
+    fn new(seed: u64) -> World {
+        let (directory, peer) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        World {
+            random: SmallRng::seed_from_u64(seed),
+            store: Store::open(directory.path(), 0).unwrap(),
+            directory,
+            peer: (Store::open(peer.path(), 1 << 20).unwrap(), peer),
+            history: vec![vec![(Head::EMPTY, Vec::new(), true)]; BUCKETS],
+            pending: Vec::new(),
+            next_sequence: 0,
+            heard: Catalog {
+                votes: vec![Vote { head: Head::EMPTY, floor: Head::EMPTY }; BUCKETS],
+                lowest_open: 0,
+                dropped: false,
+            },
+            synced: BTreeMap::new(),
+        }
+    }
+
+    fn catalog(&self) -> Catalog {
+        let vote =
+            |history: &Vec<(Head, _, _)>| Vote { head: history.last().unwrap().0, floor: history[0].0 };
+        let lowest_open = self.pending.first().map_or(self.next_sequence, |pending| pending.commit.sequence);
+        Catalog { votes: self.history.iter().map(vote).collect(), lowest_open, dropped: false }
+    }
+
+    fn files(&self) -> BTreeMap<PathBuf, u64> {
+        let entries = fs::read_dir(self.directory.path()).unwrap().map(|entry| entry.unwrap());
+        entries.map(|entry| (entry.path(), entry.metadata().unwrap().len())).collect()
+    }
+
+    fn sync(&mut self) {
+        self.store.sync().unwrap();
+        self.synced = self.files();
+    }
+
+    fn stage(&mut self) {
+        let commit = CommitId { writer: WriterId(1), sequence: self.next_sequence };
+        self.next_sequence += 1;
+        let random = &mut self.random;
+        let (bucket, is_owed) = (random.random_range(0..BUCKETS), random.random_bool(0.9));
+        let mut segment = || (0..[1, 40, 9000][random.random_range(0..3)]).map(|_| random.random()).collect();
+        let segments: Vec<Vec<i64>> = (0..=commit.sequence % 2).map(|_| segment()).collect();
+        let arrive = |(rows, ordinal): (&Vec<i64>, u32)| Arrival {
+            key: key(bucket),
+            id: SegmentId::staged(commit, ordinal),
+            commit,
+            bytes: encode(rows),
+        };
+        let arrivals: Vec<_> = segments.iter().zip(0..).map(arrive).collect();
+        self.peer.0.stage(arrivals.clone()).unwrap();
+        if is_owed {
+            self.store.stage(arrivals).unwrap();
+            self.sync();
+        }
+        self.pending.push(Pending { commit, bucket, segments, is_owed });
+    }
+
+    /// Links a pending commit, which then wins its swap, loses it and stays pending, or is aborted.
+    fn link(&mut self) {
+        if self.pending.is_empty() {
+            return;
+        }
+        let index = self.random.random_range(0..self.pending.len());
+        let Pending { commit, bucket, ref segments, is_owed } = self.pending[index];
+        let (parent, mut rows, parent_is_owed) = self.history[bucket].last().unwrap().clone();
+        rows.extend(segments.concat());
+        rows.sort_unstable();
+        let link = [(key(bucket), parent, segments.len() as u32)];
+        assert_eq!(self.peer.0.link(commit, Vec::new(), &link).unwrap(), []);
+        let mut acknowledged = false;
+        if self.random.random_bool(0.9) {
+            let linked = self.store.link(commit, Vec::new(), &link).unwrap().is_empty();
+            assert!(linked || !(is_owed && parent_is_owed), "refused a link whose parts it had acknowledged");
+            if self.random.random_bool(0.9) {
+                self.sync();
+                acknowledged = linked && is_owed && parent_is_owed;
+            }
+        }
+        match self.random.random_range(0..6) {
+            0 => return,
+            1 => {}
+            _ => self.history[bucket].push((parent.then(commit), rows, acknowledged)),
+        }
+        self.pending.remove(index);
+    }
+
+    fn tidy(store: &Store, catalog: &Catalog) {
+        let floors: Vec<_> =
+            catalog.votes.iter().enumerate().map(|(bucket, vote)| (key(bucket), vote.floor)).collect();
+        store.compact(&floors).unwrap();
+        store.collect(catalog, Instant::now());
+        if let Err(error) = store.reclaim() {
+            assert!(error.message.contains("damaged"), "{error}");
+        }
+    }
+
+    fn pull(&mut self, bucket: usize) {
+        let head = self.history[bucket].last().unwrap().0;
+        if self.store.lacking([(key(bucket), head)]).is_empty() {
+            return;
+        }
+        let (links, missing) =
+            self.store.shortfall(key(bucket), self.peer.0.chain(key(bucket), head).unwrap());
+        let fetch = |(commit, id)| Arrival {
+            key: key(bucket),
+            id,
+            commit,
+            bytes: self.peer.0.export(key(bucket), id).unwrap(),
+        };
+        let links = links.into_iter().map(|link| (key(bucket), link)).collect();
+        self.store.adopt(missing.into_iter().map(fetch).collect(), links).unwrap();
+        assert_eq!(self.store.lacking([(key(bucket), head)]), []);
+    }
+
+    fn restart(&mut self) {
+        self.store =
+            Store::open(self.directory.path(), [0, 1 << 20][self.random.random_range(0..2)]).unwrap();
+        self.synced = self.files();
+    }
+
+    /// What was not synced is lost in part: cut short, and with a hole.
+    fn lose_power(&mut self) {
+        for (path, length) in self.files() {
+            let synced = self.synced.get(&path).copied().unwrap_or(0);
+            let file = File::options().write(true).open(path).unwrap();
+            let kept = if self.random.random() { length } else { self.random.random_range(synced..=length) };
+            file.set_len(kept).unwrap();
+            let hole = self.random.random_range(synced..=kept);
+            file.write_all_at(&vec![0; (kept - hole).min(500) as usize], hole).unwrap();
+        }
+        self.restart();
+    }
+
+    fn damage(&mut self) {
+        let files: Vec<_> = self.files().into_iter().filter(|(_, length)| *length > 0).collect();
+        let Some((path, length)) = files.get(self.random.random_range(0..=files.len())) else { return };
+        let file = File::options().read(true).write(true).open(path).unwrap();
+        // Often near the start, where the first manifest and summary are.
+        let offset = self.random.random_range(0..*length) % [200, u64::MAX][self.random.random_range(0..2)];
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, offset).unwrap();
+        file.write_all_at(&[byte[0] ^ self.random.random_range(1..=255)], offset).unwrap();
+        if self.random.random_bool(0.1) {
+            fs::remove_file(path).unwrap();
+            self.restart();
+        }
+        self.history.iter_mut().flatten().for_each(|(.., is_owed)| *is_owed = false);
+        self.pending.iter_mut().for_each(|pending| pending.is_owed = false);
+    }
+
+    fn step(&mut self, may_damage: bool) {
+        let bucket = self.random.random_range(0..BUCKETS);
+        match self.random.random_range(0..20) {
+            0..=4 => self.stage(),
+            5..=10 => self.link(),
+            11 => {
+                let passed = self.random.random_range(0..self.history[bucket].len());
+                self.history[bucket].drain(..passed);
+            }
+            12 => self.heard = self.catalog(),
+            13 | 14 => {
+                let before = self.files();
+                World::tidy(&self.store, &self.heard);
+                if before.keys().any(|path| !path.exists()) {
+                    self.synced = self.files();
+                }
+            }
+            15 => World::tidy(&self.peer.0, &self.catalog()),
+            16 => self.pull(bucket),
+            17 if self.random.random() => self.restart(),
+            17 => self.lose_power(),
+            18 if may_damage => self.damage(),
+            _ => self.check(bucket),
+        }
+    }
+
+    fn check(&self, bucket: usize) {
+        for (head, rows, is_owed) in &self.history[bucket] {
+            match values(&self.store, bucket, *head) {
+                Some(found) => assert!(found == *rows, "wrong rows at {head}"),
+                None => assert!(!is_owed, "lost {head}, which it had acknowledged"),
+            }
+        }
+    }
+
+    /// Once all is decided, repair makes it whole and upkeep leaves nothing but the rows.
+    fn settle(&mut self) {
+        (0..BUCKETS).for_each(|bucket| self.check(bucket));
+        self.pending.clear();
+        self.history.iter_mut().for_each(|history| drop(history.drain(..history.len() - 1)));
+        assert_eq!(self.store.scrub(ScrubCursor::default(), u64::MAX), None);
+        (0..BUCKETS).for_each(|bucket| self.pull(bucket));
+        (0..3).for_each(|_| World::tidy(&self.store, &self.catalog()));
+        let mut rows = 0;
+        for bucket in 0..BUCKETS {
+            let (head, expected, _) = &self.history[bucket][0];
+            assert!(values(&self.store, bucket, *head).as_ref() == Some(expected));
+            rows += expected.len() as u64;
+        }
+        let usage = self.store.usage();
+        assert_eq!(
+            usage.links,
+            self.history.iter().filter(|history| history[0].0 != Head::EMPTY).count() as u64
+        );
+        assert!(usage.segments <= 6 * usage.links, "{usage:?}");
+        assert!(usage.disk_bytes <= 20 * rows + (self.files().len() as u64 * (256 << 10)), "{usage:?}");
+
+        World::tidy(&self.store, &Catalog { votes: Vec::new(), lowest_open: 0, dropped: true });
+        let usage = self.store.usage();
+        assert_eq!((usage.replicas, usage.cache_bytes, self.files().len()), (0, 0, 0));
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(100))]
+
+    #[test]
+    fn crashes_and_upkeep_lose_nothing_that_was_acknowledged(seed: u64) {
+        let mut world = World::new(seed);
+        (0..200).for_each(|_| world.step(false));
+        world.settle();
+    }
+
+    #[test]
+    fn damage_is_refused_and_repaired(seed: u64) {
+        let mut world = World::new(seed);
+        (0..200).for_each(|_| world.step(true));
+        world.settle();
+    }
+}
+
+#[test]
+fn a_guest_copy_goes_only_when_idle_and_decided() {
+    let world = World::new(0);
+    let (commit, store) = (CommitId { writer: WriterId(1), sequence: 5 }, &world.store);
+    let arrival = Arrival { key: key(0), id: SegmentId::staged(commit, 0), commit, bytes: encode(&[7]) };
+    store.link(commit, vec![arrival], &[(key(0), Head::EMPTY, 1)]).unwrap();
+    let remains = |lowest_open, seconds_later| {
+        let now = Instant::now() + Duration::from_secs(seconds_later);
+        store.collect(&Catalog { votes: Vec::new(), lowest_open, dropped: false }, now);
+        store.usage().links == 1
+    };
+    assert!(remains(6, 30), "the assignment may predate a move to this worker");
+    assert!(remains(5, 3600), "its commit may still win");
+    let pinned = store.read(TABLE, &[(0, Head::EMPTY.then(commit))]).unwrap();
+    assert!(!remains(6, 3600));
+
+    store.reclaim().unwrap();
+    assert_eq!(world.files().len(), 0);
+    let scan = Scan {
+        table: TABLE,
+        replicated: false,
+        columns: vec![0],
+        buckets: BucketSet::All,
+        ranges: Vec::new(),
+    };
+    assert_eq!(store.scan(pinned, &scan).next().unwrap().unwrap().num_rows(), 1);
+}

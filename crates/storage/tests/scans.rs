@@ -1,0 +1,230 @@
+//! What is scanned is what was stored, for every type, with any ranges and any cache.
+
+use std::ops::{Bound, RangeBounds};
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::compute::cast;
+use arrow::datatypes::DataType;
+use arrow::row::{RowConverter, SortField};
+use berth_plan::*;
+use berth_storage::{Arrival, SegmentId, Store, segment};
+use proptest::prelude::*;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+const KINDS: [ColumnType; 13] = [
+    ColumnType::Boolean,
+    ColumnType::SmallInt,
+    ColumnType::Integer,
+    ColumnType::BigInt,
+    ColumnType::Real,
+    ColumnType::Double,
+    ColumnType::Decimal { precision: 5, scale: 2 },
+    ColumnType::Decimal { precision: 18, scale: 0 },
+    ColumnType::Decimal { precision: 38, scale: 10 },
+    ColumnType::Text,
+    ColumnType::Date,
+    ColumnType::Timestamp,
+    ColumnType::TimestampTz,
+];
+const COMMIT: CommitId = CommitId { writer: WriterId(1), sequence: 1 };
+
+type Row = Vec<Option<Value>>;
+
+/// `spread` chooses how many bits vary, so that every width in the cache is met.
+fn value(kind: ColumnType, spread: u32, random: &mut SmallRng) -> Value {
+    let (least, greatest): (i128, i128) = match kind {
+        ColumnType::Text => {
+            let prefix =
+                ["", "é", "twelve bytes", "the same for more than sixteen bytes"][random.random_range(0..4)];
+            return Value::Text(format!("{prefix}{}", "ab".repeat(random.random_range(0..=spread as usize))));
+        }
+        ColumnType::Boolean => (0, 1),
+        ColumnType::SmallInt => (i16::MIN.into(), i16::MAX.into()),
+        ColumnType::Integer | ColumnType::Date | ColumnType::Real => (i32::MIN.into(), i32::MAX.into()),
+        ColumnType::Decimal { precision, .. } => {
+            (1 - 10i128.pow(precision.into()), 10i128.pow(precision.into()) - 1)
+        }
+        _ => (i64::MIN.into(), i64::MAX.into()),
+    };
+    Value::Number((random.random::<i128>() >> (127 - spread)).clamp(least, greatest))
+}
+
+fn array(kind: ColumnType, values: Vec<Option<&Value>>) -> ArrayRef {
+    let numbers =
+        values.iter().map(|value| if let Some(Value::Number(number)) = value { Some(*number) } else { None });
+    let texts =
+        values.iter().map(|value| if let Some(Value::Text(text)) = value { Some(text) } else { None });
+    let integers = || Int64Array::from_iter(numbers.clone().map(|number| number.map(|number| number as i64)));
+    match kind {
+        ColumnType::Text => Arc::new(StringViewArray::from_iter(texts)),
+        ColumnType::Decimal { .. } => {
+            Arc::new(Decimal128Array::from_iter(numbers).with_data_type(kind.arrow()))
+        }
+        // Any bits at all, so NaNs and infinities too.
+        ColumnType::Real => {
+            Arc::new(Float32Array::from_iter(numbers.map(|bits| Some(f32::from_bits(bits? as u32)))))
+        }
+        ColumnType::Double => {
+            Arc::new(Float64Array::from_iter(numbers.map(|bits| Some(f64::from_bits(bits? as u64)))))
+        }
+        ColumnType::Date => cast(&cast(&integers(), &DataType::Int32).unwrap(), &kind.arrow()).unwrap(),
+        _ => cast(&integers(), &kind.arrow()).unwrap(),
+    }
+}
+
+fn batch(table: &Table, rows: &[&Row]) -> RecordBatch {
+    let column = |(index, column): (usize, &Column)| {
+        array(column.kind, rows.iter().map(|row| row[index].as_ref()).collect())
+    };
+    RecordBatch::try_new(table.schema(), table.columns.iter().enumerate().map(column).collect()).unwrap()
+}
+
+/// Sorted, in a form that compares bit for bit.
+fn comparable(batches: impl Iterator<Item = RecordBatch>) -> Vec<Vec<u8>> {
+    let mut all = Vec::new();
+    for batch in batches {
+        if batch.num_columns() == 0 {
+            all.resize(all.len() + batch.num_rows(), Vec::new());
+            continue;
+        }
+        batch.columns().iter().for_each(|column| column.to_data().validate_full().unwrap());
+        let fields =
+            batch.columns().iter().map(|column| SortField::new(column.data_type().clone())).collect();
+        let rows = RowConverter::new(fields).unwrap().convert_columns(batch.columns()).unwrap();
+        all.extend(rows.iter().map(|row| row.data().to_vec()));
+    }
+    all.sort();
+    all
+}
+
+fn includes(all: &[Vec<u8>], some: &[Vec<u8>]) -> bool {
+    let mut all = all.iter();
+    some.iter().all(|row| all.any(|other| other == row))
+}
+
+struct Fixture {
+    table: Table,
+    rows: Vec<Row>,
+    spreads: Vec<u32>,
+    heads: Vec<(Bucket, Head)>,
+}
+
+fn fill(store: &Store, random: &mut SmallRng, most_rows: usize) -> Fixture {
+    let column =
+        |_| Column { name: String::new(), kind: KINDS[random.random_range(0..KINDS.len())], nullable: true };
+    let columns: Vec<_> = (0..4).map(column).collect();
+    let sort_by = (0..random.random_range(0..3)).collect();
+    let table = Table {
+        id: TableId(3),
+        name: String::new(),
+        columns,
+        group: GroupId(0),
+        layout: Layout::Replicated,
+        sort_by,
+    };
+    let spreads: Vec<u32> =
+        (0..4).map(|_| [1, 7, 8, 15, 31, 40, 64, 127][random.random_range(0..8)]).collect();
+    let (mut rows, mut heads) = (Vec::new(), Vec::new());
+    for bucket in 0..random.random_range(1..4) {
+        let (key, count) = (ReplicaKey { table: table.id, bucket }, random.random_range(1..4));
+        for ordinal in 0..count {
+            let (first, null_share) = (rows.len(), [0.0, 0.0, 0.2, 1.0][random.random_range(0..4)]);
+            for _ in 0..random.random_range(0..=most_rows) >> random.random_range(0..3) {
+                let cell = |(column, &spread): (&Column, &u32)| {
+                    (!random.random_bool(null_share)).then(|| value(column.kind, spread, random))
+                };
+                rows.push(table.columns.iter().zip(&spreads).map(cell).collect());
+            }
+            let bytes =
+                segment::encode(&table, &batch(&table, &rows[first..].iter().collect::<Vec<_>>())).unwrap();
+            store
+                .stage(vec![Arrival { key, id: SegmentId::staged(COMMIT, ordinal), commit: COMMIT, bytes }])
+                .unwrap();
+        }
+        assert_eq!(store.link(COMMIT, Vec::new(), &[(key, Head::EMPTY, count)]).unwrap(), []);
+        heads.push((bucket, Head::EMPTY.then(COMMIT)));
+        if random.random() {
+            store.compact(&[(key, Head::EMPTY.then(COMMIT))]).unwrap();
+        }
+    }
+    Fixture { table, rows, spreads, heads }
+}
+
+fn random_range(fixture: &Fixture, random: &mut SmallRng) -> Option<ColumnRange> {
+    let column = random.random_range(0..4) >> random.random_range(0..2);
+    let kind = fixture.table.columns[column].kind;
+    let mut bound = || {
+        let stored = fixture
+            .rows
+            .get(random.random_range(0..=2 * fixture.rows.len()))
+            .and_then(|row| row[column].clone());
+        let value = stored.unwrap_or_else(|| value(kind, fixture.spreads[column], random));
+        [Bound::Included(value.clone()), Bound::Excluded(value), Bound::Unbounded][random.random_range(0..3)]
+            .clone()
+    };
+    let (low, high) = (bound(), bound());
+    let high = if random.random_bool(0.2) { low.clone() } else { high };
+    (!matches!(kind, ColumnType::Real | ColumnType::Double)).then_some(ColumnRange { column, low, high })
+}
+
+fn check(seed: u64, most_rows: usize) {
+    let (random, directory) = (&mut SmallRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
+    let cache_bytes = [0, 3000, 1 << 30][random.random_range(0..3)];
+    let store = Store::open(directory.path(), cache_bytes).unwrap();
+    let fixture = fill(&store, random, most_rows);
+    let Fixture { table, rows, heads, .. } = &fixture;
+    for _ in 0..6 {
+        let columns: Vec<usize> = (0..random.random_range(0..5)).map(|_| random.random_range(0..4)).collect();
+        let ranges: Vec<_> =
+            (0..random.random_range(0..3)).filter_map(|_| random_range(&fixture, random)).collect();
+        let within = |row: &Row, range: &ColumnRange| {
+            row[range.column]
+                .as_ref()
+                .is_some_and(|value| (range.low.as_ref(), range.high.as_ref()).contains(value))
+        };
+        let select = |ranges: &[&ColumnRange]| {
+            let rows: Vec<&Row> =
+                rows.iter().filter(|row| ranges.iter().all(|range| within(row, range))).collect();
+            comparable([batch(table, &rows).project(&columns).unwrap()].into_iter())
+        };
+        let is_searched = |range: &&ColumnRange| {
+            table.sort_by.first() == Some(&range.column)
+                && table.columns[range.column].kind != ColumnType::Text
+        };
+        let (least, most) = (
+            select(&ranges.iter().collect::<Vec<_>>()),
+            select(&ranges.iter().filter(is_searched).collect::<Vec<_>>()),
+        );
+
+        let scan = Scan {
+            table: table.id,
+            replicated: false,
+            columns: columns.clone(),
+            buckets: BucketSet::All,
+            ranges,
+        };
+        let batches = store.scan(store.read(table.id, heads).unwrap(), &scan).map(Result::unwrap);
+        let found = comparable(batches.inspect(|batch| assert!((1..=8192).contains(&batch.num_rows()))));
+        assert!(includes(&found, &least), "rows are missing from {scan:?} of {table:?}");
+        assert!(includes(&most, &found), "rows are made up, or were not skipped, in {scan:?} of {table:?}");
+        assert!(store.usage().cache_bytes <= cache_bytes as u64);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(1500))]
+    #[test]
+    fn small_segments(seed: u64) {
+        check(seed, 200);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(8))]
+    #[test]
+    fn segments_of_several_row_groups(seed: u64) {
+        check(seed, 80_000);
+    }
+}
