@@ -1,0 +1,300 @@
+//! A coordinator: production admission and supervisors, driven by simulated calls.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use berth_plan::{AttemptId, FragmentId, Incarnation, QueryId, WorkerId};
+use berth_protocol::query::Renew;
+use berth_supervisor::admission::{Admission, Capacity, Claim, Class, Rules, Verdict};
+use berth_supervisor::lease::RENEW_EVERY;
+use berth_supervisor::{Action, Cause, Delivery, Event, Feeds, Order, Role, Sizes, Sources, Supervisor};
+use rand::prelude::*;
+
+use crate::Bug;
+use crate::checks::{Ending, Outcome};
+use crate::ledger::Ledger;
+use crate::network::{CONNECTION_PATIENCE, Message, Network, Node, Read};
+use crate::rows::{self, Row};
+use crate::scenario::Harm;
+use crate::worker::{FETCH_PATIENCE, refusal};
+
+const TICK: Duration = Duration::from_millis(50);
+const CAPACITY: Capacity = Capacity { total_us: 8_000_000, others_us: 0, coordinators: 1 };
+
+pub struct Coordinator {
+    node: Node,
+    incarnation: Incarnation,
+    next_sequence: u64,
+    renewed: Duration,
+    admission: Admission,
+    backlogs_us: Vec<u64>,
+    queries: BTreeMap<QueryId, Query>,
+}
+
+struct Query {
+    position: usize,
+    supervisor: Supervisor,
+    is_admitted: bool,
+    attempts: u64,
+    calls: BTreeMap<AttemptId, Call>,
+    inline: BTreeMap<AttemptId, Vec<Row>>,
+    touched: BTreeSet<WorkerId>,
+    /// The result, while it is being read from a worker.
+    reading: Option<(Read, WorkerId, Duration)>,
+}
+
+struct Call {
+    worker: WorkerId,
+    cost_us: u64,
+    sent: Duration,
+}
+
+impl Coordinator {
+    pub fn new(node: Node, network: &mut Network) -> Coordinator {
+        let running_max = network.scenario.running_max;
+        let rules =
+            Rules { running_max, waiting_max: 3, wait_max: Duration::from_secs(2), weights: vec![1, 2] };
+        Coordinator {
+            node,
+            incarnation: Incarnation(network.random.random()),
+            next_sequence: 0,
+            renewed: Duration::ZERO,
+            admission: Admission::new(rules, CAPACITY),
+            backlogs_us: vec![0; network.scenario.members.len()],
+            queries: BTreeMap::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        let Coordinator { admission, backlogs_us, .. } = self;
+        admission.running() + admission.waiting() == 0
+            && admission.in_flight_us() + backlogs_us.iter().sum::<u64>() == 0
+    }
+
+    pub fn handle(&mut self, message: Message, network: &mut Network) {
+        match message {
+            Message::Arrive(position) => self.arrive(position, network),
+            Message::Cancel(id) => self.end(id, Outcome::Abandoned, network),
+            Message::Tick => self.tick(network),
+            // A report after its call has failed goes to the supervisor all the same.
+            Message::Report { query: id, attempt, outcome } => {
+                let Some(query) = self.queries.get_mut(&id) else { return };
+                let is_kept = outcome.is_err() && network.bug == Some(Bug::UnreleasedCharge);
+                if let Some(call) = query.calls.remove(&attempt).filter(|_| !is_kept) {
+                    self.backlogs_us[call.worker.index()] -= call.cost_us;
+                }
+                let event = match outcome {
+                    Ok((product, rows)) => {
+                        query.inline.insert(attempt, rows);
+                        Event::Done(attempt, product)
+                    }
+                    Err(failure) => Event::Failed(attempt, failure),
+                };
+                self.supervise(id, event, network);
+            }
+            Message::Page { read, rows } => {
+                let reading = self
+                    .queries
+                    .get_mut(&read.query)
+                    .and_then(|query| query.reading.take_if(|r| r.0 == read));
+                match (reading, rows) {
+                    (None, _) => {}
+                    (_, Some(rows)) => self.end(read.query, Outcome::Answer(rows::sum(&rows).0), network),
+                    (_, None) => self.supervise(read.query, Event::Undelivered(read.source), network),
+                }
+            }
+            Message::Harm(Harm::Kill | Harm::PowerLoss) => {
+                for query in
+                    std::mem::replace(self, Coordinator::new(self.node, network)).queries.into_values()
+                {
+                    query.record(Outcome::Abandoned, network);
+                }
+            }
+            Message::Harm(_) => {}
+            other => unreachable!("{other:?} is for workers"),
+        }
+    }
+
+    fn arrive(&mut self, position: usize, network: &mut Network) {
+        let scenario = network.scenario.clone();
+        let model = &scenario.queries[position];
+        let id = QueryId { coordinator: self.incarnation, sequence: self.next_sequence };
+        self.next_sequence += 1;
+        network.positions.insert(id, position);
+        let ns_per_row = model.graph.fragments.iter().map(|fragment| fragment.cost_ns_per_row).collect();
+        let sizes = Sizes { tables: scenario.data.states.clone(), ns_per_row };
+        let supervisor = Supervisor::new(model.graph.clone(), sizes, model.options);
+        let (calls, inline, touched) = Default::default();
+        let query = Query {
+            position,
+            supervisor,
+            is_admitted: false,
+            attempts: 0,
+            calls,
+            inline,
+            touched,
+            reading: None,
+        };
+        self.queries.insert(id, query);
+        if let Some(delay) = model.cancelled_after {
+            network.after(delay, self.node, Message::Cancel(id));
+        }
+        let class = [Class::Light, Class::Normal, Class::Heavy][position % 3];
+        let claim = Claim { class, cost_us: network.random.random_range(0..1_000_000), group: position % 2 };
+        let verdicts = self.admission.arrive(network.now, id.sequence, claim);
+        self.obey(verdicts, network);
+    }
+
+    fn obey(&mut self, verdicts: Vec<Verdict>, network: &mut Network) {
+        for (sequence, verdict) in verdicts {
+            let id = QueryId { coordinator: self.incarnation, sequence };
+            let query = self.queries.get_mut(&id).expect("only a query that waits gets a verdict");
+            assert!(!std::mem::replace(&mut query.is_admitted, true), "a query gets one verdict");
+            match verdict {
+                Ok(()) => self.supervise(id, Event::Tick, network),
+                Err(busy) => self.end(id, Outcome::Error(busy), network),
+            }
+        }
+    }
+
+    fn tick(&mut self, network: &mut Network) {
+        network.after(TICK, self.node, Message::Tick);
+        if network.now - self.renewed >= RENEW_EVERY {
+            self.renewed = network.now;
+            let live = self.queries.keys().map(|id| id.sequence).collect();
+            let renew = Renew { coordinator: self.incarnation, next_sequence: self.next_sequence, live };
+            for worker in (0..self.backlogs_us.len() as u32).map(WorkerId) {
+                network.send(self.node, Node::Worker(worker), Message::Renew(renew.clone()));
+            }
+        }
+        let verdicts = self.admission.tick(network.now, CAPACITY);
+        self.obey(verdicts, network);
+        for message in self.failed_calls(network) {
+            self.handle(message, network);
+        }
+        let admitted = self.queries.iter().filter(|(_, query)| query.is_admitted);
+        for id in admitted.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.supervise(id, Event::Tick, network);
+        }
+    }
+
+    fn failed_calls(&self, network: &Network) -> Vec<Message> {
+        let has_failed = |worker, sent, patience| {
+            network.bug != Some(Bug::EndlessWait)
+                && network.has_failed(self.node, Node::Worker(worker), sent, patience)
+        };
+        let mut failed = Vec::new();
+        for (&id, query) in &self.queries {
+            let calls = query
+                .calls
+                .iter()
+                .filter(|(_, call)| has_failed(call.worker, call.sent, CONNECTION_PATIENCE));
+            failed.extend(calls.map(|(&attempt, _)| Message::Report {
+                query: id,
+                attempt,
+                outcome: Err(refusal("no answer")),
+            }));
+            let reading =
+                query.reading.filter(|(_, worker, sent)| has_failed(*worker, *sent, FETCH_PATIENCE));
+            failed.extend(reading.map(|(read, ..)| Message::Page { read, rows: None }));
+        }
+        failed
+    }
+
+    fn supervise(&mut self, id: QueryId, event: Event, network: &mut Network) {
+        let Some(query) = self.queries.get_mut(&id) else { return };
+        let (now, policy) = (network.now, network.scenario.queries[query.position].policy);
+        let mut ledger = Ledger { coordinator: self.node, backlogs_us: &self.backlogs_us, policy, network };
+        let mut outcome = None;
+        for action in query.supervisor.handle(now, event, &mut ledger) {
+            assert!(outcome.is_none(), "{action:?} after the query's end");
+            match action {
+                Action::Run(order) => {
+                    self.backlogs_us[order.worker.index()] += order.task.cost_us;
+                    network.send(self.node, Node::Worker(order.worker), query.call(id, order, now));
+                }
+                Action::Abort { attempt, worker } => {
+                    network.send(self.node, Node::Worker(worker), Message::Abort { query: id, attempt });
+                }
+                Action::Deliver(delivery) => outcome = query.deliver(id, delivery, self.node, network),
+                Action::Fail(error) => outcome = Some(Outcome::Error(error)),
+            }
+        }
+        if let Some(outcome) = outcome {
+            self.end(id, outcome, network);
+        }
+    }
+
+    fn end(&mut self, id: QueryId, outcome: Outcome, network: &mut Network) {
+        let Some(query) = self.queries.remove(&id) else { return };
+        query.calls.values().for_each(|call| self.backlogs_us[call.worker.index()] -= call.cost_us);
+        query
+            .touched
+            .iter()
+            .for_each(|worker| network.send(self.node, Node::Worker(*worker), Message::Release(id)));
+        query.record(outcome, network);
+        let verdicts = self.admission.leave(id.sequence);
+        self.obey(verdicts, network);
+    }
+}
+
+impl Query {
+    fn call(&mut self, id: QueryId, order: Order, now: Duration) -> Message {
+        self.attempts += 1;
+        self.touched.insert(order.worker);
+        self.calls
+            .insert(order.attempt, Call { worker: order.worker, cost_us: order.task.cost_us, sent: now });
+        Message::Run { query: id, inline: self.forwarded(&order.task.feeds).into(), order }
+    }
+
+    fn forwarded(&self, feeds: &Feeds) -> Vec<Vec<Row>> {
+        feeds
+            .iter()
+            .map(|sources| sources.as_deref().map_or(Vec::new(), |sources| self.rows(sources)))
+            .collect()
+    }
+
+    fn rows(&self, sources: &Sources) -> Vec<Row> {
+        sources.inline.iter().flat_map(|attempt| &self.inline[attempt]).copied().collect()
+    }
+
+    fn deliver(
+        &mut self,
+        id: QueryId,
+        delivery: Delivery,
+        node: Node,
+        network: &mut Network,
+    ) -> Option<Outcome> {
+        let rows = match delivery {
+            Delivery::Merge(feeds) => {
+                let model = &network.scenario.queries[self.position];
+                let last = FragmentId(model.graph.fragments.len() as u16 - 1);
+                rows::run(model, last, &self.forwarded(&feeds), &mut network.random)
+            }
+            Delivery::Read(sources) if sources.held.is_empty() => self.rows(&sources),
+            Delivery::Read(sources) => {
+                let (worker, source) = sources.held[0];
+                let read = Read { query: id, reader: None, input: 0, source };
+                self.reading = Some((read, worker, network.now));
+                network.send(node, Node::Worker(worker), Message::Fetch { read, part: None });
+                return None;
+            }
+        };
+        Some(Outcome::Answer(rows::sum(&rows).0))
+    }
+
+    fn record(self, outcome: Outcome, network: &mut Network) {
+        network.endings.insert(self.position, Ending { at: network.now, outcome, attempts: self.attempts });
+    }
+}
+
+/// The name under which an attempt is counted.
+pub fn kind_of(order: &Order) -> &'static str {
+    match (order.cause, order.task.role) {
+        (Cause::Redo { .. }, _) => "redos",
+        (Cause::Race { .. }, _) => "races",
+        (Cause::First, Role::Relay { .. }) => "relays",
+        (Cause::First, Role::Body) if order.task.share.pieces.is_empty() => "instances",
+        (Cause::First, Role::Body) => "instances with pieces",
+    }
+}

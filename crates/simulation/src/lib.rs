@@ -1,0 +1,53 @@
+//! A cluster in one thread, with its own clock and network. The decisions are made by the production
+//! supervisor, admission, leases and placement; only the I/O around them and the rows are models. A seed
+//! draws the cluster, the queries and every fault, so it replays a run exactly. See `README.md`.
+
+mod checks;
+mod coordinator;
+mod ledger;
+mod network;
+mod queries;
+mod rows;
+mod scenario;
+mod worker;
+mod world;
+
+use std::panic::catch_unwind;
+
+pub use checks::{Counts, Violation};
+
+/// A fault planted in the model's side of the protocol, to show that the checks notice it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum Bug {
+    /// A worker leaves a row out of its output.
+    DroppedRow,
+    /// A redo also reads a unit of another share.
+    UnitReadTwice,
+    /// A reader takes an output that is gone for an empty one.
+    GoneIsEmpty,
+    /// A replica that lacks the query's version answers with what it has.
+    StaleReplica,
+    /// Workers never expire a lease.
+    EndlessLease,
+    /// A coordinator waits for ever for a worker that does not answer.
+    EndlessWait,
+    /// A charge to the ledger stays when its attempt fails.
+    UnreleasedCharge,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Setup {
+    pub seed: u64,
+    pub bug: Option<Bug>,
+    /// Prints every event.
+    pub trace: bool,
+}
+
+pub fn run(setup: Setup) -> Result<Counts, Violation> {
+    catch_unwind(|| world::World::new(setup).run()).unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().cloned();
+        Err(Violation::Panic(
+            message.or(panic.downcast_ref::<&str>().map(|s| s.to_string())).unwrap_or_default(),
+        ))
+    })
+}

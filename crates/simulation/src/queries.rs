@@ -1,0 +1,172 @@
+//! Random fragment graphs: scans, every kind of exchange, outputs that are read twice, and splits.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::datatypes::Schema;
+use berth_placement::{Choice, Cutting, Policy, Width};
+use berth_plan::*;
+use berth_supervisor::{Options, Routing};
+use rand::prelude::*;
+
+use crate::rows;
+use crate::scenario::{Data, GROUP};
+
+pub struct Query {
+    pub graph: Arc<Graph>,
+    /// For each fragment, one for each input.
+    pub roles: Vec<Vec<Role>>,
+    /// The buckets that a pruned reader of a bucket shuffle keeps.
+    pub unpruned: BucketSet,
+    pub options: Options,
+    pub policy: Policy,
+    pub answer: u64,
+    pub coordinator: usize,
+    pub arrives: Duration,
+    pub cancelled_after: Option<Duration>,
+    /// Its attempts never finish, so only a cancel or a lease can free them.
+    pub is_endless: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    /// Partitioned, and divided among pieces.
+    Driving,
+    /// Partitioned, and repeated for each piece.
+    Matched,
+    Whole,
+}
+
+impl Query {
+    pub fn draw(data: &Data, coordinators: usize, is_large: bool, random: &mut StdRng) -> Query {
+        let buckets = data.map.buckets();
+        let unpruned = match random.random_bool(0.3) {
+            true => BucketSet::Only((0..buckets).filter(|_| random.random_bool(0.7)).collect()),
+            false => BucketSet::All,
+        };
+        let mut builder = Builder { random, buckets, unpruned, fragments: Vec::new(), roles: Vec::new() };
+        let depth = builder.random.random_range(0..4);
+        builder.fragment(Output::Result, depth);
+        let Builder { fragments, roles, unpruned, .. } = builder;
+
+        let routings = [Routing::Cheapest, Routing::Relayed, Routing::Direct];
+        let is_endless = random.random_bool(0.05);
+        let is_cancelled = is_endless || random.random_bool(0.1);
+        let mut query = Query {
+            graph: Arc::new(Graph { fragments }),
+            roles,
+            unpruned,
+            options: Options {
+                inline_bytes: *[0, 20_000, 8 << 20].choose(random).expect("a size"),
+                routing: routings[random.random_range(0..if is_large { 2 } else { 3 })],
+                always_race: random.random_bool(0.15),
+            },
+            policy: Policy {
+                choice: if random.random_bool(0.1) { Choice::Random } else { Choice::Ledger },
+                width: if random.random_bool(0.5) { Width::Widest } else { Width::Auto },
+                cutting: if random.random_bool(0.4) { Cutting::Always } else { Cutting::Auto },
+            },
+            answer: 0,
+            coordinator: random.random_range(0..coordinators),
+            arrives: Duration::from_millis(random.random_range(0..1500)),
+            cancelled_after: is_cancelled.then(|| Duration::from_millis(random.random_range(0..2000))),
+            is_endless,
+        };
+        query.answer = rows::reference(&query, &data.tables, random);
+        query
+    }
+}
+
+struct Builder<'a> {
+    random: &'a mut StdRng,
+    buckets: u32,
+    unpruned: BucketSet,
+    fragments: Vec<Fragment>,
+    roles: Vec<Vec<Role>>,
+}
+
+impl Builder<'_> {
+    /// Adds a fragment with this output, after those that it reads.
+    fn fragment(&mut self, output: Output, depth: u32) -> FragmentId {
+        let (partitioning, mut inputs) = match (&output, self.random.random_range(0..6)) {
+            (Output::Result, _) if depth == 0 => self.scans(1),
+            (Output::Result, _) | (_, 0) if depth > 0 => {
+                (Partitioning::Single, vec![(self.exchange(Output::Gather, depth), Role::Whole)])
+            }
+            (_, 1 | 2) if depth > 0 => {
+                (Partitioning::Hash, self.shuffles(Output::Hash { by: vec![0] }, depth))
+            }
+            (_, 3) if depth > 0 => {
+                let output = Output::BucketsOf { group: GROUP, buckets: self.buckets, by: vec![0] };
+                let mut inputs = self.shuffles(output, depth);
+                inputs.push((scan(0, &self.unpruned), Role::Driving));
+                (Partitioning::Buckets { group: GROUP, buckets: self.unpruned.clone() }, inputs)
+            }
+            _ => {
+                let most = *[3, 30, u32::MAX, u32::MAX, u32::MAX].choose(self.random).expect("a count");
+                self.scans(most)
+            }
+        };
+        if depth > 0 && self.random.random_bool(0.3) {
+            inputs.push((self.exchange(Output::Broadcast, depth), Role::Whole));
+        }
+        let (inputs, roles): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
+        let may_split = output != Output::Result && partitioning != Partitioning::Single;
+        let cut = |role: &Role| if *role == Role::Driving { Cut::By(vec![0]) } else { Cut::Repeat };
+        let split = (may_split && self.random.random_bool(0.6))
+            .then(|| Split { cuts: roles.iter().map(cut).collect() });
+        self.fragments.push(Fragment {
+            name: self.fragments.len().to_string(),
+            partitioning,
+            program: Arc::new(Program { body: Default::default(), inputs, output, split }),
+            schema: Arc::new(Schema::empty()),
+            merges_only: self.random.random_bool(0.6),
+            cost_ns_per_row: 10f64.powf(self.random.random_range(4.0..6.3)),
+            estimated_rows: 10.0,
+            outline: String::new(),
+        });
+        self.roles.push(roles);
+        FragmentId(self.fragments.len() as u16 - 1)
+    }
+
+    /// A co-located join over at most `most` buckets, which may be none.
+    fn scans(&mut self, most: u32) -> (Partitioning, Vec<(Input, Role)>) {
+        let buckets = if most == u32::MAX {
+            BucketSet::All
+        } else {
+            let count = self.random.random_range(0..=most) as usize;
+            let mut buckets = (0..self.buckets).sample(self.random, count);
+            buckets.sort_unstable();
+            BucketSet::Only(buckets)
+        };
+        let mut inputs = vec![(scan(0, &buckets), Role::Driving)];
+        if self.random.random_bool(0.5) {
+            inputs.push((scan(1, &buckets), Role::Matched));
+        }
+        (Partitioning::Buckets { group: GROUP, buckets }, inputs)
+    }
+
+    fn shuffles(&mut self, output: Output, depth: u32) -> Vec<(Input, Role)> {
+        let mut inputs = vec![(self.exchange(output.clone(), depth), Role::Driving)];
+        if self.random.random_bool(0.5) {
+            let role = if self.random.random_bool(0.5) { Role::Driving } else { Role::Matched };
+            inputs.push((self.exchange(output, depth), role));
+        }
+        inputs
+    }
+
+    fn exchange(&mut self, output: Output, depth: u32) -> Input {
+        let partitioned = output.units().is_some();
+        let again = self.fragments.iter().position(|fragment| fragment.program.output == output);
+        let from = match again.filter(|_| self.random.random_bool(0.4)) {
+            Some(position) => FragmentId(position as u16),
+            None => self.fragment(output, depth - 1),
+        };
+        Input::Exchange { from, partitioned }
+    }
+}
+
+fn scan(table: u32, buckets: &BucketSet) -> Input {
+    let (table, buckets) = (TableId(table), buckets.clone());
+    Input::Scan(Scan { table, replicated: false, columns: vec![0], buckets, ranges: Vec::new() })
+}

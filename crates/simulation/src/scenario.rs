@@ -1,0 +1,154 @@
+//! All that a seed decides before the run starts: the cluster, its data, the queries and the faults.
+
+use std::collections::BTreeMap;
+use std::num::Wrapping;
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_placement::layout::{self, Member};
+use berth_plan::*;
+use rand::prelude::*;
+
+use crate::network::Node;
+use crate::queries::Query;
+use crate::rows::Row;
+
+pub const GROUP: GroupId = GroupId(0);
+/// One seed in so many has the full 600 workers and 8,192 buckets.
+const LARGE_ONE_IN: u64 = 50;
+
+pub struct Scenario {
+    pub weather: Weather,
+    pub members: Vec<Member>,
+    pub coordinators: usize,
+    pub data: Data,
+    pub queries: Vec<Query>,
+    pub faults: Vec<Fault>,
+    /// Of each: that a message is lost, that it is late, and that it is repeated.
+    pub mishap_chance: f64,
+    pub running_max: usize,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Weather {
+    Calm,
+    /// One worker fails, perhaps for good, and every query must still be answered.
+    OneFault,
+    /// Anything goes, and a query may end in an error.
+    Storm,
+}
+
+pub struct Data {
+    pub map: BucketMap,
+    /// Table by table, and bucket by bucket.
+    pub tables: Vec<Vec<Vec<Row>>>,
+    pub states: BTreeMap<TableId, Arc<TableState>>,
+}
+
+#[derive(Debug, Clone)]
+pub struct Fault {
+    pub node: Node,
+    pub harm: Harm,
+    pub from: Duration,
+    pub until: Duration,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Harm {
+    /// The process dies, and its kernel resets its connections.
+    Kill,
+    /// It dies without a word.
+    PowerLoss,
+    Pause,
+    Isolate,
+    /// It hears, but is not heard.
+    Mute,
+    /// Only its links to workers are cut.
+    IsolateFromWorkers,
+    /// A tenth of its speed.
+    Slow,
+    /// It lacks the query's version.
+    Stale,
+    /// Coordinators take it for silent, though it is well.
+    Slander,
+    LoseOutputs,
+}
+
+impl Scenario {
+    pub fn draw(seed: u64, random: &mut StdRng) -> Scenario {
+        let is_large = seed % LARGE_ONE_IN == LARGE_ONE_IN - 1;
+        let weather = match random.random_range(0..10) {
+            0 => Weather::Calm,
+            1..5 => Weather::OneFault,
+            _ => Weather::Storm,
+        };
+        let fewest = if weather == Weather::OneFault { 3 } else { 1 };
+        let workers = if is_large { 600 } else { random.random_range(fewest..=16) };
+        let buckets = if is_large { 8192 } else { *[1, 8, 64, 200].choose(random).expect("a count") };
+        let members: Vec<_> =
+            (0..workers).map(|id| Member { id: WorkerId(id), zone: Zone(id as u16 % 3) }).collect();
+        let coordinators = random.random_range(1..=3);
+        let data = Data::draw(buckets, &members, random);
+        let queries = random.random_range(2..if is_large { 5 } else { 16 });
+        let faults = match weather {
+            Weather::Calm => 0,
+            Weather::OneFault => 1,
+            Weather::Storm => random.random_range(0..if is_large { 30 } else { 12 }),
+        };
+        let mishap_chance = match weather {
+            Weather::Storm => 10f64.powf(random.random_range(-2.0..0.3)) / f64::from(workers.max(8)),
+            _ => 0.0,
+        };
+        Scenario {
+            queries: (0..queries).map(|_| Query::draw(&data, coordinators, is_large, random)).collect(),
+            faults: (0..faults).map(|_| Fault::draw(weather, workers, coordinators, random)).collect(),
+            running_max: if random.random_bool(0.15) { 2 } else { 100 },
+            weather,
+            members,
+            coordinators,
+            data,
+            mishap_chance,
+        }
+    }
+}
+
+impl Data {
+    fn draw(buckets: u32, members: &[Member], random: &mut StdRng) -> Data {
+        let mut bucket = |unit: Bucket| -> Vec<Row> {
+            let count = if unit == 1 { 100 } else { random.random_range(0..4) };
+            (0..count)
+                .map(|_| Row { unit, key: random.random(), value: random.random(), noise: Wrapping(0) })
+                .collect()
+        };
+        let tables: Vec<Vec<Vec<Row>>> = (0..2).map(|_| (0..buckets).map(&mut bucket).collect()).collect();
+        let state = |(id, rows): (TableId, &Vec<Vec<Row>>)| {
+            let layout = Layout::Bucketed { key: vec![0], buckets };
+            let table =
+                Table { id, name: id.to_string(), columns: vec![], group: GROUP, layout, sort_by: vec![] };
+            let count = |rows: &Vec<Row>| BucketState { head: Head(1), rows: rows.len() as u64, bytes: 0 };
+            let buckets: Vec<_> = rows.iter().map(count).collect();
+            let rows = buckets.iter().map(|bucket| bucket.rows).sum();
+            (id, Arc::new(TableState { table: Arc::new(table), buckets, rows, bytes: 0, columns: vec![] }))
+        };
+        let states = (0..).map(TableId).zip(&tables).map(state).collect();
+        Data { map: layout::deal(buckets, 3, members, random.random()), tables, states }
+    }
+}
+
+impl Fault {
+    fn draw(weather: Weather, workers: u32, coordinators: usize, random: &mut StdRng) -> Fault {
+        use Harm::*;
+        let all =
+            [Kill, PowerLoss, Pause, Isolate, Mute, IsolateFromWorkers, Slow, Stale, Slander, LoseOutputs];
+        let (node, harms) = match weather == Weather::Storm && random.random_bool(0.12) {
+            true => (Node::Coordinator(random.random_range(0..coordinators)), &all[..5]),
+            false => (Node::Worker(WorkerId(random.random_range(0..workers))), &all[..]),
+        };
+        let from = Duration::from_millis(random.random_range(0..2000));
+        let lasts = Duration::from_secs_f64(10f64.powf(random.random_range(-1.5..1.2)));
+        // A coordinator that never comes back has no clients to answer.
+        let is_for_good = matches!(node, Node::Worker(_)) && random.random_bool(0.25);
+        let until = if is_for_good { Duration::from_secs(1_000_000) } else { from + lasts };
+        Fault { node, harm: *harms.choose(random).expect("a harm"), from, until }
+    }
+}

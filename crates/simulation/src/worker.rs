@@ -1,0 +1,266 @@
+//! A worker: production leases around attempts that fetch, compute and hold model rows.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use berth_plan::{AttemptId, Code, Cut, Input, QueryId, WorkerId};
+use berth_protocol::query::{Failure, Product};
+use berth_supervisor::lease::Leases;
+use berth_supervisor::{Order, Role};
+use rand::prelude::*;
+
+use crate::Bug;
+use crate::network::{Message, Network, Node, Read};
+use crate::rows::{self, Row};
+use crate::scenario::Harm;
+
+const TICK: Duration = Duration::from_millis(250);
+pub const FETCH_PATIENCE: Duration = Duration::from_millis(1200);
+const ROW_BYTES: u64 = 1000;
+
+pub struct Worker {
+    id: WorkerId,
+    leases: Leases<Holdings>,
+}
+
+#[derive(Default)]
+struct Holdings {
+    running: BTreeMap<AttemptId, Attempt>,
+    held: BTreeMap<AttemptId, Vec<Row>>,
+}
+
+struct Attempt {
+    query: QueryId,
+    coordinator: Node,
+    order: Order,
+    began: Duration,
+    inputs: Vec<Vec<Row>>,
+    awaited: BTreeMap<Read, WorkerId>,
+}
+
+impl Worker {
+    pub fn new(id: WorkerId) -> Worker {
+        Worker { id, leases: Leases::default() }
+    }
+
+    pub fn queries(&self) -> impl Iterator<Item = QueryId> {
+        self.leases.iter().map(|(query, _)| query)
+    }
+
+    pub fn handle(&mut self, from: Node, message: Message, network: &mut Network) {
+        let now = network.now;
+        match message {
+            Message::Run { query, order, inline } => {
+                let attempt = Attempt {
+                    query,
+                    coordinator: from,
+                    order,
+                    began: now,
+                    inputs: vec![],
+                    awaited: BTreeMap::new(),
+                };
+                self.start(attempt, &inline, network);
+            }
+            Message::Fetch { read, part } => {
+                let held = self.leases.get(read.query).and_then(|holdings| holdings.held.get(&read.source));
+                let part = part.as_deref().map(|(share, cut)| (share, cut));
+                let rows = held.map(|rows| rows::select(rows, part).collect());
+                network.send(self.node(), from, Message::Page { read, rows });
+            }
+            Message::Page { read, rows } => self.receive(read, rows, network),
+            Message::Computed { query, attempt } => self.finish(query, attempt, network),
+            Message::Abort { query, attempt } => {
+                self.leases.get(query).map(|holdings| holdings.held.remove(&attempt));
+                self.fail(query, attempt, refusal("aborted"), network);
+            }
+            Message::Release(query) => {
+                let ended = self.leases.release(now, query);
+                self.stop(ended, network);
+            }
+            Message::Renew(renew) => {
+                let ended = self.leases.renew(now, renew);
+                self.stop(ended, network);
+            }
+            Message::Tick => self.tick(network),
+            Message::Harm(Harm::Kill | Harm::PowerLoss) => self.leases = Leases::default(),
+            Message::Harm(Harm::LoseOutputs) => {
+                for query in self.queries().collect::<Vec<_>>() {
+                    self.leases.get(query).expect("it is listed").held.clear();
+                }
+            }
+            Message::Harm(_) => {}
+            Message::Report { .. } | Message::Arrive(_) | Message::Cancel(_) => {
+                unreachable!("for coordinators")
+            }
+        }
+    }
+
+    fn node(&self) -> Node {
+        Node::Worker(self.id)
+    }
+
+    fn tick(&mut self, network: &mut Network) {
+        network.after(TICK, self.node(), Message::Tick);
+        if network.bug != Some(Bug::EndlessLease) {
+            let ended = self.leases.expire(network.now);
+            ended.iter().for_each(|_| network.counts.note("leases expired"));
+            self.stop(ended, network);
+        }
+        let mut failed = Vec::new();
+        for attempt in self.leases.iter().flat_map(|(_, holdings)| holdings.running.values()) {
+            let has_failed =
+                |peer| network.has_failed(self.node(), Node::Worker(peer), attempt.began, FETCH_PATIENCE);
+            failed.extend(attempt.awaited.iter().find(|(_, peer)| has_failed(**peer)).map(|(read, _)| *read));
+        }
+        failed.into_iter().for_each(|read| self.receive(read, None, network));
+    }
+
+    fn start(&mut self, mut attempt: Attempt, inline: &[Vec<Row>], network: &mut Network) {
+        let (query, id, task) = (attempt.query, attempt.order.attempt, attempt.order.task.clone());
+        if self.leases.enter(network.now, query, Holdings::default).is_none() {
+            return self.report(&attempt, Err(refusal("the query has ended")), network);
+        }
+        let scenario = network.scenario.clone();
+        let program = &scenario.queries[network.positions[&query]].graph.fragment(task.fragment).program;
+        let mut lacks_version = false;
+        for (input, feed) in task.feeds.iter().enumerate() {
+            let cut = match task.role {
+                Role::Relay { partitioned, .. } => partitioned.then_some(&Cut::Repeat),
+                Role::Body => program.inputs[input].is_partitioned().then(|| program.cut(input)),
+            };
+            let part = cut.map(|cut| (&task.share, cut));
+            let Some(sources) = feed else {
+                let Input::Scan(scan) = &program.inputs[input] else {
+                    unreachable!("an exchange has a feed")
+                };
+                let (table, units) = (&scenario.data.tables[scan.table.0 as usize], task.share.units());
+                let is_stale = !units.iter().all(|bucket| self.can_read(*bucket, network));
+                lacks_version |= is_stale && network.bug != Some(Bug::StaleReplica);
+                let scanned = units.iter().flat_map(|bucket| rows::select(&table[*bucket as usize], part));
+                attempt.inputs.push(scanned.skip(usize::from(is_stale)).collect());
+                continue;
+            };
+            attempt.inputs.push(rows::select(&inline[input], part).collect());
+            let part = part.map(|(share, cut)| Rc::new((share.clone(), cut.clone())));
+            for &(worker, source) in &sources.held {
+                let read = Read { query, reader: Some(id), input, source };
+                attempt.awaited.insert(read, worker);
+                network.send(self.node(), Node::Worker(worker), Message::Fetch { read, part: part.clone() });
+            }
+        }
+        self.leases.get(query).expect("it has entered").running.insert(id, attempt);
+        match lacks_version {
+            true => self.fail(query, id, refusal("it lacks the version"), network),
+            false => self.compute_if_ready(query, id, network),
+        }
+    }
+
+    /// A guest needs a holder to copy from.
+    fn can_read(&self, bucket: u32, network: &Network) -> bool {
+        let is_fresh = |worker: WorkerId| !network.has(Node::Worker(worker), |harm| harm == Harm::Stale);
+        let serves = |holder: &WorkerId| {
+            is_fresh(*holder) && network.silence(self.node(), Node::Worker(*holder)).is_zero()
+        };
+        is_fresh(self.id) && network.scenario.data.map.holders(bucket).iter().any(serves)
+    }
+
+    fn receive(&mut self, read: Read, rows: Option<Vec<Row>>, network: &mut Network) {
+        let id = read.reader.expect("a worker reads for an attempt");
+        let Some(attempt) = self.leases.get(read.query).and_then(|holdings| holdings.running.get_mut(&id))
+        else {
+            return;
+        };
+        if attempt.awaited.remove(&read).is_none() {
+            return;
+        }
+        match rows {
+            Some(rows) => attempt.inputs[read.input].extend(rows),
+            None if network.bug == Some(Bug::GoneIsEmpty) => {}
+            None => return self.fail(read.query, id, Failure::Source(read.source), network),
+        }
+        self.compute_if_ready(read.query, id, network);
+    }
+
+    fn compute_if_ready(&mut self, query: QueryId, id: AttemptId, network: &mut Network) {
+        let attempt = &self.leases.get(query).expect("it is running").running[&id];
+        if !attempt.awaited.is_empty() || network.scenario.queries[network.positions[&query]].is_endless {
+            return;
+        }
+        let cost = Duration::from_micros(attempt.order.task.cost_us);
+        let slowdown = if network.has(self.node(), |harm| harm == Harm::Slow) { 10.0 } else { 1.0 };
+        let takes = cost.mul_f64(slowdown * network.random.random_range(0.5..2.0));
+        network.after(takes, self.node(), Message::Computed { query, attempt: id });
+    }
+
+    fn finish(&mut self, query: QueryId, id: AttemptId, network: &mut Network) {
+        let Some(attempt) = self.leases.get(query).and_then(|holdings| holdings.running.remove(&id)) else {
+            return;
+        };
+        let (task, scenario) = (&attempt.order.task, network.scenario.clone());
+        let mut output = match task.role {
+            Role::Relay { .. } => attempt.inputs[0].clone(),
+            Role::Body => {
+                let model = &scenario.queries[network.positions[&query]];
+                rows::run(model, task.fragment, &attempt.inputs, &mut network.random)
+            }
+        };
+        if network.bug == Some(Bug::DroppedRow) && network.random.random_bool(0.002) {
+            output.pop();
+        }
+        let (rows, bytes) = (output.len() as u64, output.len() as u64 * ROW_BYTES);
+        let mut by_unit: BTreeMap<u32, u64> = BTreeMap::new();
+        output.iter().for_each(|row| *by_unit.entry(row.unit).or_default() += 1);
+        let received =
+            |(feed, rows): (&Option<_>, &Vec<Row>)| if feed.is_some() { rows.len() as u64 } else { 0 };
+        let product = Product {
+            rows,
+            bytes,
+            is_held: rows > 0 && bytes >= u64::from(attempt.order.inline_bytes_max),
+            heavy: by_unit.into_iter().filter(|(_, rows)| *rows > 1).collect(),
+            received: task.feeds.iter().zip(&attempt.inputs).map(received).collect(),
+        };
+        if product.is_held {
+            self.leases.get(query).expect("it was running").held.insert(id, std::mem::take(&mut output));
+        }
+        self.report(&attempt, Ok((product, output)), network);
+        self.vacate_if_empty(query);
+    }
+
+    fn fail(&mut self, query: QueryId, id: AttemptId, failure: Failure, network: &mut Network) {
+        if let Some(attempt) = self.leases.get(query).and_then(|holdings| holdings.running.remove(&id)) {
+            self.report(&attempt, Err(failure), network);
+        }
+        self.vacate_if_empty(query);
+    }
+
+    fn vacate_if_empty(&mut self, query: QueryId) {
+        if self
+            .leases
+            .get(query)
+            .is_some_and(|holdings| holdings.running.is_empty() && holdings.held.is_empty())
+        {
+            self.leases.vacate(query);
+        }
+    }
+
+    fn stop(&self, ended: impl IntoIterator<Item = Holdings>, network: &mut Network) {
+        for attempt in ended.into_iter().flat_map(|holdings| holdings.running.into_values()) {
+            self.report(&attempt, Err(refusal("its lease ended")), network);
+        }
+    }
+
+    fn report(
+        &self,
+        attempt: &Attempt,
+        outcome: Result<(Product, Vec<Row>), Failure>,
+        network: &mut Network,
+    ) {
+        let report = Message::Report { query: attempt.query, attempt: attempt.order.attempt, outcome };
+        network.send(self.node(), attempt.coordinator, report);
+    }
+}
+
+pub fn refusal(why: &str) -> Failure {
+    Failure::Worker(Code::Unavailable.error(why))
+}

@@ -1,0 +1,143 @@
+//! One run: deliver messages until every query has ended and all is freed, checking on the way.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use berth_plan::Code;
+use rand::prelude::*;
+
+use crate::Setup;
+use crate::checks::{self, Counts, ENDED_WITHIN, FREED_WITHIN, Outcome, Violation};
+use crate::coordinator::{self, Coordinator};
+use crate::network::{Envelope, Message, Network, Node};
+use crate::scenario::{Harm, Scenario};
+use crate::worker::Worker;
+
+const CHECK_EVERY: Duration = Duration::from_millis(500);
+
+pub struct World {
+    scenario: Rc<Scenario>,
+    network: Network,
+    coordinators: Vec<Coordinator>,
+    workers: Vec<Worker>,
+    trace: bool,
+}
+
+impl World {
+    pub fn new(Setup { seed, bug, trace }: Setup) -> World {
+        let mut random = StdRng::seed_from_u64(seed);
+        let scenario = Rc::new(Scenario::draw(seed, &mut random));
+        let mut network = Network::new(scenario.clone(), random, bug);
+        let coordinators: Vec<_> = (0..scenario.coordinators).map(Node::Coordinator).collect();
+        for node in scenario.members.iter().map(|member| Node::Worker(member.id)).chain(coordinators.clone())
+        {
+            let phase = Duration::from_millis(network.random.random_range(0..50));
+            network.after(phase, node, Message::Tick);
+        }
+        for (position, query) in scenario.queries.iter().enumerate() {
+            network.after(query.arrives, coordinators[query.coordinator], Message::Arrive(position));
+        }
+        for fault in &scenario.faults {
+            network.counts.note("faults");
+            network.after(fault.from, fault.node, Message::Harm(fault.harm));
+        }
+        if trace {
+            println!("{:?}, {} workers, {:#?}", scenario.weather, scenario.members.len(), scenario.faults);
+        }
+        World {
+            coordinators: coordinators.into_iter().map(|node| Coordinator::new(node, &mut network)).collect(),
+            workers: scenario.members.iter().map(|member| Worker::new(member.id)).collect(),
+            scenario,
+            network,
+            trace,
+        }
+    }
+
+    pub fn run(mut self) -> Result<Counts, Violation> {
+        let mut checked = Duration::ZERO;
+        loop {
+            self.step();
+            if self.network.now - checked >= CHECK_EVERY {
+                checked = self.network.now;
+                if self.all_have_ended()? & self.all_is_freed()? {
+                    return self.judge();
+                }
+            }
+        }
+    }
+
+    fn step(&mut self) {
+        let Envelope { from, to, message, .. } = self.network.next();
+        self.network.counts.note("events");
+        if let Message::Run { order, .. } = &message {
+            self.network.counts.note(coordinator::kind_of(order));
+        }
+        if self.trace && !matches!(message, Message::Tick) {
+            println!("{:>10.6} {from:?} to {to:?}: {message:?}", self.network.now.as_secs_f64());
+        }
+        match to {
+            Node::Coordinator(index) => self.coordinators[index].handle(message, &mut self.network),
+            Node::Worker(id) => self.workers[id.index()].handle(from, message, &mut self.network),
+        }
+    }
+
+    fn all_have_ended(&self) -> Result<bool, Violation> {
+        let unended =
+            (0..self.scenario.queries.len()).find(|position| !self.network.endings.contains_key(position));
+        match unended {
+            Some(position) if self.network.now > self.scenario.queries[position].arrives + ENDED_WITHIN => {
+                Err(Violation::Hang(position))
+            }
+            unended => Ok(unended.is_none()),
+        }
+    }
+
+    /// A paused worker can free nothing, so its time starts when it resumes.
+    fn all_is_freed(&self) -> Result<bool, Violation> {
+        let (now, mut is_freed) = (self.network.now, true);
+        for (member, worker) in self.scenario.members.iter().zip(&self.workers) {
+            let pauses = self
+                .scenario
+                .faults
+                .iter()
+                .filter(|f| f.node == Node::Worker(member.id) && f.harm == Harm::Pause);
+            let resumed =
+                pauses.filter(|pause| pause.from <= now).map(|pause| pause.until).max().unwrap_or_default();
+            for position in worker.queries().map(|query| self.network.positions[&query]) {
+                is_freed &= resumed > ENDED_WITHIN;
+                if self
+                    .network
+                    .endings
+                    .get(&position)
+                    .is_some_and(|ending| now > ending.at.max(resumed) + FREED_WITHIN)
+                {
+                    return Err(Violation::Leak(format!("{} still holds query {position}", member.id)));
+                }
+            }
+        }
+        Ok(is_freed)
+    }
+
+    fn judge(self) -> Result<Counts, Violation> {
+        let mut counts = self.network.counts;
+        for (position, ending) in &self.network.endings {
+            checks::ending(
+                *position,
+                &self.scenario.queries[*position],
+                ending,
+                self.scenario.weather,
+                self.workers.len(),
+            )?;
+            counts.note(match &ending.outcome {
+                Outcome::Answer(_) => "queries answered",
+                Outcome::Error(error) if error.code == Code::Busy => "queries refused as busy",
+                Outcome::Error(_) => "queries failed",
+                Outcome::Abandoned => "queries abandoned",
+            });
+        }
+        if !self.coordinators.iter().all(Coordinator::is_empty) {
+            return Err(Violation::Leak("a coordinator still counts work in flight".into()));
+        }
+        Ok(counts)
+    }
+}
