@@ -10,7 +10,7 @@ use crate::Setup;
 use crate::checks::{self, Counts, ENDED_WITHIN, FREED_WITHIN, Outcome, Violation};
 use crate::coordinator::{self, Coordinator};
 use crate::network::{Envelope, Message, Network, Node};
-use crate::scenario::{Harm, Scenario};
+use crate::scenario::{Harm, Scenario, Weather};
 use crate::worker::Worker;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
@@ -128,6 +128,14 @@ impl World {
                 self.scenario.weather,
                 self.workers.len(),
             )?;
+            let took = ending.at - self.scenario.queries[*position].arrives;
+            if self.scenario.weather == Weather::OneFault && matches!(ending.outcome, Outcome::Answer(_)) {
+                counts.note(if took.as_secs() < 3 {
+                    "answers within 3 s of one fault"
+                } else {
+                    "later answers"
+                });
+            }
             counts.note(match &ending.outcome {
                 Outcome::Answer(_) => "queries answered",
                 Outcome::Error(error) if error.code == Code::Busy => "queries refused as busy",

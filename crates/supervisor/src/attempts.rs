@@ -84,6 +84,10 @@ impl Attempts {
         true
     }
 
+    pub fn is_root_covered(&self, id: AttemptId) -> bool {
+        self[id].parent.map_or_else(|| self.is_covered(id), |parent| self.is_root_covered(parent))
+    }
+
     fn is_covered(&self, id: AttemptId) -> bool {
         let Attempt { state, stand_ins, .. } = &self[id];
         matches!(state, State::Done(_))

@@ -8,6 +8,7 @@ mod attempts;
 mod cost;
 mod grid;
 pub mod lease;
+mod lost_output;
 mod preview;
 mod query;
 mod recovery;

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use berth_placement::{Instance, Unplaceable};
-use berth_plan::{AttemptId, Code, Error, FragmentId, Input, Result, WorkerId};
+use berth_plan::{AttemptId, Code, Error, FragmentId, Result, WorkerId};
 use berth_protocol::query::Failure;
 
 use crate::attempts::State;
-use crate::stage::{Phase, Stage};
 use crate::{Cause, Cluster, Demand, Race, Role, Supervisor, Task, cost, query};
 
 /// Long enough for a worker to restart, and short enough to tell a dashboard the truth.
@@ -16,17 +15,18 @@ const WAIT_FOR_WORKERS_MAX: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(400);
 const TRIES_OF_ONE_SHARE_MAX: usize = 12;
 const RACES_OF_ONE_ATTEMPT_MAX: u8 = 3;
-const LOST_OUTPUTS_MAX: u32 = 16;
 const ATTEMPTS_MAX: usize = 200_000;
 
 #[derive(Default)]
 pub(crate) struct Trouble {
-    /// Both ends of every exchange that failed, since either may be the one that is cut off.
+    /// The workers that were blamed for exchanges that failed.
     pub shunned: Vec<WorkerId>,
     /// Attempts that are out and could not be given stand-ins yet, each with the time of its next try.
     unplaced: Vec<(AttemptId, Duration)>,
     stuck: Option<Stuck>,
-    lost_outputs: u32,
+    /// Readers that could not read from a worker that has not been blamed for it yet.
+    pub complaints: Vec<(AttemptId, WorkerId)>,
+    pub losses: u32,
     last_error: Option<Error>,
 }
 
@@ -72,59 +72,11 @@ impl Supervisor {
                 self.trouble.last_error = Some(error);
                 self.replace(id, cluster)
             }
-            Failure::Source(source) => {
-                assert!(self.is_accepted(source), "readers are dropped with the outputs that they read");
-                self.trouble.shunned.push(self.attempts[id].worker);
-                self.lose_output(source, cluster)
-            }
+            Failure::Source(source) => self.blame(id, source, cluster),
         }
     }
 
-    /// A second run may not give the same rows to the same units, so nothing that was made from the lost
-    /// output can be mixed with what will be made from the new one. Every reader starts again.
-    pub(crate) fn lose_output(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
-        if !self.is_accepted(id) {
-            return Ok(());
-        }
-        let (worker, task) = (self.attempts[id].worker, self.attempts[id].task.clone());
-        self.trouble.shunned.push(worker);
-        self.trouble.lost_outputs += 1;
-        if self.trouble.lost_outputs > LOST_OUTPUTS_MAX {
-            return Err(self.give_up(task.fragment, "workers keep failing to read each other's rows"));
-        }
-        self.reset_readers(task.fragment);
-        if task.role != Role::Body {
-            self.reset(task.fragment);
-            return self.start_ready_stages(cluster);
-        }
-        let stage = &mut self.stages[task.fragment.index()];
-        assert!(matches!(stage.phase, Phase::Complete(_)), "only a complete stage has readers");
-        stage.phase = Phase::Running;
-        stage.pace.uncovered = 1;
-        self.replace(id, cluster)
-    }
-
-    fn reset_readers(&mut self, of: FragmentId) {
-        let mut stale = vec![of];
-        let graph = self.graph.clone();
-        for (id, fragment) in (0..).map(FragmentId).zip(&graph.fragments) {
-            let reads_stale =
-                |input: &Input| matches!(input, Input::Exchange { from, .. } if stale.contains(from));
-            if fragment.program.inputs.iter().any(reads_stale) {
-                stale.push(id);
-                self.reset(id);
-            }
-        }
-    }
-
-    fn reset(&mut self, id: FragmentId) {
-        let Stage { relays, roots, .. } = std::mem::take(&mut self.stages[id.index()]);
-        for root in relays.into_iter().chain(roots) {
-            self.attempts.drop_tree(root, &mut self.actions);
-        }
-    }
-
-    fn replace(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+    pub(crate) fn replace(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
         self.attempts.end(id, State::Out, &mut self.actions);
         if !self.attempts[id].stand_ins.is_empty() {
             return Ok(());
@@ -229,7 +181,7 @@ impl Supervisor {
         })
     }
 
-    fn give_up(&self, fragment: FragmentId, why: &str) -> Error {
+    pub(crate) fn give_up(&self, fragment: FragmentId, why: &str) -> Error {
         let name = &self.graph.fragment(fragment).name;
         let last =
             self.trouble.last_error.as_ref().map_or(String::new(), |error| format!(" (last: {error})"));

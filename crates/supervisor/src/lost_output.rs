@@ -1,0 +1,107 @@
+//! An output that cannot be read: which end is at fault, and what must be made again.
+
+use berth_plan::{AttemptId, FragmentId, Input, Result, WorkerId};
+use berth_protocol::query::Product;
+
+use crate::attempts::State;
+use crate::stage::{Phase, Stage};
+use crate::{Cluster, Role, Supervisor};
+
+const LOSSES_MAX: u32 = 16;
+
+impl Supervisor {
+    /// Moving one reader costs one share, and losing an output costs all of its readers. So the reader is
+    /// suspected first, and the holder once there is a second witness.
+    pub(crate) fn blame(
+        &mut self,
+        reader: AttemptId,
+        source: AttemptId,
+        cluster: &mut dyn Cluster,
+    ) -> Result<()> {
+        assert!(self.is_accepted(source), "readers are dropped with the outputs that they read");
+        let (here, holder) = (self.attempts[reader].worker, self.attempts[source].worker);
+        let is_witness = |(other, about): &(AttemptId, WorkerId)| {
+            *about == holder
+                && (self.attempts[*other].worker != here || self.attempts[reader].parent == Some(*other))
+        };
+        if here == holder || cluster.is_silent(holder) || self.trouble.complaints.iter().any(is_witness) {
+            return self.lose_output(source, cluster);
+        }
+        self.trouble.complaints.push((reader, holder));
+        self.trouble.shunned.push(here);
+        self.replace(reader, cluster)
+    }
+
+    /// Gives up the output, and with it all on its worker that is still needed: finding those one by one
+    /// would cost a wait and a rerun of the readers for each.
+    pub(crate) fn lose_output(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+        if !self.is_accepted(id) {
+            return Ok(());
+        }
+        let holder = self.attempts[id].worker;
+        self.trouble.losses += 1;
+        if self.trouble.losses > LOSSES_MAX {
+            let fragment = self.attempts[id].task.fragment;
+            return Err(self.give_up(fragment, "workers keep failing to read each other's rows"));
+        }
+        for (cleared, _) in self.trouble.complaints.extract_if(.., |(_, about)| *about == holder) {
+            let position =
+                self.trouble.shunned.iter().position(|worker| *worker == self.attempts[cleared].worker);
+            self.trouble.shunned.swap_remove(position.expect("each complaint shunned its reader"));
+        }
+        self.trouble.shunned.push(holder);
+        let mut lost = Some(id);
+        while let Some(id) = lost {
+            self.make_again(id, cluster)?;
+            lost = self.attempts.ids().find(|id| self.attempts[*id].worker == holder && self.is_needed(*id));
+        }
+        self.start_ready_stages(cluster)
+    }
+
+    /// Whether it is a body's held output that a fragment has yet to read.
+    fn is_needed(&self, id: AttemptId) -> bool {
+        let attempt = &self.attempts[id];
+        let reads_it =
+            |input: &Input| matches!(input, Input::Exchange { from, .. } if *from == attempt.task.fragment);
+        matches!(attempt.state, State::Done(Product { is_held: true, .. }))
+            && attempt.task.role == Role::Body
+            && self.graph.fragments.iter().zip(&self.stages).any(|(fragment, stage)| {
+                !matches!(stage.phase, Phase::Complete(_)) && fragment.program.inputs.iter().any(reads_it)
+            })
+    }
+
+    /// A second run may not give the same rows to the same units, so nothing that was made from the lost
+    /// output can be mixed with what will be made from the new one. Every reader starts again.
+    fn make_again(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+        let task = self.attempts[id].task.clone();
+        self.reset_readers(task.fragment);
+        if task.role != Role::Body {
+            self.reset(task.fragment);
+            return Ok(());
+        }
+        let stage = &mut self.stages[task.fragment.index()];
+        stage.phase = Phase::Running;
+        stage.pace.uncovered += usize::from(self.attempts.is_root_covered(id));
+        self.replace(id, cluster)
+    }
+
+    fn reset_readers(&mut self, of: FragmentId) {
+        let mut stale = vec![of];
+        let graph = self.graph.clone();
+        for (id, fragment) in (0..).map(FragmentId).zip(&graph.fragments) {
+            let reads_stale =
+                |input: &Input| matches!(input, Input::Exchange { from, .. } if stale.contains(from));
+            if fragment.program.inputs.iter().any(reads_stale) {
+                stale.push(id);
+                self.reset(id);
+            }
+        }
+    }
+
+    fn reset(&mut self, id: FragmentId) {
+        let Stage { relays, roots, .. } = std::mem::take(&mut self.stages[id.index()]);
+        for root in relays.into_iter().chain(roots) {
+            self.attempts.drop_tree(root, &mut self.actions);
+        }
+    }
+}
