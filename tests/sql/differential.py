@@ -1,0 +1,203 @@
+"""Random queries over random layouts, on a cluster and on the reference.
+
+Each seed makes a set of tables and 100 queries. To run 10,000 on a cluster that is up, or to repeat one:
+
+    python3 tests/sql/differential.py CLUSTER_DIR 0-99
+    python3 tests/sql/differential.py CLUSTER_DIR 17 --query 42
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import json
+import os
+import random
+import re
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import NamedTuple
+
+import psycopg
+
+import overrides
+import random_queries
+import random_tables
+import reference
+from tape import Tape
+
+QUERIES_PER_SEED = 100
+MOST_SHRINKING_STEPS = 600
+MOST_ROW_STEPS = 80
+
+
+class Outcome(NamedTuple):
+    # "equal", "wrong", or a SQLSTATE.
+    kind: str
+    detail: str = ""
+
+    @property
+    def is_failure(self):
+        return self.kind not in ("equal", "0A000")
+
+    @property
+    def signature(self):
+        """What must stay the same while a failure is shrunk."""
+        return (
+            self.kind
+            if self.kind == "wrong"
+            else f"{self.kind} {re.sub(r'[^a-zA-Z ]', '', self.detail)[:36]}"
+        )
+
+
+class Pair:
+    """The same tables on a cluster and in the reference."""
+
+    def __init__(self, url):
+        self.berth = psycopg.connect(url, autocommit=True, prepare_threshold=None)
+        self.berth.execute("SET statement_timeout = '60s'")
+        self.duckdb = reference.connect()
+
+    @contextlib.contextmanager
+    def holding(self, tables):
+        try:
+            for table in tables:
+                self.replace(table)
+            yield
+        finally:
+            for table in tables:
+                self.berth.execute(f"DROP TABLE IF EXISTS {table.name}")
+
+    def replace(self, table):
+        for engine in (self.berth, self.duckdb):
+            engine.execute(f"DROP TABLE IF EXISTS {table.name}")
+            for statement in (table.create(with_layout=engine is self.berth), *table.inserts()):
+                engine.execute(statement)
+
+    def compare(self, query, settings):
+        expected = self.duckdb.execute(query.sql).fetchall()
+        self.berth.execute(overrides.statements(settings))
+        try:
+            rows = self.berth.execute(query.sql).fetchall()
+        except psycopg.Error as error:
+            if error.sqlstate is None:
+                raise
+            return Outcome(error.sqlstate, str(error))
+        difference = reference.difference(expected, rows, query.ordered)
+        return Outcome("wrong", difference) if difference else Outcome("equal")
+
+
+@dataclasses.dataclass
+class Failure:
+    """A query that failed, made smaller for as long as it fails in the same way."""
+
+    pair: Pair
+    tables: list
+    tape: Tape
+    settings: dict
+    outcome: Outcome
+
+    def __post_init__(self):
+        self.query = random_queries.query(self.tape, self.tables)
+
+    def persists(self, query, settings):
+        outcome = self.pair.compare(query, settings)
+        if outcome.signature == self.outcome.signature:
+            self.query, self.settings, self.outcome = query, settings, outcome
+        return self.outcome is outcome
+
+    def shrink_query(self):
+        tried = set()
+
+        def is_better(tape):
+            query = random_queries.query(tape, self.tables)
+            if len(query.sql) >= len(self.query.sql) or query in tried or len(tried) >= MOST_SHRINKING_STEPS:
+                return False
+            tried.add(query)
+            return self.persists(query, self.settings)
+
+        while simpler := next(
+            filter(is_better, (tape.frozen() for tape in self.tape.simpler("statement"))), None
+        ):
+            self.tape = simpler
+        for name in list(self.settings):
+            self.persists(self.query, {key: value for key, value in self.settings.items() if key != name})
+
+    def shrink_rows(self, table):
+        """Drops ever smaller runs of rows, and leaves the smallest table that still fails in place."""
+
+        def without(start, end):
+            numbers = iter(range(table.rows))
+            commits = [[row for row in rows if not start <= next(numbers) < end] for rows in table.commits]
+            return dataclasses.replace(table, commits=commits)
+
+        start, length = 0, table.rows
+        for _ in range(MOST_ROW_STEPS):
+            if start >= table.rows:
+                start, length = 0, min(length // 2, table.rows)
+            if length == 0:
+                break
+            self.pair.replace(smaller := without(start, start + length))
+            if self.persists(self.query, self.settings):
+                table = smaller
+            else:
+                start += length
+        self.pair.replace(table)
+        return table
+
+    def script(self, shrink_rows):
+        used = [table for table in self.tables if re.search(rf"\b{table.name}\b", self.query.sql)]
+        statements = []
+        if shrink_rows:
+            for table in [self.shrink_rows(table) for table in used]:
+                statements += [table.create(with_layout=True), *table.inserts()]
+            for table in used:
+                self.pair.replace(table)
+        statements += [f"SET {name} = '{value}'" for name, value in self.settings.items()]
+        return "".join(f"{statement};\n" for statement in (*statements, self.query.sql))
+
+
+def run_seed(url, seed, only=None, shrink_rows=True):
+    """Returns how many queries had each outcome, and a report of each failure."""
+    tables = random_tables.tables(random.Random(seed), f"s{seed}p{os.getpid()}")
+    pair, counts, reports = Pair(url), Counter(), []
+    with pair.berth, pair.holding(tables):
+        for number in range(QUERIES_PER_SEED) if only is None else [only]:
+            rng = random.Random(f"{seed}/{number}")
+            tape = Tape(rng)
+            query, settings = random_queries.query(tape, tables), overrides.draw(rng)
+            outcome = pair.compare(query, settings)
+            counts[outcome.signature.strip()] += 1
+            if outcome.is_failure or (only is not None and outcome.kind != "equal"):
+                failure = Failure(pair, tables, tape.frozen(), settings, outcome)
+                failure.shrink_query()
+                script = failure.script(shrink_rows).replace(f"s{seed}p{os.getpid()}", "")
+                reports.append(f"-- seed {seed}, query {number}: {' '.join(failure.outcome)}\n{script}")
+    return counts, reports
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("cluster", type=Path, help="the folder that `berth up` was given")
+    parser.add_argument("seeds", help="one seed, or FIRST-LAST")
+    parser.add_argument("--query", type=int, help="only this query of each seed")
+    parser.add_argument("--jobs", type=int, default=4)
+    arguments = parser.parse_args()
+    nodes = json.loads((arguments.cluster / "cluster.json").read_text())["nodes"]
+    url = next(node["url"] for node in nodes if node["role"] == "coordinator")
+    first, _, last = arguments.seeds.partition("-")
+    run = partial(run_seed, url, only=arguments.query, shrink_rows=arguments.query is not None)
+    totals, failures = Counter(), 0
+    with ProcessPoolExecutor(arguments.jobs) as pool:
+        for counts, reports in pool.map(run, range(int(first), int(last or first) + 1)):
+            totals, failures = totals + counts, failures + len(reports)
+            print(*reports, sep="\n", end="\n" if reports else "", flush=True)
+    for outcome, count in totals.most_common():
+        print(f"{count:>7} {outcome}")
+    return 1 if failures else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,166 @@
+"""Typed expressions, predicates, aggregates and windows that mean the same to PostgreSQL and DuckDB."""
+
+from typing import NamedTuple
+
+from random_tables import VALUES
+
+
+class Value(NamedTuple):
+    sql: str
+    kind: str
+    # Whether it comes from a bucket key. Those are preferred, since the planner reasons about them.
+    is_key: bool = False
+
+
+NUMBERS = ("int", "decimal", "float")
+COMPARISONS = ["=", "<", ">=", "<>", ">", "<="]
+FUNCTIONS = {
+    "int": [
+        "({} + 1)",
+        "({} % 3)",
+        "({} / 4)",
+        "abs({})",
+        "(-{})",
+        "CAST({} AS BIGINT)",
+        "CAST({} AS INTEGER)",
+    ],
+    "text": ["upper({})", "({} || 'b')", "substr({}, 1, 1)", "CAST({} AS VARCHAR)"],
+    "decimal": ["({} + 0.5)", "({} * 2)", "CAST({} AS DECIMAL(20, 4))"],
+    "float": ["({} * 2)", "({} + 1)"],
+    "date": ["({} + 1)", "CAST(date_trunc('month', {}) AS DATE)"],
+    "timestamp": ["({} + INTERVAL '1 day')", "date_trunc('day', {})"],
+    "bool": ["(NOT {})"],
+}
+# Into a kind, from another. Few of these keep a value's bucket.
+CONVERSIONS = {
+    ("int", "text"): "length({})",
+    ("int", "decimal"): "CAST(floor({}) AS BIGINT)",
+    ("text", "int"): "CAST({} AS VARCHAR)",
+    ("decimal", "int"): "CAST({} AS DECIMAL(18, 2))",
+    ("float", "int"): "CAST({} AS DOUBLE PRECISION)",
+    ("date", "timestamp"): "CAST({} AS DATE)",
+    ("timestamp", "date"): "CAST({} AS TIMESTAMP)",
+}
+
+
+def constant(tape, kind):
+    return Value(tape.pick(VALUES[kind]), kind)
+
+
+def column(tape, scope, kinds=None):
+    """A column of one of the kinds, or else a constant."""
+    fitting = [value for value in scope if kinds is None or value.kind in kinds]
+    if not fitting:
+        return constant(tape, kinds[0])
+    return tape.pick(fitting, [8 if value.is_key else 2 if value.kind == "int" else 1 for value in fitting])
+
+
+def expression(parent, scope, kind=None):
+    tape = parent.child("expression")
+    form = tape.pick(["column", "function", "coalesce", "case", "conversion", "nullif"], [26, 3, 2, 1, 1, 1])
+    value = column(tape, scope, kind and [kind])
+    kind = value.kind
+    if form == "function":
+        return Value(tape.pick(FUNCTIONS[kind]).format(f"({value.sql})"), kind, value.is_key)
+    if form in ("coalesce", "nullif"):
+        other = column(tape, scope, [kind]) if tape.chance(0.5) else constant(tape, kind)
+        return Value(f"{form}({value.sql}, {other.sql})", kind, value.is_key)
+    if form == "case":
+        otherwise = f" ELSE {constant(tape, kind).sql}" if tape.chance(0.6) else ""
+        return Value(f"CASE WHEN {predicate(tape, scope)} THEN {value.sql}{otherwise} END", kind)
+    sources = [source for target, source in CONVERSIONS if target == kind]
+    if form == "conversion" and sources:
+        source = column(tape, scope, [tape.pick(sources)])
+        return Value(CONVERSIONS[kind, source.kind].format(source.sql), kind, source.is_key)
+    return value
+
+
+def predicate(parent, scope, subquery=None, depth=2):
+    """`subquery(tape, scope)`, where given, makes a predicate on another query."""
+    tape = parent.child("predicate")
+    form = tape.pick(
+        ["compare", "in", "null", "between", "columns", "logic", "subquery"], [5, 5, 2, 1, 1, 4, 5]
+    )
+    if form == "subquery" and subquery:
+        return subquery(tape, scope)
+    if form == "logic" and depth:
+        left, right = (predicate(tape, scope, subquery, depth - 1) for _ in range(2))
+        return tape.pick(["({} AND {})", "({} OR {})", "({} OR {})", "(NOT ({} AND {}))"]).format(left, right)
+    value = expression(tape, scope)
+    # A number is also compared with constants of the other numeric kinds.
+    kind = tape.pick([value.kind, *NUMBERS], [12, 1, 1, 1]) if value.kind in NUMBERS else value.kind
+    if form == "in":
+        items = [constant(tape, kind).sql for _ in range(tape.pick([1, 2, 4, 9]))]
+        items += ["NULL"] * tape.chance(0.1)
+        return f"({value.sql} {tape.pick(['IN', 'NOT IN'], [3, 1])} ({', '.join(items)}))"
+    if form == "null":
+        return f"({value.sql} {tape.pick(['IS NULL', 'IS NOT NULL'])})"
+    if form == "between" and kind == "text":
+        return f"({value.sql} LIKE '{tape.pick(['a%', '%b', 'w_', 'a longer%'])}')"
+    if form == "between":
+        return f"({value.sql} BETWEEN {constant(tape, kind).sql} AND {constant(tape, kind).sql})"
+    other = column(tape, scope, [kind]) if form == "columns" else constant(tape, kind)
+    return (
+        f"({value.sql} {tape.pick([*COMPARISONS, 'IS DISTINCT FROM', 'IS NOT DISTINCT FROM'])} {other.sql})"
+    )
+
+
+def matching(parent, left, right):
+    """A condition that joins two scopes by equality, most often on their bucket keys."""
+    tape = parent.child("matching")
+    keys = zip(*([value for value in scope if value.is_key] for scope in (left, right)))
+    pairs = [(a, b) for a, b in keys if a.kind == b.kind][:2] if not tape.chance(0.4) else []
+    while not pairs or (len(pairs) < 3 and tape.chance(0.15)):
+        ours = expression(tape, left)
+        kinds = NUMBERS if ours.kind in NUMBERS and tape.chance(0.1) else [ours.kind]
+        pairs.append((ours, expression(tape, right, tape.pick(kinds))))
+    equals = tape.pick(["=", "IS NOT DISTINCT FROM"], [12, 1])
+    return " AND ".join(f"({a.sql} {equals} {b.sql})" for a, b in pairs)
+
+
+def aggregate(parent, scope, over=None):
+    tape = parent.child("aggregate")
+    name = tape.pick(
+        ["count(*)", "count", "sum", "min", "max", "string_agg"], [3, 4, 5, 2, 2, 0 if over else 1]
+    )
+    if name == "count(*)":
+        call, kind = name, "int"
+    elif name == "string_agg":
+        text = column(tape, scope, ["text"]).sql
+        return Value(f"substr(string_agg({text}, ',' ORDER BY {text} || ''), 1, 200)", "text")
+    else:
+        value = expression(tape, scope, tape.pick(NUMBERS, [4, 1, 1]) if name == "sum" else None)
+        name = {"min": "bool_and", "max": "bool_or"}.get(name, name) if value.kind == "bool" else name
+        distinct = "DISTINCT " if name in ("count", "sum") and not over and tape.chance(0.35) else ""
+        call, kind = f"{name}({distinct}{value.sql})", "int" if name == "count" else value.kind
+    if not over and tape.chance(0.12):
+        call += f" FILTER (WHERE {predicate(tape, scope)})"
+    call += f" OVER ({over})" if over else ""
+    # The engines widen a sum of integers differently.
+    return Value(f"CAST({call} AS BIGINT)" if name == "sum" and kind == "int" else call, kind)
+
+
+def ordering(tape, terms):
+    directions = ["", " DESC", " NULLS FIRST", " DESC NULLS LAST"]
+    return ", ".join(term + tape.pick(directions, [4, 2, 1, 1]) for term in terms)
+
+
+def window(parent, scope, outputs, by_position):
+    """With `by_position`, it may tell peers apart, and then only rows with equal `outputs` are peers."""
+    tape = parent.child("window")
+    keys = dict.fromkeys(column(tape, scope).sql for _ in range(tape.pick([1, 0, 2], [4, 1, 2])))
+    partition = f"PARTITION BY {', '.join(keys)} " if keys else ""
+    if by_position and tape.chance(0.5):
+        terms = dict.fromkeys([column(tape, scope).sql, *(value.sql for value in outputs)])
+        over, value = f"{partition}ORDER BY {ordering(tape, terms)}", column(tape, outputs)
+        form = tape.pick(["row_number()", "ntile(3)", "lag({})", "lead({}, 2)", "first_value({})", "frame"])
+        if form == "frame":
+            return aggregate(tape, outputs, f"{over} ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING")
+        if "{}" in form:
+            return Value(f"{form.format(value.sql)} OVER ({over})", value.kind)
+        return Value(f"{form} OVER ({over})", "int")
+    over = f"{partition}ORDER BY {ordering(tape, [column(tape, scope).sql])}"
+    form = tape.pick(["rank()", "dense_rank()", "running", "whole"], [2, 1, 2, 3])
+    if form in ("running", "whole"):
+        return aggregate(tape, scope, over if form == "running" else partition or " ")
+    return Value(f"{form} OVER ({over})", "int")

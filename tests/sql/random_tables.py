@@ -1,0 +1,113 @@
+"""Small tables with random layouts, whose few distinct values make rows meet in joins and groups."""
+
+from dataclasses import dataclass
+
+# Column names and kinds. The integer columns k and j, and the decimal m, vary in type between tables.
+COLUMNS = {
+    "k": "int", "j": "int", "v": "int", "id": "int", "s": "text", "d": "date", "m": "decimal", "f": "float",
+    "b": "bool", "t": "timestamp",
+}  # fmt: skip
+WORDS = [
+    "a",
+    "b",
+    "",
+    "ab",
+    "a b",
+    "B",
+    "é",
+    "a longer word than twelve bytes",
+    "a longer word than that",
+    "z%",
+]
+VALUES = {
+    "int": [str(n) for n in (*range(24), -1, -7, 1000)],
+    "text": [f"'{word}'" for word in (*WORDS, *(f"w{n}" for n in range(8)))],
+    "date": [f"DATE '2026-0{month}-{day:02}'" for month in (1, 2, 3) for day in (1, 2, 9, 17, 28)],
+    "decimal": [f"{n / 2:.2f}" for n in (*range(14), -3)],
+    # Quarters, whose sums are exact in any order.
+    "float": [f"CAST({n / 4} AS DOUBLE PRECISION)" for n in (*range(14), -2)],
+    "bool": ["true", "false"],
+    "timestamp": [
+        f"TIMESTAMP '2026-01-{day:02} {hour:02}:00:00'" for day in (1, 2, 9) for hour in (0, 7, 23)
+    ],
+}
+KEYS = [["k"]] * 6 + [["s"], ["s"], ["id"], ["d"], ["m"], ["f"], ["t"], ["k", "j"], ["k", "j"], ["s", "k"]]
+INTEGERS = ["INTEGER", "BIGINT", "BIGINT", "SMALLINT"]
+# More rows than one batch holds.
+LARGE = 9000
+
+
+@dataclass
+class Table:
+    name: str
+    types: dict
+    key: list
+    options: str
+    # Each commit's rows, as SQL.
+    commits: list
+
+    @property
+    def rows(self):
+        return sum(map(len, self.commits))
+
+    def create(self, with_layout):
+        columns = ", ".join(f"{name} {self.types[name]}" for name in COLUMNS)
+        return f"CREATE TABLE {self.name} ({columns})" + (f" WITH ({self.options})" if with_layout else "")
+
+    def inserts(self):
+        return [f"INSERT INTO {self.name} VALUES {', '.join(rows)}" for rows in self.commits if rows]
+
+
+def tables(rng, prefix):
+    """Three tables that are co-located, two more that may be, one replicated, and one by itself."""
+    first, second, third = (_group(rng, f"{prefix}g{number}") for number in range(3))
+    groups = [first, first, first, second, rng.choice([second, _group(rng, f"{prefix}g3")]), None, third]
+    return [_table(rng, f"{prefix}t{number}", group) for number, group in enumerate(groups)]
+
+
+def _types(rng):
+    return {
+        "k": rng.choice(INTEGERS), "j": rng.choice(INTEGERS), "v": "INTEGER", "id": "BIGINT",
+        "s": rng.choice(["VARCHAR", "TEXT"]), "d": "DATE", "m": rng.choice(["DECIMAL(9, 2)", "DECIMAL(14, 3)"]),
+        "f": "DOUBLE PRECISION", "b": "BOOLEAN", "t": "TIMESTAMP",
+    }  # fmt: skip
+
+
+def _group(rng, name):
+    key, types = rng.choice(KEYS), _types(rng)
+    buckets, replicas = rng.choice([1, 2, 3, 7, 7, 16, 16, 64, 64, 8192]), rng.choice([1, 2, 3, 3])
+    options = f"buckets = {buckets}, replicas = {replicas}, colocate_with = '{name}'"
+    return {column: types[column] for column in key}, options
+
+
+def _table(rng, name, group):
+    types = _types(rng)
+    if group:
+        key_types, options = group
+        # The same place in a group's key may be a different column in each table.
+        names = {"k": "j", "j": "k"} if rng.random() < 0.2 else {}
+        key = [names.get(column, column) for column in key_types]
+        types |= dict(zip(key, key_types.values()))
+        options = f"bucket_by = '{', '.join(key)}', {options}"
+    else:
+        key, options = [], "replicated = true"
+    if rng.random() < 0.6:
+        options += f", sort_by = '{rng.choice(['d', 'v', 's', 't', 'k', 'm'])}'"
+    rows = _rows(rng, rng.choices([0, 1, 6, 30, 120, LARGE], [1, 1, 3, 7, 7, 0.5])[0])
+    cuts = sorted(rng.randint(0, len(rows)) for _ in range(rng.randint(0, 2)))
+    return Table(name, types, key, options, [rows[a:b] for a, b in zip([0, *cuts], [*cuts, len(rows)])])
+
+
+def _rows(rng, count):
+    def column(name):
+        if name == "id":
+            return [str(number) for number in range(count)]
+        values = VALUES[COLUMNS[name]]
+        values = rng.sample(values, rng.randint(len(values) // 2, len(values)))
+        nulls, hot = rng.choice([0, 0.1, 0.1, 0.3]), rng.choice([0, 0, 0.4])
+        return [
+            "NULL" if rng.random() < nulls else values[0] if rng.random() < hot else rng.choice(values)
+            for _ in range(count)
+        ]
+
+    return [f"({', '.join(row)})" for row in zip(*map(column, COLUMNS))]
