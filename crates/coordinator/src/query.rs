@@ -131,6 +131,12 @@ impl Coordinator {
         .await
     }
 
+    pub async fn describe_plan(&self, json: &str) -> Result<Description> {
+        let (source, options) = (Source::Plan(json.to_owned()), Settings::default().planner);
+        let planned = self.with_fresh_names(|snapshot| self.plans.get(&source, &options, snapshot)).await?;
+        Ok(Description { parameters: Vec::new(), schema: planned.schema.clone() })
+    }
+
     /// Tries the tables as last seen, and before it reports an error, as they are: another coordinator
     /// may have just made the one that the statement names.
     async fn with_fresh_names<T, F>(&self, plan: impl Fn(Arc<Snapshot>) -> F) -> Result<T>

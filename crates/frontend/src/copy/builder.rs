@@ -1,0 +1,79 @@
+//! Builds a table's column from values in text.
+
+use arrow::array::*;
+use arrow::datatypes::*;
+use berth_plan::{ColumnType, Result};
+
+use crate::values::text;
+
+pub trait TextColumn: Send {
+    fn push(&mut self, value: Option<&str>) -> Result<()>;
+    fn finish(&mut self) -> ArrayRef;
+}
+
+pub fn text_column(kind: ColumnType) -> Box<dyn TextColumn> {
+    match kind {
+        ColumnType::Boolean => Box::new(BooleanBuilder::new()),
+        ColumnType::Text => Box::new(StringViewBuilder::new()),
+        ColumnType::SmallInt => parsed::<Int16Type>(kind, |value| text::integer("smallint", value)),
+        ColumnType::Integer => parsed::<Int32Type>(kind, |value| text::integer("integer", value)),
+        ColumnType::BigInt => parsed::<Int64Type>(kind, |value| text::integer("bigint", value)),
+        ColumnType::Real => parsed::<Float32Type>(kind, |value| text::float("real", value)),
+        ColumnType::Double => parsed::<Float64Type>(kind, |value| text::float("double precision", value)),
+        ColumnType::Decimal { precision, scale } => {
+            parsed::<Decimal128Type>(kind, move |value| text::decimal(value, precision, scale))
+        }
+        ColumnType::Date => parsed::<Date32Type>(kind, text::date),
+        ColumnType::Timestamp => {
+            parsed::<TimestampMicrosecondType>(kind, |value| text::timestamp(value, false))
+        }
+        ColumnType::TimestampTz => {
+            parsed::<TimestampMicrosecondType>(kind, |value| text::timestamp(value, true))
+        }
+    }
+}
+
+struct Parsed<T: ArrowPrimitiveType, F> {
+    values: PrimitiveBuilder<T>,
+    parse: F,
+}
+
+fn parsed<T: ArrowPrimitiveType>(
+    kind: ColumnType,
+    parse: impl Fn(&str) -> Result<T::Native> + Send + 'static,
+) -> Box<dyn TextColumn> {
+    Box::new(Parsed { values: PrimitiveBuilder::<T>::new().with_data_type(kind.arrow()), parse })
+}
+
+impl<T: ArrowPrimitiveType, F: Fn(&str) -> Result<T::Native> + Send> TextColumn for Parsed<T, F> {
+    fn push(&mut self, value: Option<&str>) -> Result<()> {
+        self.values.append_option(value.map(&self.parse).transpose()?);
+        Ok(())
+    }
+
+    fn finish(&mut self) -> ArrayRef {
+        ArrayBuilder::finish(&mut self.values)
+    }
+}
+
+impl TextColumn for BooleanBuilder {
+    fn push(&mut self, value: Option<&str>) -> Result<()> {
+        self.append_option(value.map(text::boolean).transpose()?);
+        Ok(())
+    }
+
+    fn finish(&mut self) -> ArrayRef {
+        ArrayBuilder::finish(self)
+    }
+}
+
+impl TextColumn for StringViewBuilder {
+    fn push(&mut self, value: Option<&str>) -> Result<()> {
+        self.append_option(value);
+        Ok(())
+    }
+
+    fn finish(&mut self) -> ArrayRef {
+        ArrayBuilder::finish(self)
+    }
+}

@@ -1,0 +1,105 @@
+//! Arrow columns to a table's column types, where that keeps their meaning.
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::compute::kernels::cmp::distinct;
+use arrow::compute::{CastOptions, cast, cast_with_options};
+use arrow::datatypes::{DataType, Float32Type, Float64Type, TimeUnit};
+use arrow::error::ArrowError;
+use arrow::util::display::array_value_to_string;
+use berth_plan::{Code, Column, ColumnType, Error};
+
+use super::builder::text_column;
+use super::null_refused;
+use crate::values::{pg_type, sql_name, text};
+
+/// Why a column does not fit, and the first row that does not.
+#[derive(Debug)]
+pub struct Misfit {
+    pub row: usize,
+    pub error: Error,
+}
+
+/// Strings are read as COPY reads text. Numbers round to a float or a decimal, but never to an integer.
+pub fn convert(values: &ArrayRef, column: &Column) -> Result<ArrayRef, Misfit> {
+    let converted = to_type(values, column.kind)?;
+    match converted
+        .nulls()
+        .filter(|_| !column.nullable)
+        .and_then(|nulls| nulls.iter().position(|valid| !valid))
+    {
+        Some(row) => Err(Misfit { row, error: null_refused() }),
+        None => Ok(converted),
+    }
+}
+
+fn whole_column(error: ArrowError) -> Misfit {
+    Misfit { row: 0, error: Code::InvalidData.error(error.to_string()) }
+}
+
+fn to_type(values: &ArrayRef, kind: ColumnType) -> Result<ArrayRef, Misfit> {
+    use DataType::*;
+    let to = kind.arrow();
+    let strictly = |to: &DataType| {
+        cast_with_options(values, to, &CastOptions { safe: false, ..CastOptions::default() })
+            .map_err(whole_column)
+    };
+    match (values.data_type(), &to) {
+        (Null, _) => strictly(&to),
+        (Dictionary(_, plain), _) if plain.is_string() => to_type(&strictly(&Utf8View)?, kind),
+        (Dictionary(_, plain), _) => to_type(&strictly(plain)?, kind),
+        (Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView, Utf8View) => strictly(&to),
+        (Utf8 | LargeUtf8 | Utf8View, _) => {
+            let mut column = text_column(kind);
+            for (row, value) in strictly(&Utf8View)?.as_string_view().iter().enumerate() {
+                column.push(value).map_err(|error| Misfit { row, error })?;
+            }
+            Ok(column.finish())
+        }
+        // Sessions are in UTC, so an instant keeps its number whichever side has a zone.
+        (Timestamp(unit, Some(_)), _) => to_type(&relabel(values, Timestamp(*unit, None))?, kind),
+        (Timestamp(..) | Date32 | Date64, Timestamp(..)) => {
+            relabel(&checked(values, &Timestamp(TimeUnit::Microsecond, None), false)?, to)
+        }
+        (Timestamp(..) | Date64, Date32) => checked(values, &to, true),
+        (Decimal128(..), Decimal128(precision, _)) => {
+            // Nothing has checked that the sender's values keep to the precision it declared.
+            let converted = checked(values, &to, false)?;
+            let decimals = converted.as_primitive::<arrow::datatypes::Decimal128Type>();
+            decimals.validate_decimal_precision(*precision).map_err(whole_column)?;
+            Ok(converted)
+        }
+        (from, _) if *from == to => Ok(values.clone()),
+        (from, _) if from.is_numeric() && to.is_numeric() => {
+            checked(values, &to, to.is_integer() && !from.is_integer())
+        }
+        (from, _) => {
+            let message =
+                format!("values of type {from} cannot go into a column of type {}", sql_name(&pg_type(&to)));
+            Err(Misfit { row: 0, error: Code::InvalidData.error(message) })
+        }
+    }
+}
+
+fn relabel(values: &ArrayRef, to: DataType) -> Result<ArrayRef, Misfit> {
+    cast(values, &DataType::Int64).and_then(|numbers| cast(&numbers, &to)).map_err(whole_column)
+}
+
+/// Casts, and finds the first value that overflowed or, if it must be `exact`, changed.
+fn checked(values: &ArrayRef, to: &DataType, exact: bool) -> Result<ArrayRef, Misfit> {
+    let converted = cast(values, to).map_err(whole_column)?;
+    let lost: BooleanArray = if exact {
+        cast(&converted, values.data_type()).and_then(|back| distinct(values, &back)).map_err(whole_column)?
+    } else if let (Some(from), Some(to)) =
+        (values.as_primitive_opt::<Float64Type>(), converted.as_primitive_opt::<Float32Type>())
+    {
+        BooleanArray::from_binary(from, to, |from, to| from.is_finite() && !to.is_finite())
+    } else if converted.null_count() > values.null_count() {
+        (0..values.len()).map(|row| Some(values.is_valid(row) && converted.is_null(row))).collect()
+    } else {
+        return Ok(converted);
+    };
+    let Some(row) = lost.iter().position(|lost| lost == Some(true)) else { return Ok(converted) };
+    let value = text::excerpt(&array_value_to_string(values, row).unwrap_or_default());
+    let message = format!("value {value} does not fit a column of type {}", sql_name(&pg_type(to)));
+    Err(Misfit { row, error: Code::OutOfRange.error(message) })
+}

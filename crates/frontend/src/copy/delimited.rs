@@ -1,0 +1,221 @@
+//! PostgreSQL's CSV and text formats. CSV libraries do not tell `""` from an empty field, which is NULL.
+
+use arrow::array::RecordBatch;
+use berth_plan::{Error, Result};
+
+use super::builder::{TextColumn, text_column};
+use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Dialect, Header, Quoting, Target, malformed, null_refused};
+use crate::values::text;
+
+const MOST_RECORD_BYTES: usize = 64 << 20;
+
+pub struct Delimited {
+    target: Target,
+    dialect: Dialect,
+    input: Vec<u8>,
+    /// Where the next record starts in `input`, and the line that this is.
+    start: usize,
+    line: u64,
+    /// How far the search for that record's end has come, so that a long one is searched only once.
+    searched: usize,
+    in_quotes: bool,
+    ended: bool,
+    saw_end_marker: bool,
+    columns: Vec<Box<dyn TextColumn>>,
+    batch_rows: usize,
+    batch_bytes: usize,
+    unescaped: Vec<u8>,
+}
+
+impl Decoder for Delimited {
+    fn push(&mut self, bytes: &[u8]) {
+        self.input.drain(..self.start);
+        self.searched -= self.start;
+        self.start = 0;
+        self.input.extend_from_slice(bytes);
+    }
+
+    fn end(&mut self) {
+        self.ended = true;
+    }
+
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        while self.batch_rows < BATCH_ROWS && self.batch_bytes < BATCH_BYTES {
+            let Some(end) = self.record_end()? else {
+                if self.ended && self.batch_rows > 0 {
+                    break;
+                }
+                return Ok(None);
+            };
+            let input = std::mem::take(&mut self.input);
+            let record = &input[self.start..end];
+            self.read(record)?;
+            self.line += record.iter().filter(|byte| **byte == b'\n').count() as u64;
+            (self.input, self.start, self.searched) = (input, end, end);
+        }
+        (self.batch_rows, self.batch_bytes) = (0, 0);
+        self.target.batch(self.columns.iter_mut().map(|column| column.finish()).collect()).map(Some)
+    }
+}
+
+impl Delimited {
+    pub fn new(target: Target, dialect: Dialect) -> Delimited {
+        Delimited {
+            columns: target.columns().map(|column| text_column(column.kind)).collect(),
+            target,
+            dialect,
+            input: Vec::new(),
+            start: 0,
+            line: 1,
+            searched: 0,
+            in_quotes: false,
+            ended: false,
+            saw_end_marker: false,
+            batch_rows: 0,
+            batch_bytes: 0,
+            unescaped: Vec::new(),
+        }
+    }
+
+    fn error(&self, error: Error) -> Error {
+        self.target.error_at(format_args!("line {}", self.line), error)
+    }
+
+    /// Just past the next whole record.
+    fn record_end(&mut self) -> Result<Option<usize>> {
+        while let Some(&byte) = self.input.get(self.searched) {
+            let escapes = match self.dialect.quoting {
+                Some(Quoting { quote, escape }) => self.in_quotes && byte == escape && escape != quote,
+                None => byte == b'\\',
+            };
+            if escapes && self.searched + 1 == self.input.len() {
+                break;
+            }
+            self.searched += 1 + usize::from(escapes);
+            if self.dialect.quoting.is_some_and(|quoting| byte == quoting.quote) {
+                self.in_quotes = !self.in_quotes;
+            } else if byte == b'\n' && !self.in_quotes {
+                return Ok(Some(self.searched));
+            }
+        }
+        if self.searched - self.start > MOST_RECORD_BYTES {
+            return Err(self.error(malformed("the row is longer than 64 MiB: is a quote not closed?")));
+        }
+        if self.ended && (self.in_quotes || self.searched < self.input.len()) {
+            return Err(self.error(malformed("the input ends inside quotes or an escape: it was cut short")));
+        }
+        Ok((self.ended && self.start < self.input.len()).then_some(self.input.len()))
+    }
+
+    fn read(&mut self, record: &[u8]) -> Result<()> {
+        let record = without_line_end(record, self.dialect.quoting.is_none());
+        if self.saw_end_marker {
+            return Err(self.error(malformed("there is data after the end marker \\.")));
+        }
+        if record == b"\\." {
+            self.saw_end_marker = true;
+            return Ok(());
+        }
+        let header = std::mem::replace(&mut self.dialect.header, Header::Absent);
+        if header == Header::Skipped {
+            return Ok(());
+        }
+        let mut rest = Some(record);
+        for (column, values) in self.target.columns().zip(&mut self.columns) {
+            let pushed = field(&self.dialect, &mut rest, &mut self.unescaped).and_then(|value| match value {
+                _ if header == Header::Checked && value == Some(&column.name) => Ok(()),
+                _ if header == Header::Checked => Err(malformed(format!(
+                    "the header says \"{}\"",
+                    text::excerpt(value.unwrap_or_default())
+                ))),
+                None if !column.nullable => Err(null_refused()),
+                value => values.push(value),
+            });
+            let line = self.line;
+            pushed.map_err(|error| {
+                self.target.error_at(format_args!("line {line}, column {}", column.name), error)
+            })?;
+        }
+        if rest.is_some() {
+            return Err(self.error(malformed(format!("there are more than {} fields", self.columns.len()))));
+        }
+        if header == Header::Absent {
+            self.batch_rows += 1;
+            self.batch_bytes += record.len() + 16 * self.target.table.columns.len();
+        }
+        Ok(())
+    }
+}
+
+fn without_line_end(record: &[u8], backslash_escapes: bool) -> &[u8] {
+    let unescaped =
+        |line: &&[u8]| !backslash_escapes || line.iter().rev().take_while(|b| **b == b'\\').count() % 2 == 0;
+    let line = record.strip_suffix(b"\n").filter(unescaped).unwrap_or(record);
+    line.strip_suffix(b"\r").filter(unescaped).unwrap_or(line)
+}
+
+/// Takes the next field from `rest`, which is None after the last one.
+fn field<'a: 'b, 'b>(
+    dialect: &Dialect,
+    rest: &mut Option<&'a [u8]>,
+    unescaped: &'b mut Vec<u8>,
+) -> Result<Option<&'b str>> {
+    let bytes = rest.ok_or_else(|| malformed("the field is missing"))?;
+    let special = dialect.quoting.map_or(b'\\', |quoting| quoting.quote);
+    let plain =
+        bytes.iter().position(|byte| *byte == dialect.delimiter || *byte == special).unwrap_or(bytes.len());
+    let (len, value) = if bytes.get(plain) == Some(&special) {
+        unescaped.clear();
+        let len = match dialect.quoting {
+            Some(quoting) => unquote(bytes, dialect.delimiter, quoting, unescaped),
+            None => unescape(bytes, dialect.delimiter, unescaped),
+        };
+        (len, &unescaped[..])
+    } else {
+        (plain, &bytes[..plain])
+    };
+    *rest = bytes.get(len + 1..);
+    if bytes[..len] == *dialect.null.as_bytes() { Ok(None) } else { text::utf8(value).map(Some) }
+}
+
+/// Returns the length of the field as written.
+fn unquote(bytes: &[u8], delimiter: u8, Quoting { quote, escape }: Quoting, out: &mut Vec<u8>) -> usize {
+    let (mut at, mut in_quotes) = (0, false);
+    loop {
+        match bytes[at..] {
+            [] => return at,
+            [byte, ..] if byte == delimiter && !in_quotes => return at,
+            [byte, next, ..] if in_quotes && byte == escape && (next == quote || next == escape) => {
+                out.push(next);
+                at += 1;
+            }
+            [byte, ..] if byte == quote => in_quotes = !in_quotes,
+            [byte, ..] => out.push(byte),
+        }
+        at += 1;
+    }
+}
+
+/// Returns the length of the field as written.
+fn unescape(bytes: &[u8], delimiter: u8, out: &mut Vec<u8>) -> usize {
+    let number = |from: usize, radix: u32, most: usize| {
+        let digits = bytes[from..].iter().take(most).map_while(|byte| char::from(*byte).to_digit(radix));
+        digits.fold((0u8, from), |(sum, end), digit| ((u32::from(sum) * radix + digit) as u8, end + 1))
+    };
+    let mut at = 0;
+    loop {
+        let (byte, end) = match bytes[at..] {
+            [] => return at,
+            [byte, ..] if byte == delimiter => return at,
+            [b'\\', b'0'..=b'7', ..] => number(at + 1, 8, 3),
+            [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => number(at + 2, 16, 2),
+            [b'\\', letter, ..] => {
+                let control = super::output::ESCAPES.iter().find(|(_, written)| *written == letter);
+                (control.map_or(letter, |(byte, _)| *byte), at + 2)
+            }
+            [byte, ..] => (byte, at + 1),
+        };
+        out.push(byte);
+        at = end;
+    }
+}

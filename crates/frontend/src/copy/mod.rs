@@ -1,0 +1,135 @@
+//! The formats of COPY. Decoding is strict: whatever is cut short or mistyped is an error that says where.
+
+mod builder;
+mod convert;
+mod delimited;
+mod ipc;
+mod output;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, new_null_array};
+use berth_plan::{Code, Column, Error, Result, Table};
+
+pub use convert::convert;
+pub use output::Output;
+
+/// A decoded batch ends at whichever comes first.
+const BATCH_ROWS: usize = 65_536;
+const BATCH_BYTES: usize = 8 << 20;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Format {
+    Delimited(Dialect),
+    /// An Arrow IPC stream.
+    Arrow,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Dialect {
+    pub delimiter: u8,
+    pub null: String,
+    pub header: Header,
+    /// CSV has quotes, and the text format has backslashes instead.
+    pub quoting: Option<Quoting>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Quoting {
+    pub quote: u8,
+    pub escape: u8,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Header {
+    Absent,
+    Skipped,
+    Checked,
+}
+
+impl Dialect {
+    pub fn text() -> Dialect {
+        Dialect { delimiter: b'\t', null: "\\N".to_owned(), header: Header::Absent, quoting: None }
+    }
+
+    pub fn csv() -> Dialect {
+        let quoting = Some(Quoting { quote: b'"', escape: b'"' });
+        Dialect { delimiter: b',', null: String::new(), header: Header::Absent, quoting }
+    }
+}
+
+/// The columns of a table that the input gives, in its order. The others become NULL.
+pub struct Target {
+    pub table: Arc<Table>,
+    given: Vec<usize>,
+}
+
+impl Target {
+    pub fn new(table: Arc<Table>, names: &[String]) -> Result<Target> {
+        let mut given = Vec::new();
+        for name in names {
+            let unknown =
+                || Code::UndefinedColumn.error(format!("table {} has no column {name}", table.name));
+            let index = table.columns.iter().position(|column| column.name == *name).ok_or_else(unknown)?;
+            if given.contains(&index) {
+                return Err(Code::InvalidStatement.error(format!("column {name} is named twice")));
+            }
+            given.push(index);
+        }
+        if names.is_empty() {
+            given.extend(0..table.columns.len());
+        }
+        let left_out = |(index, column): &(usize, &Column)| !column.nullable && !given.contains(index);
+        if let Some((_, column)) = table.columns.iter().enumerate().find(left_out) {
+            return Err(
+                Code::NotNullViolation.error(format!("column {} is NOT NULL: give it too", column.name))
+            );
+        }
+        Ok(Target { table, given })
+    }
+
+    pub fn columns(&self) -> impl ExactSizeIterator<Item = &Column> {
+        self.given.iter().map(|index| &self.table.columns[*index])
+    }
+
+    fn batch(&self, given: Vec<ArrayRef>) -> Result<RecordBatch> {
+        let column = |(index, column): (usize, &Column)| match self.given.iter().position(|at| *at == index) {
+            Some(position) => given[position].clone(),
+            None => new_null_array(&column.kind.arrow(), given[0].len()),
+        };
+        let columns = self.table.columns.iter().enumerate().map(column).collect();
+        RecordBatch::try_new(self.table.schema(), columns).map_err(Error::internal)
+    }
+
+    fn error_at(&self, place: std::fmt::Arguments, error: Error) -> Error {
+        error.code.error(format!("COPY {}, {place}: {}", self.table.name, error.message))
+    }
+}
+
+/// Turns bytes into batches with the table's schema. It blocks, so it runs off the I/O threads.
+pub trait Decoder: Send {
+    /// Takes the next bytes, which may be cut anywhere.
+    fn push(&mut self, bytes: &[u8]);
+    /// There are no more bytes.
+    fn end(&mut self);
+    /// None if it needs more bytes or, after `end`, if the input was whole.
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>>;
+}
+
+pub fn decoder(target: Target, format: &Format) -> Box<dyn Decoder> {
+    match format {
+        Format::Delimited(dialect) => Box::new(delimited::Delimited::new(target, dialect.clone())),
+        Format::Arrow => Box::new(ipc::Ipc::new(target)),
+    }
+}
+
+fn malformed(message: impl Into<String>) -> Error {
+    Code::BadCopyFormat.error(message)
+}
+
+fn null_refused() -> Error {
+    Code::NotNullViolation.error("the value is NULL, and the column is NOT NULL")
+}
+
+#[cfg(test)]
+mod tests;

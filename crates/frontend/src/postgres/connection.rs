@@ -1,0 +1,253 @@
+//! A session's loop over its client's messages, and the simple query protocol.
+
+use std::time::Duration;
+
+use berth_plan::{Code, Error, Result};
+use datafusion::scalar::ScalarValue;
+use pgwire::messages::PgWireFrontendMessage as Received;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::ParameterStatus;
+use tokio::time::timeout;
+
+use super::cancel::Registration;
+use super::extended::Portals;
+use super::prepared::PreparedStatements;
+use super::results::{Formats, row_tag};
+use super::wire::Wire;
+use crate::interrupt::Interrupt;
+use crate::rows::Rows;
+use crate::session::{Block, Outcome, Session};
+use crate::sql::{self, Control, Statement, skim};
+
+/// How long a client may take none of the rows that wait for it.
+const LONGEST_STALL: Duration = Duration::from_secs(60);
+
+pub struct Connection {
+    pub wire: Wire,
+    pub session: Session,
+    registration: Registration,
+    pub statements: PreparedStatements,
+    pub portals: Portals,
+    /// The last statement's tag waits here, in case a commit follows that fails: some drivers take the tag
+    /// for the confirmation.
+    pub unconfirmed: Option<String>,
+    /// After an error in the extended protocol, messages are dropped until Sync.
+    skipping: bool,
+    /// The values of the reported settings, as the client knows them.
+    reported: Vec<String>,
+}
+
+/// A statement that has begun.
+pub enum Started {
+    Rows(Rows),
+    Done(String),
+}
+
+impl Connection {
+    pub fn new(wire: Wire, session: Session, registration: Registration) -> Connection {
+        let (statements, portals) = Default::default();
+        Connection {
+            wire,
+            session,
+            registration,
+            statements,
+            portals,
+            unconfirmed: None,
+            skipping: false,
+            reported: Vec::new(),
+        }
+    }
+
+    pub async fn serve(mut self) {
+        let mut result = self.ready().await;
+        while !self.wire.broken {
+            result = match self.receive().await {
+                Ok(Received::Terminate(_)) => return,
+                // Boxed, so that an idle connection does not hold a running statement's memory.
+                Ok(message) => Box::pin(self.handle(message)).await,
+                Err(error) => Err(error),
+            };
+        }
+        let Connection { mut wire, session, portals, .. } = self;
+        drop((session, portals));
+        if let Err(error) = result {
+            wire.send_error(&error);
+            let _ = wire.flush(Duration::from_secs(1)).await;
+        }
+    }
+
+    async fn receive(&mut self) -> Result<Received> {
+        if self.session.holds_resources() || self.portals.any_running() {
+            self.receive_in_time().await
+        } else {
+            self.wire.receive().await
+        }
+    }
+
+    pub async fn receive_in_time(&mut self) -> Result<Received> {
+        timeout(self.session.settings.idle_timeout(), self.wire.receive()).await.unwrap_or_else(|_| {
+            let message = "terminating connection due to idle-in-transaction timeout: nothing was committed";
+            Err(self.wire.fatal(Code::IdleInTransaction, message))
+        })
+    }
+
+    /// Fails only if the connection is broken.
+    async fn handle(&mut self, message: Received) -> Result<()> {
+        let ends_request = matches!(message, Received::Query(_) | Received::Sync(_));
+        if !matches!(message, Received::Sync(_)) {
+            if self.skipping {
+                return Ok(());
+            }
+            self.confirm();
+        }
+        let result = match message {
+            Received::Query(query) => self.simple_query(&query.query).await,
+            Received::Sync(_) => self.sync().await,
+            Received::Parse(parse) => self.parse(parse).await,
+            Received::Bind(bind) => self.bind(bind).await,
+            Received::Describe(describe) => self.describe(describe).await,
+            Received::Execute(execute) => self.execute(execute).await,
+            Received::Close(close) => self.close(close),
+            Received::Flush(_) => self.flush().await,
+            // The rest of a COPY that has failed.
+            Received::CopyData(_) | Received::CopyDone(_) | Received::CopyFail(_) => Ok(()),
+            _ => Err(self.wire.fatal(Code::ProtocolViolation, "unexpected message")),
+        };
+        if let Err(error) = &result {
+            if self.wire.broken {
+                return result;
+            }
+            self.report(error);
+            self.skipping = true;
+        }
+        if ends_request {
+            self.ready().await
+        } else if self.skipping || self.wire.is_full() {
+            self.flush().await
+        } else {
+            Ok(())
+        }
+    }
+
+    async fn simple_query(&mut self, text: &str) -> Result<()> {
+        self.statements.remove("");
+        self.portals.remove("");
+        let mut empty = true;
+        for text in skim::statements(text) {
+            empty = false;
+            self.confirm();
+            let interrupt = self.interrupt();
+            let statement = sql::parse_off_thread(text).await?;
+            self.unconfirmed = Some(match self.start(&statement, &[], &interrupt).await? {
+                Started::Done(tag) => tag,
+                Started::Rows(mut rows) => {
+                    let formats = Formats::default();
+                    self.send_columns(&rows.schema, &formats)?;
+                    row_tag(&statement, self.send_rows(&mut rows, &formats, u64::MAX, &interrupt).await?)
+                }
+            });
+            if self.wire.is_full() {
+                interrupt.guard(self.flush()).await?;
+            }
+        }
+        if empty {
+            self.wire.send(EmptyQueryResponse::new());
+        }
+        self.sync().await
+    }
+
+    /// From here on, a cancel request means this statement.
+    pub fn interrupt(&self) -> Interrupt {
+        self.resume(self.session.interrupt())
+    }
+
+    pub fn resume(&self, interrupt: Interrupt) -> Interrupt {
+        self.registration.now_running(&interrupt.cancel);
+        interrupt
+    }
+
+    pub async fn start(
+        &mut self,
+        statement: &Statement,
+        parameters: &[ScalarValue],
+        interrupt: &Interrupt,
+    ) -> Result<Started> {
+        let run = interrupt.guard(Box::pin(self.session.run(statement, parameters, &interrupt.cancel)));
+        let outcome = self.wire.watch(run).await?;
+        self.send_notices();
+        match statement {
+            Statement::Deallocate(Some(name)) => {
+                self.statements.get(name).map(|_| self.statements.remove(name))?
+            }
+            Statement::Deallocate(None) | Statement::DiscardAll => self.statements = Default::default(),
+            Statement::Control(Control::Commit | Control::Rollback) => self.portals.clear(),
+            _ => {}
+        }
+        Ok(Started::Done(match (outcome, statement) {
+            (Outcome::Rows(rows), Statement::CopyTo { format, .. }) => {
+                format!("COPY {}", self.copy_out(rows, format, interrupt).await?)
+            }
+            (Outcome::Rows(rows), _) => return Ok(Started::Rows(rows)),
+            (Outcome::Load(load), _) => {
+                format!("COPY {}", interrupt.guard(Box::pin(self.copy_in(load))).await?)
+            }
+            (Outcome::Commit, _) => self.session.commit().await.map(|()| "COMMIT".to_owned())?,
+            (Outcome::Done { tag, rows: Some(rows) }, _) => format!("{tag} {rows}"),
+            (Outcome::Done { tag, rows: None }, _) => tag.to_owned(),
+        }))
+    }
+
+    async fn sync(&mut self) -> Result<()> {
+        if self.session.block() == Block::Implicit {
+            self.portals.clear();
+        }
+        self.session.sync().await?;
+        self.confirm();
+        Ok(())
+    }
+
+    fn confirm(&mut self) {
+        if let Some(tag) = self.unconfirmed.take() {
+            self.wire.send(CommandComplete::new(tag));
+        }
+    }
+
+    fn report(&mut self, error: &Error) {
+        if error.code == Code::Internal {
+            tracing::error!(user = &*self.session.login.name, %error, "a statement failed");
+        }
+        self.session.fail();
+        self.portals.clear();
+        self.unconfirmed = None;
+        self.send_notices();
+        self.wire.send_error(error);
+    }
+
+    fn send_notices(&mut self) {
+        self.session.notices.drain(..).for_each(|notice| self.wire.send_notice(&notice));
+    }
+
+    async fn ready(&mut self) -> Result<()> {
+        self.skipping = false;
+        for (index, (name, value)) in self.session.settings.reported().enumerate() {
+            match self.reported.get_mut(index) {
+                Some(known) if known == value => continue,
+                Some(known) => value.clone_into(known),
+                None => self.reported.push(value.to_owned()),
+            }
+            self.wire.send(ParameterStatus::new(name.to_owned(), value.replace('\0', "")));
+        }
+        self.wire.send(ReadyForQuery::new(match self.session.block() {
+            Block::Implicit => TransactionStatus::Idle,
+            Block::Explicit => TransactionStatus::Transaction,
+            Block::Failed => TransactionStatus::Error,
+        }));
+        self.flush().await?;
+        self.wire.shrink();
+        Ok(())
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        self.wire.flush(self.session.settings.idle_timeout().min(LONGEST_STALL)).await
+    }
+}

@@ -1,0 +1,226 @@
+//! The extended query protocol: Parse, Bind, Describe, Execute and Close.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use berth_plan::{Code, Error, Result};
+use datafusion::scalar::ScalarValue;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, PortalSuspended,
+    TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
+};
+use pgwire::messages::response::EmptyQueryResponse;
+
+use super::connection::{Connection, Started};
+use super::prepared::Prepared;
+use super::results::{Formats, row_tag};
+use crate::interrupt::Interrupt;
+use crate::rows::Rows;
+use crate::sql::Statement;
+use crate::values::parameter;
+
+const MOST_PORTALS: usize = 1000;
+const MOST_RUNNING_PORTALS: usize = 32;
+const MOST_PARAMETER_BYTES: usize = 256 << 20;
+
+struct Portal {
+    prepared: Arc<Prepared>,
+    formats: Formats,
+    state: State,
+}
+
+enum State {
+    Bound(Vec<ScalarValue>),
+    /// A Describe has started it, and its timeout goes on into the Execute that follows.
+    Described(Rows, Interrupt),
+    Suspended(Rows),
+    Done,
+}
+
+#[derive(Default)]
+pub struct Portals(HashMap<String, Portal>);
+
+impl Portals {
+    pub fn remove(&mut self, name: &str) {
+        self.0.remove(name);
+    }
+
+    pub fn clear(&mut self) {
+        self.0.clear();
+    }
+
+    pub fn any_running(&self) -> bool {
+        self.running() > 0
+    }
+
+    fn running(&self) -> usize {
+        self.0
+            .values()
+            .filter(|portal| matches!(portal.state, State::Described(..) | State::Suspended(_)))
+            .count()
+    }
+
+    fn take(&mut self, name: &str) -> Result<Portal> {
+        self.0
+            .remove(name)
+            .ok_or_else(|| Code::UndefinedCursor.error(format!("portal \"{name}\" does not exist")))
+    }
+
+    fn put(&mut self, name: String, portal: Portal) -> Result<()> {
+        self.0.insert(name, portal);
+        let parameter_bytes = |portal: &Portal| match &portal.state {
+            State::Bound(parameters) => ScalarValue::size_of_vec(parameters),
+            _ => 0,
+        };
+        let too_large = self.0.values().map(parameter_bytes).sum::<usize>() > MOST_PARAMETER_BYTES;
+        if too_large || self.0.len() > MOST_PORTALS || self.running() > MOST_RUNNING_PORTALS {
+            return Err(Code::OutOfMemory.error("this session has too many open portals: close some"));
+        }
+        Ok(())
+    }
+}
+
+impl Connection {
+    pub async fn parse(&mut self, parse: Parse) -> Result<()> {
+        let prepared = Prepared::new(&parse.query, &parse.type_oids).await?;
+        self.check_allowed(&prepared)?;
+        self.statements.insert(parse.name.unwrap_or_default(), prepared)?;
+        self.wire.send(ParseComplete::new());
+        Ok(())
+    }
+
+    pub async fn bind(&mut self, bind: Bind) -> Result<()> {
+        let name = bind.portal_name.unwrap_or_default();
+        if !name.is_empty() && self.portals.0.contains_key(&name) {
+            return Err(Code::DuplicateCursor.error(format!("portal \"{name}\" already exists")));
+        }
+        let prepared = self.statements.get(&bind.statement_name.unwrap_or_default())?;
+        self.check_allowed(&prepared)?;
+        let types = self.interrupt().guard(prepared.parameter_types(&self.session)).await?;
+        if bind.parameters.len() != types.len() {
+            let (given, needed) = (bind.parameters.len(), types.len());
+            return Err(Code::ProtocolViolation
+                .error(format!("the statement needs {needed} parameters, not {given}")));
+        }
+        let formats = Formats(bind.parameter_format_codes);
+        formats.check(types.len())?;
+        let parameters = types.iter().zip(&bind.parameters).enumerate().map(|(index, (pg, bytes))| {
+            let place = |error: Error| error.code.error(format!("parameter ${}: {error}", index + 1));
+            parameter(pg, bytes.as_deref(), formats.is_binary(index)).map_err(place)
+        });
+        let state = State::Bound(parameters.collect::<Result<_>>()?);
+        self.portals
+            .put(name, Portal { prepared, formats: Formats(bind.result_column_format_codes), state })?;
+        self.wire.send(BindComplete::new());
+        Ok(())
+    }
+
+    pub async fn describe(&mut self, describe: Describe) -> Result<()> {
+        let name = describe.name.unwrap_or_default();
+        match describe.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => self.describe_statement(&name).await,
+            TARGET_TYPE_BYTE_PORTAL => self.describe_portal(name).await,
+            _ => Err(Code::ProtocolViolation.error("Describe must name a statement or a portal")),
+        }
+    }
+
+    async fn describe_statement(&mut self, name: &str) -> Result<()> {
+        let prepared = self.statements.get(name)?;
+        self.check_allowed(&prepared)?;
+        let interrupt = self.interrupt();
+        let types = interrupt.guard(prepared.parameter_types(&self.session)).await?;
+        let columns = interrupt.guard(prepared.columns(&self.session)).await?;
+        self.wire.send(ParameterDescription::new(types.iter().map(|pg| pg.oid()).collect()));
+        self.tell_columns(&prepared, columns, &Formats::default())
+    }
+
+    /// An Execute nearly always follows, so a query is started here instead of being planned twice.
+    async fn describe_portal(&mut self, name: String) -> Result<()> {
+        if let Some(schema) = self.session.cursor_schema(&name) {
+            return self.send_columns(&schema, &Formats::default());
+        }
+        let mut portal = self.portals.take(&name)?;
+        let interrupt = self.interrupt();
+        if let (State::Bound(parameters), Some(query @ Statement::Query(_))) =
+            (&portal.state, &portal.prepared.statement)
+            && let Started::Rows(rows) = self.start(query, parameters, &interrupt).await?
+        {
+            portal.state = State::Described(rows, interrupt.clone());
+        }
+        let columns = match &portal.state {
+            State::Described(rows, _) | State::Suspended(rows) => Some(rows.schema.clone()),
+            _ => interrupt.guard(portal.prepared.columns(&self.session)).await?,
+        };
+        self.tell_columns(&portal.prepared, columns, &portal.formats)?;
+        self.portals.put(name, portal)
+    }
+
+    fn tell_columns(
+        &mut self,
+        prepared: &Prepared,
+        columns: Option<SchemaRef>,
+        formats: &Formats,
+    ) -> Result<()> {
+        let Some(schema) = columns else {
+            self.wire.send(NoData::new());
+            return Ok(());
+        };
+        prepared.tell(&schema);
+        self.send_columns(&schema, formats)
+    }
+
+    pub async fn execute(&mut self, execute: Execute) -> Result<()> {
+        let name = execute.name.unwrap_or_default();
+        let Portal { prepared, formats, state } = self.portals.take(&name)?;
+        let Some(statement) = &prepared.statement else {
+            self.wire.send(EmptyQueryResponse::new());
+            return Ok(());
+        };
+        let mut interrupt = self.interrupt();
+        let started = match state {
+            State::Bound(parameters) => self.start(statement, &parameters, &interrupt).await?,
+            State::Described(rows, earlier) => {
+                interrupt = self.resume(earlier);
+                Started::Rows(rows)
+            }
+            State::Suspended(rows) => Started::Rows(rows),
+            State::Done if matches!(statement, Statement::Query(_)) => Started::Done(row_tag(statement, 0)),
+            State::Done => {
+                return Err(Code::InvalidStatement.error(format!("portal \"{name}\" has already run")));
+            }
+        };
+        let mut state = State::Done;
+        match started {
+            Started::Done(tag) => self.unconfirmed = Some(tag),
+            Started::Rows(mut rows) => {
+                prepared.check_as_told(&rows.schema)?;
+                let most = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
+                let sent = self.send_rows(&mut rows, &formats, most, &interrupt).await?;
+                if sent < most {
+                    self.unconfirmed = Some(row_tag(statement, sent));
+                } else {
+                    self.wire.send(PortalSuspended::new());
+                    state = State::Suspended(rows);
+                }
+            }
+        }
+        self.portals.put(name, Portal { prepared, formats, state })
+    }
+
+    pub fn close(&mut self, close: Close) -> Result<()> {
+        let name = close.name.unwrap_or_default();
+        match close.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => self.statements.remove(&name),
+            TARGET_TYPE_BYTE_PORTAL => self.portals.remove(&name),
+            _ => return Err(Code::ProtocolViolation.error("Close must name a statement or a portal")),
+        }
+        self.wire.send(CloseComplete::new());
+        Ok(())
+    }
+
+    fn check_allowed(&self, prepared: &Prepared) -> Result<()> {
+        prepared.statement.as_ref().map_or(Ok(()), |statement| self.session.check_allowed(statement))
+    }
+}

@@ -1,0 +1,147 @@
+//! Prepared statements. One is planned ahead only if the client asks about it or leaves a type open.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+
+use arrow::datatypes::{Schema, SchemaRef};
+use berth_plan::{Code, Result};
+use parking_lot::Mutex;
+use pgwire::api::Type;
+
+use crate::session::Session;
+use crate::sql::skim::{self, Lexeme};
+use crate::sql::{self, Reads, Statement};
+use crate::values::{arrow_type, pg_type, sql_name};
+
+const MOST_BYTES: usize = 128 << 20;
+/// What a statement is taken to cost beyond its text, which also bounds their number.
+const OVERHEAD_BYTES: usize = 8 << 10;
+
+pub struct Prepared {
+    /// None if the text is empty.
+    pub statement: Option<Statement>,
+    /// None where the client left the type to us.
+    declared: Vec<Option<Type>>,
+    types: OnceLock<Vec<Type>>,
+    /// The columns that the client was last told, by which it reads rows that come without a description.
+    told: Mutex<Option<Vec<Type>>>,
+    bytes: usize,
+}
+
+impl Prepared {
+    pub async fn new(text: &str, type_oids: &[u32]) -> Result<Prepared> {
+        let statement = sql::parse_one(text).await?;
+        let query = statement.as_ref().and_then(Statement::query).filter(|query| query.reads != Reads::Plan);
+        let count = query.map_or(0, |query| skim::parameter_count(&query.text)).max(type_oids.len());
+        if count > usize::from(u16::MAX) {
+            return Err(Code::TooComplex.error("a statement may have 65,535 parameters at most"));
+        }
+        let declared = |index: usize| match type_oids.get(index).copied() {
+            None | Some(0 | 705) => Ok(None),
+            Some(oid) => {
+                Type::from_oid(oid).filter(|pg| arrow_type(pg).is_some()).map(Some).ok_or_else(|| {
+                    let name = Type::from_oid(oid).map_or(oid.to_string(), |pg| pg.to_string());
+                    Code::Unsupported.error(format!("a parameter of type {name} is not supported"))
+                })
+            }
+        };
+        let declared = (0..count).map(declared).collect::<Result<_>>()?;
+        let bytes = OVERHEAD_BYTES + text.len() + 64 * count;
+        Ok(Prepared { statement, declared, types: OnceLock::new(), told: Mutex::default(), bytes })
+    }
+
+    /// What nothing in the query decides is text, as in PostgreSQL.
+    pub async fn parameter_types(&self, session: &Session) -> Result<&[Type]> {
+        if let Some(types) = self.types.get() {
+            return Ok(types);
+        }
+        let mut inferred = Vec::new();
+        if let Some(query) =
+            self.statement.as_ref().and_then(Statement::query).filter(|_| self.declared.contains(&None))
+        {
+            inferred =
+                session.describe(&with_casts(&query.text, &self.declared), query.reads).await?.parameters;
+        }
+        let types = self.declared.iter().enumerate().map(|(index, declared)| {
+            let inferred = || inferred.get(index)?.as_ref().map(pg_type);
+            declared.clone().or_else(inferred).unwrap_or(Type::TEXT)
+        });
+        Ok(self.types.get_or_init(|| types.collect()))
+    }
+
+    pub async fn columns(&self, session: &Session) -> Result<Option<SchemaRef>> {
+        let Some(statement) = &self.statement else { return Ok(None) };
+        let types: Vec<_> = self.parameter_types(session).await?.iter().cloned().map(Some).collect();
+        session
+            .columns(statement, &with_casts(statement.query().map_or("", |query| &query.text), &types))
+            .await
+    }
+
+    pub fn tell(&self, schema: &Schema) {
+        *self.told.lock() = Some(pg_types(schema));
+    }
+
+    /// Drivers know this message, and prepare the statement again.
+    pub fn check_as_told(&self, schema: &Schema) -> Result<()> {
+        match &*self.told.lock() {
+            Some(told) if *told != pg_types(schema) => {
+                Err(Code::Unsupported.error("cached plan must not change result type"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn pg_types(schema: &Schema) -> Vec<Type> {
+    schema.fields().iter().map(|field| pg_type(field.data_type())).collect()
+}
+
+/// The planner describes text alone, so the types that are known are written into it.
+fn with_casts(sql: &str, types: &[Option<Type>]) -> String {
+    let (mut out, mut copied) = (String::with_capacity(sql.len()), 0);
+    for (lexeme, place) in skim::lexemes(sql) {
+        if let Lexeme::Parameter(number @ 1..) = lexeme
+            && let Some(Some(pg)) = types.get(number - 1)
+        {
+            out += &format!("{} CAST(${number} AS {}) ", &sql[copied..place.start], sql_name(pg));
+            copied = place.end;
+        }
+    }
+    out + &sql[copied..]
+}
+
+#[derive(Default)]
+pub struct PreparedStatements {
+    by_name: HashMap<String, Arc<Prepared>>,
+    bytes: usize,
+}
+
+impl PreparedStatements {
+    pub fn insert(&mut self, name: String, mut prepared: Prepared) -> Result<()> {
+        if name.is_empty() {
+            self.remove("");
+        }
+        prepared.bytes += name.len();
+        if self.by_name.contains_key(&name) {
+            return Err(
+                Code::DuplicateStatement.error(format!("prepared statement \"{name}\" already exists"))
+            );
+        }
+        if self.bytes + prepared.bytes > MOST_BYTES {
+            return Err(Code::OutOfMemory.error("this session has too many prepared statements: close some"));
+        }
+        self.bytes += prepared.bytes;
+        self.by_name.insert(name, Arc::new(prepared));
+        Ok(())
+    }
+
+    pub fn get(&self, name: &str) -> Result<Arc<Prepared>> {
+        let missing =
+            || Code::UndefinedStatement.error(format!("prepared statement \"{name}\" does not exist"));
+        self.by_name.get(name).cloned().ok_or_else(missing)
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.bytes -= self.by_name.remove(name).map_or(0, |prepared| prepared.bytes);
+    }
+}

@@ -1,0 +1,177 @@
+//! From a new socket to a session: TLS, then SCRAM, then the client's settings.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_plan::{Code, Result};
+use pgwire::api::auth::sasl::scram::ScramServerAuth;
+use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD, SCRAM_SHA_256_PLUS_METHOD};
+use pgwire::messages::startup::{
+    Authentication, BackendKeyData, NegotiateProtocolVersion, PasswordMessageFamily, SecretKey, Startup,
+};
+use pgwire::messages::{PgWireFrontendMessage as Received, SslNegotiationMetaMessage as Negotiation};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+
+use super::connection::Connection;
+use super::wire::{Socket, Wire};
+use crate::session::{Session, Settings};
+use crate::users::{Login, refused};
+use crate::{Frontend, Tls};
+
+const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub struct Security {
+    /// Where there is one, sessions from other machines must use it.
+    tls: Option<TlsAcceptor>,
+    scram: ScramServerAuth,
+}
+
+impl Security {
+    pub fn new(tls: Option<&Tls>) -> Result<Security> {
+        let mut scram = ScramServerAuth::new();
+        if let Some(Err(error)) = tls.map(|tls| scram.configure_certificate(&tls.certificate)) {
+            tracing::info!(%error, "logins cannot be bound to this TLS certificate");
+        }
+        Ok(Security { tls: tls.map(|tls| tls.acceptor(&[b"postgresql"])).transpose()?, scram })
+    }
+}
+
+/// None for a cancel request, and for a client that was turned away.
+pub async fn greet(
+    frontend: Arc<Frontend>,
+    socket: Box<dyn Socket>,
+    on_this_machine: bool,
+) -> Option<Connection> {
+    let greeting = async {
+        let (mut wire, encrypted) = negotiate(&frontend.security, socket).await?;
+        let admitted = match wire.receive().await {
+            Ok(Received::Startup(_)) if frontend.security.tls.is_some() && !encrypted && !on_this_machine => {
+                Err(Code::BadLogin
+                    .error("this coordinator needs TLS: connect with sslmode=require or verify-full"))
+            }
+            Ok(Received::Startup(startup)) => start(&frontend, &mut wire, &startup, encrypted).await,
+            Ok(Received::CancelRequest(request)) => {
+                frontend.cancellers.cancel((request.pid, request.secret_key.as_i32()?));
+                return None;
+            }
+            Ok(_) => return None,
+            Err(error) => Err(error),
+        };
+        match admitted.and_then(|session| Ok((session, frontend.cancellers.register()?))) {
+            Ok((session, registration)) => {
+                wire.send(Authentication::Ok);
+                wire.send(BackendKeyData::new(registration.key.0, SecretKey::I32(registration.key.1)));
+                Some(Connection::new(wire, session, registration))
+            }
+            Err(error) => {
+                wire.broken = true;
+                wire.send_error(&error);
+                let _ = wire.flush(LOGIN_TIMEOUT).await;
+                None
+            }
+        }
+    };
+    timeout(LOGIN_TIMEOUT, greeting).await.ok()?
+}
+
+/// Returns the wire before its first real message, and whether it is encrypted.
+async fn negotiate(security: &Security, socket: Box<dyn Socket>) -> Option<(Wire, bool)> {
+    let (mut wire, mut encrypted) = (Wire::new(socket), false);
+    // At most a request for GSS, a request for TLS, and the first message.
+    for _ in 0..3 {
+        let Received::SslNegotiation(request) = wire.receive().await.ok()? else { return None };
+        let tls = match request {
+            Negotiation::None => {
+                wire.context.awaiting_frontend_ssl = false;
+                return Some((wire, encrypted));
+            }
+            Negotiation::PostgresSsl(_) if !encrypted => security.tls.as_ref(),
+            _ => None,
+        };
+        wire.output.push(if tls.is_some() { b'S' } else { b'N' });
+        wire.flush(LOGIN_TIMEOUT).await.ok()?;
+        if let Some(tls) = tls {
+            (wire, encrypted) = (Wire::new(Box::new(tls.accept(wire.into_socket()?).await.ok()?)), true);
+        }
+    }
+    None
+}
+
+async fn start(
+    frontend: &Arc<Frontend>,
+    wire: &mut Wire,
+    startup: &Startup,
+    encrypted: bool,
+) -> Result<Session> {
+    wire.context.awaiting_frontend_startup = false;
+    let extensions: Vec<_> =
+        startup.parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
+    if startup.protocol_number_minor > 0 || !extensions.is_empty() {
+        wire.send(NegotiateProtocolVersion::new(Startup::PROTOCOL_VERSION_3_0, extensions));
+    }
+    let user = startup.parameters.get("user").map_or("", String::as_str);
+    let login = log_in(frontend, wire, user, encrypted).await?;
+    wire.context.authentication_in_progress = false;
+    let mut session = Session::new(frontend.clone(), login);
+    apply(&startup.parameters, &mut session.settings)?;
+    Ok(session)
+}
+
+async fn log_in(frontend: &Frontend, wire: &mut Wire, user: &str, encrypted: bool) -> Result<Login> {
+    if let Some(login) = frontend.users.trusted(user) {
+        return Ok(login);
+    }
+    let mut scram = frontend.security.scram.clone();
+    scram.set_channel_binding_supported(encrypted);
+    let bound = scram.supports_channel_binding().then_some(SCRAM_SHA_256_PLUS_METHOD);
+    let methods = bound.into_iter().chain([SCRAM_SHA_256_METHOD]).map(String::from).collect();
+    let (secret, login) = frontend.users.scram_secret(user);
+    let failed = |error| {
+        tracing::info!(user, %error, "a login failed");
+        refused(user)
+    };
+
+    let first =
+        ask(wire, Authentication::SASL(methods)).await?.into_sasl_initial_response().map_err(failed)?;
+    let (challenge, scram) =
+        scram.on_client_first_message_with_secret(&first.data.unwrap_or_default(), secret).map_err(failed)?;
+    let proof = ask(wire, Authentication::SASLContinue(challenge.into()))
+        .await?
+        .into_sasl_response()
+        .map_err(failed)?;
+    let signature = scram.on_client_final_message(&proof.data).map_err(failed)?;
+    wire.send(Authentication::SASLFinal(signature.into()));
+    login.ok_or_else(|| refused(user))
+}
+
+async fn ask(wire: &mut Wire, question: Authentication) -> Result<PasswordMessageFamily> {
+    wire.send(question);
+    wire.flush(LOGIN_TIMEOUT).await?;
+    match wire.receive().await? {
+        Received::PasswordMessageFamily(answer) => Ok(answer),
+        _ => Err(Code::ProtocolViolation.error("expected a SCRAM-SHA-256 message")),
+    }
+}
+
+/// Drivers send settings of their own accord, such as JDBC the time zone of its machine. Those that cannot
+/// be had are passed over, and the client is told the real values. What the user put in `options` must hold.
+fn apply(parameters: &BTreeMap<String, String>, settings: &mut Settings) -> Result<()> {
+    for (name, value) in parameters {
+        match settings.set(&name.to_lowercase(), value) {
+            Err(error) if matches!(error.code, Code::Unsupported | Code::UndefinedObject) => {}
+            applied => applied?,
+        }
+    }
+    let options = parameters.get("options").map_or("", String::as_str).replace("\\ ", "\0");
+    for option in options.split_whitespace().filter(|word| *word != "-c") {
+        let assignment = option.strip_prefix("--").or(option.strip_prefix("-c")).unwrap_or(option);
+        let invalid =
+            || Code::InvalidSetting.error(format!("expected -c name=value in options, found {option}"));
+        let (name, value) = assignment.split_once('=').ok_or_else(invalid)?;
+        settings.set(&name.to_lowercase().replace('-', "_"), &value.replace('\0', " "))?;
+    }
+    settings.keep_as_defaults();
+    Ok(())
+}

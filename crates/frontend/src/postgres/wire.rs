@@ -1,0 +1,204 @@
+//! A client's socket as messages. Every future here can be dropped without losing or tearing one.
+
+use std::time::Duration;
+
+use berth_plan::{Code, Error, Result};
+use bytes::{Buf, BytesMut};
+use pgwire::messages::copy::CopyData;
+use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
+
+/// COPY data has no such limit, since it is passed on as it arrives.
+const MOST_MESSAGE_BYTES: usize = 64 << 20;
+const MOST_BYTES_BEFORE_LOGIN: usize = 10_000;
+/// How far ahead we read while a statement runs, to learn that the client has gone.
+const READ_AHEAD_BYTES: usize = 256 << 10;
+/// Output is sent once this much has gathered.
+const FLUSH_BYTES: usize = 64 << 10;
+/// What each buffer of an idle connection keeps.
+const IDLE_BYTES: usize = 2048;
+const MOST_ERROR_CHARS: usize = 16 << 10;
+
+pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for T {}
+
+pub struct Wire {
+    socket: Box<dyn Socket>,
+    pub context: DecodeContext,
+    input: BytesMut,
+    /// What has yet to come of the CopyData message that is being read.
+    copy_bytes_left: usize,
+    /// Whole messages only. The first `sent` bytes have gone.
+    pub output: Vec<u8>,
+    sent: usize,
+    /// Nothing more can be read from it, and the session must end.
+    pub broken: bool,
+}
+
+impl Wire {
+    pub fn new(socket: Box<dyn Socket>) -> Wire {
+        let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
+        context.authentication_in_progress = true;
+        Wire {
+            socket,
+            context,
+            input: BytesMut::new(),
+            copy_bytes_left: 0,
+            output: Vec::new(),
+            sent: 0,
+            broken: false,
+        }
+    }
+
+    /// Refuses if more has arrived, which TLS would not have protected.
+    pub fn into_socket(self) -> Option<Box<dyn Socket>> {
+        self.input.is_empty().then_some(self.socket)
+    }
+
+    pub fn fatal(&mut self, code: Code, message: impl Into<String>) -> Error {
+        self.broken = true;
+        code.error(message)
+    }
+
+    pub async fn receive(&mut self) -> Result<PgWireFrontendMessage> {
+        loop {
+            match self.decode() {
+                Ok(Some(message)) => return Ok(message),
+                Ok(None) => self.read().await?,
+                Err(why) => return Err(self.fatal(Code::ProtocolViolation, why)),
+            }
+        }
+    }
+
+    /// Runs `work`, and drops it at once if the client leaves.
+    pub async fn watch<T>(&mut self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let mut work = std::pin::pin!(work);
+        loop {
+            tokio::select! {
+                biased;
+                result = &mut work => return result,
+                read = self.read(), if self.input.len() < READ_AHEAD_BYTES => read?,
+            }
+        }
+    }
+
+    async fn read(&mut self) -> Result<()> {
+        let expected = if self.copy_bytes_left > 0 { FLUSH_BYTES } else { self.input.len().min(FLUSH_BYTES) };
+        self.input.reserve(expected.max(IDLE_BYTES / 2));
+        match self.socket.read_buf(&mut self.input).await {
+            Ok(1..) => Ok(()),
+            _ => Err(self.fatal(Code::Cancelled, "the client has closed the connection")),
+        }
+    }
+
+    fn decode(&mut self) -> Result<Option<PgWireFrontendMessage>, String> {
+        let framed = !self.context.awaiting_frontend_startup && self.copy_bytes_left == 0;
+        if framed {
+            let Some((&[kind, len @ ..], body)) = self.input.split_first_chunk::<5>() else {
+                return Ok(None);
+            };
+            let len = i32::from_be_bytes(len).checked_sub(4).and_then(|len| usize::try_from(len).ok());
+            let logging_in = self.context.authentication_in_progress;
+            let most = if logging_in { MOST_BYTES_BEFORE_LOGIN } else { MOST_MESSAGE_BYTES };
+            match len {
+                Some(len @ 1..) if kind == b'd' && !logging_in => {
+                    self.input.advance(5);
+                    self.copy_bytes_left = len;
+                }
+                Some(len) if len <= most => check_encoding(kind, body.get(..len).unwrap_or_default())?,
+                _ => {
+                    return Err(format!(
+                        "a message may have {most} bytes at most: use COPY to send many rows"
+                    ));
+                }
+            }
+        }
+        if self.copy_bytes_left == 0 {
+            return PgWireFrontendMessage::decode(&mut self.input, &self.context)
+                .map_err(|error| error.to_string());
+        }
+        let data = self.input.split_to(self.copy_bytes_left.min(self.input.len())).freeze();
+        self.copy_bytes_left -= data.len();
+        Ok((!data.is_empty()).then(|| PgWireFrontendMessage::CopyData(CopyData::new(data))))
+    }
+
+    pub fn send(&mut self, message: impl Message) {
+        let mut bytes = BytesMut::with_capacity(1 + message.message_length());
+        match message.encode(&mut bytes) {
+            Ok(()) => self.output.extend_from_slice(&bytes),
+            Err(_) => self.broken = true,
+        }
+    }
+
+    /// Sends a message whose body is written in place, which spares rows an allocation and a copy.
+    pub fn send_with(&mut self, kind: u8, body: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
+        let start = self.output.len();
+        self.output.extend([kind, 0, 0, 0, 0]);
+        body(&mut self.output);
+        let Ok(len) = i32::try_from(self.output.len() - start - 1) else {
+            self.output.truncate(start);
+            return Err(Code::OutOfRange.error("a row is larger than 2 GiB"));
+        };
+        self.output[start + 1..start + 5].copy_from_slice(&len.to_be_bytes());
+        Ok(())
+    }
+
+    pub fn send_error(&mut self, error: &Error) {
+        let severity = if self.broken { "FATAL" } else { "ERROR" };
+        self.send(ErrorResponse::new(report(severity, error.code.sqlstate(), &error.message)));
+    }
+
+    pub fn send_notice(&mut self, message: &str) {
+        self.send(NoticeResponse::new(report("NOTICE", "00000", message)));
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.output.len() >= FLUSH_BYTES
+    }
+
+    /// Gives up on a client that takes nothing for as long as `patience`.
+    pub async fn flush(&mut self, patience: Duration) -> Result<()> {
+        loop {
+            let unsent = &self.output[self.sent..];
+            let step = async {
+                if unsent.is_empty() {
+                    self.socket.flush().await.map(|()| 0)
+                } else {
+                    self.socket.write(unsent).await
+                }
+            };
+            match timeout(patience, step).await {
+                Ok(Ok(len @ 1..)) => self.sent += len,
+                Ok(Ok(0)) if unsent.is_empty() => break,
+                _ => return Err(self.fatal(Code::Cancelled, "the client has stopped reading")),
+            }
+        }
+        self.output.clear();
+        self.sent = 0;
+        Ok(())
+    }
+
+    /// Gives back what a large statement or result made the buffers grow to.
+    pub fn shrink(&mut self) {
+        self.output.shrink_to(IDLE_BYTES);
+        if self.input.is_empty() && self.input.try_reclaim(2 * IDLE_BYTES) {
+            self.input = BytesMut::new();
+        }
+    }
+}
+
+/// pgwire would replace what is not UTF-8, and an INSERT would store the damage.
+fn check_encoding(kind: u8, body: &[u8]) -> Result<(), String> {
+    let mut strings = body.split(|byte| *byte == 0).take(2);
+    if matches!(kind, b'Q' | b'P') && strings.any(|text| std::str::from_utf8(text).is_err()) {
+        return Err("the statement is not UTF-8, which is the only client encoding".to_owned());
+    }
+    Ok(())
+}
+
+fn report(severity: &str, sqlstate: &str, message: &str) -> Vec<(u8, String)> {
+    let message = message.chars().filter(|c| *c != '\0').take(MOST_ERROR_CHARS).collect();
+    vec![(b'S', severity.into()), (b'V', severity.into()), (b'C', sqlstate.into()), (b'M', message)]
+}

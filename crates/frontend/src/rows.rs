@@ -1,0 +1,43 @@
+//! A result that can be taken in pieces. It holds one batch, and dropping it frees its query.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use berth_engine::Batches;
+use berth_plan::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+
+pub struct Rows {
+    pub schema: SchemaRef,
+    /// None once they have ended.
+    batches: Option<Batches>,
+    rest: Option<RecordBatch>,
+}
+
+impl Rows {
+    pub fn new(schema: SchemaRef, batches: Batches) -> Rows {
+        Rows { schema, batches: Some(batches), rest: None }
+    }
+
+    pub fn of(batch: RecordBatch) -> Rows {
+        Rows::new(batch.schema(), stream::iter([Ok(batch)]).boxed())
+    }
+
+    /// At least one row and at most `most`, or None at the end. Nothing is lost if the future is dropped.
+    pub async fn next(&mut self, most: u64) -> Result<Option<RecordBatch>> {
+        loop {
+            if let Some(batch) = self.rest.take().filter(|batch| batch.num_rows() > 0) {
+                let len = most.min(batch.num_rows() as u64) as usize;
+                if len == batch.num_rows() {
+                    return Ok(Some(batch));
+                }
+                self.rest = Some(batch.slice(len, batch.num_rows() - len));
+                return Ok(Some(batch.slice(0, len)));
+            }
+            let Some(batches) = &mut self.batches else { return Ok(None) };
+            self.rest = batches.try_next().await?;
+            if self.rest.is_none() {
+                self.batches = None;
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! COPY FROM: decodes the client's bytes off the I/O threads, one batch ahead of the writer.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use berth_plan::{Error, Result, Table};
+
+use super::Session;
+use crate::copy::{Decoder, Format, Target, decoder};
+
+/// Clients send as little as a row at a time, which is not worth a trip to another thread.
+const GATHER_BYTES: usize = 1 << 20;
+
+pub struct Load {
+    table: Arc<Table>,
+    /// None while a blocking thread has it.
+    decoder: Option<Box<dyn Decoder>>,
+    gathered: Vec<u8>,
+    decoded: Option<RecordBatch>,
+    pub columns: usize,
+    pub binary: bool,
+    rows: u64,
+}
+
+impl Load {
+    pub(super) fn new(table: Arc<Table>, columns: &[String], format: &Format) -> Result<Load> {
+        let target = Target::new(table.clone(), columns)?;
+        let columns = target.columns().len();
+        Ok(Load {
+            table,
+            columns,
+            binary: *format == Format::Arrow,
+            decoder: Some(decoder(target, format)),
+            gathered: Vec::new(),
+            decoded: None,
+            rows: 0,
+        })
+    }
+
+    pub async fn push(&mut self, session: &mut Session, bytes: &[u8]) -> Result<()> {
+        self.gathered.extend_from_slice(bytes);
+        if self.gathered.len() >= GATHER_BYTES { self.drain(session, false).await } else { Ok(()) }
+    }
+
+    /// Returns how many rows the transaction has gained.
+    pub async fn finish(mut self, session: &mut Session) -> Result<u64> {
+        self.drain(session, true).await?;
+        Ok(self.rows)
+    }
+
+    async fn drain(&mut self, session: &mut Session, end: bool) -> Result<()> {
+        loop {
+            let mut decoder = self.decoder.take().ok_or_else(|| Error::internal("a failed COPY went on"))?;
+            let bytes = std::mem::take(&mut self.gathered);
+            let decoding = tokio::task::spawn_blocking(move || {
+                if !bytes.is_empty() {
+                    decoder.push(&bytes);
+                }
+                if end {
+                    decoder.end();
+                }
+                decoder.next_batch().map(|batch| (decoder, batch))
+            });
+            if let Some(batch) = self.decoded.take() {
+                self.rows += batch.num_rows() as u64;
+                session.append(&self.table, batch).await?;
+            }
+            let (decoder, batch) = decoding.await.map_err(Error::internal)??;
+            (self.decoder, self.decoded) = (Some(decoder), batch);
+            if self.decoded.is_none() {
+                return Ok(());
+            }
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! One user's session, whatever protocol carries it: its settings, its transaction and its cursors.
+//!
+//! A protocol calls [`Session::run`] for each statement, [`Session::fail`] after any error, and
+//! [`Session::sync`] where statements outside BEGIN are to be committed. Dropping `run` stops a statement.
+
+mod cursors;
+mod load;
+mod settings;
+mod tables;
+mod transaction;
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, StringArray};
+use arrow::datatypes::SchemaRef;
+use berth_coordinator::{Answer, Mode, Request, Source};
+use berth_plan::{Code, Error, Result};
+use berth_planner::Description;
+use datafusion::scalar::ScalarValue;
+use tokio_util::sync::CancellationToken;
+
+use crate::Frontend;
+use crate::interrupt::Interrupt;
+use crate::rows::Rows;
+use crate::sql::{Control, Query, Reads, Statement, relations};
+use crate::users::{Login, Role};
+
+pub use load::Load;
+pub use settings::Settings;
+pub use transaction::Block;
+
+pub struct Session {
+    frontend: Arc<Frontend>,
+    pub login: Login,
+    pub settings: Settings,
+    transaction: transaction::Transaction,
+    /// For the client to be told, before the statement's outcome.
+    pub notices: Vec<String>,
+}
+
+pub enum Outcome {
+    Rows(Rows),
+    /// With PostgreSQL's command tag, and the rows that were written or skipped.
+    Done {
+        tag: &'static str,
+        rows: Option<u64>,
+    },
+    /// The client is to send the data.
+    Load(Load),
+    /// The protocol is to call [`Session::commit`], and to let it finish whatever the client does.
+    Commit,
+}
+
+fn done(tag: &'static str) -> Outcome {
+    Outcome::Done { tag, rows: None }
+}
+
+impl Session {
+    pub fn new(frontend: Arc<Frontend>, login: Login) -> Session {
+        let settings = Settings::new(&login);
+        Session { frontend, login, settings, transaction: Default::default(), notices: Vec::new() }
+    }
+
+    pub fn interrupt(&self) -> Interrupt {
+        Interrupt::new(self.settings.query.statement_timeout.filter(|timeout| !timeout.is_zero()))
+    }
+
+    pub async fn run(
+        &mut self,
+        statement: &Statement,
+        parameters: &[ScalarValue],
+        cancel: &CancellationToken,
+    ) -> Result<Outcome> {
+        self.check_allowed(statement)?;
+        Ok(match statement {
+            Statement::Query(query) | Statement::CopyTo { query, .. } => {
+                Outcome::Rows(self.rows(query, parameters, cancel).await?)
+            }
+            Statement::Insert(query) => {
+                let Answer { insert_into, schema, batches, .. } =
+                    self.answer(query, parameters, cancel).await?;
+                let table =
+                    insert_into.ok_or_else(|| Error::internal("an INSERT was planned without a table"))?;
+                Outcome::Done {
+                    tag: "INSERT 0",
+                    rows: Some(self.insert(&table, Rows::new(schema, batches)).await?),
+                }
+            }
+            Statement::CreateTable { spec, if_not_exists, rows_from: None } => {
+                self.create_table(spec.clone(), *if_not_exists).await.map(|_| done("CREATE TABLE"))?
+            }
+            Statement::CreateTable { spec, if_not_exists, rows_from: Some(query) } => {
+                let rows = self.rows(query, parameters, cancel).await?;
+                self.create_table_as(spec.clone(), *if_not_exists, rows).await?
+            }
+            Statement::DropTables { names, if_exists } => self.drop_tables(names, *if_exists).await?,
+            Statement::CopyFrom { table, columns, format } => {
+                Outcome::Load(Load::new(self.table_to_write(table).await?, columns, format)?)
+            }
+            Statement::Control(control) => self.control(control)?,
+            Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,
+            Statement::ResetAll => {
+                self.reset_settings();
+                done("RESET")
+            }
+            Statement::DiscardAll => {
+                self.reset_settings();
+                self.transaction.cursors.clear();
+                done("DISCARD ALL")
+            }
+            Statement::Show(name) => Outcome::Rows(Rows::of(self.show(name)?)),
+            Statement::Declare { cursor, query } => {
+                self.check_declare(cursor)?;
+                let rows = self.rows(query, parameters, cancel).await?;
+                self.declare(cursor, rows)
+            }
+            Statement::Fetch { cursor, rows, discard } => self.fetch(cursor, *rows, *discard).await?,
+            Statement::Close(cursor) => self.close(cursor.as_deref())?,
+            Statement::Deallocate(name) => done(if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }),
+            Statement::DrainWorker(name) => {
+                self.frontend.coordinator.keeper().drain(name).await.map(|()| done("DRAIN WORKER"))?
+            }
+            Statement::CancelQuery(id) => {
+                if !self.frontend.coordinator.cancel(id, self.login.viewer()).await? {
+                    return Err(
+                        Code::UndefinedObject.error(format!("no query {id} that you can see is running"))
+                    );
+                }
+                done("CANCEL QUERY")
+            }
+        })
+    }
+
+    /// The columns that the statement would return, if any. `sql` stands in for its query's text.
+    pub async fn columns(&self, statement: &Statement, sql: &str) -> Result<Option<SchemaRef>> {
+        Ok(match statement {
+            Statement::Query(query) if query.mode != Mode::Run => {
+                Some(text_row(&[("QUERY PLAN", "")]).schema())
+            }
+            Statement::Query(query) => Some(self.describe(sql, query.reads).await?.schema),
+            Statement::Show(name) => Some(self.show(name)?.schema()),
+            Statement::Fetch { cursor, discard: false, .. } => self.cursor_schema(cursor),
+            _ => None,
+        })
+    }
+
+    pub async fn describe(&self, sql: &str, reads: Reads) -> Result<Description> {
+        let coordinator = &self.frontend.coordinator;
+        match reads {
+            Reads::Tables => coordinator.describe(sql).await,
+            Reads::Catalog => self.frontend.local.describe(sql, &self.login, &self.settings).await,
+            Reads::Plan => coordinator.describe_plan(sql).await,
+        }
+    }
+
+    pub fn check_allowed(&self, statement: &Statement) -> Result<()> {
+        let ends_block = matches!(
+            statement,
+            Statement::Control(Control::Commit | Control::Rollback | Control::RollbackTo(_))
+        );
+        if self.block() == Block::Failed && !ends_block {
+            return Err(transaction::aborted());
+        }
+        let change = match statement {
+            Statement::Insert(_) => "INSERT",
+            Statement::CopyFrom { .. } => "COPY FROM",
+            Statement::CreateTable { .. } => "CREATE TABLE",
+            Statement::DropTables { .. } => "DROP TABLE",
+            Statement::DrainWorker(_) => "DRAIN WORKER",
+            _ => return Ok(()),
+        };
+        if self.login.role != Role::Admin {
+            let name = &self.login.name;
+            return Err(Code::Forbidden
+                .error(format!("permission denied: {name} is read-only, and {change} needs an admin")));
+        }
+        if self.is_read_only() {
+            return Err(Code::ReadOnlyTransaction
+                .error(format!("cannot execute {change} in a read-only transaction")));
+        }
+        Ok(())
+    }
+
+    async fn rows(
+        &self,
+        query: &Query,
+        parameters: &[ScalarValue],
+        cancel: &CancellationToken,
+    ) -> Result<Rows> {
+        if query.reads == Reads::Catalog {
+            return self.frontend.local.query(&query.text, parameters, &self.login, &self.settings).await;
+        }
+        let answer = self.answer(query, parameters, cancel).await?;
+        if answer.insert_into.is_some() && query.mode == Mode::Run {
+            return Err(Code::Unsupported
+                .error("WITH before INSERT is not supported: put it after INSERT INTO table"));
+        }
+        Ok(Rows::new(answer.schema, answer.batches))
+    }
+
+    async fn answer(
+        &self,
+        query: &Query,
+        parameters: &[ScalarValue],
+        cancel: &CancellationToken,
+    ) -> Result<Answer> {
+        self.check_reads_nothing_uncommitted(query)?;
+        let source = match query.reads {
+            Reads::Plan => Source::Plan(query.text.clone()),
+            _ => Source::Sql { text: query.text.clone(), parameters: parameters.to_vec() },
+        };
+        let (user, settings) = (self.login.name.to_string(), self.settings.query.clone());
+        self.frontend
+            .coordinator
+            .query(Request { source, mode: query.mode, user, settings, cancel: cancel.clone() })
+            .await
+    }
+
+    /// Workers read committed versions only, so such a query would silently miss the transaction's own changes.
+    fn check_reads_nothing_uncommitted(&self, query: &Query) -> Result<()> {
+        let changed = &self.transaction.changed;
+        let table = match query.reads {
+            _ if changed.is_empty() => None,
+            Reads::Plan => changed.first().cloned(),
+            _ => relations::any_read(&query.text, changed)?,
+        };
+        let Some(table) = table else { return Ok(()) };
+        Err(Code::Unsupported.error(format!(
+            "reading a table that this transaction has changed is not supported: COMMIT before reading {table}"
+        )))
+    }
+}
+
+fn text_row(columns: &[(&str, &str)]) -> RecordBatch {
+    let column =
+        |&(name, value): &(&str, &str)| (name.to_owned(), Arc::new(StringArray::from(vec![value])) as _);
+    RecordBatch::try_from_iter(columns.iter().map(column)).expect("each column has one row")
+}

@@ -1,0 +1,222 @@
+//! SET and SHOW. The coordinator owns the settings that shape a query; these are the ones drivers expect.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{RecordBatch, StringArray};
+use berth_plan::{Code, Error, Result};
+
+use super::{Outcome, Session, done, text_row};
+use crate::users::{Login, Role};
+use crate::values::text;
+
+const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
+const READ_ONLY: &str = "default_transaction_read_only";
+/// A session may lower it, but nobody can keep staged rows or a query alive for longer by doing nothing.
+const LONGEST_IDLE: Duration = Duration::from_secs(600);
+const MOST_VALUE_BYTES: usize = 1024;
+
+enum Accepts {
+    Nothing,
+    /// It changes nothing here.
+    Anything,
+    /// Only these ways to spell its one value, in lower case and without punctuation.
+    Only(&'static [&'static str]),
+    Boolean,
+    Duration,
+}
+
+struct Definition {
+    name: &'static str,
+    default: &'static str,
+    accepts: Accepts,
+    /// The protocol tells the client its value, unasked.
+    reported: bool,
+}
+
+const fn setting(name: &'static str, default: &'static str, accepts: Accepts, reported: bool) -> Definition {
+    Definition { name, default, accepts, reported }
+}
+
+const UTC: &[&str] = &["utc", "gmt", "etcutc", "etcgmt", "z", "zulu", "0", "00", "0000", "local"];
+const ISOLATION: &[&str] = &["readcommitted", "readuncommitted"];
+const DEFINITIONS: &[Definition] = &[
+    setting("application_name", "", Accepts::Anything, true),
+    setting("bytea_output", "hex", Accepts::Only(&["hex"]), false),
+    setting("client_encoding", "UTF8", Accepts::Only(&["utf8", "unicode", "sqlascii"]), true),
+    setting("client_min_messages", "notice", Accepts::Anything, false),
+    setting("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "isomdy", "isodmy", "isoymd"]), true),
+    setting("default_transaction_isolation", "read committed", Accepts::Only(ISOLATION), false),
+    setting(READ_ONLY, "off", Accepts::Boolean, true),
+    setting("extra_float_digits", "1", Accepts::Anything, false),
+    setting(IDLE_TIMEOUT, "600000ms", Accepts::Duration, false),
+    setting("in_hot_standby", "off", Accepts::Nothing, true),
+    setting("integer_datetimes", "on", Accepts::Nothing, true),
+    setting("IntervalStyle", "postgres", Accepts::Only(&["postgres"]), true),
+    setting("is_superuser", "off", Accepts::Nothing, true),
+    setting("lc_collate", "C", Accepts::Nothing, false),
+    setting("lock_timeout", "0", Accepts::Anything, false),
+    setting("max_identifier_length", "63", Accepts::Nothing, false),
+    setting(
+        "search_path",
+        "public",
+        Accepts::Only(&["public", "userpublic", "publicpgcatalog", "pgcatalogpublic"]),
+        false,
+    ),
+    setting("server_encoding", "UTF8", Accepts::Nothing, true),
+    setting(
+        "server_version",
+        concat!("15.0 (Berth ", env!("CARGO_PKG_VERSION"), ")"),
+        Accepts::Nothing,
+        true,
+    ),
+    setting("server_version_num", "150000", Accepts::Nothing, false),
+    setting("session_authorization", "", Accepts::Nothing, true),
+    setting("standard_conforming_strings", "on", Accepts::Only(&["on", "true"]), true),
+    setting("TimeZone", "UTC", Accepts::Only(UTC), true),
+    setting("transaction_isolation", "read committed", Accepts::Only(ISOLATION), false),
+];
+
+#[derive(Clone)]
+pub struct Settings {
+    pub query: berth_coordinator::Settings,
+    changed: BTreeMap<&'static str, String>,
+    /// What RESET goes back to: the settings that the client connected with.
+    at_start: Option<Arc<Settings>>,
+}
+
+fn definition(name: &str) -> Result<&'static Definition> {
+    let found = DEFINITIONS.iter().find(|known| known.name.eq_ignore_ascii_case(name));
+    found.ok_or_else(|| {
+        Code::UndefinedObject.error(format!("unrecognized configuration parameter \"{name}\""))
+    })
+}
+
+impl Settings {
+    pub(super) fn new(login: &Login) -> Settings {
+        let mut changed = BTreeMap::from([("session_authorization", login.name.to_string())]);
+        if login.role == Role::Admin {
+            changed.insert("is_superuser", "on".to_owned());
+        }
+        Settings { query: Default::default(), changed, at_start: None }
+    }
+
+    /// From here on, RESET goes back to the present values.
+    pub fn keep_as_defaults(&mut self) {
+        self.at_start = Some(Arc::new(self.clone()));
+    }
+
+    pub fn get(&self, name: &str) -> Result<String> {
+        match self.query.show(name) {
+            Some(value) => Ok(value),
+            None => definition(name).map(|known| self.value(known).to_owned()),
+        }
+    }
+
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        if self.query.set(name, value)? {
+            return Ok(());
+        }
+        let known = definition(name)?;
+        let invalid = |why: &str| Code::InvalidSetting.error(format!("{} {why}", known.name));
+        let value = match known.accepts {
+            _ if value.len() > MOST_VALUE_BYTES => return Err(invalid("cannot be that long")),
+            Accepts::Nothing => return Err(invalid("cannot be changed")),
+            Accepts::Anything => value.to_owned(),
+            Accepts::Only(spellings) => {
+                let plain = value.to_lowercase().replace(|c: char| !c.is_alphanumeric(), "");
+                if value == known.default || spellings.contains(&plain.as_str()) {
+                    return Ok(());
+                }
+                let Definition { name, default, .. } = known;
+                return Err(Code::Unsupported
+                    .error(format!("{name} '{value}' is not supported: it is always '{default}'")));
+            }
+            Accepts::Boolean => if text::boolean(value)? { "on" } else { "off" }.to_owned(),
+            Accepts::Duration => {
+                let timeout = duration(value).ok_or_else(|| invalid("must be a time, such as '30s'"))?;
+                format!(
+                    "{}ms",
+                    if timeout.is_zero() { LONGEST_IDLE } else { timeout.min(LONGEST_IDLE) }.as_millis()
+                )
+            }
+        };
+        self.changed.insert(known.name, value);
+        Ok(())
+    }
+
+    pub fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        DEFINITIONS.iter().filter(|known| known.reported).map(|known| (known.name, self.value(known)))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&'static str, String)> {
+        let names = DEFINITIONS
+            .iter()
+            .map(|known| known.name)
+            .chain(berth_coordinator::Settings::NAMES.iter().copied());
+        names.filter_map(|name| Some((name, self.get(name).ok()?)))
+    }
+
+    pub fn idle_timeout(&self) -> Duration {
+        self.changed.get(IDLE_TIMEOUT).and_then(|value| duration(value)).unwrap_or(LONGEST_IDLE)
+    }
+
+    pub(super) fn read_only_by_default(&self) -> bool {
+        self.changed.get(READ_ONLY).is_some_and(|value| value == "on")
+    }
+
+    fn value(&self, known: &Definition) -> &str {
+        self.changed.get(known.name).map_or(known.default, String::as_str)
+    }
+}
+
+fn duration(text: &str) -> Option<Duration> {
+    let (amount, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit()).unwrap_or(text.len()));
+    let units = [("", 1), ("ms", 1), ("s", 1000), ("min", 60_000), ("h", 3_600_000), ("d", 86_400_000)];
+    let (_, unit_ms) = units.into_iter().find(|(name, _)| *name == unit.trim())?;
+    Some(Duration::from_millis(u64::from(amount.parse::<u32>().ok()?) * unit_ms))
+}
+
+impl Session {
+    fn default_settings(&self) -> Settings {
+        match &self.settings.at_start {
+            Some(at_start) => Settings { at_start: Some(at_start.clone()), ..Settings::clone(at_start) },
+            None => Settings::new(&self.login),
+        }
+    }
+
+    pub(super) fn reset_settings(&mut self) {
+        let defaults = self.default_settings();
+        self.transaction.settings_before.get_or_insert(std::mem::replace(&mut self.settings, defaults));
+        self.transaction.settings_after = None;
+    }
+
+    pub(super) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<Outcome> {
+        let tag = if value.is_some() { "SET" } else { "RESET" };
+        let value = value.map_or_else(|| self.default_settings().get(name), |value| Ok(value.to_owned()))?;
+        let transaction = &mut self.transaction;
+        transaction.settings_before.get_or_insert_with(|| self.settings.clone());
+        if local {
+            transaction.settings_after.get_or_insert_with(|| self.settings.clone());
+        } else if let Some(after) = &mut transaction.settings_after {
+            after.set(name, &value)?;
+        }
+        self.settings.set(name, &value).map(|()| done(tag))
+    }
+
+    pub(super) fn show(&self, name: &str) -> Result<RecordBatch> {
+        if name == "transaction_read_only" {
+            return Ok(text_row(&[(name, if self.is_read_only() { "on" } else { "off" })]));
+        }
+        if name != "all" {
+            return Ok(text_row(&[(
+                definition(name).map_or(name, |known| known.name),
+                &self.settings.get(name)?,
+            )]));
+        }
+        let (names, values): (Vec<_>, Vec<_>) = self.settings.all().unzip();
+        let (names, values) = (Arc::new(StringArray::from(names)), Arc::new(StringArray::from(values)));
+        RecordBatch::try_from_iter([("name", names as _), ("setting", values as _)]).map_err(Error::internal)
+    }
+}

@@ -1,0 +1,117 @@
+//! CREATE TABLE, DROP TABLE and INSERT.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use berth_plan::{Code, Column, Error, Result, Table};
+use berth_writer::TableSpec;
+
+use super::{Block, Outcome, Session, done};
+use crate::copy::convert;
+use crate::rows::Rows;
+use crate::values::column_type;
+
+pub fn missing(name: &str) -> Error {
+    Code::UndefinedTable.error(format!("table \"{name}\" does not exist"))
+}
+
+impl Session {
+    /// As of now: another coordinator may just have made it, or made it again.
+    pub(super) async fn table_to_write(&self, name: &str) -> Result<Arc<Table>> {
+        let snapshot = self.frontend.coordinator.catalog().latest().await?;
+        let state = snapshot
+            .tables
+            .get(name)
+            .filter(|_| !self.transaction.drops.iter().any(|dropped| dropped == name));
+        state.map(|state| state.table.clone()).ok_or_else(|| missing(name))
+    }
+
+    /// False if it was there already. It takes effect at once, even inside a transaction.
+    pub(super) async fn create_table(&mut self, spec: TableSpec, if_not_exists: bool) -> Result<bool> {
+        let name = spec.name.clone();
+        if self.transaction.drops.contains(&name) {
+            self.drop_now(&name).await?;
+        }
+        match self.frontend.coordinator.writer().create_table(spec).await {
+            Err(error) if error.code == Code::DuplicateTable && if_not_exists => {
+                self.notices.push(format!("table \"{name}\" already exists, skipping"));
+                Ok(false)
+            }
+            created => created.map(|notices| self.notices.extend(notices)).map(|()| true),
+        }
+    }
+
+    /// Makes room for a new table of the same name.
+    async fn drop_now(&mut self, name: &str) -> Result<()> {
+        self.frontend.coordinator.writer().drop_table(name).await?;
+        self.transaction.drops.retain(|dropped| dropped != name);
+        self.transaction.changed.remove(name);
+        if self.block() == Block::Explicit {
+            self.notices
+                .push(format!("the old table \"{name}\" is gone now, and ROLLBACK will not bring it back"));
+        }
+        Ok(())
+    }
+
+    pub(super) async fn create_table_as(
+        &mut self,
+        mut spec: TableSpec,
+        if_not_exists: bool,
+        rows: Rows,
+    ) -> Result<Outcome> {
+        for field in rows.schema.fields() {
+            let (name, data_type) = (field.name().clone(), field.data_type());
+            let unfit = || {
+                Code::Unsupported
+                    .error(format!("column {name} of type {data_type} cannot be stored: cast it"))
+            };
+            spec.columns.push(Column {
+                kind: column_type(data_type).ok_or_else(unfit)?,
+                name,
+                nullable: true,
+            });
+        }
+        let name = spec.name.clone();
+        if !self.create_table(spec, if_not_exists).await? {
+            return Ok(done("CREATE TABLE AS"));
+        }
+        self.transaction.changes += 1;
+        self.transaction.unfilled.0.push((self.frontend.coordinator.writer().clone(), name.clone()));
+        let table = self.table_to_write(&name).await?;
+        Ok(Outcome::Done { tag: "SELECT", rows: Some(self.insert(&table, rows).await?) })
+    }
+
+    /// They go when the transaction commits, so that ROLLBACK saves them.
+    pub(super) async fn drop_tables(&mut self, names: &[String], if_exists: bool) -> Result<Outcome> {
+        for name in names {
+            match self.table_to_write(name).await {
+                Err(error) if error.code == Code::UndefinedTable && if_exists => {
+                    self.notices.push(format!("table \"{name}\" does not exist, skipping"));
+                    continue;
+                }
+                found => found?,
+            };
+            self.transaction.changes += 1;
+            self.transaction.changed.insert(name.clone());
+            self.transaction.drops.push(name.clone());
+        }
+        Ok(done("DROP TABLE"))
+    }
+
+    pub(super) async fn insert(&mut self, table: &Arc<Table>, mut rows: Rows) -> Result<u64> {
+        let (schema, mut count) = (table.schema(), 0);
+        while let Some(batch) = rows.next(u64::MAX).await? {
+            let columns = batch.columns().iter().zip(&table.columns).map(|(values, column)| {
+                let place = |error: Error| {
+                    error.code.error(format!("column {} of {}: {error}", column.name, table.name))
+                };
+                convert(values, column).map_err(|misfit| place(misfit.error))
+            });
+            let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)
+                .map_err(Error::internal)?;
+            count += batch.num_rows() as u64;
+            self.append(table, batch).await?;
+        }
+        Ok(count)
+    }
+}

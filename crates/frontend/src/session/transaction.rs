@@ -1,0 +1,216 @@
+//! Transactions: all that one writes becomes one version, at its end.
+//!
+//! ```text
+//! Implicit ── BEGIN ─► Explicit ── an error ─► Failed
+//!    ▲ ◄─ COMMIT, ROLLBACK ─┘ ◄── ROLLBACK TO ──┤
+//!    └──────────── ROLLBACK, COMMIT ────────────┘
+//! ```
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use berth_plan::{Code, Error, Result, Table};
+
+use super::cursors::Cursors;
+use super::{Outcome, Session, Settings, done};
+use crate::sql::Control;
+
+const MOST_SAVEPOINTS: usize = 1000;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Block {
+    /// No BEGIN: the transaction ends at the next [`Session::sync`].
+    #[default]
+    Implicit,
+    Explicit,
+    Failed,
+}
+
+#[derive(Default)]
+pub struct Transaction {
+    block: Block,
+    read_only: Option<bool>,
+    writes: Option<berth_writer::Transaction>,
+    /// The tables that it has written or will drop.
+    pub changed: BTreeSet<String>,
+    pub drops: Vec<String>,
+    /// Tables that CREATE TABLE AS made, which are dropped again unless their rows are committed.
+    pub unfilled: Unfilled,
+    /// Grows with every change, so that a savepoint can tell whether any came after it.
+    pub changes: u64,
+    savepoints: Vec<(String, u64)>,
+    pub cursors: Cursors,
+    /// The settings to go back to after a rollback, and after a commit if SET LOCAL was used.
+    pub settings_before: Option<Settings>,
+    pub settings_after: Option<Settings>,
+}
+
+#[derive(Default)]
+pub struct Unfilled(pub Vec<(berth_writer::Writer, String)>);
+
+impl Drop for Unfilled {
+    fn drop(&mut self) {
+        for (writer, name) in self.0.drain(..) {
+            tokio::spawn(async move {
+                if let Err(error) = writer.drop_table(&name).await {
+                    tracing::warn!(table = name, %error, "a failed CREATE TABLE AS left its table behind");
+                }
+            });
+        }
+    }
+}
+
+pub fn aborted() -> Error {
+    Code::FailedTransaction
+        .error("current transaction is aborted, commands ignored until end of transaction block")
+}
+
+impl Session {
+    pub fn block(&self) -> Block {
+        self.transaction.block
+    }
+
+    /// Whether waiting for the client keeps staged rows or a running query alive.
+    pub fn holds_resources(&self) -> bool {
+        self.transaction.writes.is_some() || !self.transaction.cursors.is_empty()
+    }
+
+    pub(super) fn is_read_only(&self) -> bool {
+        self.transaction.read_only.unwrap_or_else(|| self.settings.read_only_by_default())
+    }
+
+    pub async fn sync(&mut self) -> Result<()> {
+        if self.block() == Block::Implicit { self.commit().await } else { Ok(()) }
+    }
+
+    pub fn fail(&mut self) {
+        if self.block() == Block::Implicit {
+            return self.roll_back();
+        }
+        self.transaction.block = Block::Failed;
+        self.transaction.cursors.clear();
+        if self.transaction.savepoints.is_empty() {
+            self.transaction.writes = None;
+        }
+    }
+
+    pub async fn commit(&mut self) -> Result<()> {
+        let mut ended = std::mem::take(&mut self.transaction);
+        if let Some(settings) = ended.settings_after.take() {
+            self.settings = settings;
+        }
+        let mut committed_any = false;
+        if let Some(writes) = ended.writes.take() {
+            let committed = Box::pin(writes.commit()).await;
+            if committed.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown) {
+                ended.unfilled.0.clear();
+            }
+            committed?;
+            committed_any = true;
+        }
+        ended.unfilled.0.clear();
+        for name in &ended.drops {
+            match Box::pin(self.frontend.coordinator.writer().drop_table(name)).await {
+                Err(error) if error.code == Code::UndefinedTable => {}
+                Err(error) if committed_any => {
+                    let message = format!("the transaction was committed up to DROP TABLE {name}: {error}");
+                    return Err(Code::OutcomeUnknown.error(message));
+                }
+                dropped => committed_any = dropped.map(|()| true)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn roll_back(&mut self) {
+        if let Some(settings) = std::mem::take(&mut self.transaction).settings_before {
+            self.settings = settings;
+        }
+    }
+
+    pub(super) async fn append(&mut self, table: &Arc<Table>, batch: RecordBatch) -> Result<()> {
+        let transaction = &mut self.transaction;
+        if transaction.drops.contains(&table.name) {
+            return Err(super::tables::missing(&table.name));
+        }
+        transaction.changes += 1;
+        transaction.changed.insert(table.name.clone());
+        let writes = transaction.writes.get_or_insert_with(|| self.frontend.coordinator.writer().begin());
+        writes.append(table, batch).await
+    }
+
+    pub(super) fn control(&mut self, control: &Control) -> Result<Outcome> {
+        let implicit = self.block() == Block::Implicit;
+        match control {
+            Control::Begin { .. } if !implicit => {
+                self.notices.push("there is already a transaction in progress".into())
+            }
+            Control::Commit | Control::Rollback if implicit => {
+                self.notices.push("there is no transaction in progress".into())
+            }
+            Control::Savepoint(_) | Control::Release(_) | Control::RollbackTo(_) if implicit => {
+                return Err(Code::NoTransaction.error("savepoints can only be used after BEGIN"));
+            }
+            _ => {}
+        }
+        let transaction = &mut self.transaction;
+        Ok(match control {
+            Control::Begin { read_only } => {
+                transaction.block = Block::Explicit;
+                transaction.read_only = read_only.or(transaction.read_only);
+                done("BEGIN")
+            }
+            Control::SetMode { read_only } => {
+                transaction.read_only = read_only.or(transaction.read_only);
+                done("SET")
+            }
+            Control::Commit if transaction.block != Block::Failed => Outcome::Commit,
+            Control::Commit | Control::Rollback => {
+                self.roll_back();
+                done("ROLLBACK")
+            }
+            Control::Savepoint(_) if transaction.savepoints.len() == MOST_SAVEPOINTS => {
+                return Err(
+                    Code::TooComplex.error(format!("a transaction may hold {MOST_SAVEPOINTS} savepoints"))
+                );
+            }
+            Control::Savepoint(name) => {
+                transaction.savepoints.push((name.clone(), transaction.changes));
+                done("SAVEPOINT")
+            }
+            Control::Release(name) => {
+                transaction.savepoints.truncate(transaction.savepoint(name)?);
+                done("RELEASE")
+            }
+            Control::RollbackTo(name) => transaction.roll_back_to(name).map(|()| done("ROLLBACK"))?,
+        })
+    }
+}
+
+impl Transaction {
+    fn savepoint(&self, name: &str) -> Result<usize> {
+        let position = self.savepoints.iter().rposition(|(own, _)| own == name);
+        position.ok_or_else(|| Code::UndefinedObject.error(format!("savepoint \"{name}\" does not exist")))
+    }
+
+    /// Staged rows are mixed by bucket, so it can undo all of them or none.
+    fn roll_back_to(&mut self, name: &str) -> Result<()> {
+        let position = self.savepoint(name)?;
+        match self.savepoints[position].1 {
+            changes if changes == self.changes => {}
+            0 => {
+                (self.writes, self.changes, self.unfilled) = Default::default();
+                (self.changed, self.drops) = Default::default();
+            }
+            _ => {
+                return Err(Code::Unsupported.error(
+                    "undoing only some of a transaction's changes is not supported: ROLLBACK all of it",
+                ));
+            }
+        }
+        self.savepoints.truncate(position + 1);
+        self.block = Block::Explicit;
+        Ok(())
+    }
+}

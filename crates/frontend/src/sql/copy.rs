@@ -1,0 +1,103 @@
+//! COPY, with its options in parentheses or in the older form that psql's `\copy ... csv header` sends.
+
+use std::collections::BTreeMap;
+
+use berth_plan::{Code, Result};
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::reader::{Reader, boolean, unsupported};
+use super::{Statement, parse, quote};
+use crate::copy::{Dialect, Format, Header, Quoting};
+
+pub fn statement(reader: &mut Reader) -> Result<Statement> {
+    if *reader.peek() == Token::LParen {
+        let query = parse::query(reader.parenthesised()?)?;
+        reader.expect("to")?;
+        return Ok(Statement::CopyTo { query, format: format(reader, "stdout")? });
+    }
+    let table = reader.table_name()?;
+    let columns = reader.optional_list(Reader::name)?;
+    if reader.eat("from") {
+        return Ok(Statement::CopyFrom { table, columns, format: format(reader, "stdin")? });
+    }
+    reader.expect("to")?;
+    let columns = columns.iter().map(|name| quote(name)).collect::<Vec<_>>().join(", ");
+    let columns = if columns.is_empty() { "*" } else { &columns };
+    let query = parse::query(&format!("SELECT {columns} FROM {}", quote(&table)))?;
+    Ok(Statement::CopyTo { query, format: format(reader, "stdout")? })
+}
+
+fn format(reader: &mut Reader, stream: &str) -> Result<Format> {
+    if !reader.eat(stream) {
+        return Err(Code::Unsupported.error(format!(
+            "COPY cannot reach the server's files or programs: use {}, psql's \\copy or berth load",
+            stream.to_uppercase()
+        )));
+    }
+    let mut options = options(reader)?;
+    let mut dialect = match options.remove("format").unwrap_or_else(|| "text".into()).to_lowercase().as_str()
+    {
+        "text" => Dialect::text(),
+        "csv" => Dialect::csv(),
+        "arrow" if options.is_empty() => return Ok(Format::Arrow),
+        "arrow" => return Err(Code::InvalidSetting.error("FORMAT arrow takes no other options")),
+        other => return Err(unsupported(format!("the COPY format {other} (there are text, csv and arrow)"))),
+    };
+    if let Some(quoting) = &mut dialect.quoting {
+        let quote = options.remove("quote").map_or(Ok(quoting.quote), |value| byte("QUOTE", &value))?;
+        let escape = options.remove("escape").map_or(Ok(quote), |value| byte("ESCAPE", &value))?;
+        *quoting = Quoting { quote, escape };
+    }
+    for (option, value) in options {
+        match option.as_str() {
+            "delimiter" => dialect.delimiter = byte("DELIMITER", &value)?,
+            "null" => dialect.null = value,
+            "header" if value.eq_ignore_ascii_case("match") => dialect.header = Header::Checked,
+            "header" => {
+                dialect.header = if boolean("HEADER", &value)? { Header::Skipped } else { Header::Absent }
+            }
+            "encoding" if value.replace('-', "").eq_ignore_ascii_case("utf8") => {}
+            "freeze" => {}
+            _ => return Err(unsupported(format!("the COPY option {} '{value}'", option.to_uppercase()))),
+        }
+    }
+    if dialect.delimiter == dialect.quoting.map_or(b'\\', |quoting| quoting.quote) {
+        return Err(Code::InvalidSetting.error("DELIMITER cannot be the quote or the backslash"));
+    }
+    Ok(Format::Delimited(dialect))
+}
+
+fn options(reader: &mut Reader) -> Result<BTreeMap<String, String>> {
+    reader.eat("with");
+    let mut options = reader.optional_list(|reader| {
+        let name = reader.name()?;
+        if name.starts_with("force_") {
+            return Err(unsupported(format!("the COPY option {}", name.to_uppercase())));
+        }
+        let bare = matches!(reader.peek(), Token::Comma | Token::RParen);
+        Ok((name, if bare { "true".to_owned() } else { reader.value()? }))
+    })?;
+    while !reader.at_end() {
+        let name = reader.name()?;
+        options.push(match name.as_str() {
+            "csv" | "binary" => ("format".to_owned(), name),
+            "header" | "freeze" => (name, "true".to_owned()),
+            "where" | "force" => return Err(unsupported(format!("COPY with {}", name.to_uppercase()))),
+            _ => {
+                reader.eat("as");
+                (name, reader.value()?)
+            }
+        });
+    }
+    Ok(options.into_iter().collect())
+}
+
+fn byte(option: &str, value: &str) -> Result<u8> {
+    match *value.as_bytes() {
+        [byte] if byte != b'\n' && byte != b'\r' => Ok(byte),
+        _ => {
+            Err(Code::InvalidSetting
+                .error(format!("{option} must be one ASCII character, and no line break")))
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! CREATE TABLE.
+
+use berth_plan::{Code, Column, ColumnType, Result};
+use berth_writer::TableSpec;
+use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, TimezoneInfo};
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::reader::{Reader, boolean, unsupported};
+use super::{Statement, parse};
+
+/// What DECIMAL means without a precision. PostgreSQL's own keeps any number of digits.
+const PLAIN_DECIMAL: ColumnType = ColumnType::Decimal { precision: 38, scale: 10 };
+
+pub fn table(reader: &mut Reader) -> Result<Statement> {
+    if !reader.eat("table") {
+        return Err(unsupported(format!("CREATE {}", reader.name()?.to_uppercase())));
+    }
+    let if_not_exists = reader.eat("if not exists");
+    let mut spec = TableSpec {
+        name: reader.table_name()?,
+        columns: reader.optional_list(column)?,
+        bucket_by: Vec::new(),
+        buckets: None,
+        replicas: None,
+        colocate_with: None,
+        sort_by: Vec::new(),
+        replicated: false,
+    };
+    if reader.eat("with") {
+        reader.optional_list(|reader| option(reader, &mut spec))?;
+    }
+    let mut rows_from = None;
+    if spec.columns.is_empty() {
+        reader.expect("as")?;
+        rows_from = Some(parse::query(reader.rest())?);
+    }
+    Ok(Statement::CreateTable { spec, if_not_exists, rows_from })
+}
+
+fn column(reader: &mut Reader) -> Result<Column> {
+    refuse_constraint(reader)?;
+    let name = reader.name()?;
+    let kind = column_type(&reader.data_type()?)?;
+    let nullable = !reader.eat("not null");
+    let _ = nullable && reader.eat("null");
+    refuse_constraint(reader)?;
+    Ok(Column { name, kind, nullable })
+}
+
+fn refuse_constraint(reader: &Reader) -> Result<()> {
+    let constraints = [
+        "primary key",
+        "foreign key",
+        "unique",
+        "check",
+        "references",
+        "constraint",
+        "default",
+        "collate",
+        "like",
+    ];
+    match constraints.into_iter().find(|words| reader.sees(words)) {
+        Some(words) => Err(Code::Unsupported.error(format!(
+            "{} is not supported: a column has a type, and may be NOT NULL",
+            words.to_uppercase()
+        ))),
+        None => Ok(()),
+    }
+}
+
+fn column_type(declared: &DataType) -> Result<ColumnType> {
+    use DataType as T;
+    Ok(match declared {
+        T::Bool | T::Boolean => ColumnType::Boolean,
+        T::SmallInt(None) | T::Int2(None) => ColumnType::SmallInt,
+        T::Int(None) | T::Integer(None) | T::Int4(None) => ColumnType::Integer,
+        T::BigInt(None) | T::Int8(None) => ColumnType::BigInt,
+        T::Real | T::Float4 | T::Float(ExactNumberInfo::Precision(1..=24)) => ColumnType::Real,
+        T::DoublePrecision | T::Float8 | T::Double(ExactNumberInfo::None) => ColumnType::Double,
+        T::Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53)) => ColumnType::Double,
+        T::Decimal(digits) | T::Numeric(digits) | T::Dec(digits) => match *digits {
+            ExactNumberInfo::None => PLAIN_DECIMAL,
+            ExactNumberInfo::Precision(precision) => decimal(precision, 0)?,
+            ExactNumberInfo::PrecisionAndScale(precision, scale) => decimal(precision, scale)?,
+        },
+        T::Text | T::Varchar(_) | T::CharacterVarying(_) | T::CharVarying(_) => ColumnType::Text,
+        T::Char(_) | T::Character(_) => ColumnType::Text,
+        T::Date => ColumnType::Date,
+        T::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => ColumnType::Timestamp,
+        T::Timestamp(_, TimezoneInfo::WithTimeZone | TimezoneInfo::Tz) => ColumnType::TimestampTz,
+        other => {
+            return Err(Code::Unsupported.error(format!(
+                "the column type {other} is not supported: use BOOLEAN, SMALLINT, INTEGER, BIGINT, REAL, \
+                 DOUBLE PRECISION, DECIMAL(p,s), VARCHAR, TEXT, DATE, TIMESTAMP or TIMESTAMPTZ"
+            )));
+        }
+    })
+}
+
+fn decimal(precision: u64, scale: i64) -> Result<ColumnType> {
+    if !(1..=38).contains(&precision) || !(0..=precision as i64).contains(&scale) {
+        return Err(Code::InvalidDefinition.error(format!(
+            "DECIMAL({precision},{scale}): the precision must be 1 to 38, and the scale 0 to the precision"
+        )));
+    }
+    Ok(ColumnType::Decimal { precision: precision as u8, scale: scale as i8 })
+}
+
+fn option(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
+    let name = reader.name()?;
+    let value = if reader.eat_token(Token::Eq) { reader.value()? } else { "true".to_owned() };
+    let count = || {
+        let invalid =
+            |_| Code::InvalidDefinition.error(format!("{name} must be a positive number, not {value}"));
+        value.parse().map_err(invalid)
+    };
+    match name.as_str() {
+        "bucket_by" => spec.bucket_by = columns(&value, &spec.columns)?,
+        "sort_by" => spec.sort_by = columns(&value, &spec.columns)?,
+        "buckets" => spec.buckets = Some(count()?),
+        "replicas" => spec.replicas = Some(count()?),
+        "colocate_with" => spec.colocate_with = Some(value),
+        "replicated" => spec.replicated = boolean(&name, &value)?,
+        _ => {
+            return Err(Code::InvalidDefinition.error(format!(
+                "unknown table option {name}: there are bucket_by, buckets, replicas, colocate_with, sort_by \
+                 and replicated"
+            )));
+        }
+    }
+    Ok(())
+}
+
+/// Names apart by commas. One that is spelt exactly like a column needs no quotes.
+fn columns(list: &str, declared: &[Column]) -> Result<Vec<String>> {
+    let exact: Vec<String> = list.split(',').map(|name| name.trim().to_owned()).collect();
+    if exact.iter().all(|name| declared.iter().any(|column| column.name == *name)) {
+        return Ok(exact);
+    }
+    let mut reader = Reader::new(list)?;
+    let names = reader.list(Reader::name)?;
+    if reader.at_end() { Ok(names) } else { Err(reader.expected("column names apart by commas")) }
+}

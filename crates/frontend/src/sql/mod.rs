@@ -1,0 +1,129 @@
+//! Statements. Those that hold a query keep its text as it is, for the planner.
+
+mod copy;
+mod create;
+mod parse;
+mod reader;
+pub mod relations;
+pub mod skim;
+
+use berth_coordinator::Mode;
+use berth_plan::{Code, Error, Result};
+use berth_writer::TableSpec;
+
+use crate::copy::Format;
+
+pub use parse::parse;
+
+#[derive(Debug, Clone)]
+pub enum Statement {
+    Query(Query),
+    Insert(Query),
+    CreateTable {
+        spec: TableSpec,
+        if_not_exists: bool,
+        rows_from: Option<Query>,
+    },
+    DropTables {
+        names: Vec<String>,
+        if_exists: bool,
+    },
+    CopyFrom {
+        table: String,
+        columns: Vec<String>,
+        format: Format,
+    },
+    CopyTo {
+        query: Query,
+        format: Format,
+    },
+    Control(Control),
+    /// With no value, back to the default.
+    Set {
+        name: String,
+        value: Option<String>,
+        local: bool,
+    },
+    ResetAll,
+    Show(String),
+    Declare {
+        cursor: String,
+        query: Query,
+    },
+    Fetch {
+        cursor: String,
+        rows: u64,
+        discard: bool,
+    },
+    /// With no name, all of them.
+    Close(Option<String>),
+    Deallocate(Option<String>),
+    DiscardAll,
+    DrainWorker(String),
+    CancelQuery(String),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Control {
+    Begin { read_only: Option<bool> },
+    SetMode { read_only: Option<bool> },
+    Commit,
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+}
+
+#[derive(Debug, Clone)]
+pub struct Query {
+    pub text: String,
+    pub reads: Reads,
+    pub mode: Mode,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Reads {
+    /// SQL over users' tables, or over none.
+    Tables,
+    /// SQL over `system`, `pg_catalog` and `information_schema`, which the frontend answers by itself.
+    Catalog,
+    /// A fragmented plan, in JSON.
+    Plan,
+}
+
+impl Statement {
+    /// The query that the statement's parameters belong to.
+    pub fn query(&self) -> Option<&Query> {
+        match self {
+            Statement::Query(query)
+            | Statement::Insert(query)
+            | Statement::CopyTo { query, .. }
+            | Statement::Declare { query, .. } => Some(query),
+            Statement::CreateTable { rows_from, .. } => rows_from.as_ref(),
+            _ => None,
+        }
+    }
+}
+
+/// Parses a long statement on a blocking thread, where it delays no other client.
+pub async fn parse_off_thread(sql: &str) -> Result<Statement> {
+    if sql.len() <= 16 << 10 {
+        return parse(sql);
+    }
+    let sql = sql.to_owned();
+    tokio::task::spawn_blocking(move || parse(&sql)).await.map_err(Error::internal)?
+}
+
+/// None if the text is empty.
+pub async fn parse_one(sql: &str) -> Result<Option<Statement>> {
+    let mut statements = skim::statements(sql);
+    match (statements.next(), statements.next()) {
+        (None, _) => Ok(None),
+        (Some(only), None) => parse_off_thread(only).await.map(Some),
+        _ => Err(Code::Syntax.error("cannot insert multiple commands into a prepared statement")),
+    }
+}
+
+pub fn quote(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}

@@ -1,0 +1,276 @@
+//! One statement's text to a [`Statement`].
+
+use berth_coordinator::Mode;
+use berth_plan::{Code, Result};
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::reader::{Reader, boolean, unsupported};
+use super::skim::{self, Lexeme};
+use super::{Control, Query, Reads, Statement, copy, create, relations};
+
+/// Statements that PostgreSQL has and Berth lacks, by their first word.
+const ABSENT: &str = "alter analyze call checkpoint cluster comment do execute grant import listen load lock notify \
+    prepare reassign refresh reindex revoke security table unlisten vacuum";
+
+pub fn parse(sql: &str) -> Result<Statement> {
+    if starts_query(sql) {
+        return Ok(Statement::Query(query(sql)?));
+    }
+    if starts_with(sql, "insert") {
+        return Ok(Statement::Insert(Query { text: sql.to_owned(), reads: Reads::Tables, mode: Mode::Run }));
+    }
+    let mut reader = Reader::new(sql)?;
+    let statement = statement(&mut reader)?;
+    if reader.at_end() { Ok(statement) } else { Err(reader.expected("the end of the statement")) }
+}
+
+pub fn query(sql: &str) -> Result<Query> {
+    if !starts_query(sql) {
+        return Err(Code::Syntax.error("syntax error: expected SELECT, VALUES or WITH"));
+    }
+    Ok(Query { text: sql.to_owned(), reads: relations::reads(sql)?, mode: Mode::Run })
+}
+
+fn starts_with(sql: &str, word: &str) -> bool {
+    skim::lexemes(sql).next().is_some_and(|(first, _)| first.is_word(word))
+}
+
+fn starts_query(sql: &str) -> bool {
+    skim::lexemes(sql).next().is_some_and(|(first, _)| {
+        first == Lexeme::Symbol(b'(') || ["select", "with", "values"].iter().any(|word| first.is_word(word))
+    })
+}
+
+fn statement(reader: &mut Reader) -> Result<Statement> {
+    if let Some(control) = control(reader)? {
+        return Ok(Statement::Control(control));
+    }
+    let verb = reader.name().map_err(|_| reader.expected("a statement"))?;
+    Ok(match verb.as_str() {
+        "create" => create::table(reader)?,
+        "drop" => drop_tables(reader)?,
+        "copy" => copy::statement(reader)?,
+        "explain" => Statement::Query(explain(reader)?),
+        "submit" => Statement::Query(Query { text: reader.value()?, reads: Reads::Plan, mode: Mode::Run }),
+        "set" => set(reader)?,
+        "reset" if reader.eat("all") => Statement::ResetAll,
+        "reset" => Statement::Set { name: setting_name(reader)?, value: None, local: false },
+        "show" => Statement::Show(setting_name(reader)?),
+        "declare" => declare(reader)?,
+        "fetch" | "move" => fetch(reader, verb == "move")?,
+        "close" => Statement::Close(name_or_all(reader)?),
+        "deallocate" => {
+            reader.eat("prepare");
+            Statement::Deallocate(name_or_all(reader)?)
+        }
+        "discard" if reader.eat("all") => Statement::DiscardAll,
+        "drain" if reader.eat("worker") => Statement::DrainWorker(reader.value()?),
+        "cancel" if reader.eat("query") => Statement::CancelQuery(reader.value()?),
+        "update" | "delete" | "merge" | "truncate" => {
+            let verb = verb.to_uppercase();
+            return Err(Code::Unsupported.error(format!("{verb} is not supported: rows can only be added")));
+        }
+        _ if ABSENT.split(' ').any(|absent| absent == verb) => return Err(unsupported(verb.to_uppercase())),
+        _ => return Err(Code::Syntax.error(format!("syntax error at or near \"{verb}\""))),
+    })
+}
+
+fn control(reader: &mut Reader) -> Result<Option<Control>> {
+    let mut verb = |words: &str| {
+        let seen = reader.eat(words);
+        let _ = seen && (reader.eat("work") || reader.eat("transaction"));
+        seen
+    };
+    Ok(Some(if verb("begin") || verb("start transaction") {
+        Control::Begin { read_only: modes(reader)? }
+    } else if verb("commit") || verb("end") {
+        Control::Commit
+    } else if verb("rollback") || verb("abort") {
+        if reader.eat("to savepoint") || reader.eat("to") {
+            Control::RollbackTo(reader.name()?)
+        } else {
+            Control::Rollback
+        }
+    } else if reader.eat("savepoint") {
+        Control::Savepoint(reader.name()?)
+    } else if reader.eat("release savepoint") || reader.eat("release") {
+        Control::Release(reader.name()?)
+    } else if reader.eat("set transaction") {
+        Control::SetMode { read_only: modes(reader)? }
+    } else {
+        return Ok(None);
+    }))
+}
+
+/// Reads transaction modes, of which only READ ONLY and READ WRITE change anything.
+fn modes(reader: &mut Reader) -> Result<Option<bool>> {
+    let mut read_only = None;
+    while !reader.at_end() {
+        if reader.eat("isolation level") {
+            if !reader.eat("read committed") && !reader.eat("read uncommitted") {
+                return Err(Code::Unsupported.error(
+                    "READ COMMITTED is the only isolation level: each statement reads the newest version",
+                ));
+            }
+        } else if reader.eat("read only") {
+            read_only = Some(true);
+        } else if reader.eat("read write") {
+            read_only = Some(false);
+        } else if !(reader.eat("deferrable")
+            || reader.eat("not deferrable")
+            || reader.eat_token(Token::Comma))
+        {
+            return Err(reader.expected("a transaction mode"));
+        }
+    }
+    Ok(read_only)
+}
+
+fn drop_tables(reader: &mut Reader) -> Result<Statement> {
+    if !reader.eat("table") {
+        return Err(unsupported(format!("DROP {}", reader.name()?.to_uppercase())));
+    }
+    let if_exists = reader.eat("if exists");
+    let names = reader.list(Reader::table_name)?;
+    // Nothing can depend on a table, so the two mean the same.
+    let _ = reader.eat("cascade") || reader.eat("restrict");
+    Ok(Statement::DropTables { names, if_exists })
+}
+
+fn explain(reader: &mut Reader) -> Result<Query> {
+    let mut analyze = reader.eat("analyze") || reader.eat("analyse");
+    reader.eat("verbose");
+    let ahead = reader.rest();
+    let has_options = ahead.strip_prefix('(').is_some_and(|inside| !starts_query(inside));
+    *reader = Reader::new(ahead)?;
+    if has_options {
+        reader.optional_list(|reader| {
+            let option = reader.name()?;
+            let bare = matches!(reader.peek(), Token::Comma | Token::RParen);
+            let value = if bare { "true".to_owned() } else { reader.value()? };
+            match (option.as_str(), value.as_str()) {
+                ("analyze" | "analyse", _) => analyze = boolean("ANALYZE", &value)?,
+                ("verbose" | "costs" | "timing" | "summary" | "buffers", _) | ("format", "text") => {}
+                _ => return Err(unsupported(format!("EXPLAIN ({option} {value})"))),
+            }
+            Ok(())
+        })?;
+    }
+    let mode = if analyze { Mode::Analyze } else { Mode::Explain };
+    if reader.eat("submit") {
+        return Ok(Query { text: reader.value()?, reads: Reads::Plan, mode });
+    }
+    if reader.sees("insert") {
+        if analyze {
+            return Err(Code::Unsupported.error("EXPLAIN ANALYZE INSERT is not supported: analyze its query"));
+        }
+        return Ok(Query { text: reader.rest().to_owned(), reads: Reads::Tables, mode });
+    }
+    match query(reader.rest())? {
+        Query { reads: Reads::Catalog, .. } => Err(unsupported("EXPLAIN of a query on system tables")),
+        query => Ok(Query { mode, ..query }),
+    }
+}
+
+fn set(reader: &mut Reader) -> Result<Statement> {
+    if reader.eat("session characteristics as transaction") {
+        let (name, value) = match modes(reader)? {
+            Some(read_only) => ("default_transaction_read_only", if read_only { "on" } else { "off" }),
+            None => ("default_transaction_isolation", "read committed"),
+        };
+        return Ok(Statement::Set { name: name.to_owned(), value: Some(value.to_owned()), local: false });
+    }
+    if reader.sees("role") || reader.sees("session authorization") {
+        return Err(unsupported("changing a session's role"));
+    }
+    let local = !reader.eat("session") && reader.eat("local");
+    let name = setting_name(reader)?;
+    let _ = reader.eat("to") || reader.eat_token(Token::Eq);
+    let value = if reader.eat("default") { None } else { Some(reader.list(Reader::value)?.join(", ")) };
+    Ok(Statement::Set { name, value, local })
+}
+
+fn setting_name(reader: &mut Reader) -> Result<String> {
+    let spelled_out = [
+        ("time zone", "timezone"),
+        ("transaction isolation level", "transaction_isolation"),
+        ("session authorization", "session_authorization"),
+        ("names", "client_encoding"),
+        ("schema", "search_path"),
+    ];
+    match spelled_out.into_iter().find(|(words, _)| reader.eat(words)) {
+        Some((_, name)) => Ok(name.to_owned()),
+        None => Ok(reader.dotted_name()?.join(".").to_ascii_lowercase()),
+    }
+}
+
+fn declare(reader: &mut Reader) -> Result<Statement> {
+    let cursor = reader.name()?;
+    let _ = reader.eat("insensitive") || reader.eat("asensitive");
+    reader.eat("no scroll");
+    if reader.sees("binary") || reader.sees("scroll") || reader.sees("cursor with hold") {
+        return Err(unsupported("a cursor that is BINARY, SCROLL or WITH HOLD"));
+    }
+    reader.expect("cursor")?;
+    reader.eat("without hold");
+    reader.expect("for")?;
+    Ok(Statement::Declare { cursor, query: query(reader.rest())? })
+}
+
+fn fetch(reader: &mut Reader, discard: bool) -> Result<Statement> {
+    let backwards = || unsupported("moving a cursor in any way but FORWARD");
+    if ["prior", "first", "last", "absolute", "relative", "backward"].iter().any(|word| reader.sees(word)) {
+        return Err(backwards());
+    }
+    let _ = reader.eat("next") || reader.eat("forward");
+    let rows = match reader.peek() {
+        Token::Number(..) | Token::Minus => {
+            reader.value()?.parse().ok().filter(|rows| *rows > 0).ok_or_else(backwards)?
+        }
+        _ if reader.sees("all") => reader.expect("all").map(|()| u64::MAX)?,
+        _ => 1,
+    };
+    let _ = reader.eat("from") || reader.eat("in");
+    Ok(Statement::Fetch { cursor: reader.name()?, rows, discard })
+}
+
+fn name_or_all(reader: &mut Reader) -> Result<Option<String>> {
+    if reader.eat("all") { Ok(None) } else { reader.name().map(Some) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_embedded_query_keeps_its_exact_text() {
+        let text = "SELECT 'é'')' ,\n  E'\\n' FROM t";
+        for sql in [
+            format!("/* é */ EXPLAIN\n (ANALYZE, FORMAT text) {text}"),
+            format!("COPY ({text}) TO STDOUT (FORMAT csv)"),
+            format!("DECLARE \"é\" NO SCROLL CURSOR FOR {text}"),
+            format!("CREATE TABLE u WITH (buckets = 4) AS {text}"),
+        ] {
+            assert_eq!(parse(&sql).unwrap().query().unwrap().text, text);
+        }
+    }
+
+    #[test]
+    fn what_is_absent_is_told_apart_from_what_is_misspelt() {
+        for (sql, code) in [
+            ("UPDATE t SET a = 1", Code::Unsupported),
+            ("CREATE VIEW v AS SELECT 1", Code::Unsupported),
+            ("CREATE TABLE t (a INT PRIMARY KEY)", Code::Unsupported),
+            ("CREATE TABLE t (a JSONB)", Code::Unsupported),
+            ("BEGIN ISOLATION LEVEL SERIALIZABLE", Code::Unsupported),
+            ("COPY t FROM '/etc/passwd'", Code::Unsupported),
+            ("FETCH -1 FROM c", Code::Unsupported),
+            ("CREATE TABLE t (a INT) WITH (bucket = 4)", Code::InvalidDefinition),
+            ("CREATE TABLE t (a DECIMAL(39, 2))", Code::InvalidDefinition),
+            ("SELEC 1", Code::Syntax),
+            ("DROP TABLE t u", Code::Syntax),
+        ] {
+            assert_eq!(parse(sql).unwrap_err().code, code, "{sql}");
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The pieces that our own statements are read with, over sqlparser's tokens.
+
+use berth_plan::{Code, Error, Result};
+use datafusion::sql::sqlparser::ast::{DataType, Ident};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::skim::{self, Lexeme};
+
+pub struct Reader<'a> {
+    sql: &'a str,
+    parser: Parser<'static>,
+}
+
+pub fn syntax(error: ParserError) -> Error {
+    match error {
+        ParserError::RecursionLimitExceeded => Code::TooComplex.error("the statement is nested too deeply"),
+        ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+            Code::Syntax.error(format!("syntax error: {message}"))
+        }
+    }
+}
+
+pub fn unsupported(what: impl std::fmt::Display) -> Error {
+    Code::Unsupported.error(format!("{what} is not supported"))
+}
+
+pub fn fold(name: &Ident) -> String {
+    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(sql: &'a str) -> Result<Self> {
+        Ok(Reader { sql, parser: Parser::new(&PostgreSqlDialect {}).try_with_sql(sql).map_err(syntax)? })
+    }
+
+    /// Whether these words, in lower case and apart by spaces, come next.
+    pub fn sees(&self, words: &str) -> bool {
+        words.split(' ').enumerate().all(|(ahead, word)| {
+            matches!(&self.parser.peek_nth_token_ref(ahead).token,
+                Token::Word(next) if next.quote_style.is_none() && next.value.eq_ignore_ascii_case(word))
+        })
+    }
+
+    pub fn eat(&mut self, words: &str) -> bool {
+        let seen = self.sees(words);
+        if seen {
+            words.split(' ').for_each(|_| self.parser.advance_token());
+        }
+        seen
+    }
+
+    pub fn expect(&mut self, words: &str) -> Result<()> {
+        if self.eat(words) { Ok(()) } else { Err(self.expected(&words.to_uppercase())) }
+    }
+
+    pub fn peek(&self) -> &Token {
+        &self.parser.peek_token_ref().token
+    }
+
+    pub fn eat_token(&mut self, token: Token) -> bool {
+        self.parser.consume_token(&token)
+    }
+
+    pub fn at_end(&self) -> bool {
+        *self.peek() == Token::EOF
+    }
+
+    pub fn expected(&self, what: &str) -> Error {
+        let next = self.parser.peek_token_ref();
+        Code::Syntax.error(format!("syntax error: expected {what}, found {}{}", next.token, next.span.start))
+    }
+
+    pub fn name(&mut self) -> Result<String> {
+        let Token::Word(word) = self.peek() else { return Err(self.expected("a name")) };
+        if word.value.is_empty() {
+            return Err(self.expected("a name"));
+        }
+        self.parser.parse_identifier().map(|name| fold(&name)).map_err(syntax)
+    }
+
+    pub fn dotted_name(&mut self) -> Result<Vec<String>> {
+        let mut parts = vec![self.name()?];
+        while self.eat_token(Token::Period) {
+            parts.push(self.name()?);
+        }
+        Ok(parts)
+    }
+
+    pub fn table_name(&mut self) -> Result<String> {
+        let parts = self.dotted_name()?;
+        match parts.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+            [name] | ["public", name] | ["berth", "public", name] => Ok(name.to_owned()),
+            _ => {
+                Err(Code::Unsupported
+                    .error(format!("{}: all tables are in the schema public", parts.join("."))))
+            }
+        }
+    }
+
+    /// A string, a number or a word, as text.
+    pub fn value(&mut self) -> Result<String> {
+        let sign = if self.eat_token(Token::Minus) { "-" } else { "" };
+        let value = match self.peek() {
+            Token::Word(_) if sign.is_empty() => return self.name(),
+            Token::Number(number, _) => format!("{sign}{number}"),
+            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) if sign.is_empty() => {
+                text.clone()
+            }
+            Token::DollarQuotedString(text) if sign.is_empty() => text.value.clone(),
+            _ => return Err(self.expected("a value")),
+        };
+        self.parser.advance_token();
+        Ok(value)
+    }
+
+    pub fn data_type(&mut self) -> Result<DataType> {
+        self.parser.parse_data_type().map_err(syntax)
+    }
+
+    pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let mut items = vec![item(self)?];
+        while self.eat_token(Token::Comma) {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    /// A list in parentheses, or an empty one where none opens.
+    pub fn optional_list<T>(&mut self, item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        if !self.eat_token(Token::LParen) {
+            return Ok(Vec::new());
+        }
+        let items = self.list(item)?;
+        if self.eat_token(Token::RParen) { Ok(items) } else { Err(self.expected(", or )")) }
+    }
+
+    /// Takes the rest of the statement, unread.
+    pub fn rest(&mut self) -> &'a str {
+        let rest = &self.sql[self.offset()..];
+        while !self.at_end() {
+            self.parser.advance_token();
+        }
+        rest
+    }
+
+    /// Takes the text inside the parentheses that open here, unread.
+    pub fn parenthesised(&mut self) -> Result<&'a str> {
+        let text = &self.sql[self.offset()..];
+        let mut depth = 0;
+        let end = skim::lexemes(text).find(|(lexeme, _)| {
+            depth += i64::from(*lexeme == Lexeme::Symbol(b'(')) - i64::from(*lexeme == Lexeme::Symbol(b')'));
+            depth == 0
+        });
+        let (_, end) = end.ok_or_else(|| Code::Syntax.error("syntax error: a parenthesis is not closed"))?;
+        *self = Reader::new(&text[end.end..])?;
+        Ok(text[..end.start].get(1..).unwrap_or_default())
+    }
+
+    /// Where the next token starts. The tokenizer counts lines and characters from 1.
+    fn offset(&self) -> usize {
+        if self.at_end() {
+            return self.sql.len();
+        }
+        let start = self.parser.peek_token_ref().span.start;
+        let lines = self.sql.split_inclusive('\n').take(start.line.saturating_sub(1) as usize);
+        let line: usize = lines.map(str::len).sum();
+        let columns = self.sql[line..].chars().take(start.column.saturating_sub(1) as usize);
+        line + columns.map(char::len_utf8).sum::<usize>()
+    }
+}
+
+pub fn boolean(option: &str, value: &str) -> Result<bool> {
+    crate::values::text::boolean(value)
+        .map_err(|_| Code::InvalidSetting.error(format!("{option} must be true or false, not '{value}'")))
+}

@@ -1,0 +1,84 @@
+//! Which tables a query reads. It is parsed only where a skim of its words leaves that in doubt.
+
+use std::collections::BTreeSet;
+
+use berth_plan::{Code, Result};
+use datafusion::common::TableReference;
+use datafusion::sql::parser::Statement as Parsed;
+use datafusion::sql::resolve::resolve_table_references;
+use datafusion::sql::sqlparser::ast::Statement;
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+
+use super::Reads;
+use super::reader::syntax;
+use super::skim::{self, Lexeme};
+use crate::local;
+
+pub fn reads(sql: &str) -> Result<Reads> {
+    let suspect =
+        |(lexeme, _)| matches!(lexeme, Lexeme::Word(word) | Lexeme::Quoted(word) if local::knows_word(word));
+    if !skim::lexemes(sql).any(suspect) {
+        return Ok(Reads::Tables);
+    }
+    let (ours, users): (Vec<_>, Vec<_>) = read_by(sql)?.into_iter().partition(local::has_table);
+    let users: Vec<_> = users.into_iter().filter(|table| !local::is_table_function(table)).collect();
+    match (ours.first(), users.first()) {
+        (_, None) => Ok(Reads::Catalog),
+        (None, Some(_)) => Ok(Reads::Tables),
+        (Some(ours), Some(users)) => Err(Code::Unsupported
+            .error(format!("reading {ours} and a table such as {users} in one query is not supported"))),
+    }
+}
+
+/// One of `tables` that the query or the INSERT reads.
+pub fn any_read(sql: &str, tables: &BTreeSet<String>) -> Result<Option<String>> {
+    let inserts = skim::lexemes(sql).next().is_some_and(|(first, _)| first.is_word("insert"));
+    let selects = |(lexeme, _): (Lexeme, _)| lexeme.is_word("select") || lexeme.is_word("from");
+    let named = |(lexeme, _): (Lexeme, _)| lexeme.name().is_some_and(|name| tables.contains(&*name));
+    if (inserts && !skim::lexemes(sql).any(selects)) || !skim::lexemes(sql).any(named) {
+        return Ok(None);
+    }
+    let mut read = read_by(sql)?.into_iter().map(|table| table.table().to_owned());
+    Ok(read.find(|table| tables.contains(table)))
+}
+
+pub fn read_by(sql: &str) -> Result<Vec<TableReference>> {
+    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql).map_err(syntax)?;
+    let statement = match parser.parse_statement().map_err(syntax)? {
+        Statement::Insert(insert) => match insert.source {
+            Some(source) => Statement::Query(source),
+            None => return Ok(Vec::new()),
+        },
+        other => other,
+    };
+    let (tables, _) = resolve_table_references(&Parsed::Statement(Box::new(statement)), true)
+        .map_err(berth_engine::error)?;
+    Ok(tables)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_column_named_like_a_catalog_does_not_divert_a_query() {
+        assert_eq!(reads("SELECT version, system.pg_class FROM builds system"), Ok(Reads::Tables));
+        assert_eq!(reads("WITH w AS (SELECT * FROM system.workers) SELECT * FROM w"), Ok(Reads::Catalog));
+        assert_eq!(reads("SELECT * FROM system.workers, builds").unwrap_err().code, Code::Unsupported);
+    }
+
+    #[test]
+    fn an_insert_does_not_read_its_target() {
+        let written = BTreeSet::from(["t".to_owned()]);
+        for (sql, read) in [
+            ("INSERT INTO t VALUES (1)", false),
+            ("INSERT INTO t SELECT t FROM u", false),
+            ("INSERT INTO u VALUES ((SELECT max(a) FROM T))", true),
+            ("SELECT 1 FROM u WHERE a IN (SELECT a FROM public.\"t\")", true),
+            ("WITH t AS (SELECT * FROM t) SELECT * FROM t", true),
+        ] {
+            assert_eq!(any_read(sql, &written).unwrap().is_some(), read, "{sql}");
+        }
+    }
+}

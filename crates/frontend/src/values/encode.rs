@@ -1,0 +1,356 @@
+//! Writes a column's values in PostgreSQL's text or binary form.
+
+use std::fmt::{Display, LowerExp};
+use std::io::Write;
+
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::*;
+use arrow::error::ArrowError;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use berth_plan::{Code, Error, Result};
+use bytes::BufMut;
+use chrono::{Datelike, NaiveDate, TimeDelta};
+
+use super::types::{canonical, pg_type};
+use super::{EPOCH_DAYS, EPOCH_US, numeric};
+
+const DAY_US: i64 = 86_400_000_000;
+
+type WriteValue = Box<dyn Fn(usize, &mut Vec<u8>) + Send + Sync>;
+
+/// The type is looked at once for each batch, not for each value.
+pub struct Encoder {
+    column: ArrayRef,
+    write: WriteValue,
+}
+
+impl Encoder {
+    pub fn new(column: &ArrayRef, binary: bool) -> Result<Encoder> {
+        let strict = CastOptions { safe: false, ..CastOptions::default() };
+        let column =
+            cast_with_options(column, &canonical(column.data_type()), &strict).map_err(unsendable)?;
+        let write = if binary { binary_form(&column)? } else { text_form(&column)? };
+        Ok(Encoder { column, write })
+    }
+
+    pub fn is_null(&self, row: usize) -> bool {
+        self.column.is_null(row)
+    }
+
+    pub fn write(&self, row: usize, out: &mut Vec<u8>) {
+        (self.write)(row, out);
+    }
+
+    /// The value after its length, which is -1 for NULL.
+    pub fn write_field(&self, row: usize, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.put_i32(-1);
+        if !self.is_null(row) {
+            self.write(row, out);
+            let len = (out.len() - start - 4) as u32;
+            out[start..start + 4].copy_from_slice(&len.to_be_bytes());
+        }
+    }
+}
+
+fn unsendable(error: ArrowError) -> Error {
+    Code::OutOfRange.error(format!("a value does not fit its PostgreSQL type: {error}"))
+}
+
+fn each<T: ArrowPrimitiveType>(
+    column: &ArrayRef,
+    write: impl Fn(T::Native, &mut Vec<u8>) + Send + Sync + 'static,
+) -> WriteValue {
+    let values = column.as_primitive::<T>().values().clone();
+    Box::new(move |row, out| write(values[row], out))
+}
+
+fn show(value: impl Display, out: &mut Vec<u8>) {
+    write!(out, "{value}").expect("a Vec takes all that is written");
+}
+
+fn text_form(column: &ArrayRef) -> Result<WriteValue> {
+    Ok(match column.data_type().clone() {
+        DataType::Boolean => {
+            let values = column.as_boolean().clone();
+            Box::new(move |row, out| out.push(if values.value(row) { b't' } else { b'f' }))
+        }
+        DataType::Int16 => each::<Int16Type>(column, show),
+        DataType::Int32 => each::<Int32Type>(column, show),
+        DataType::Int64 => each::<Int64Type>(column, show),
+        DataType::Float32 => each::<Float32Type>(column, |value, out| float(value, 1e6, out)),
+        DataType::Float64 => each::<Float64Type>(column, |value, out| float(value, 1e15, out)),
+        DataType::Decimal128(_, scale) => {
+            each::<Decimal128Type>(column, move |value, out| decimal(value, scale, out))
+        }
+        DataType::Decimal256(_, scale) => {
+            each::<Decimal256Type>(column, move |value, out| decimal(value, scale, out))
+        }
+        DataType::Binary => {
+            let values = column.as_binary::<i32>().clone();
+            Box::new(move |row, out| {
+                out.extend(b"\\x");
+                values.value(row).iter().for_each(|byte| show(format_args!("{byte:02x}"), out));
+            })
+        }
+        DataType::Date32 => each::<Date32Type>(column, |days, out| date(days.into(), |_| {}, out)),
+        DataType::Time64(_) => each::<Time64MicrosecondType>(column, |us, out| clock(us.unsigned_abs(), out)),
+        DataType::Timestamp(_, zone) => {
+            each::<TimestampMicrosecondType>(column, move |us, out| timestamp(us, zone.is_some(), out))
+        }
+        DataType::Interval(_) => each::<IntervalMonthDayNanoType>(column, |value, out| {
+            interval(value.months, value.days.into(), value.nanoseconds / 1000, out)
+        }),
+        DataType::Duration(_) => {
+            each::<DurationMicrosecondType>(column, |us, out| interval(0, us / DAY_US, us % DAY_US, out))
+        }
+        DataType::List(_) => text_array(column.as_list().clone())?,
+        _ => {
+            let values = strings(column)?;
+            Box::new(move |row, out| out.extend(values.value(row).as_bytes()))
+        }
+    })
+}
+
+fn binary_form(column: &ArrayRef) -> Result<WriteValue> {
+    let put_interval = |months: i32, days: i32, us: i64, out: &mut Vec<u8>| {
+        out.put_i64(us);
+        out.put_i32(days);
+        out.put_i32(months);
+    };
+    Ok(match column.data_type() {
+        DataType::Boolean => {
+            let values = column.as_boolean().clone();
+            Box::new(move |row, out| out.push(values.value(row).into()))
+        }
+        DataType::Int16 => each::<Int16Type>(column, |value, out| out.put_i16(value)),
+        DataType::Int32 => each::<Int32Type>(column, |value, out| out.put_i32(value)),
+        DataType::Int64 => each::<Int64Type>(column, |value, out| out.put_i64(value)),
+        DataType::Float32 => each::<Float32Type>(column, |value, out| out.put_f32(value)),
+        DataType::Float64 => each::<Float64Type>(column, |value, out| out.put_f64(value)),
+        DataType::Decimal128(..) | DataType::Decimal256(..) => {
+            let text = text_form(column)?;
+            Box::new(move |row, out| {
+                let mut digits = Vec::new();
+                text(row, &mut digits);
+                numeric::to_binary(&String::from_utf8_lossy(&digits), out);
+            })
+        }
+        DataType::Binary => {
+            let values = column.as_binary::<i32>().clone();
+            Box::new(move |row, out| out.extend(values.value(row)))
+        }
+        // The ends of the range are PostgreSQL's infinities.
+        DataType::Date32 => {
+            each::<Date32Type>(column, |days, out| out.put_i32(days.saturating_sub(EPOCH_DAYS)))
+        }
+        DataType::Time64(_) => each::<Time64MicrosecondType>(column, |us, out| out.put_i64(us)),
+        DataType::Timestamp(..) => {
+            each::<TimestampMicrosecondType>(column, |us, out| out.put_i64(us.saturating_sub(EPOCH_US)))
+        }
+        DataType::Interval(_) => each::<IntervalMonthDayNanoType>(column, move |value, out| {
+            put_interval(value.months, value.days, value.nanoseconds / 1000, out)
+        }),
+        DataType::Duration(_) => each::<DurationMicrosecondType>(column, move |us, out| {
+            put_interval(0, (us / DAY_US) as i32, us % DAY_US, out)
+        }),
+        DataType::List(_) => binary_array(column.as_list().clone())?,
+        _ => text_form(column)?,
+    })
+}
+
+fn strings(column: &ArrayRef) -> Result<StringViewArray> {
+    if let Some(strings) = column.as_string_view_opt() {
+        return Ok(strings.clone());
+    }
+    let formatter = ArrayFormatter::try_new(column, &FormatOptions::default()).map_err(unsendable)?;
+    (0..column.len()).map(|row| formatter.value(row).try_to_string().map(Some).map_err(unsendable)).collect()
+}
+
+/// The shortest digits that read back the same, with an exponent where PostgreSQL uses one.
+fn float<T: Display + LowerExp + Copy + Into<f64>>(value: T, exponent_from: f64, out: &mut Vec<u8>) {
+    let size = value.into().abs();
+    if size.is_infinite() {
+        out.extend(if value.into() < 0.0 { "-Infinity" } else { "Infinity" }.as_bytes());
+    } else if size >= exponent_from || (size > 0.0 && size < 1e-4) {
+        let text = format!("{value:e}");
+        let (digits, exponent) = text.split_once('e').expect("it was written with an exponent");
+        let (sign, exponent) = exponent.strip_prefix('-').map_or(('+', exponent), |exponent| ('-', exponent));
+        show(format_args!("{digits}e{sign}{exponent:0>2}"), out);
+    } else {
+        show(value, out);
+    }
+}
+
+fn decimal(unscaled: impl Display, scale: i8, out: &mut Vec<u8>) {
+    let start = out.len();
+    show(unscaled, out);
+    let digits_at = start + usize::from(out[start] == b'-');
+    let places = usize::from(scale.unsigned_abs());
+    if scale > 0 {
+        let missing = (places + 1).saturating_sub(out.len() - digits_at);
+        out.splice(digits_at..digits_at, std::iter::repeat_n(b'0', missing));
+        out.insert(out.len() - places, b'.');
+    } else if out[digits_at] != b'0' {
+        out.put_bytes(b'0', places);
+    }
+}
+
+/// `time` writes what stands between the date and its era.
+fn date(days: i64, time: impl FnOnce(&mut Vec<u8>), out: &mut Vec<u8>) {
+    let Some(date) = NaiveDate::default().checked_add_signed(TimeDelta::days(days)) else {
+        return out.extend(if days < 0 { "-infinity" } else { "infinity" }.as_bytes());
+    };
+    let (common_era, year) = date.year_ce();
+    show(format_args!("{year:04}-{:02}-{:02}", date.month(), date.day()), out);
+    time(out);
+    if !common_era {
+        out.extend(b" BC");
+    }
+}
+
+fn timestamp(us: i64, zoned: bool, out: &mut Vec<u8>) {
+    let time = |out: &mut Vec<u8>| {
+        out.push(b' ');
+        clock(us.rem_euclid(DAY_US) as u64, out);
+        if zoned {
+            out.extend(b"+00");
+        }
+    };
+    date(us.div_euclid(DAY_US), time, out);
+}
+
+fn clock(us: u64, out: &mut Vec<u8>) {
+    let (seconds, fraction) = (us / 1_000_000, us % 1_000_000);
+    show(format_args!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60), out);
+    if fraction != 0 {
+        show(format_args!(".{fraction:06}"), out);
+        while out.pop_if(|digit| *digit == b'0').is_some() {}
+    }
+}
+
+fn interval(months: i32, days: i64, us: i64, out: &mut Vec<u8>) {
+    let start = out.len();
+    let mut after_negative = false;
+    for (amount, unit) in [(i64::from(months / 12), "year"), (i64::from(months % 12), "mon"), (days, "day")] {
+        if amount != 0 {
+            let sign = if after_negative && amount > 0 { "+" } else { "" };
+            show(format_args!("{sign}{amount} {unit}{} ", if amount == 1 { "" } else { "s" }), out);
+            after_negative = amount < 0;
+        }
+    }
+    if us == 0 && out.len() > start {
+        out.pop();
+        return;
+    }
+    if us < 0 || after_negative {
+        out.push(if us < 0 { b'-' } else { b'+' });
+    }
+    clock(us.unsigned_abs(), out);
+}
+
+fn item_range(lists: &ListArray, row: usize) -> std::ops::Range<usize> {
+    lists.value_offsets()[row] as usize..lists.value_offsets()[row + 1] as usize
+}
+
+fn text_array(lists: ListArray) -> Result<WriteValue> {
+    let items = Encoder::new(lists.values(), false)?;
+    Ok(Box::new(move |row, out| {
+        let mut value = Vec::new();
+        out.push(b'{');
+        for (position, item) in item_range(&lists, row).enumerate() {
+            if position > 0 {
+                out.push(b',');
+            }
+            if items.is_null(item) {
+                out.extend(b"NULL");
+            } else {
+                value.clear();
+                items.write(item, &mut value);
+                array_item(&value, out);
+            }
+        }
+        out.push(b'}');
+    }))
+}
+
+fn array_item(value: &[u8], out: &mut Vec<u8>) {
+    let special = |byte: &u8| b"{},\"\\".contains(byte) || byte.is_ascii_whitespace();
+    if !value.is_empty() && !value.eq_ignore_ascii_case(b"null") && !value.iter().any(special) {
+        return out.extend(value);
+    }
+    out.push(b'"');
+    for &byte in value {
+        if byte == b'"' || byte == b'\\' {
+            out.push(b'\\');
+        }
+        out.push(byte);
+    }
+    out.push(b'"');
+}
+
+fn binary_array(lists: ListArray) -> Result<WriteValue> {
+    let nested = matches!(lists.value_type(), DataType::List(_));
+    let item_type = if nested { pgwire::api::Type::TEXT } else { pg_type(&lists.value_type()) }.oid();
+    let items = Encoder::new(lists.values(), !nested)?;
+    Ok(Box::new(move |row, out| {
+        let range = item_range(&lists, row);
+        out.put_i32((!range.is_empty()).into());
+        out.put_i32(range.clone().any(|item| items.is_null(item)).into());
+        out.put_u32(item_type);
+        if !range.is_empty() {
+            out.put_i32(range.len() as i32);
+            out.put_i32(1);
+        }
+        range.for_each(|item| items.write_field(item, out));
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::scalar::ScalarValue;
+    use pgwire::api::Type;
+
+    use super::*;
+    use crate::values::parameter;
+
+    fn encoded(value: &ScalarValue, binary: bool) -> Vec<u8> {
+        let mut out = Vec::new();
+        Encoder::new(&value.to_array().unwrap(), binary).unwrap().write(0, &mut out);
+        out
+    }
+
+    /// Each text is as PostgreSQL prints it.
+    #[test]
+    fn values_come_back_as_they_were_sent_in_both_formats() {
+        let cases = [
+            (Type::BOOL, &["t", "f"][..]),
+            (Type::INT8, &["-9223372036854775808"]),
+            (Type::FLOAT4, &["0.1", "1e+06", "-Infinity"]),
+            (Type::FLOAT8, &["0", "0.0001", "1.5e-05", "123456789012345", "1e+100", "NaN"]),
+            (Type::NUMERIC, &["0", "-0.05", "12.300", "99999999999999999999999999999999999999"]),
+            (Type::BYTEA, &["\\x00ff"]),
+            (Type::DATE, &["0001-01-01", "2026-02-28", "12026-01-01"]),
+            (Type::TIME, &["23:59:59.5"]),
+            (Type::TIMESTAMP, &["1969-12-31 23:59:59.999999"]),
+            (Type::TIMESTAMPTZ, &["2026-01-01 00:00:10+00"]),
+            (Type::INTERVAL, &["00:00:00", "1 year 2 mons", "-1 days +02:03:04.5", "1 day -100:00:00"]),
+            (Type::INT4_ARRAY, &["{}", "{1,NULL}"]),
+            (Type::TEXT_ARRAY, &[r#"{a,"","null",NULL,"b \"c\\",é}"#]),
+        ];
+        for (pg, texts) in cases {
+            for text in texts {
+                let value = parameter(&pg, Some(text.as_bytes()), false).unwrap();
+                assert_eq!(pg_type(&value.data_type()), pg);
+                let value = parameter(&pg, Some(&encoded(&value, true)), true).unwrap();
+                assert_eq!(String::from_utf8(encoded(&value, false)).unwrap(), *text);
+            }
+        }
+    }
+
+    #[test]
+    fn an_unsigned_value_past_bigint_is_an_error() {
+        assert!(Encoder::new(&ScalarValue::from(u64::MAX).to_array().unwrap(), false).is_err());
+    }
+}

@@ -1,0 +1,17 @@
+//! PostgreSQL's text and binary forms of values, to and from Arrow.
+
+mod encode;
+mod numeric;
+mod parameter;
+mod portable;
+pub mod text;
+mod types;
+
+pub use encode::Encoder;
+pub use parameter::parameter;
+pub use portable::{portable, portable_schema};
+pub use types::{arrow_type, column_type, pg_type, sql_name, type_modifier, type_size};
+
+/// From 1970, where Arrow counts from, to 2000, where PostgreSQL does.
+const EPOCH_DAYS: i32 = 10_957;
+const EPOCH_US: i64 = EPOCH_DAYS as i64 * 86_400_000_000;

@@ -1,0 +1,162 @@
+//! A bound parameter's bytes to a value.
+
+use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
+use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use berth_plan::{Code, Error, Result};
+use bytes::Buf;
+use datafusion::scalar::ScalarValue;
+use pgwire::api::Type;
+
+use super::types::{arrow_type, item_type};
+use super::{EPOCH_DAYS, EPOCH_US, numeric, text};
+
+/// Each item of an array costs about a hundred bytes while it is planned.
+const MOST_ITEMS: usize = 1 << 20;
+
+pub fn parameter(pg: &Type, bytes: Option<&[u8]>, binary: bool) -> Result<ScalarValue> {
+    let unsupported = || Code::Unsupported.error(format!("a parameter of type {pg} is not supported"));
+    let data_type = arrow_type(pg).ok_or_else(unsupported)?;
+    let Some(bytes) = bytes else {
+        return ScalarValue::try_new_null(&data_type).map_err(berth_engine::error);
+    };
+    match item_type(pg) {
+        Some(item) => array(&item, bytes, binary),
+        None if binary && data_type != DataType::Utf8View => {
+            from_binary(pg, bytes).ok_or_else(|| malformed(pg))?
+        }
+        None => from_text(pg, text::utf8(bytes)?),
+    }
+}
+
+fn malformed(pg: &Type) -> Error {
+    Code::InvalidData.error(format!("malformed or out-of-range value of type {pg}"))
+}
+
+fn from_text(pg: &Type, value: &str) -> Result<ScalarValue> {
+    Ok(match *pg {
+        Type::BOOL => text::boolean(value)?.into(),
+        Type::INT2 => text::integer::<i16>("smallint", value)?.into(),
+        Type::INT4 => text::integer::<i32>("integer", value)?.into(),
+        Type::INT8 | Type::OID => text::integer::<i64>("bigint", value)?.into(),
+        Type::FLOAT4 => text::float::<f32>("real", value)?.into(),
+        Type::FLOAT8 => text::float::<f64>("double precision", value)?.into(),
+        Type::NUMERIC => {
+            let (value, precision, scale) = text::exact_decimal(value)?;
+            ScalarValue::Decimal128(Some(value), precision, scale)
+        }
+        Type::BYTEA => ScalarValue::Binary(Some(hex(value).ok_or_else(|| text::invalid("bytea", value))?)),
+        Type::DATE => ScalarValue::Date32(Some(text::date(value)?)),
+        Type::TIME => ScalarValue::Time64Microsecond(Some(text::time_of_day(value)?)),
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
+            timestamp(pg, text::timestamp(value, *pg == Type::TIMESTAMPTZ)?)
+        }
+        Type::INTERVAL => ScalarValue::IntervalMonthDayNano(Some(
+            interval(value).ok_or_else(|| text::invalid("interval", value))?,
+        )),
+        _ => ScalarValue::Utf8View(Some(value.to_owned())),
+    })
+}
+
+fn from_binary(pg: &Type, bytes: &[u8]) -> Option<Result<ScalarValue>> {
+    let int4 = || bytes.try_into().ok().map(i32::from_be_bytes);
+    let int8 = || bytes.try_into().ok().map(i64::from_be_bytes);
+    Some(Ok(match *pg {
+        Type::BOOL => (u8::from_be_bytes(bytes.try_into().ok()?) != 0).into(),
+        Type::INT2 => i16::from_be_bytes(bytes.try_into().ok()?).into(),
+        Type::INT4 => int4()?.into(),
+        Type::INT8 => int8()?.into(),
+        Type::OID => i64::from(int4()? as u32).into(),
+        Type::FLOAT4 => f32::from_bits(int4()? as u32).into(),
+        Type::FLOAT8 => f64::from_bits(int8()? as u64).into(),
+        Type::NUMERIC => return Some(from_text(pg, &numeric::to_text(bytes)?)),
+        Type::BYTEA => ScalarValue::Binary(Some(bytes.to_vec())),
+        Type::DATE => ScalarValue::Date32(Some(int4()?.checked_add(EPOCH_DAYS)?)),
+        Type::TIME => ScalarValue::Time64Microsecond(Some(int8()?)),
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => timestamp(pg, int8()?.checked_add(EPOCH_US)?),
+        Type::INTERVAL if bytes.len() == 16 => {
+            let mut fields = bytes;
+            let (micros, days, months) = (fields.get_i64(), fields.get_i32(), fields.get_i32());
+            ScalarValue::new_interval_mdn(months, days, micros.checked_mul(1000)?)
+        }
+        _ => return None,
+    }))
+}
+
+fn timestamp(pg: &Type, micros: i64) -> ScalarValue {
+    ScalarValue::TimestampMicrosecond(Some(micros), (*pg == Type::TIMESTAMPTZ).then(|| "+00:00".into()))
+}
+
+fn hex(text: &str) -> Option<Vec<u8>> {
+    let Some(digits) = text.strip_prefix("\\x") else { return (!text.contains('\\')).then(|| text.into()) };
+    (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok()).collect()
+}
+
+/// Amounts with units, then perhaps `[-]hours:minutes:seconds`, which Arrow does not read.
+fn interval(text: &str) -> Option<IntervalMonthDayNano> {
+    let (amounts, clock) = text.trim().rsplit_once(' ').unwrap_or(("0 days", text));
+    let Some((hours, rest)) = clock.split_once(':') else { return parse_interval_month_day_nano(text).ok() };
+    let within_hour = text::time_of_day(&format!("0:{rest}")).ok()?;
+    let micros = i64::from(hours.trim_start_matches('-').parse::<u16>().ok()?) * 3_600_000_000 + within_hour;
+    let nanos = if hours.starts_with('-') { -micros * 1000 } else { micros * 1000 };
+    parse_interval_month_day_nano(amounts).ok()?.checked_add(IntervalMonthDayNano::new(0, 0, nanos))
+}
+
+fn array(item: &Type, bytes: &[u8], binary: bool) -> Result<ScalarValue> {
+    let items = if binary { binary_items(bytes) } else { text_items(text::utf8(bytes)?) };
+    let items = items.ok_or_else(|| {
+        Code::InvalidData
+            .error(format!("malformed array: it must have one dimension, of {MOST_ITEMS} items at most"))
+    })?;
+    let values =
+        items.iter().map(|bytes| parameter(item, bytes.as_deref(), binary)).collect::<Result<Vec<_>>>()?;
+    let scales = values.iter().filter_map(|value| match value {
+        ScalarValue::Decimal128(Some(_), _, scale) => Some(*scale),
+        _ => None,
+    });
+    let data_type = match scales.max() {
+        Some(scale) => DataType::Decimal128(38, scale),
+        None => parameter(item, None, binary)?.data_type(),
+    };
+    let values: Result<Vec<_>, _> = values.iter().map(|value| value.cast_to(&data_type)).collect();
+    Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values.map_err(berth_engine::error)?, &data_type)))
+}
+
+fn binary_items(mut bytes: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {
+    let dimensions = bytes.try_get_i32().ok()?;
+    let _flags_and_type = bytes.try_get_u64().ok()?;
+    if dimensions != 1 {
+        return (dimensions == 0).then(Vec::new);
+    }
+    let count = bytes.try_get_u32().ok().filter(|count| *count as usize <= MOST_ITEMS)?;
+    let _lower_bound = bytes.try_get_i32().ok()?;
+    let mut item = || match usize::try_from(bytes.try_get_i32().ok()?) {
+        Ok(len) => bytes.split_off(..len).map(|item| Some(item.to_vec())),
+        Err(_) => Some(None),
+    };
+    (0..count).map(|_| item()).collect()
+}
+
+fn text_items(text: &str) -> Option<Vec<Option<Vec<u8>>>> {
+    let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
+    let (mut items, mut item) = (Vec::new(), Vec::new());
+    let (mut in_quotes, mut was_quoted) = (false, false);
+    let mut bytes = inside.bytes().chain((!inside.is_empty()).then_some(b','));
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => item.push(bytes.next()?),
+            b'"' => (in_quotes, was_quoted) = (!in_quotes, true),
+            _ if in_quotes => item.push(byte),
+            b'{' | b'}' => return None,
+            b',' if items.len() == MOST_ITEMS => return None,
+            b',' => {
+                let value = if was_quoted { &item[..] } else { item.trim_ascii() };
+                items.push((was_quoted || !value.eq_ignore_ascii_case(b"null")).then(|| value.to_vec()));
+                item.clear();
+                was_quoted = false;
+            }
+            b' ' if was_quoted || item.is_empty() => {}
+            _ => item.push(byte),
+        }
+    }
+    (!in_quotes && item.is_empty()).then_some(items)
+}

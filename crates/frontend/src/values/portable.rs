@@ -1,0 +1,32 @@
+//! Results as Arrow for clients. Many cannot read string views, and a view would carry its whole buffer.
+
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use berth_plan::{Error, Result};
+
+pub fn portable_schema(schema: &Schema) -> SchemaRef {
+    let fields =
+        schema.fields().iter().map(|field| Field::new(field.name(), portable_type(field.data_type()), true));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+fn portable_type(data_type: &DataType) -> DataType {
+    match data_type {
+        DataType::Utf8View => DataType::Utf8,
+        DataType::BinaryView => DataType::Binary,
+        DataType::Dictionary(_, values) => portable_type(values),
+        DataType::List(item) => DataType::new_list(portable_type(item.data_type()), true),
+        other => other.clone(),
+    }
+}
+
+pub fn portable(batch: &RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let columns =
+        batch.columns().iter().zip(schema.fields()).map(|(column, field)| cast(column, field.data_type()));
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    let columns = columns.collect::<Result<_, _>>().map_err(Error::internal)?;
+    RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(Error::internal)
+}
