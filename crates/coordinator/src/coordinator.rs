@@ -170,6 +170,10 @@ fn register_gauges(
         let ledger = ledger.clone();
         gauge(registry, name, help, move || ledger.count(health) as f64);
     }
+    let ledger = ledger.clone();
+    gauge(registry, "berth_guest_copies", "Further copies that popular buckets have", move || {
+        ledger.guest_copies() as f64
+    });
     let (running, waiting, keeper, catalog) = (gate.clone(), gate.clone(), keeper.clone(), catalog.clone());
     gauge(registry, "berth_queries_running", "Admitted queries", move || running.occupancy().running as f64);
     gauge(registry, "berth_queries_waiting", "Queries that wait for admission", move || {

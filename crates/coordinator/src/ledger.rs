@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::{Member, MemberState, Snapshot};
-use berth_placement::{Health, Home, Policy, Popularity, Problem, Solution, Unplaceable, WorkerView};
+use berth_placement::{Choice, Health, Home, Policy, Popularity, Problem, Solution, Unplaceable, WorkerView};
 use berth_plan::{Version, WorkerId};
 use berth_protocol::query::Load;
 use berth_supervisor::Demand;
@@ -20,8 +20,7 @@ pub const FIXED_COST_US: f32 = 500.0;
 const SILENCE_MAX: Duration = Duration::from_millis(300);
 /// Workers of one kind differ by this much from moment to moment.
 const SLOWDOWN_NOTICED: f32 = 2.0;
-/// Only queries of a few buckets can make one popular.
-const NARROW_UNITS_MAX: usize = 64;
+const CHOOSE_GUESTS_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Ledger {
     network: Network,
@@ -37,6 +36,7 @@ struct Book {
     /// Derived from the accounts, and kept ready because every placement copies it.
     views: Vec<WorkerView>,
     typical_slowdown: f32,
+    since_guests_chosen: Duration,
 }
 
 #[derive(Clone)]
@@ -44,6 +44,8 @@ pub struct Account {
     pub peer: Peer,
     pub intended_us: u64,
     pub observed: Load,
+    /// Its whole backlog at the last renewal, which is all that the least-loaded baseline may know.
+    reported_us: u64,
     /// The last call failed, and no renewal has been answered since.
     pub is_unreachable: bool,
     pub is_silent: bool,
@@ -80,6 +82,7 @@ impl Ledger {
                         peer,
                         intended_us: 0,
                         observed,
+                        reported_us: 0,
                         is_unreachable: false,
                         is_silent: false,
                     });
@@ -95,10 +98,24 @@ impl Ledger {
         demand: &Demand,
         snapshot: &Snapshot,
         policy: Policy,
+        has_guests: bool,
+        turns: &[Option<u64>],
     ) -> Result<Solution, Unplaceable> {
-        let workers = self.book.lock().views.clone();
+        let mut workers = self.book.lock().views.clone();
+        if policy.choice == Choice::LeastLoaded {
+            for (view, account) in workers.iter_mut().zip(&self.book.lock().accounts) {
+                (view.backlog_us, view.slowdown) = (account.reported_us, 1.0);
+            }
+        }
+        if policy.choice == Choice::Ledger && !turns.is_empty() {
+            for (view, turn_us) in workers.iter_mut().zip(turns) {
+                view.health = view.health.max(if turn_us.is_some() { Health::Up } else { Health::Suspect });
+                (view.backlog_us, view.slowdown) = (turn_us.unwrap_or(0), 1.0);
+            }
+        }
         let solution = {
-            let popularity = self.popularity.read();
+            let (popularity, nobody) = (self.popularity.read(), Popularity::default());
+            let popularity = if has_guests { &popularity } else { &nobody };
             let home = match demand.group {
                 Some(group) => {
                     Home::Replicas { map: &snapshot.groups[&group].map, extra: popularity.extra(group) }
@@ -116,11 +133,8 @@ impl Ledger {
                 seed: rand::random(),
             })
         };
-        if let Some(group) = demand.group.filter(|_| demand.work.len() <= NARROW_UNITS_MAX) {
-            let mut popularity = self.popularity.write();
-            for work in demand.work {
-                popularity.charge(group, work.unit, work.cost_us + FIXED_COST_US / demand.work.len() as f32);
-            }
+        if let Some(group) = demand.group {
+            self.popularity.write().observe(group, demand.work, workers.len(), FIXED_COST_US);
         }
         solution
     }
@@ -142,9 +156,18 @@ impl Ledger {
         });
     }
 
+    pub fn observe_renewal(&self, worker: WorkerId, load: Option<Load>) {
+        self.observe(worker, load);
+        self.change(worker, |account| account.reported_us = account.intended_us + account.observed.others_us);
+    }
+
+    pub fn guest_copies(&self) -> usize {
+        self.popularity.read().copies()
+    }
+
     pub fn tick(&self, elapsed: Duration, snapshot: &Snapshot) {
         self.follow(snapshot);
-        let views = {
+        let (elapsed, views) = {
             let mut book = self.book.lock();
             let mut slowdowns: Vec<f32> =
                 book.accounts.iter().map(|account| account.observed.slowdown).collect();
@@ -156,7 +179,11 @@ impl Ledger {
                 book.accounts[index].is_silent = book.accounts[index].peer.silence() >= SILENCE_MAX;
                 book.derive(index);
             }
-            book.views.clone()
+            book.since_guests_chosen += elapsed;
+            if book.since_guests_chosen < CHOOSE_GUESTS_EVERY {
+                return;
+            }
+            (std::mem::take(&mut book.since_guests_chosen), book.views.clone())
         };
         self.popularity.write().tick(
             elapsed,

@@ -7,6 +7,7 @@ mod driver;
 mod explain;
 mod forward;
 mod gate;
+mod late_binding;
 mod ledger;
 mod metrics;
 mod peers;

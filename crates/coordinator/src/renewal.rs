@@ -43,7 +43,7 @@ impl Coordinator {
                     (Ok(_), false) => tracing::info!(worker = member.name, "a worker is back"),
                     _ => {}
                 }
-                self.ledger.observe(worker, reply.ok());
+                self.ledger.observe_renewal(worker, reply.ok());
             }
             drop(snapshot);
             tokio::time::sleep_until(began + if was_reachable { RENEW_EVERY } else { RETRY_EVERY }).await;

@@ -49,7 +49,7 @@ impl Cluster {
     fn warm_up(&mut self, mut query: impl FnMut() -> Vec<Work>, count: usize) {
         let mut popularity = Popularity::default();
         for _ in 0..5 {
-            (0..count).for_each(|_| popularity.observe(GroupId(0), &query(), WORKERS as usize));
+            (0..count).for_each(|_| popularity.observe(GroupId(0), &query(), WORKERS as usize, FIXED_US));
             popularity.tick(Duration::from_secs(1), |_| Some(&self.map), &self.reports);
         }
         self.extra = popularity.extra(GroupId(0)).clone();

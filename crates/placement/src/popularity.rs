@@ -43,20 +43,25 @@ struct Demand {
 
 impl Popularity {
     /// Charges the buckets that stand out in one fragment's work: all of a few, or the largest of many.
-    pub fn observe(&mut self, group: GroupId, work: &[Work], workers: usize) {
+    pub fn observe(&mut self, group: GroupId, work: &[Work], workers: usize, fixed_cost_us: f32) {
         let notable_us = notable_us(work, workers);
+        let fixed_us = fixed_cost_us / work.len() as f32;
         for work in work.iter().filter(|work| work.cost_us > notable_us) {
-            self.charge(group, work.unit, work.cost_us);
+            self.charge(group, work.unit, work.cost_us + fixed_us);
         }
     }
 
-    pub fn charge(&mut self, group: GroupId, bucket: Bucket, cost_us: f32) {
+    fn charge(&mut self, group: GroupId, bucket: Bucket, cost_us: f32) {
         self.demand.entry((group, bucket)).or_default().since_tick_us += f64::from(cost_us);
     }
 
     pub fn extra(&self, group: GroupId) -> &Extra {
         static NONE: Extra = BTreeMap::new();
         self.extra.get(&group).unwrap_or(&NONE)
+    }
+
+    pub fn copies(&self) -> usize {
+        self.extra.values().flat_map(BTreeMap::values).map(Vec::len).sum()
     }
 
     /// Takes in the charges of the last `elapsed`, and chooses the guests anew. `maps` gives none for a group
