@@ -1,3 +1,84 @@
-//! The command line, and the wiring of nodes.
+//! The `berth` command: nodes, clusters on one host, and clients.
 
-fn main() {}
+mod client;
+mod credentials;
+mod demo;
+mod etcd;
+mod files;
+mod host;
+mod http;
+mod local;
+mod node;
+mod settings;
+mod status;
+
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::Parser;
+
+/// Equal only for builds of the same sources.
+const BUILD: &str = env!("BERTH_BUILD");
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// A distributed SQL scheduler and executor for bucketed analytical tables.
+#[derive(Parser)]
+#[command(name = "berth", version = BUILD)]
+enum Command {
+    /// Start a small cluster, load sample data and run a few dashboards
+    Demo(demo::Args),
+    /// Start a cluster on this host, or bring one back
+    Up(local::up::Args),
+    /// Stop a cluster that `up` started
+    Down(local::down::Args),
+    /// Show whether a cluster is well
+    Status(status::Args),
+    /// Load Parquet or CSV files into a table, as one commit
+    Load(client::load::Args),
+    /// Run a fragmented plan
+    Submit(client::submit::Args),
+    /// Run one coordinator
+    Coordinator(node::coordinator::Args),
+    /// Run one worker
+    Worker(node::worker::Args),
+    /// Run one etcd member, keeping it from voting with an old or empty disk
+    Catalog(etcd::Args),
+    /// Make the certificates and logins of a cluster on real machines
+    Credentials(credentials::Args),
+}
+
+fn main() -> ExitCode {
+    match run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+fn run() -> Result<()> {
+    host::raise_open_files_limit();
+    match settings::parse::<Command>(std::env::args_os().collect())?.unwrap_or_else(|usage| usage.exit()) {
+        Command::Demo(args) => block_on(demo::run(args)),
+        Command::Up(args) => block_on(local::up::run(args)),
+        Command::Down(args) => block_on(local::down::run(args)),
+        Command::Status(args) => block_on(status::run(args)),
+        Command::Load(args) => block_on(client::load::run(args)),
+        Command::Submit(args) => block_on(client::submit::run(args)),
+        Command::Coordinator(args) => node::coordinator::run(args),
+        Command::Worker(args) => block_on(node::worker::run(args)),
+        Command::Catalog(args) => block_on(etcd::run(args)),
+        Command::Credentials(args) => credentials::run(args),
+    }
+}
+
+/// Runs `task` on this thread, and does not wait for what it leaves behind.
+fn block_on(task: impl Future<Output = Result<()>>) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let outcome = runtime.block_on(task);
+    runtime.shutdown_background();
+    outcome
+}

@@ -1,0 +1,105 @@
+//! The commands that are ordinary clients of a coordinator, over PostgreSQL's protocol.
+
+pub mod arrow;
+mod csv;
+pub mod load;
+pub mod output;
+mod parquet;
+pub mod submit;
+mod tls;
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow};
+use bytes::Bytes;
+use futures::{SinkExt, Stream, StreamExt};
+use tokio_postgres::{Client, Config, SimpleQueryMessage};
+
+use self::output::Rows;
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+const COPY_MESSAGE_BYTES: usize = 256 << 10;
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// postgres://USER:PASSWORD@HOST:PORT/berth. Add ?sslrootcert=authority.pem to check the coordinator's
+    /// certificate. Others on this machine can read flags, so put a password in this variable or in PGPASSWORD
+    #[arg(long, env = "BERTH_URL", hide_env_values = true)]
+    pub url: String,
+}
+
+pub struct Session {
+    client: Client,
+}
+
+impl Session {
+    pub async fn open(url: &str) -> Result<Session> {
+        let (url, connector) = tls::configure(url)?;
+        let mut config: Config = url.parse().map_err(explain).context("cannot read the URL")?;
+        if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
+            config.password(password);
+        }
+        config.application_name("berth");
+        let (client, connection) = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(connector))
+            .await
+            .context("the coordinator did not answer")?
+            .map_err(explain)
+            .context("cannot connect: check the URL, and that the cluster is up")?;
+        // If it fails, so does the client's next call.
+        tokio::spawn(connection);
+        Ok(Session { client })
+    }
+
+    pub async fn execute(&self, statement: &str) -> Result<()> {
+        self.client.batch_execute(statement).await.map_err(explain)
+    }
+
+    pub async fn query(&self, statement: &str) -> Result<Rows> {
+        let mut rows = Rows::default();
+        for message in self.client.simple_query(statement).await.map_err(explain)? {
+            match message {
+                SimpleQueryMessage::RowDescription(columns) => {
+                    rows.columns = columns.iter().map(|column| column.name().into()).collect();
+                }
+                SimpleQueryMessage::Row(row) => {
+                    rows.rows.push((0..row.len()).map(|column| row.get(column).map(Into::into)).collect());
+                }
+                _ => {}
+            }
+        }
+        Ok(rows)
+    }
+
+    /// The columns that `statement` would return.
+    async fn describe(&self, statement: &str) -> Result<tokio_postgres::Statement> {
+        self.client.prepare(statement).await.map_err(explain)
+    }
+
+    /// Runs `COPY ... FROM STDIN`, and returns the number of rows. An error in `data` aborts it.
+    pub async fn copy_in(&self, statement: &str, data: impl Stream<Item = Result<Bytes>>) -> Result<u64> {
+        let mut sink = std::pin::pin!(self.client.copy_in::<_, Bytes>(statement).await.map_err(explain)?);
+        let mut data = std::pin::pin!(data);
+        while let Some(mut chunk) = data.next().await.transpose()? {
+            while !chunk.is_empty() {
+                sink.feed(chunk.split_to(chunk.len().min(COPY_MESSAGE_BYTES))).await.map_err(explain)?;
+            }
+        }
+        sink.finish().await.map_err(explain)
+    }
+}
+
+/// The library's own text for an error of the server is just "db error".
+fn explain(error: tokio_postgres::Error) -> anyhow::Error {
+    match error.as_db_error() {
+        Some(error) => anyhow!("{} (SQLSTATE {})", error.message(), error.code().code()),
+        None => error.into(),
+    }
+}
+
+pub fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+pub fn quote_literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}

@@ -1,0 +1,80 @@
+//! Loading Parquet files, a row group at a time.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use indicatif::ProgressBar;
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+
+use super::Session;
+use super::arrow::{self, Emit};
+
+const BATCH_ROWS: usize = 32_768;
+/// Bounds the footers that are in memory at once.
+pub const FILES_AT_ONCE: usize = 256;
+
+#[derive(Clone)]
+struct Source {
+    path: PathBuf,
+    footer: ArrowReaderMetadata,
+}
+
+/// Neighbouring files with one schema share a stream, so that small files are read side by side too.
+pub async fn copy(session: &Session, table: &str, paths: &[&Path], progress: &ProgressBar) -> Result<u64> {
+    let open = |path: &&Path| {
+        Source::open(path).with_context(|| format!("{} is truncated, or is no Parquet file", path.display()))
+    };
+    let sources = paths.iter().map(open).collect::<Result<Vec<_>>>()?;
+    let mut rows = 0;
+    for alike in sources.chunk_by(|one, other| one.footer.schema().fields() == other.footer.schema().fields())
+    {
+        let groups_of = |source: &Source| 0..source.footer.metadata().num_row_groups();
+        let parts: Vec<_> =
+            alike.iter().flat_map(|source| groups_of(source).map(|group| (source.clone(), group))).collect();
+        let (count, progress) = (parts.len(), progress.clone());
+        let read = move |part: usize, emit: Emit| {
+            let (source, group) = &parts[part];
+            source
+                .read(*group, emit, &progress)
+                .with_context(|| format!("{} is damaged", source.path.display()))
+        };
+        let others =
+            if alike.len() > 1 { format!(" and {} more like it", alike.len() - 1) } else { String::new() };
+        rows += arrow::copy(session, table, alike[0].footer.schema().clone(), count, read)
+            .await
+            .with_context(|| format!("cannot load {}{others}", alike[0].path.display()))?;
+    }
+    Ok(rows)
+}
+
+impl Source {
+    fn open(path: &Path) -> Result<Source> {
+        // By Parquet's own types: the writer's Arrow schema may ask for dictionaries.
+        let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
+        Ok(Source { path: path.into(), footer: ArrowReaderMetadata::load(&File::open(path)?, options)? })
+    }
+
+    fn read(&self, group: usize, emit: Emit, progress: &ProgressBar) -> Result<()> {
+        let batches =
+            ParquetRecordBatchReaderBuilder::new_with_metadata(File::open(&self.path)?, self.footer.clone())
+                .with_row_groups(vec![group])
+                .with_batch_size(BATCH_ROWS)
+                .build()?;
+        let (promised, mut rows) = (self.footer.metadata().row_group(group), 0);
+        for batch in batches {
+            let batch = batch?;
+            rows += batch.num_rows() as i64;
+            emit(batch)?;
+        }
+        anyhow::ensure!(
+            rows == promised.num_rows(),
+            "a row group has {rows} of its {} rows",
+            promised.num_rows()
+        );
+        progress.inc(promised.compressed_size().try_into()?);
+        Ok(())
+    }
+}

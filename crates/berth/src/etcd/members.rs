@@ -1,0 +1,124 @@
+//! The members of the etcd cluster, and what one of them asks of the others.
+
+use std::str::FromStr;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use etcd_client::{Certificate, Client, ConnectOptions, Identity, MemberAddOptions, TlsOptions};
+use futures::FutureExt;
+use futures::future::{join_all, select_ok};
+
+use super::Args;
+
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub struct Member {
+    pub name: String,
+    host: String,
+}
+
+impl FromStr for Member {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Member, Self::Err> {
+        let (name, host) = text.split_once('=').ok_or("write a member as NAME=HOST")?;
+        Ok(Member { name: name.into(), host: host.into() })
+    }
+}
+
+pub struct Members {
+    own: Member,
+    others: Vec<Member>,
+    client_port: u16,
+    peer_port: u16,
+    tls: Option<TlsOptions>,
+}
+
+impl Members {
+    pub fn new(args: &Args) -> Result<Members> {
+        let name = &args.node.name;
+        let mut others = args.members.clone();
+        let own = others.iter().position(|member| member.name == *name);
+        let own = others.remove(own.with_context(|| format!("--members must include this one, {name}"))?);
+        let identity = args.node.node_credentials().map(|credentials| credentials.identity()).transpose()?;
+        let tls = identity.map(|own| {
+            TlsOptions::new()
+                .ca_certificate(Certificate::from_pem(own.authority))
+                .identity(Identity::from_pem(own.certificate, own.key))
+        });
+        Ok(Members { own, others, client_port: args.port, peer_port: args.node_port, tls })
+    }
+
+    pub fn own(&self) -> &Member {
+        &self.own
+    }
+
+    pub fn scheme(&self) -> &'static str {
+        if self.tls.is_some() { "https" } else { "http" }
+    }
+
+    pub fn client_url(&self, member: &Member) -> String {
+        format!("{}://{}:{}", self.scheme(), member.host, self.client_port)
+    }
+
+    pub fn peer_url(&self, member: &Member) -> String {
+        format!("{}://{}:{}", self.scheme(), member.host, self.peer_port)
+    }
+
+    /// A client of `member` that has just put an empty change through the log, which a learner refuses to.
+    ///
+    /// A read would not do. Members save that a promotion is committed only along with the next entry, and
+    /// if they all crash before that, they come back without the new voter.
+    pub async fn in_quorum(&self, member: &Member) -> Result<Client> {
+        let mut client = self.connect(member).await?;
+        client.delete("berth-absent", None).await?;
+        Ok(client)
+    }
+
+    /// While this member is not running, a quorum that answers is one without it.
+    pub async fn quorum_of_others(&self) -> Option<Client> {
+        if self.others.is_empty() {
+            return None;
+        }
+        let first = select_ok(self.others.iter().map(|member| self.in_quorum(member).boxed())).await;
+        first.ok().map(|(client, _)| client)
+    }
+
+    /// Whether enough of the others are running to make a majority.
+    pub async fn others_could_elect(&self) -> bool {
+        let statuses = join_all(self.others.iter().map(|member| self.status(member))).await;
+        2 * statuses.iter().flatten().count() > self.others.len() + 1
+    }
+
+    pub async fn status(&self, member: &Member) -> Result<etcd_client::StatusResponse> {
+        Ok(self.connect(member).await?.status().await?)
+    }
+
+    /// Returns the members that there are afterwards. Safe to repeat after a failure at any point.
+    pub async fn replace_self_with_learner(&self, quorum: &mut Client) -> Result<Vec<Member>> {
+        let own_url = self.peer_url(&self.own);
+        for listed in quorum.member_list().await?.members() {
+            if listed.peer_urls().contains(&own_url) {
+                quorum.member_remove(listed.id()).await?;
+            }
+        }
+        let added = quorum.member_add([own_url], Some(MemberAddOptions::new().with_is_learner())).await?;
+        let named = |listed: &etcd_client::Member| {
+            let mut known = self.others.iter().chain([&self.own]);
+            let found = known.find(|member| listed.peer_urls().contains(&self.peer_url(member)));
+            found.cloned().with_context(|| format!("--members lacks the one at {:?}", listed.peer_urls()))
+        };
+        added.member_list().iter().map(named).collect()
+    }
+
+    async fn connect(&self, member: &Member) -> Result<Client> {
+        let mut options =
+            ConnectOptions::new().with_connect_timeout(ANSWER_TIMEOUT).with_timeout(ANSWER_TIMEOUT);
+        if let Some(tls) = &self.tls {
+            // A paused member's kernel accepts the connection, and then nothing answers the handshake.
+            options = options.with_tls(tls.clone().timeout(ANSWER_TIMEOUT));
+        }
+        Ok(Client::connect([self.client_url(member)], Some(options)).await?)
+    }
+}

@@ -1,0 +1,118 @@
+//! `berth coordinator`.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use berth_catalog::Catalog;
+use berth_coordinator::Coordinator;
+use berth_frontend::Frontend;
+
+use super::{Node, StopSignals, discovery, limits};
+use crate::credentials::Role;
+use crate::{host, settings};
+
+pub const NODE_PORT: u16 = 7401;
+/// Parsing recurses over a statement, whose depth is bounded.
+const STACK_BYTES: usize = 16 << 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    node: Node,
+    /// HOST or HOST:PORT, by which other nodes reach this one [default: where it listens]
+    #[arg(long)]
+    advertise: Option<String>,
+    /// For PostgreSQL clients
+    #[arg(long, default_value_t = 5433)]
+    port: u16,
+    /// For other nodes
+    #[arg(long, default_value_t = NODE_PORT)]
+    node_port: u16,
+    /// For /healthz, /metrics and the console
+    #[arg(long, default_value_t = 7400)]
+    http_port: u16,
+    // Without it the catalog is a file in the data folder, and this must be the only coordinator.
+    #[command(flatten)]
+    etcd: discovery::Etcd,
+    /// Threads that plan, merge and load [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Memory for results and merges, such as 16GiB [default: 45% of the machine's]
+    #[arg(long, value_parser = settings::bytes)]
+    memory: Option<usize>,
+    /// How long to go on with running queries after SIGTERM
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    drain_timeout: Duration,
+    #[command(flatten)]
+    limits: limits::Args,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    args.node.begin("coordinator")?;
+    let threads = args.threads.map_or_else(host::cores, usize::from);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_stack_size(STACK_BYTES)
+        .enable_all()
+        .build()?;
+    let outcome = runtime.block_on(serve(args, threads));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn serve(args: Args, threads: usize) -> Result<()> {
+    let node = &args.node;
+    let (server, network) = node.open_transport(args.node_port)?;
+    let postgres = node.bind(args.port, "--port")?;
+    let http = node.bind(args.http_port, "--http-port")?;
+    let frontend_config = frontend_config(&args)?;
+    let advertise = node.advertised(args.advertise.as_deref(), &server).await?;
+    let config = berth_coordinator::Config {
+        name: node.name.clone(),
+        data_dir: node.data_dir.clone(),
+        advertise,
+        http: format!("http://{}", SocketAddr::new(advertise.ip(), http.local_addr()?.port())),
+        threads,
+        memory_bytes: args.memory.unwrap_or(host::memory_bytes()? / 100 * 45),
+        limits: args.limits.queries(),
+        keeper: args.limits.keeper(),
+    };
+    let coordinator = Coordinator::start(config, open_catalog(&args).await?, server, network).await?;
+    let frontend = Frontend::new(coordinator.clone(), frontend_config)?;
+    let signals = StopSignals::catch()?;
+    tracing::info!(postgres = %postgres.local_addr()?, http = %http.local_addr()?, "serving");
+    tokio::spawn(frontend.clone().serve_postgres(postgres));
+    tokio::select! {
+        ended = axum::serve(http, frontend.http()) => Ok(ended?),
+        () = signals.until_stopped(coordinator.drain(), args.drain_timeout) => Ok(()),
+    }
+}
+
+async fn open_catalog(args: &Args) -> Result<Catalog> {
+    let Some(etcd) = args.etcd.config(&args.node)? else {
+        return Ok(Catalog::embedded(&args.node.data_dir.join("catalog")).await?);
+    };
+    let endpoints = etcd.endpoints.join(", ");
+    Catalog::etcd(etcd)
+        .await
+        .with_context(|| format!("cannot use etcd at {endpoints}: check that it runs, and --etcd"))
+}
+
+fn frontend_config(args: &Args) -> Result<berth_frontend::Config> {
+    let mut config =
+        berth_frontend::Config { most_connections: args.limits.connections_max, ..Default::default() };
+    if let Some(credentials) = args.node.credentials() {
+        let own = credentials.identity()?;
+        config.tls = Some(berth_frontend::Tls { certificate: own.certificate, key: own.key });
+        for user in credentials.users()? {
+            let role = match user.role {
+                Role::Admin => berth_frontend::Role::Admin,
+                Role::ReadOnly => berth_frontend::Role::ReadOnly,
+            };
+            config.users.push(berth_frontend::User { name: user.name, password: user.password, role });
+        }
+    }
+    Ok(config)
+}

@@ -1,0 +1,90 @@
+//! The coordinator's settings for admission, timeouts and upkeep. Their defaults belong to the crates that
+//! act on them.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use berth_coordinator::{Limits, ResourceGroup};
+use humantime::Duration as Span;
+
+use crate::settings;
+
+#[derive(clap::Args)]
+#[group(id = "limits")]
+#[command(next_help_heading = "Limits")]
+pub struct Args {
+    /// For sessions that do not SET their own
+    #[arg(long, default_value_t = Limits::default().statement_timeout.into())]
+    statement_timeout: Span,
+    /// What a session gets if it asks for more, or for none
+    #[arg(long, default_value_t = Limits::default().statement_timeout_max.into())]
+    statement_timeout_max: Span,
+    /// Queries wait while the work already admitted, by all coordinators, would keep the workers busy this long
+    #[arg(long, default_value_t = Limits::default().work_in_flight.into())]
+    work_in_flight: Span,
+    /// Queries that run at once on this coordinator
+    #[arg(long, default_value_t = positive(Limits::default().running_max))]
+    running_max: NonZeroUsize,
+    /// Queries that may wait here, for each class of cost and each resource group. More are refused as busy
+    #[arg(long, default_value_t = Limits::default().waiting_max)]
+    waiting_max: usize,
+    /// How long a query waits before it is refused as busy
+    #[arg(long, default_value_t = Limits::default().wait_max.into())]
+    wait_max: Span,
+    /// Shares of a busy cluster, each as NAME:WEIGHT:USER+USER. All other users share one of weight 1
+    #[arg(long, value_delimiter = ',', value_parser = resource_group)]
+    resource_groups: Vec<ResourceGroup>,
+    /// Client connections to this coordinator
+    #[arg(long, default_value_t = berth_frontend::Config::default().most_connections)]
+    pub connections_max: usize,
+    /// How long a worker may be away before its buckets are copied to others
+    #[arg(long, default_value_t = berth_keeper::Config::default().replace_after.into())]
+    replace_after: Span,
+    /// How many buckets of co-located tables may be moving at once
+    #[arg(long, default_value_t = positive(berth_keeper::Config::default().moving_buckets_max))]
+    moving_buckets_max: NonZeroUsize,
+    /// How much of co-located tables may be on its way to one worker
+    #[arg(long, value_parser = settings::bytes, default_value = moving_bytes_default())]
+    moving_bytes_per_worker: usize,
+}
+
+impl Args {
+    pub fn queries(&self) -> Limits {
+        Limits {
+            statement_timeout: self.statement_timeout.into(),
+            statement_timeout_max: self.statement_timeout_max.into(),
+            work_in_flight: self.work_in_flight.into(),
+            running_max: self.running_max.get(),
+            waiting_max: self.waiting_max,
+            wait_max: self.wait_max.into(),
+            groups: self.resource_groups.clone(),
+        }
+    }
+
+    pub fn keeper(&self) -> berth_keeper::Config {
+        berth_keeper::Config {
+            replace_after: Duration::from(self.replace_after),
+            moving_buckets_max: self.moving_buckets_max.get(),
+            moving_bytes_per_worker: self.moving_bytes_per_worker as u64,
+        }
+    }
+}
+
+fn positive(default: usize) -> NonZeroUsize {
+    default.try_into().expect("a default above zero")
+}
+
+fn moving_bytes_default() -> &'static str {
+    bytesize::ByteSize(berth_keeper::Config::default().moving_bytes_per_worker).to_string().leak()
+}
+
+fn resource_group(text: &str) -> Result<ResourceGroup, &'static str> {
+    let [name, weight, users] = text.split(':').collect::<Vec<_>>()[..] else {
+        return Err("write a group as NAME:WEIGHT:USER+USER");
+    };
+    Ok(ResourceGroup {
+        name: name.into(),
+        weight: weight.parse().map_err(|_| "a weight is a whole number above zero")?,
+        users: users.split('+').map(Into::into).collect(),
+    })
+}

@@ -1,0 +1,56 @@
+//! A node's log: one event a line, as JSON unless a person is watching.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
+use tracing_subscriber::{Layer, fmt};
+
+use crate::files;
+
+#[derive(clap::Args)]
+#[group(id = "logging")]
+pub struct Args {
+    /// Which events to log, such as `debug` or `warn,berth_keeper=info`
+    #[arg(long, default_value = "warn,berth=info")]
+    log: String,
+    /// [default: text on a terminal, json elsewhere]
+    #[arg(long)]
+    log_format: Option<Format>,
+    /// Append to this file instead of writing to standard error
+    #[arg(long)]
+    pub log_file: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Json,
+    Text,
+}
+
+impl Args {
+    pub fn start(&self) -> Result<()> {
+        let filter: Targets = self.log.parse().with_context(|| format!("cannot read --log {}", self.log))?;
+        let is_watched = self.log_file.is_none() && std::io::stderr().is_terminal();
+        let writer = match &self.log_file {
+            Some(path) => BoxMakeWriter::new(Arc::new(files::open_log(path)?)),
+            None => BoxMakeWriter::new(std::io::stderr),
+        };
+        // A full disk must not turn into a panic over a line that could not be written.
+        let lines = fmt::layer().with_writer(writer).with_ansi(is_watched).log_internal_errors(false);
+        let lines = match self.log_format.unwrap_or(if is_watched { Format::Text } else { Format::Json }) {
+            Format::Json => lines.json().flatten_event(true).with_span_list(false).boxed(),
+            Format::Text => lines.boxed(),
+        };
+        tracing_subscriber::registry().with(lines).with(filter).try_init().map_err(|error| anyhow!(error))?;
+        std::panic::set_hook(Box::new(|panic| {
+            tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
+        }));
+        Ok(())
+    }
+}

@@ -1,0 +1,172 @@
+//! What all nodes share: their name, addresses and credentials, and how they start and stop.
+
+pub mod coordinator;
+mod discovery;
+mod limits;
+mod logging;
+pub mod worker;
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use berth_transport::{Network, Security, Server};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+
+use crate::credentials::Credentials;
+use crate::{BUILD, host};
+
+/// Thousands of clients may connect at once, as when another coordinator has died.
+const BACKLOG: u32 = 4096;
+
+#[derive(clap::Args)]
+pub struct Node {
+    /// A TOML file of settings, each named as its flag is
+    #[arg(long)]
+    pub config: Option<PathBuf>,
+    /// Identifies the node, across restarts and empty disks
+    #[arg(long, default_value = &*host::name().leak(), hide_default_value = true)]
+    pub name: String,
+    /// Where it keeps its files
+    #[arg(long)]
+    pub data_dir: PathBuf,
+    /// The address to listen on and to send from
+    #[arg(long, default_value = "127.0.0.1")]
+    pub listen: IpAddr,
+    /// A folder made by `berth credentials`
+    #[arg(long)]
+    pub credentials: Option<PathBuf>,
+    /// Talk to other nodes without TLS, though there are credentials
+    #[arg(long)]
+    pub no_node_tls: bool,
+    /// Listen beyond loopback without TLS between nodes. Whoever can connect can read and change all data
+    #[arg(long)]
+    pub insecure: bool,
+    #[command(flatten)]
+    pub logging: logging::Args,
+    /// End when this process, which must be the parent, does
+    #[arg(long, hide = true)]
+    pub exit_with: Option<i32>,
+}
+
+impl Node {
+    /// What comes before anything else in a node's life.
+    pub fn begin(&self, role: &str) -> Result<()> {
+        self.exit_with.map(host::exit_with).transpose()?;
+        ensure!(
+            self.listen.is_loopback() || self.node_credentials().is_some() || self.insecure,
+            "refusing to listen on {} without TLS between nodes: give --credentials, which `berth credentials` \
+             makes, or --insecure if the network is trusted",
+            self.listen
+        );
+        std::fs::create_dir_all(&self.data_dir)
+            .with_context(|| format!("cannot make the data folder {}", self.data_dir.display()))?;
+        self.logging.start()?;
+        tracing::info!(role, name = self.name, build = BUILD, listen = %self.listen, "starting");
+        Ok(())
+    }
+
+    pub fn credentials(&self) -> Option<Credentials> {
+        self.credentials.clone().map(Credentials)
+    }
+
+    /// The credentials for talking to other nodes, if that is done over TLS.
+    pub fn node_credentials(&self) -> Option<Credentials> {
+        self.credentials().filter(|_| !self.no_node_tls)
+    }
+
+    pub fn bind(&self, port: u16, flag: &str) -> Result<TcpListener> {
+        let address = SocketAddr::new(self.listen, port);
+        listen(address).map_err(|error| cannot_listen(address, flag, error))
+    }
+
+    fn open_transport(&self, port: u16) -> Result<(Server, Network)> {
+        let security = match self.node_credentials() {
+            Some(credentials) => {
+                let own = credentials.identity()?;
+                Security::mutual_tls(BUILD, &own.authority, &own.certificate, &own.key)
+                    .with_context(|| format!("cannot use the certificates in {}", credentials.0.display()))?
+            }
+            None => Security::plain(BUILD),
+        };
+        let address = SocketAddr::new(self.listen, port);
+        let server = Server::bind(address, security.clone())
+            .map_err(|error| cannot_listen(address, "--node-port", error))?;
+        Ok((server, Network::new(self.listen, security)))
+    }
+
+    /// Where other nodes reach `server`.
+    async fn advertised(&self, advertise: Option<&str>, server: &Server) -> Result<SocketAddr> {
+        let bound = server.address();
+        match advertise {
+            Some(host) => Ok(discovery::resolve(host, bound.port(), self.listen).await?[0]),
+            None if bound.ip().is_unspecified() => {
+                bail!(
+                    "with --listen {}, give --advertise: the host by which others reach this node",
+                    bound.ip()
+                )
+            }
+            None => Ok(bound),
+        }
+    }
+}
+
+pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+fn cannot_listen(address: SocketAddr, flag: &str, error: io::Error) -> anyhow::Error {
+    match error.kind() {
+        io::ErrorKind::AddrInUse => {
+            anyhow!(
+                "{address} is already in use: stop what listens there, or choose another port with {flag}"
+            )
+        }
+        io::ErrorKind::AddrNotAvailable => {
+            anyhow!("{} is not an address of this machine: check --listen", address.ip())
+        }
+        _ => anyhow!("cannot listen on {address}: {error}"),
+    }
+}
+
+/// SIGTERM asks a node to finish its work first. SIGINT, or a second SIGTERM, stops it at once, which is
+/// as safe as a crash is.
+pub struct StopSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl StopSignals {
+    pub fn catch() -> io::Result<StopSignals> {
+        Ok(StopSignals {
+            terminate: signal(SignalKind::terminate())?,
+            interrupt: signal(SignalKind::interrupt())?,
+        })
+    }
+
+    pub async fn next(&mut self) -> SignalKind {
+        tokio::select! {
+            _ = self.terminate.recv() => SignalKind::terminate(),
+            _ = self.interrupt.recv() => SignalKind::interrupt(),
+        }
+    }
+
+    /// Returns when the node should exit. `drain` is not polled before a SIGTERM.
+    async fn until_stopped(mut self, drain: impl Future<Output = ()>, patience: Duration) {
+        if self.next().await == SignalKind::terminate() {
+            tracing::info!("draining");
+            tokio::select! {
+                () = drain => {}
+                () = tokio::time::sleep(patience) => tracing::warn!(?patience, "stopping with work unfinished"),
+                _ = self.next() => {}
+            }
+        }
+        tracing::info!("stopped");
+    }
+}

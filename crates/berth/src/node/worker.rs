@@ -1,0 +1,85 @@
+//! `berth worker`.
+
+use std::num::NonZeroUsize;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use berth_worker::Worker;
+
+use super::{Node, StopSignals, discovery};
+use crate::{host, settings};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    node: Node,
+    /// HOST or HOST:PORT, by which other nodes reach this one [default: where it listens]
+    #[arg(long)]
+    advertise: Option<String>,
+    /// For other nodes
+    #[arg(long, default_value_t = 7411)]
+    node_port: u16,
+    /// For /healthz, /metrics and /v1/instances
+    #[arg(long, default_value_t = 7410)]
+    http_port: u16,
+    /// Each as HOST or HOST:PORT. A name may stand for several. Or give --etcd, where they announce themselves
+    #[arg(long, value_delimiter = ',')]
+    coordinators: Vec<String>,
+    #[command(flatten)]
+    etcd: discovery::Etcd,
+    /// Workers of one zone may fail together, so a bucket's replicas go to different zones
+    #[arg(long, default_value = "default")]
+    zone: String,
+    /// Threads that run queries [default: one for each core]
+    #[arg(long)]
+    threads: Option<NonZeroUsize>,
+    /// Memory for queries, such as 16GiB [default: 45% of the machine's]
+    #[arg(long, value_parser = settings::bytes)]
+    memory: Option<usize>,
+    /// Memory for decoded table data [default: 30% of the machine's]
+    #[arg(long, value_parser = settings::bytes)]
+    cache: Option<usize>,
+    /// Run on this core alone
+    #[arg(long)]
+    pin_core: Option<usize>,
+    /// Yield the cores to other processes on the machine, as nice(1) does
+    #[arg(long, value_parser = clap::value_parser!(i32).range(0..20))]
+    nice: Option<i32>,
+    /// How long to go on with running work after SIGTERM
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    drain_timeout: Duration,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let node = &args.node;
+    node.begin("worker")?;
+    args.pin_core.map(host::pin_to).transpose()?;
+    args.nice
+        .map(|nice| rustix::process::setpriority_process(None, nice))
+        .transpose()
+        .context("cannot set --nice")?;
+    let etcd = args.etcd.config(node)?;
+    ensure!(
+        !args.coordinators.is_empty() || etcd.is_some(),
+        "give --coordinators or --etcd, to find the cluster by"
+    );
+    let (server, network) = node.open_transport(args.node_port)?;
+    let http = node.bind(args.http_port, "--http-port")?;
+    let machine_bytes = host::memory_bytes()?;
+    let config = berth_worker::Config {
+        name: node.name.clone(),
+        zone: args.zone,
+        data_dir: node.data_dir.clone(),
+        advertise: node.advertised(args.advertise.as_deref(), &server).await?,
+        threads: args.threads.map_or_else(host::cores, usize::from),
+        memory_bytes: args.memory.unwrap_or(machine_bytes / 100 * 45),
+        cache_bytes: args.cache.unwrap_or(machine_bytes / 100 * 30),
+        coordinators: discovery::follow_coordinators(args.coordinators, etcd, node.listen).await,
+    };
+    let worker = Worker::start(config, server, network).await?;
+    let signals = StopSignals::catch()?;
+    tokio::select! {
+        ended = axum::serve(http, worker.http()) => Ok(ended?),
+        () = signals.until_stopped(worker.drain(), args.drain_timeout) => Ok(()),
+    }
+}
