@@ -1,0 +1,113 @@
+//! What each change does to a snapshot, and when it is refused.
+
+mod support;
+
+use std::time::Duration;
+
+use berth_catalog::*;
+use berth_plan::*;
+use support::*;
+
+const GROUP: GroupId = GroupId(0);
+
+fn after(snapshot: &Snapshot, changes: impl IntoIterator<Item = Change>) -> Snapshot {
+    changes.into_iter().fold(snapshot.clone(), |snapshot, change| snapshot.then(&change).unwrap())
+}
+
+fn start() -> Snapshot {
+    after(&Snapshot::empty(ClusterId(1)), set_up(2))
+}
+
+fn plan(bucket: Bucket, from: Option<u32>, to: u32) -> Incoming {
+    Incoming { bucket, from: from.map(WorkerId), to: WorkerId(to), since: Version(0) }
+}
+
+fn finish(buckets: Vec<Bucket>) -> Change {
+    Change::FinishMoves { group: GROUP, buckets, ticket: Ticket(0) }
+}
+
+#[test]
+fn a_fenced_or_retired_commit_cannot_win() {
+    let fenced = after(&start(), [Change::Fence { writer: WriterId(0), lowest_open: 5 }]);
+    assert_eq!(fenced.then(&commit(4, 1)).unwrap_err().code, Code::Conflict);
+    assert!(fenced.then(&commit(5, 1)).is_ok());
+    let lowered = after(&fenced, [Change::Fence { writer: WriterId(0), lowest_open: 1 }]);
+    assert!(lowered.then(&commit(4, 1)).is_err());
+    assert!(after(&fenced, [Change::RetireWriters(vec![WriterId(0)])]).then(&commit(5, 1)).is_err());
+}
+
+#[test]
+fn floor_heads_are_the_heads_at_the_floor() {
+    let first = after(&start(), [commit(0, 1)]);
+    let raised = after(&first, [commit(1, 2), Change::Floor(first.version)]);
+    let (state, floor_heads) = raised.retained_tables().next().unwrap();
+    assert_eq!(floor_heads, [Head::EMPTY.then(commit_id(0)), Head::EMPTY]);
+    assert_eq!(state.buckets[0].head, floor_heads[0].then(commit_id(1)));
+    assert_eq!(state.rows, 3);
+    assert!(raised.retains_up_to(raised.version) && !raised.retains_up_to(first.version));
+    assert!(raised.then(&Change::Floor(Version(1))).is_err());
+}
+
+#[test]
+fn a_dropped_table_stays_until_the_floor_has_passed_the_drop() {
+    let full = after(&start(), [commit(0, 2)]);
+    let dropped = after(&full, [Change::DropTable(TableId(0)), Change::Floor(full.version)]);
+    assert!(dropped.table(TableId(0)).is_none() && dropped.then(&commit(1, 1)).is_err());
+    assert_eq!(dropped.retained_table(TableId(0)).unwrap().rows, 2);
+    assert_eq!(dropped.groups[&GROUP].name, None);
+    let gone = after(&dropped, [Change::Floor(dropped.version)]);
+    assert!(gone.retained_tables().next().is_none() && gone.groups.is_empty());
+}
+
+#[test]
+fn a_worker_is_removed_only_when_no_pinned_version_can_name_it() {
+    let remove = Change::Remove(vec![WorkerId(0)]);
+    let incoming = vec![plan(0, Some(0), 3), plan(1, Some(0), 3)];
+    let drain = Change::Drain { workers: vec![WorkerId(0)], dismissed: true };
+    let planned = after(&start(), [drain, Change::PlanMoves { group: GROUP, incoming }]);
+    assert_eq!(planned.groups[&GROUP].map.holders(0), [0, 1, 2].map(WorkerId));
+    let moved = after(&planned, [finish(vec![0, 1])]);
+    assert_eq!(moved.groups[&GROUP].map.holders(0), [3, 1, 2].map(WorkerId));
+    assert!(moved.then(&remove).is_err());
+    let removed = after(&moved, [Change::Floor(moved.version), remove]);
+
+    let state_after = |joiner| after(&removed, [Change::Join(vec![joiner])]).workers[0].state;
+    assert_eq!(state_after(joiner(0)), MemberState::Removed);
+    assert_eq!(state_after(Joiner { is_new: true, ..joiner(0) }), MemberState::Active);
+}
+
+#[test]
+fn a_worker_that_was_given_up_comes_back_under_its_own_id() {
+    let lost = after(&start(), [Change::Drain { workers: vec![WorkerId(1)], dismissed: false }]);
+    let moved_house = Joiner { address: ([10, 0, 0, 1], 1).into(), ..joiner(1) };
+    assert!(!lost.workers[1].describes(&joiner(1)));
+    let back = after(&lost, [Change::Join(vec![moved_house.clone()])]);
+    assert!(back.workers.len() == 4 && back.workers[1].describes(&moved_house));
+}
+
+#[test]
+fn moves_that_would_break_a_map_are_refused() {
+    let planning = |incoming| start().then(&Change::PlanMoves { group: GROUP, incoming });
+    assert!(planning(vec![plan(0, Some(0), 1)]).is_err());
+    assert!(planning(vec![plan(0, Some(3), 3)]).is_err());
+    assert!(planning(vec![plan(0, None, 3)]).is_err());
+    assert!(start().then(&finish(vec![0])).is_err());
+    let widening = planning(vec![plan(0, None, 3), plan(1, None, 3)]).unwrap();
+    assert!(widening.then(&finish(vec![0])).is_err());
+    assert_eq!(
+        after(&widening, [finish(vec![0, 1])]).groups[&GROUP].map.holders(1),
+        [0, 1, 2, 3].map(WorkerId)
+    );
+}
+
+#[test]
+fn a_turn_that_is_not_used_is_passed_over() {
+    let seconds = Duration::from_secs;
+    let dead = Place::new(Ticket(7), vec![TableId(0)]);
+    let queued = after(&start(), [dead.take(seconds(1))]);
+    assert!(!Place::new(Ticket(8), vec![TableId(1)]).must_wait(&queued, seconds(0)));
+    let mut next = Place::new(commit_id(0).into(), vec![TableId(0)]);
+    assert!(next.must_wait(&queued, seconds(10)) && next.must_wait(&queued, seconds(13)));
+    assert!(!next.must_wait(&queued, seconds(14)));
+    assert_eq!(after(&queued, [commit(0, 1)]).turns().count(), 0);
+}

@@ -1,0 +1,225 @@
+//! The log over its real stores: a redb file, and three members of the `etcd` on the path.
+
+mod support;
+
+use std::net::TcpListener;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use berth_catalog::*;
+use berth_plan::*;
+use futures::future::join_all;
+use support::*;
+use tempfile::TempDir;
+
+struct Members {
+    processes: Vec<Child>,
+    endpoints: Vec<String>,
+    _dir: TempDir,
+}
+
+impl Members {
+    fn start() -> Members {
+        let dir = TempDir::new().unwrap();
+        // An address of its own, so that no other test takes a port before etcd does.
+        let host = format!("127.77.{}.{}", rand::random::<u8>(), rand::random_range(1..255));
+        let ports: Vec<_> = (0..6).map(|_| TcpListener::bind((host.as_str(), 0)).unwrap()).collect();
+        let urls: Vec<_> =
+            ports.into_iter().map(|port| format!("http://{}", port.local_addr().unwrap())).collect();
+        let (clients, peers) = urls.split_at(3);
+        let cluster: Vec<_> =
+            peers.iter().enumerate().map(|(index, url)| format!("e{index}={url}")).collect();
+        let start = |index: usize| {
+            Command::new("etcd")
+                .args(["--name", &format!("e{index}"), "--initial-cluster", &cluster.join(",")])
+                .args(["--listen-client-urls", &clients[index], "--advertise-client-urls", &clients[index]])
+                .args(["--listen-peer-urls", &peers[index], "--initial-advertise-peer-urls", &peers[index]])
+                .arg("--data-dir")
+                .arg(dir.path().join(index.to_string()))
+                .stderr(Stdio::null())
+                .spawn()
+                .expect("these tests need etcd: run scripts/setup")
+        };
+        Members { processes: (0..3).map(start).collect(), endpoints: clients.to_vec(), _dir: dir }
+    }
+
+    fn config(&self) -> EtcdConfig {
+        EtcdConfig { endpoints: self.endpoints.clone(), ..EtcdConfig::default() }
+    }
+
+    async fn open(&self) -> Catalog {
+        eventually(async || Catalog::etcd(self.config()).await.ok()).await
+    }
+
+    fn signal(&self, member: usize, signal: &str) {
+        let pid = self.processes[member].id().to_string();
+        assert!(Command::new("kill").args([signal, &pid]).status().unwrap().success());
+    }
+}
+
+impl Drop for Members {
+    fn drop(&mut self) {
+        for process in &mut self.processes {
+            let _ = process.kill();
+            let _ = process.wait();
+        }
+    }
+}
+
+async fn eventually<T>(mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
+    let attempts = async {
+        loop {
+            match attempt().await {
+                Some(value) => return value,
+                None => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(90), attempts).await.expect("it never happened")
+}
+
+async fn append(catalog: &Catalog, changes: impl IntoIterator<Item = Change>) {
+    for change in changes {
+        catalog.change(|_| Ok(Some(change.clone()))).await.unwrap();
+    }
+}
+
+fn rows(snapshot: &Snapshot) -> u64 {
+    snapshot.tables["notes"].rows
+}
+
+fn presence(name: &str, port: u16) -> Presence {
+    let address = ([127, 0, 0, 1], port).into();
+    Presence { name: name.into(), incarnation: Incarnation(rand::random()), address, http: String::new() }
+}
+
+#[tokio::test]
+async fn the_embedded_catalog_has_one_owner_and_outlives_it() {
+    let dir = TempDir::new().unwrap();
+    let catalog = Catalog::embedded(dir.path()).await.unwrap();
+    append(&catalog, set_up(8).into_iter().chain([commit(0, 8)])).await;
+    let before = catalog.cached();
+    assert_eq!(catalog.append(Version(1), &commit(1, 8)).await, Ok(Swap::Lost));
+    assert!(Catalog::embedded(dir.path()).await.err().unwrap().message.contains("need etcd"));
+    drop(catalog);
+    let reopened = eventually(async || Catalog::embedded(dir.path()).await.ok()).await;
+    assert_eq!(*reopened.pin().await.unwrap(), *before);
+}
+
+#[tokio::test]
+async fn racing_coordinators_fold_one_log_and_pin_each_others_commits() {
+    let members = Members::start();
+    let catalogs = [members.open().await, members.open().await, members.open().await];
+    append(&catalogs[0], set_up(8)).await;
+    let race = |index: usize| {
+        let (own, other) = (&catalogs[index], &catalogs[(index + 1) % 3]);
+        async move {
+            for sequence in 0..30 {
+                let change = commit(sequence * 3 + index as u64, 1);
+                let version = own.change(|_| Ok(Some(change.clone()))).await.unwrap().unwrap();
+                assert!(other.pin().await.unwrap().version >= version);
+            }
+        }
+    };
+    join_all((0..3).map(race)).await;
+    let newest = catalogs[0].latest().await.unwrap();
+    assert_eq!(rows(&newest), 90);
+    assert_eq!(catalogs[1].latest().await.unwrap(), newest);
+}
+
+#[tokio::test]
+async fn large_changes_and_checkpoints_are_chunked_and_the_log_is_trimmed() {
+    let members = Members::start();
+    let catalog = members.open().await;
+    // Both a commit and a snapshot are then larger than etcd's requests.
+    let buckets = 200_000;
+    append(&catalog, set_up(buckets).into_iter().chain([commit(0, buckets)])).await;
+    for _ in 0..2 {
+        append(&catalog, vec![Change::Fence { writer: WriterId(0), lowest_open: 0 }; 1001]).await;
+        catalog.checkpoint().await.unwrap();
+    }
+    append(&catalog, [commit(1, buckets)]).await;
+    assert_eq!(members.open().await.cached(), catalog.cached());
+
+    let mut etcd = etcd_client::Client::connect(&members.endpoints, None).await.unwrap();
+    let counting = etcd_client::GetOptions::new().with_prefix().with_count_only();
+    assert_eq!(etcd.get("/berth/log/", Some(counting)).await.unwrap().count(), 1003);
+}
+
+#[tokio::test]
+async fn any_one_member_may_pause_and_without_a_quorum_nothing_is_read() {
+    let members = Members::start();
+    let (writer, reader) = (members.open().await, members.open().await);
+    append(&writer, set_up(1)).await;
+    // One of them is the leader, and one the member that each side prefers.
+    for member in 0..3 {
+        members.signal(member, "-STOP");
+        let version = eventually(async || writer.latest().await.ok()).await.version;
+        assert_eq!(
+            writer.append(version, &commit(member as u64, 1)).await,
+            Ok(Swap::Won(Version(version.0 + 1)))
+        );
+        members.signal(member, "-CONT");
+        assert_eq!(rows(eventually(async || reader.pin().await.ok()).await.snapshot()), member as u64 + 1);
+    }
+    (0..2).for_each(|member| members.signal(member, "-STOP"));
+    assert_eq!(reader.pin().await.err().unwrap().code, Code::Unavailable);
+    assert_eq!(reader.recent().await.unwrap_err().code, Code::Unavailable);
+    assert_eq!(
+        writer.append(writer.cached().version, &commit(9, 1)).await.unwrap_err().code,
+        Code::OutcomeUnknown
+    );
+    (0..2).for_each(|member| members.signal(member, "-CONT"));
+    assert!(rows(eventually(async || reader.pin().await.ok()).await.snapshot()) >= 3);
+}
+
+#[tokio::test]
+async fn a_swap_that_was_in_doubt_is_resolved_when_the_quorum_returns() {
+    let members = Members::start();
+    let catalog = members.open().await;
+    append(&catalog, set_up(1)).await;
+    (0..3).for_each(|member| members.signal(member, "-STOP"));
+    let (version, change) = (catalog.cached().version, commit(0, 1));
+    let resume = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        (0..3).for_each(|member| members.signal(member, "-CONT"));
+    };
+    let (outcome, ()) = tokio::join!(catalog.append(version, &change), resume);
+    assert_eq!(outcome, Ok(Swap::Won(Version(version.0 + 1))));
+    assert_eq!(rows(&catalog.pin().await.unwrap()), 1);
+}
+
+#[tokio::test]
+async fn a_pin_holds_the_floor_for_as_long_as_its_coordinator_lives() {
+    let members = Members::start();
+    let (keeper, other) = (members.open().await, members.open().await);
+    other.announce(presence("c1", 1)).await;
+    assert_eq!(coordinators_in(members.config()).await.unwrap(), [presence("c1", 1).address]);
+    let pinned = other.pin().await.unwrap();
+    append(&keeper, set_up(1)).await;
+    eventually(async || {
+        (other.cached().version == Version(3) && keeper.roll().version == Version(3)).then_some(())
+    })
+    .await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(keeper.roll().oldest_pin(), pinned.version);
+    assert_eq!(keeper.coordinators().len(), 1);
+
+    let session = other.session();
+    drop(other);
+    eventually(async || (!keeper.roll().contains(session)).then_some(())).await;
+    assert_eq!(keeper.roll().oldest_pin(), Version(3));
+    assert!(keeper.coordinators().is_empty());
+}
+
+#[tokio::test]
+async fn a_catalog_that_was_wiped_is_not_mistaken_for_the_old_one() {
+    let members = Members::start();
+    let old = members.open().await;
+    append(&old, set_up(1)).await;
+    let mut etcd = etcd_client::Client::connect(&members.endpoints, None).await.unwrap();
+    etcd.delete("/berth/", Some(etcd_client::DeleteOptions::new().with_prefix())).await.unwrap();
+    assert!(old.pin().await.is_err());
+    append(&members.open().await, set_up(1).into_iter().chain([commit(0, 1)])).await;
+    assert!(old.pin().await.err().unwrap().message.contains("wiped"));
+}

@@ -1,0 +1,41 @@
+//! Changes for tests to append.
+
+use std::sync::Arc;
+
+use berth_catalog::*;
+use berth_plan::*;
+
+pub fn joiner(index: u16) -> Joiner {
+    let address = ([127, 0, 0, 1], index).into();
+    Joiner { name: format!("w{index}"), zone: format!("z{}", index % 3), address, cores: 1, is_new: false }
+}
+
+/// Four workers, a writer, and table 0 with every bucket on the first three.
+pub fn set_up(buckets: u32) -> [Change; 3] {
+    let table = Table {
+        id: TableId(0),
+        name: "notes".into(),
+        columns: vec![Column { name: "id".into(), kind: ColumnType::BigInt, nullable: true }],
+        group: GroupId(0),
+        layout: Layout::Bucketed { key: vec![0], buckets },
+        sort_by: Vec::new(),
+    };
+    let map = BucketMap::new(3, (0..buckets * 3).map(|index| WorkerId(index % 3)).collect());
+    let group = Some(NewGroup { name: Some("all".into()), replicas_wanted: 3, map });
+    [
+        Change::Join((0..4).map(joiner).collect()),
+        Change::RegisterWriter(SessionId(0)),
+        Change::CreateTable { table, group },
+    ]
+}
+
+pub fn commit_id(sequence: u64) -> CommitId {
+    CommitId { writer: WriterId(0), sequence }
+}
+
+/// One row for each of the first `buckets`.
+pub fn commit(sequence: u64, buckets: u32) -> Change {
+    let buckets = (0..buckets).map(|bucket| BucketDelta { bucket, rows: 1, bytes: 1 << 40 }).collect();
+    let tables = vec![TableDelta { table: TableId(0), buckets, columns: Vec::new() }];
+    Change::Commit(Arc::new(Commit { id: commit_id(sequence), lowest_open: 0, tables }))
+}
