@@ -164,3 +164,66 @@ fn range(column: &ArrayRef) -> Option<(f64, f64)> {
         _ => None,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use arrow::array::{Int64Array, StringViewArray};
+    use berth_plan::{Code, Column, ColumnType, GroupId, TableId};
+
+    use super::*;
+
+    fn table(layout: Layout) -> Arc<Table> {
+        let column = |name: &str, kind, nullable| Column { name: name.into(), kind, nullable };
+        let columns = vec![column("id", ColumnType::BigInt, true), column("body", ColumnType::Text, false)];
+        Arc::new(Table {
+            id: TableId(0),
+            name: "notes".into(),
+            columns,
+            group: GroupId(0),
+            layout,
+            sort_by: vec![0],
+        })
+    }
+
+    fn batch(ids: Int64Array, body: Option<&str>) -> RecordBatch {
+        let bodies = StringViewArray::from_iter(std::iter::repeat_n(body, ids.len()));
+        RecordBatch::try_from_iter([("a", Arc::new(ids) as ArrayRef), ("b", Arc::new(bodies))]).unwrap()
+    }
+
+    #[tokio::test]
+    async fn every_row_lands_in_the_bucket_of_its_hash() {
+        let table = table(Layout::Bucketed { key: vec![0], buckets: 1000 });
+        let ids = Int64Array::from_iter((0..200_000).map(|id| (id % 10 > 0).then_some(id)));
+        let mut expected: BTreeMap<Bucket, u64> = BTreeMap::new();
+        for hash in hash::rows(&[Arc::new(ids.clone())], ids.len()).unwrap() {
+            *expected.entry(hash::bucket(hash, 1000)).or_default() += 1;
+        }
+        let mut rows = Rows::default();
+        for start in (0..ids.len()).step_by(5000) {
+            rows.extend(Rows::checked(&table, batch(ids.slice(start, 5000), Some("some"))).unwrap());
+        }
+        let encoded = Encoder::new(2).encode(rows).await.unwrap();
+        let segments = encoded.iter().flat_map(|stripe| &stripe.segments);
+        assert_eq!(segments.map(|it| (it.bucket, it.rows)).collect::<Vec<_>>(), Vec::from_iter(expected));
+
+        let mut summary = ColumnSummary::default();
+        encoded.iter().for_each(|stripe| summary.merge(&stripe.columns[0]));
+        assert_eq!((summary.nulls, summary.range), (20_000, Some((1.0, 199_999.0))));
+    }
+
+    #[tokio::test]
+    async fn a_large_bucket_becomes_several_segments() {
+        let body = "x".repeat(1 << 20);
+        let rows = Rows::checked(&table(Layout::Replicated), batch((0..40).collect(), Some(&body))).unwrap();
+        let segments = Encoder::new(2).encode(rows).await.unwrap().remove(0).segments;
+        assert_eq!(segments.iter().map(|segment| segment.rows).collect::<Vec<_>>(), [15, 15, 10]);
+    }
+
+    #[test]
+    fn a_null_in_a_required_column_is_refused() {
+        let refused = Rows::checked(&table(Layout::Replicated), batch((0..1).collect(), None));
+        assert_eq!(refused.err().unwrap().code, Code::NotNullViolation);
+    }
+}

@@ -11,6 +11,8 @@
 //! The swap is against the very version whose heads and holders the votes were counted for.
 
 mod ballots;
+#[cfg(test)]
+mod simulation;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
