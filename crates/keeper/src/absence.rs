@@ -75,3 +75,22 @@ pub(crate) fn workers_needed(snapshot: &Snapshot) -> usize {
     let replicas = snapshot.tables.values().map(|state| snapshot.groups[&state.table.group].map.replicas());
     replicas.max().unwrap_or(1)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixture::cluster;
+
+    fn lost_of(workers: u16, away: u32, missed_calls: u32) -> usize {
+        lost(&cluster(workers), &(0..away).map(|worker| (WorkerId(worker), missed_calls)).collect()).len()
+    }
+
+    #[test]
+    fn only_a_few_workers_that_stay_away_are_replaced() {
+        assert_eq!(lost_of(12, 2, MISSED_CALLS_LOST), 2);
+        assert_eq!(lost_of(4, 1, MISSED_CALLS_LOST), 1);
+        assert_eq!(lost_of(12, 2, MISSED_CALLS_LOST - 1), 0);
+        assert_eq!(lost_of(12, 4, MISSED_CALLS_LOST), 0, "a whole zone, or this coordinator is cut off");
+        assert_eq!(lost_of(3, 1, MISSED_CALLS_LOST), 0, "nobody could take its buckets");
+    }
+}

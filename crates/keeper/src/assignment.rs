@@ -82,3 +82,46 @@ pub(crate) async fn locate(catalog: &Catalog, keys: &[ReplicaKey]) -> Result<Vec
     };
     Ok(keys.iter().map(|key| addresses(key).unwrap_or_default()).collect())
 }
+
+#[cfg(test)]
+mod tests {
+    use berth_catalog::{Change, Incoming, Ticket};
+    use berth_plan::{Head, TableId};
+
+    use super::*;
+    use crate::fixture::{GROUP, cluster, join};
+
+    #[test]
+    fn a_bucket_is_kept_from_the_plan_of_a_move_until_the_floor_has_passed_it() {
+        let assigner = Assigner::default();
+        let mut snapshot = join(&cluster(3), 4);
+        let mut counts_after = |change: &dyn Fn(&Snapshot) -> Change| {
+            snapshot = snapshot.then(&change(&snapshot)).unwrap();
+            [0, 3].map(|worker| assigner.assign(&snapshot, WorkerId(worker)).tables[0].replicas.len())
+        };
+        let planned = |at: &Snapshot| Incoming {
+            bucket: 7,
+            from: Some(WorkerId(0)),
+            to: WorkerId(3),
+            since: at.version,
+        };
+        assert_eq!(
+            counts_after(&|at| Change::PlanMoves { group: GROUP, incoming: vec![planned(at)] }),
+            [60, 1]
+        );
+        assert_eq!(
+            counts_after(&|_| Change::FinishMoves { group: GROUP, buckets: vec![7], ticket: Ticket(0) }),
+            [60, 1]
+        );
+        assert_eq!(counts_after(&|at| Change::Floor(at.version)), [59, 1]);
+    }
+
+    #[test]
+    fn a_dropped_table_stays_assigned_above_the_floor() {
+        let dropped = cluster(3).then(&Change::DropTable(TableId(0))).unwrap();
+        let replica = Assigner::default().assign(&dropped, WorkerId(0)).tables[0].replicas[0];
+        assert!(replica.floor == Head::EMPTY && replica.head != Head::EMPTY);
+        let passed = dropped.then(&Change::Floor(dropped.version)).unwrap();
+        assert!(Assigner::default().assign(&passed, WorkerId(0)).tables.is_empty());
+    }
+}

@@ -96,3 +96,64 @@ impl Desk {
 fn is_on_record(snapshot: &Snapshot, joiner: &Joiner) -> bool {
     snapshot.member_named(&joiner.name).is_some_and(|(_, member)| member.describes(joiner))
 }
+
+#[cfg(test)]
+mod tests {
+    use berth_catalog::Trust;
+    use berth_plan::{ClusterId, Version};
+    use futures::future::join_all;
+
+    use super::*;
+    use crate::fixture::joiner;
+
+    fn check_in(index: u16, seen: Option<(ClusterId, Version)>) -> CheckIn {
+        let Joiner { name, zone, address, cores, .. } = joiner(index);
+        CheckIn { name, zone, address, cores, seen, settled: None, lagging: Vec::new() }
+    }
+
+    /// As after a restart of the coordinator.
+    async fn desk_with(workers: u16, dir: &tempfile::TempDir) -> (Desk, Option<(ClusterId, Version)>) {
+        let catalog = Catalog::embedded(dir.path()).await.unwrap();
+        catalog.change(|_| Ok(Some(Change::Join((0..workers).map(joiner).collect())))).await.unwrap();
+        let snapshot = catalog.cached();
+        (Desk::new(catalog), Some((snapshot.cluster, snapshot.version)))
+    }
+
+    #[tokio::test]
+    async fn a_crowd_joins_with_a_few_changes() {
+        let dir = tempfile::tempdir().unwrap();
+        let (desk, _) = desk_with(0, &dir).await;
+        let replies = tokio::select! {
+            replies = join_all((0..600).map(|index| desk.check_in(check_in(index, None)))) => replies,
+            () = desk.admit_joiners() => unreachable!(),
+        };
+        let snapshot = desk.catalog.cached();
+        for (index, reply) in replies.into_iter().enumerate() {
+            assert_eq!(snapshot.workers[reply.unwrap().worker.index()].name, format!("w{index}"));
+        }
+        assert!(snapshot.version < Version(20), "{}", snapshot.version);
+    }
+
+    #[tokio::test]
+    async fn an_embedded_catalog_serves_once_most_workers_vouch_for_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let (desk, seen) = desk_with(3, &dir).await;
+        assert!(desk.check_in(check_in(0, seen)).await.is_err());
+        assert!(desk.check_in(check_in(1, None)).await.is_err(), "an empty disk vouches for nothing");
+        assert!(desk.check_in(check_in(2, seen)).await.is_ok());
+        assert!(desk.check_in(check_in(9, Some((ClusterId(0), Version(99))))).await.is_err());
+        assert!(desk.catalog.pin().await.is_ok(), "a stray worker stops nothing");
+    }
+
+    #[tokio::test]
+    async fn a_catalog_that_is_behind_one_worker_refuses_for_good() {
+        let dir = tempfile::tempdir().unwrap();
+        let (desk, seen) = desk_with(3, &dir).await;
+        assert!(desk.check_in(check_in(0, seen.map(|(cluster, _)| (cluster, Version(2))))).await.is_err());
+        for index in 1..3 {
+            assert!(desk.check_in(check_in(index, seen)).await.is_err());
+        }
+        assert!(matches!(desk.catalog.trust(), Trust::Refused(_)));
+        assert!(desk.catalog.pin().await.err().unwrap().message.contains("behind its workers"));
+    }
+}

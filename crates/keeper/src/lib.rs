@@ -6,6 +6,9 @@
 mod absence;
 mod assignment;
 mod check_in;
+#[cfg(test)]
+mod fixture;
+mod handover;
 mod mover;
 mod moves;
 mod upkeep;

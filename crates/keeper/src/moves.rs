@@ -1,14 +1,11 @@
-//! Which buckets should move next, and which moves are ready to take effect. Pure.
+//! Which buckets should move next, and which moves may take effect. Pure.
 
 use berth_catalog::{Group, Incoming, MemberState, Snapshot};
 use berth_placement::layout::{self, Member, Move};
-use berth_plan::{Bucket, GroupId, Head, ReplicaKey, Version, WorkerId};
+use berth_plan::{Bucket, GroupId, Version, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Config;
-
-/// The heads that newcomers have said they hold, synced.
-pub(crate) type Held = FxHashSet<(WorkerId, ReplicaKey, Head)>;
 
 /// The moves that should be under way: those that still make sense, or else the next batch.
 /// `shunned` workers have failed as newcomers lately, so they keep what they hold but get no more.
@@ -65,22 +62,6 @@ fn widening(snapshot: &Snapshot, group: &Group, members: &[Member], since: Versi
     (0..group.map.buckets()).map(newcomer).collect()
 }
 
-/// The heads of the group's tables that a newcomer must hold and is not known to.
-pub(crate) fn missing<'a>(
-    snapshot: &'a Snapshot,
-    id: GroupId,
-    incoming: &'a Incoming,
-    held: &'a Held,
-) -> impl Iterator<Item = (ReplicaKey, Head)> + 'a {
-    let head = |state: &std::sync::Arc<berth_plan::TableState>| {
-        (
-            ReplicaKey { table: state.table.id, bucket: incoming.bucket },
-            state.buckets[incoming.bucket as usize].head,
-        )
-    };
-    snapshot.tables_in(id).map(head).filter(|&(key, head)| !held.contains(&(incoming.to, key, head)))
-}
-
 /// The moves that no load stands in the way of. One that began before a move was planned has staged nothing
 /// on the newcomer, and would lose a voter; but a worker that is lost is no voter anyway.
 pub(crate) fn unhindered(snapshot: &Snapshot, id: GroupId, oldest_load: Version) -> Vec<Incoming> {
@@ -92,10 +73,69 @@ pub(crate) fn unhindered(snapshot: &Snapshot, id: GroupId, oldest_load: Version)
     incoming.filter(|it| it.since <= oldest_load || it.from.is_some_and(is_lost)).copied().collect()
 }
 
-/// The buckets among `moves` whose newcomers hold everything up to `snapshot`.
-pub(crate) fn ready(snapshot: &Snapshot, id: GroupId, moves: &[Incoming], held: &Held) -> Vec<Bucket> {
-    let is_ready = |incoming: &&Incoming| missing(snapshot, id, incoming, held).next().is_none();
-    let ready: Vec<Bucket> = moves.iter().filter(is_ready).map(|incoming| incoming.bucket).collect();
-    let is_widening = moves.iter().any(|incoming| incoming.from.is_none());
-    if is_widening && ready.len() < snapshot.groups[&id].incoming.len() { Vec::new() } else { ready }
+#[cfg(test)]
+mod tests {
+    use berth_catalog::{Change, Ticket};
+
+    use super::*;
+    use crate::fixture::{GROUP, cluster, give_up, join};
+
+    fn next(snapshot: &Snapshot, config: &Config) -> Vec<Incoming> {
+        wanted(snapshot, GROUP, config, &FxHashSet::default())
+    }
+
+    fn planned(snapshot: &Snapshot, incoming: Vec<Incoming>) -> Snapshot {
+        snapshot.then(&Change::PlanMoves { group: GROUP, incoming }).unwrap()
+    }
+
+    /// Carries out batches until none is wanted, and returns how many buckets each worker holds.
+    fn settle(mut snapshot: Snapshot, config: &Config) -> Vec<usize> {
+        loop {
+            let batch = next(&snapshot, config);
+            if batch.is_empty() {
+                let map = &snapshot.groups[&GROUP].map;
+                let held =
+                    |id| (0..map.buckets()).filter(|&bucket| map.holders(bucket).contains(&id)).count();
+                return snapshot.members().map(|(id, _)| held(id)).collect();
+            }
+            assert!(batch[0].from.is_none() || batch.len() <= config.moving_buckets_max);
+            let buckets = batch.iter().map(|incoming| incoming.bucket).collect();
+            let finish = Change::FinishMoves { group: GROUP, buckets, ticket: Ticket(0) };
+            snapshot = planned(&snapshot, batch).then(&finish).unwrap();
+        }
+    }
+
+    #[test]
+    fn a_cluster_that_grows_from_one_worker_gains_its_replicas_and_evens_out() {
+        let config = Config { moving_buckets_max: 5, ..Config::default() };
+        assert_eq!(settle(join(&cluster(1), 6), &config), [30; 6]);
+    }
+
+    #[test]
+    fn a_lost_worker_ends_up_with_nothing() {
+        assert_eq!(settle(give_up(&cluster(4), 1), &Config::default()), [60, 0, 60, 60]);
+    }
+
+    #[test]
+    fn a_newcomer_is_sent_only_so_many_bytes_at_once() {
+        let config = Config { moving_bytes_per_worker: 2500, ..Config::default() };
+        assert_eq!(next(&join(&cluster(3), 4), &config).len(), 3);
+    }
+
+    #[test]
+    fn moves_to_a_newcomer_that_fails_are_called_off() {
+        let grown = join(&cluster(3), 4);
+        let moving = planned(&grown, next(&grown, &Config::default()));
+        assert!(!next(&moving, &Config::default()).is_empty());
+        assert_eq!(wanted(&moving, GROUP, &Config::default(), &FxHashSet::from_iter([WorkerId(3)])), []);
+    }
+
+    #[test]
+    fn only_the_replacement_of_a_lost_worker_overtakes_an_older_load() {
+        for (snapshot, overtakes) in [(join(&cluster(3), 4), false), (give_up(&cluster(6), 1), true)] {
+            let moving = planned(&snapshot, next(&snapshot, &Config::default()));
+            assert_eq!(unhindered(&moving, GROUP, snapshot.version).is_empty(), !overtakes);
+            assert_eq!(unhindered(&moving, GROUP, moving.version), moving.groups[&GROUP].incoming);
+        }
+    }
 }
