@@ -12,6 +12,9 @@ use berth_storage::{Arrival, SegmentId, Store, segment};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
 const DAYS: i32 = 730;
 const DAY: usize = 1;
 
