@@ -9,6 +9,7 @@ use berth_plan::Result;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockUpgradableReadGuard, RwLockWriteGuard};
 
 use crate::decoded::Decoded;
+use crate::prefetch::prefetch;
 use crate::stored::Segment;
 
 pub(crate) struct Cache {
@@ -27,8 +28,10 @@ pub(crate) struct Slots {
     recent: AtomicU64,
 }
 
+/// Keeps one row group's columns in the cache.
+pub(crate) struct Columns<'a>(RwLockReadGuard<'a, Box<[Option<Decoded>]>>);
+
 /// Columns to have decoded together.
-#[derive(Default)]
 pub(crate) struct Wanted {
     ascending: Vec<usize>,
     mask: u64,
@@ -40,6 +43,24 @@ fn bit(column: usize) -> u64 {
 
 fn bytes(columns: &[Option<Decoded>]) -> usize {
     size_of_val(columns) + columns.iter().flatten().map(Decoded::bytes).sum::<usize>()
+}
+
+impl Columns<'_> {
+    pub fn get(&self, column: usize) -> &Decoded {
+        self.0[column].as_ref().expect("the cache decodes every wanted column")
+    }
+}
+
+impl Slots {
+    /// Never waits, so that a scan may hold many. The wanted columns may or may not be there.
+    pub fn try_lock(&self, wanted: &Wanted) -> Option<Columns<'_>> {
+        if self.recent.load(Relaxed) & wanted.mask != wanted.mask {
+            self.recent.fetch_or(wanted.mask, Relaxed);
+        }
+        let columns = self.columns.try_read()?;
+        wanted.columns().filter_map(|column| columns.get(column)).for_each(prefetch);
+        Some(Columns(columns))
+    }
 }
 
 impl Wanted {
@@ -55,8 +76,16 @@ impl Wanted {
         Wanted { ascending: (0..columns).collect(), mask: 0 }
     }
 
+    pub fn columns(&self) -> impl Iterator<Item = usize> {
+        self.ascending.iter().copied()
+    }
+
+    pub fn are_in(&self, columns: &Columns) -> bool {
+        self.missing(&columns.0).next().is_none()
+    }
+
     fn missing(&self, columns: &[Option<Decoded>]) -> impl Iterator<Item = usize> {
-        self.ascending.iter().copied().filter(|&column| !matches!(columns.get(column), Some(Some(_))))
+        self.columns().filter(|&column| !matches!(columns.get(column), Some(Some(_))))
     }
 }
 
@@ -70,30 +99,20 @@ impl Cache {
         }
     }
 
-    /// Calls `read` with a row group's columns, of which at least the wanted ones are decoded.
-    pub fn with(
+    /// Calls `read` with a row group's columns, once the wanted ones are decoded. Hold no others meanwhile.
+    pub fn load<'a>(
         &self,
-        segment: &Arc<Segment>,
+        segment: &'a Arc<Segment>,
         group: usize,
         wanted: &Wanted,
-        read: impl FnOnce(&[Option<Decoded>]),
+        read: impl FnOnce(Columns<'a>),
     ) -> Result<()> {
-        let slots = &segment.groups[group].slots;
-        if slots.recent.load(Relaxed) & wanted.mask != wanted.mask {
-            slots.recent.fetch_or(wanted.mask, Relaxed);
-        }
-        let columns = slots.columns.read();
-        if wanted.missing(&columns).next().is_none() {
-            read(&columns);
-            return Ok(());
-        }
-        drop(columns);
-        read(&self.load(segment, group, wanted)?);
+        read(Columns(self.decode(segment, group, wanted)?));
         self.evict();
         Ok(())
     }
 
-    fn load<'a>(
+    fn decode<'a>(
         &self,
         segment: &'a Arc<Segment>,
         group: usize,

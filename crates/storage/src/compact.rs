@@ -125,7 +125,7 @@ impl Store {
                 let wanted = Wanted::ahead_of_use(segment.shape.kinds.len());
                 let mut groups = (0..segment.groups.len()).take_while(|_| has_room());
                 if let Err(error) =
-                    groups.try_for_each(|group| self.cache.with(segment, group, &wanted, |_| ()))
+                    groups.try_for_each(|group| self.cache.load(segment, group, &wanted, drop))
                 {
                     self.quarantine(segment, &error);
                 }

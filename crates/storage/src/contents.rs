@@ -20,9 +20,11 @@ pub(crate) struct Layer {
     bytes: u64,
 }
 
+/// A segment, with copies of what a scan needs to know before it touches it.
 pub(crate) struct Part {
-    /// A copy, so that a scan skips the segment without a cache miss.
     pub sort_zone: Zone,
+    pub rows: u32,
+    pub groups: u32,
     pub segment: Arc<Segment>,
 }
 
@@ -37,8 +39,14 @@ impl Contents {
     }
 
     pub(crate) fn with(&self, segments: impl Iterator<Item = Arc<Segment>>) -> Contents {
-        let parts: SmallVec<[Part; 2]> =
-            segments.map(|segment| Part { sort_zone: segment.sort_zone(), segment }).collect();
+        let parts: SmallVec<[Part; 2]> = segments
+            .map(|segment| Part {
+                sort_zone: segment.sort_zone(),
+                rows: segment.rows as u32,
+                groups: segment.groups.len() as u32,
+                segment,
+            })
+            .collect();
         let rows = self.rows() + parts.iter().map(|part| part.segment.rows).sum::<u64>();
         let bytes = self.bytes() + parts.iter().map(|part| part.segment.arrow_bytes).sum::<u64>();
         Contents(Some(Arc::new(Layer { parts, below: self.clone(), rows, bytes })))
@@ -48,12 +56,12 @@ impl Contents {
         self.0.as_deref()
     }
 
-    pub(crate) fn layers(&self) -> impl Iterator<Item = &Layer> {
-        std::iter::successors(self.top(), |layer| layer.below.top())
+    pub(crate) fn parts(&self) -> impl Iterator<Item = &Part> {
+        std::iter::successors(self.top(), |layer| layer.below.top()).flat_map(|layer| &layer.parts)
     }
 
     pub(crate) fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
-        self.layers().flat_map(|layer| &layer.parts).map(|part| &part.segment)
+        self.parts().map(|part| &part.segment)
     }
 }
 

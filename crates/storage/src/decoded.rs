@@ -8,14 +8,20 @@ use arrow::datatypes::*;
 use berth_plan::ColumnType;
 use rustc_hash::FxHashMap;
 
-use crate::zone::Zone;
+use crate::prefetch::prefetch;
 
 /// The longest string that a view holds by itself.
 pub(crate) const INLINE_BYTES: usize = 12;
 
 pub(crate) struct Decoded {
     pub values: Values,
-    pub nulls: Option<Box<NullBuffer>>,
+    pub nulls: Option<Nulls>,
+}
+
+pub(crate) struct Nulls {
+    /// A bit for each row, as in Arrow.
+    pub valid: Box<[u8]>,
+    pub count: usize,
 }
 
 pub(crate) enum Values {
@@ -82,7 +88,11 @@ impl Decoded {
                 few_strings(array.as_string_view()).unwrap_or_else(|| strings(array.as_string_view()))
             }
         };
-        Decoded { values, nulls: nulls.cloned().map(Box::new) }
+        let own = |nulls: &NullBuffer| Nulls {
+            valid: nulls.inner().sliced()[..nulls.len().div_ceil(8)].into(),
+            count: nulls.null_count(),
+        };
+        Decoded { values, nulls: nulls.map(own) }
     }
 
     pub fn bytes(&self) -> usize {
@@ -93,36 +103,22 @@ impl Decoded {
                 codes.as_ref().map_or(0, |codes| codes.len()) + size_of_val(&**views) + data.len()
             }
         };
-        values + self.nulls.as_ref().map_or(0, |nulls| size_of::<NullBuffer>() + nulls.buffer().capacity())
+        values + self.nulls.as_ref().map_or(0, |nulls| nulls.valid.len())
     }
 
-    /// The rows that may lie in `wanted`, given that these `rows` are sorted with NULLs last.
-    pub fn search(&self, rows: usize, wanted: &Zone) -> Range<usize> {
-        let rows = rows - self.nulls.as_ref().map_or(0, |nulls| nulls.null_count());
+    pub fn prefetch(&self, rows: Range<usize>) {
         match &self.values {
-            Values::Numbers { base, offsets } => each_width!(offsets, slice => {
-                between(&slice[..rows], wanted, |&offset| i128::from(number(*base, offset)))
-            }),
-            Values::Wide(values) => between(&values[..rows], wanted, |&value| value),
-            Values::Text { codes: None, views, data } => {
-                between(&views[..rows], wanted, |&view| rank(view, data))
-            }
-            Values::Text { codes: Some(codes), views, data } => {
-                between(&codes[..rows], wanted, |&code| rank(views[usize::from(code)], data))
+            Values::Numbers { offsets, .. } => each_width!(offsets, slice => prefetch(&slice[rows.clone()])),
+            Values::Wide(values) => prefetch(&values[rows.clone()]),
+            Values::Text { codes: None, views, .. } => prefetch(&views[rows.clone()]),
+            Values::Text { codes: Some(codes), views, .. } => {
+                prefetch(&codes[rows.clone()]);
+                prefetch(&**views);
             }
         }
-    }
-}
-
-fn between<T>(sorted: &[T], wanted: &Zone, rank: impl Fn(&T) -> i128) -> Range<usize> {
-    let start = sorted.partition_point(|item| rank(item) < wanted.least);
-    start..sorted.partition_point(|item| rank(item) <= wanted.greatest).max(start)
-}
-
-fn rank(view: u128, data: &[u8]) -> i128 {
-    match view as u32 as usize {
-        length @ ..=INLINE_BYTES => Zone::rank(&view.to_le_bytes()[4..4 + length]),
-        _ => Zone::rank(long_string(view, data)),
+        if let Some(nulls) = &self.nulls {
+            prefetch(&nulls.valid[rows.start / 8..rows.end.div_ceil(8)]);
+        }
     }
 }
 

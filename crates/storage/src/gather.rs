@@ -1,20 +1,22 @@
 //! Builds one Arrow column out of slices of many cached ones.
 
 use std::mem::take;
-use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, NullBufferBuilder, PrimitiveArray, StringViewArray};
+use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, PrimitiveArray, StringViewArray};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
+use arrow::util::bit_util::get_bit;
 use berth_plan::ColumnType;
 
 use crate::decoded::{Decoded, INLINE_BYTES, Values, each_width, long_string, moved, number};
+use crate::select::Rows;
 
 pub(crate) struct Gather {
     kind: ColumnType,
     values: Gathered,
-    nulls: NullBufferBuilder,
+    /// Only as far as the last row group that had a NULL.
+    valid: BooleanBufferBuilder,
 }
 
 enum Gathered {
@@ -44,23 +46,28 @@ impl Gather {
             ColumnType::Decimal { .. } => Gathered::I128(Vec::with_capacity(rows)),
             ColumnType::Text => Gathered::Text { views: Vec::with_capacity(rows), data: Vec::new() },
         };
-        Gather { kind, values, nulls: NullBufferBuilder::new(rows) }
+        Gather { kind, values, valid: BooleanBufferBuilder::new(0) }
     }
 
     pub fn text_bytes(&self) -> usize {
         if let Gathered::Text { data, .. } = &self.values { data.len() } else { 0 }
     }
 
-    pub fn push(&mut self, column: &Decoded, rows: Range<usize>) {
-        match &column.nulls {
-            None => self.nulls.append_n_non_nulls(rows.len()),
-            Some(nulls) => self.nulls.append_buffer(&nulls.slice(rows.start, rows.len())),
+    pub fn push(&mut self, column: &Decoded, rows: &Rows, rows_before: usize) {
+        if let Some(nulls) = &column.nulls {
+            self.valid.append_n(rows_before - self.valid.len(), true);
+            match rows {
+                Rows::Run(run) => self.valid.append_packed_range(run.clone(), &nulls.valid),
+                Rows::Picked(picked) => {
+                    picked.iter().for_each(|&row| self.valid.append(get_bit(&nulls.valid, row as usize)))
+                }
+            }
         }
         macro_rules! widen {
             ($out:ident, $base:ident, $offsets:ident) => {
                 each_width!($offsets, slice => {
                     let base = *$base;
-                    widen($out, &slice[rows], |offset| number(base, offset) as _)
+                    widen($out, slice, rows, |offset| number(base, offset) as _)
                 })
             };
         }
@@ -70,12 +77,12 @@ impl Gather {
             (Gathered::I32(out), Values::Numbers { base, offsets }) => widen!(out, base, offsets),
             (Gathered::I64(out), Values::Numbers { base, offsets }) => widen!(out, base, offsets),
             (Gathered::I128(out), Values::Numbers { base, offsets }) => widen!(out, base, offsets),
-            (Gathered::I128(out), Values::Wide(values)) => out.extend_from_slice(&values[rows]),
+            (Gathered::I128(out), Values::Wide(values)) => widen(out, values, rows, |value| value),
             (Gathered::Text { views: out, data: out_data }, Values::Text { codes, views, data }) => {
                 let start = out.len();
                 match codes {
-                    Some(codes) => widen(out, &codes[rows], |code| views[usize::from(code)]),
-                    None => out.extend_from_slice(&views[rows]),
+                    Some(codes) => widen(out, codes, rows, |code| views[usize::from(code)]),
+                    None => widen(out, views, rows, |view| view),
                 }
                 if !data.is_empty() {
                     for view in out[start..].iter_mut().filter(|view| **view as u32 as usize > INLINE_BYTES) {
@@ -87,8 +94,12 @@ impl Gather {
         }
     }
 
-    pub fn finish(mut self) -> ArrayRef {
-        let nulls = self.nulls.finish().filter(|nulls| nulls.null_count() > 0);
+    pub fn finish(mut self, rows: usize) -> ArrayRef {
+        let nulls = (!self.valid.is_empty()).then(|| {
+            self.valid.append_n(rows - self.valid.len(), true);
+            NullBuffer::new(self.valid.finish())
+        });
+        let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
         let values = match &mut self.values {
             Gathered::I8(values) => {
                 let bits = BooleanBuffer::collect_bool(values.len(), |row| values[row] != 0);
@@ -115,8 +126,11 @@ impl Gather {
     }
 }
 
-fn widen<T: Copy, U>(out: &mut Vec<U>, values: &[T], convert: impl Fn(T) -> U) {
-    out.extend(values.iter().map(|&value| convert(value)));
+fn widen<T: Copy, U>(out: &mut Vec<U>, values: &[T], rows: &Rows, convert: impl Fn(T) -> U) {
+    match rows {
+        Rows::Run(run) => out.extend(values[run.clone()].iter().map(|&value| convert(value))),
+        Rows::Picked(picked) => out.extend(picked.iter().map(|&row| convert(values[row as usize]))),
+    }
 }
 
 /// Operators are charged for a buffer's capacity, so a mostly empty one gives the rest back.
@@ -131,7 +145,11 @@ fn primitive<T: ArrowPrimitiveType>(kind: ColumnType, values: Buffer, nulls: Opt
     Arc::new(PrimitiveArray::<T>::new(ScalarBuffer::from(values), nulls).with_data_type(kind.arrow()))
 }
 
+/// Unchecked, because checking the UTF-8 again takes longer than all the rest of a scan.
+#[allow(unsafe_code)]
 fn text(views: Buffer, data: Buffer, nulls: Option<NullBuffer>) -> ArrayRef {
     let buffers = if data.is_empty() { Vec::new() } else { vec![data] };
-    Arc::new(StringViewArray::new(views.into(), buffers, nulls))
+    // SAFETY: each view is a copy of one that the Parquet reader checked, or is zero, and `moved` has
+    // pointed every long one at a copy of its own string in `data`.
+    Arc::new(unsafe { StringViewArray::new_unchecked(views.into(), buffers, nulls) })
 }

@@ -4,6 +4,7 @@
 //! are immutable facts, so the disk may forget any of them: a head is then unreadable, never wrong.
 //! Everything here blocks, except [`Store::read`].
 
+mod batches;
 mod cache;
 mod collect;
 mod compact;
@@ -12,10 +13,12 @@ mod decoded;
 mod frame;
 mod gather;
 mod log;
+mod prefetch;
 mod reclaim;
 mod replica;
 mod scan;
 pub mod segment;
+mod select;
 mod store;
 mod stored;
 mod zone;

@@ -1,58 +1,72 @@
 //! Reads many buckets into few batches.
+//!
+//! A dashboard wants a few dozen rows of each bucket, so the time goes in waiting for memory. Row groups
+//! are therefore read a window at a time, in passes: each asks for what the next one will touch.
 
-use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::datatypes::SchemaRef;
-use berth_plan::{Error, Result, Scan};
+use arrow::array::RecordBatch;
+use berth_plan::{Result, Scan};
+use smallvec::SmallVec;
 
-use crate::cache::Wanted;
-use crate::decoded::Decoded;
-use crate::gather::Gather;
+use crate::batches::Batches;
+use crate::cache::{Columns, Wanted};
+use crate::prefetch::prefetch;
 use crate::segment::Shape;
-use crate::stored::Segment;
+use crate::select::{Rows, guess};
+use crate::stored::{Group, Segment};
 use crate::zone::Zone;
 use crate::{Contents, Store};
 
-const BATCH_ROWS: usize = 8192;
-/// A batch of long strings ends early.
-const BATCH_TEXT_BYTES: usize = 8 << 20;
+const WINDOW_GROUPS: usize = 16;
+/// A window of large row groups ends early, which bounds the batches that wait to be taken.
+const WINDOW_ROWS: usize = 65_536;
+/// The search looks this far to each side of its guess first.
+const GUESS_MARGIN_ROWS: usize = 33;
 
 /// The rows of some buckets, in no order. After an error it yields nothing more.
 pub struct Scanner {
     store: Arc<Store>,
     contents: Vec<Contents>,
-    /// The next part of the top layer of the last of `contents`, and its next row group.
-    part: usize,
-    group: usize,
+    position: Position,
     /// None if there are no rows.
-    reader: Option<Reader>,
+    reader: Option<(Filter, Batches)>,
 }
 
-/// What to read of each row group, and the rows gathered so far.
-struct Reader {
-    shape: Arc<Shape>,
-    schema: SchemaRef,
-    columns: Vec<usize>,
+/// The next row group to consider.
+#[derive(Default, Clone, Copy)]
+struct Position {
+    bucket: usize,
+    part: usize,
+    group: usize,
+}
+
+/// Which rows and columns of each row group to read.
+struct Filter {
     wanted: Wanted,
     /// The first column that segments are sorted by, if the scan restricts it.
     search: Option<(usize, Zone)>,
-    zones: Vec<(usize, Zone)>,
-    batch_rows: usize,
-    gathers: Vec<Gather>,
-    gathered_rows: usize,
-    ready: VecDeque<Result<RecordBatch>>,
+    /// The other columns that it restricts.
+    sifts: Vec<(usize, Zone)>,
+}
+
+type Window<'a> = SmallVec<[(&'a Arc<Segment>, usize); WINDOW_GROUPS]>;
+
+/// A row group whose wanted columns are decoded, and locked in the cache.
+struct Visit<'a> {
+    group: &'a Group,
+    columns: Columns<'a>,
+    rows: Range<usize>,
 }
 
 impl Store {
-    pub fn scan(self: &Arc<Self>, mut contents: Vec<Contents>, scan: &Scan) -> Scanner {
+    pub fn scan(self: &Arc<Self>, contents: Vec<Contents>, scan: &Scan) -> Scanner {
         let shape = contents.iter().flat_map(Contents::segments).next().map(|segment| segment.shape.clone());
-        let rows = contents.iter().take(64).map(Contents::rows).sum::<u64>() as usize;
-        contents.reverse();
-        let reader = shape.map(|shape| Reader::new(shape, scan, rows));
-        Scanner { store: self.clone(), contents, part: 0, group: 0, reader }
+        let rows_hint = contents.iter().take(WINDOW_GROUPS).map(Contents::rows).sum::<u64>() as usize;
+        let reader =
+            shape.map(|shape| (Filter::new(&shape, scan), Batches::new(&shape, &scan.columns, rows_hint)));
+        Scanner { store: self.clone(), contents, position: Position::default(), reader }
     }
 }
 
@@ -60,109 +74,124 @@ impl Iterator for Scanner {
     type Item = Result<RecordBatch>;
 
     fn next(&mut self) -> Option<Result<RecordBatch>> {
-        let reader = self.reader.as_mut()?;
-        while reader.ready.is_empty() {
-            let Some(contents) = self.contents.last_mut() else {
-                reader.flush();
-                break;
-            };
-            let Some(layer) = contents.top() else {
-                self.contents.pop();
-                continue;
-            };
-            let Some(part) = layer.parts.get(self.part) else {
-                (*contents, self.part) = (layer.below.clone(), 0);
-                continue;
-            };
-            let skipped = reader.search.is_some_and(|(_, zone)| !zone.overlaps(&part.sort_zone));
-            if skipped || self.group == part.segment.groups.len() {
-                (self.part, self.group) = (self.part + 1, 0);
-                continue;
-            }
-            if let Err(error) = reader.read(&self.store, &part.segment, self.group) {
-                self.store.quarantine(&part.segment, &error);
+        let (filter, batches) = self.reader.as_mut()?;
+        while !batches.is_ready() && self.position.bucket < self.contents.len() {
+            let window = self.position.advance(&self.contents, filter);
+            if let Err(error) = filter.read(&self.store, window, batches) {
                 self.reader = None;
                 return Some(Err(error));
             }
-            self.group += 1;
         }
-        reader.ready.pop_front()
+        batches.take()
     }
 }
 
-impl Reader {
-    fn new(shape: Arc<Shape>, scan: &Scan, rows_hint: usize) -> Reader {
-        let (mut search, mut zones) = (None::<(usize, Zone)>, Vec::new());
+impl Position {
+    fn advance<'a>(&mut self, contents: &'a [Contents], filter: &Filter) -> Window<'a> {
+        let (mut window, mut rows) = (Window::new(), 0);
+        while let Some(bucket) = contents.get(self.bucket) {
+            let ahead = |buckets| contents.get(self.bucket + buckets).and_then(Contents::top);
+            ahead(2 * WINDOW_GROUPS).map(prefetch);
+            ahead(WINDOW_GROUPS).and_then(|layer| layer.below.top()).map(prefetch);
+            for part in bucket.parts().skip(self.part) {
+                if filter.search.is_none_or(|(_, zone)| zone.overlaps(&part.sort_zone)) {
+                    prefetch(&part.segment.groups);
+                    while self.group < part.groups as usize {
+                        if window.len() == WINDOW_GROUPS || rows >= WINDOW_ROWS {
+                            return window;
+                        }
+                        window.push((&part.segment, self.group));
+                        rows += (part.rows / part.groups) as usize;
+                        self.group += 1;
+                    }
+                }
+                (self.part, self.group) = (self.part + 1, 0);
+            }
+            (self.bucket, self.part) = (self.bucket + 1, 0);
+        }
+        window
+    }
+}
+
+impl Filter {
+    fn new(shape: &Shape, scan: &Scan) -> Filter {
+        let mut sifts: Vec<(usize, Zone)> = Vec::new();
         for range in scan.ranges.iter().filter(|range| Zone::ranks(shape.kinds[range.column])) {
-            let zone = Zone::around(range);
-            if shape.sort_by.first() == Some(&range.column) {
-                search = Some((range.column, search.map_or(zone, |(_, other)| zone.meet(other))));
+            match sifts.iter_mut().find(|(column, _)| *column == range.column) {
+                Some((_, zone)) => *zone = zone.meet(Zone::around(range)),
+                None => sifts.push((range.column, Zone::around(range))),
             }
-            zones.push((range.column, zone));
         }
-        Reader {
-            schema: shape.schema_of(scan.columns.iter().copied()),
-            columns: scan.columns.clone(),
-            wanted: Wanted::new(scan.columns.iter().copied().chain(search.map(|(column, _)| column))),
-            shape,
-            search,
-            zones,
-            batch_rows: rows_hint.min(BATCH_ROWS),
-            gathers: Vec::new(),
-            gathered_rows: 0,
-            ready: VecDeque::new(),
+        let wanted = Wanted::new(scan.columns.iter().copied().chain(sifts.iter().map(|(column, _)| *column)));
+        let search = sifts.extract_if(.., |(column, _)| shape.sort_by.first() == Some(column)).next();
+        Filter { wanted, search, sifts }
+    }
+
+    fn read(&self, store: &Store, mut window: Window, batches: &mut Batches) -> Result<()> {
+        for &(segment, index) in &window {
+            self.sifts.iter().for_each(|(column, _)| prefetch(&segment.groups[index].columns[*column].0));
+        }
+        window.retain(|(segment, index)| self.may_match(&segment.groups[*index]));
+
+        let mut visits = SmallVec::<[Visit; WINDOW_GROUPS]>::new();
+        let locked: SmallVec<[_; WINDOW_GROUPS]> = window
+            .iter()
+            .map(|&(segment, index)| segment.groups[index].slots.try_lock(&self.wanted))
+            .collect();
+        let mut cold = Window::new();
+        for (&(segment, index), columns) in window.iter().zip(locked) {
+            match columns.filter(|columns| self.wanted.are_in(columns)) {
+                Some(columns) => visits.push(self.visit(&segment.groups[index], columns)),
+                None => cold.push((segment, index)),
+            }
+        }
+        visits.iter_mut().for_each(|visit| self.narrow(visit));
+        visits.into_iter().for_each(|visit| self.gather(visit, batches));
+
+        // With no lock held, since decoding waits for other readers.
+        for (segment, index) in cold {
+            let read = store.cache.load(segment, index, &self.wanted, |columns| {
+                let mut visit = self.visit(&segment.groups[index], columns);
+                self.narrow(&mut visit);
+                self.gather(visit, batches);
+            });
+            read.inspect_err(|error| store.quarantine(segment, error))?;
+        }
+        Ok(())
+    }
+
+    fn may_match(&self, group: &Group) -> bool {
+        self.search.is_none_or(|(_, zone)| zone.overlaps(&group.sort_zone))
+            && self.sifts.iter().all(|(column, zone)| zone.overlaps(&group.columns[*column].0))
+    }
+
+    fn visit<'a>(&self, group: &'a Group, columns: Columns<'a>) -> Visit<'a> {
+        let Some((column, zone)) = &self.search else { return Visit { group, columns, rows: 0..group.rows } };
+        let rows = guess(group.rows, &group.sort_zone, zone);
+        for end in [rows.start, rows.end] {
+            columns
+                .get(*column)
+                .prefetch(end.saturating_sub(GUESS_MARGIN_ROWS)..group.rows.min(end + GUESS_MARGIN_ROWS));
+        }
+        Visit { group, columns, rows }
+    }
+
+    fn narrow(&self, visit: &mut Visit) {
+        if let Some((column, zone)) = &self.search {
+            visit.rows = visit.columns.get(*column).search(visit.group.rows, zone, visit.rows.clone());
+        }
+        if !visit.rows.is_empty() {
+            self.wanted.columns().for_each(|column| visit.columns.get(column).prefetch(visit.rows.clone()));
         }
     }
 
-    fn read(&mut self, store: &Store, segment: &Arc<Segment>, index: usize) -> Result<()> {
-        let group = &segment.groups[index];
-        if !self.zones.iter().all(|(column, zone)| zone.overlaps(&group.columns[*column].0)) {
-            return Ok(());
+    fn gather(&self, Visit { columns, rows, .. }: Visit, batches: &mut Batches) {
+        if self.sifts.is_empty() {
+            return batches.push(&columns, Rows::Run(rows));
         }
-        let wanted = std::mem::take(&mut self.wanted);
-        let outcome = store.cache.with(segment, index, &wanted, |columns| {
-            let rows = match &self.search {
-                Some((column, zone)) => decoded(columns, *column).search(group.rows, zone),
-                None => 0..group.rows,
-            };
-            self.gather(columns, rows);
-        });
-        self.wanted = wanted;
-        outcome
+        let mut picked: Vec<u32> = (rows.start as u32..rows.end as u32).collect();
+        self.sifts.iter().for_each(|(column, zone)| columns.get(*column).sift(zone, &mut picked));
+        batches
+            .push(&columns, if picked.len() == rows.len() { Rows::Run(rows) } else { Rows::Picked(&picked) });
     }
-
-    fn gather(&mut self, columns: &[Option<Decoded>], mut rows: Range<usize>) {
-        while !rows.is_empty() {
-            if self.gathered_rows == 0 {
-                let gather = |&column: &usize| Gather::new(self.shape.kinds[column], self.batch_rows);
-                self.gathers.extend(self.columns.iter().map(gather));
-            }
-            let count = rows.len().min(BATCH_ROWS - self.gathered_rows);
-            let mut text_bytes = 0;
-            for (gather, &column) in self.gathers.iter_mut().zip(&self.columns) {
-                gather.push(decoded(columns, column), rows.start..rows.start + count);
-                text_bytes += gather.text_bytes();
-            }
-            rows.start += count;
-            self.gathered_rows += count;
-            if self.gathered_rows == BATCH_ROWS || text_bytes >= BATCH_TEXT_BYTES {
-                self.flush();
-            }
-        }
-    }
-
-    fn flush(&mut self) {
-        if self.gathered_rows > 0 {
-            self.batch_rows = self.gathered_rows;
-            let options =
-                RecordBatchOptions::new().with_row_count(Some(std::mem::take(&mut self.gathered_rows)));
-            let columns = self.gathers.drain(..).map(Gather::finish).collect();
-            let batch = RecordBatch::try_new_with_options(self.schema.clone(), columns, &options);
-            self.ready.push_back(batch.map_err(Error::internal));
-        }
-    }
-}
-
-fn decoded(columns: &[Option<Decoded>], column: usize) -> &Decoded {
-    columns[column].as_ref().expect("the cache decodes every wanted column")
 }

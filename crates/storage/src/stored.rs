@@ -71,6 +71,8 @@ pub(crate) struct Segment {
 
 pub(crate) struct Group {
     pub rows: usize,
+    /// Of the first column that it is sorted by.
+    pub sort_zone: Zone,
     pub slots: Slots,
     pub columns: Box<[(Zone, Extent)]>,
 }
@@ -86,6 +88,7 @@ impl Segment {
         let (summary, parquet_start) = parsed;
         let groups = summary.groups.into_iter().map(|group| Group {
             rows: group.rows as usize,
+            sort_zone: shape.sort_by.first().map_or(Zone::ALL, |&column| group.columns[column].0),
             slots: Slots::default(),
             columns: group.columns.into(),
         });
@@ -109,10 +112,8 @@ impl Segment {
         !self.damaged.load(Relaxed)
     }
 
-    /// Of the first column that it is sorted by.
     pub fn sort_zone(&self) -> Zone {
-        let Some(&column) = self.shape.sort_by.first() else { return Zone::ALL };
-        self.groups.iter().fold(Zone::NONE, |zone, group| zone.join(group.columns[column].0))
+        self.groups.iter().fold(Zone::NONE, |zone, group| zone.join(group.sort_zone))
     }
 
     /// As they are on disk, unchecked.

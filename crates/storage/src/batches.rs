@@ -1,0 +1,81 @@
+//! Cuts the rows of many row groups into batches of a good size.
+
+use std::collections::VecDeque;
+use std::mem::take;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
+use berth_plan::{ColumnType, Error, Result};
+
+use crate::cache::Columns;
+use crate::gather::Gather;
+use crate::segment::Shape;
+use crate::select::Rows;
+
+const BATCH_ROWS: usize = 8192;
+/// A batch of long strings ends early.
+const BATCH_TEXT_BYTES: usize = 8 << 20;
+
+pub(crate) struct Batches {
+    schema: SchemaRef,
+    columns: Vec<(usize, ColumnType)>,
+    /// How many rows the next batch is likely to have.
+    rows_hint: usize,
+    gathers: Vec<Gather>,
+    gathered_rows: usize,
+    ready: VecDeque<Result<RecordBatch>>,
+}
+
+impl Batches {
+    pub fn new(shape: &Shape, columns: &[usize], rows_hint: usize) -> Batches {
+        Batches {
+            schema: shape.schema_of(columns.iter().copied()),
+            columns: columns.iter().map(|&column| (column, shape.kinds[column])).collect(),
+            rows_hint: rows_hint.min(BATCH_ROWS),
+            gathers: Vec::new(),
+            gathered_rows: 0,
+            ready: VecDeque::new(),
+        }
+    }
+
+    pub fn push(&mut self, columns: &Columns, mut rows: Rows) {
+        while rows.len() > 0 {
+            if self.gathered_rows == 0 {
+                self.gathers.extend(self.columns.iter().map(|&(_, kind)| Gather::new(kind, self.rows_hint)));
+            }
+            let count = rows.len().min(BATCH_ROWS - self.gathered_rows);
+            let (now, later) = rows.split_at(count);
+            let mut text_bytes = 0;
+            for (gather, &(column, _)) in self.gathers.iter_mut().zip(&self.columns) {
+                gather.push(columns.get(column), &now, self.gathered_rows);
+                text_bytes += gather.text_bytes();
+            }
+            rows = later;
+            self.gathered_rows += count;
+            if self.gathered_rows == BATCH_ROWS || text_bytes >= BATCH_TEXT_BYTES {
+                self.finish();
+            }
+        }
+    }
+
+    pub fn is_ready(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    /// A full batch, or else whatever there is.
+    pub fn take(&mut self) -> Option<Result<RecordBatch>> {
+        if !self.is_ready() && self.gathered_rows > 0 {
+            self.finish();
+        }
+        self.ready.pop_front()
+    }
+
+    fn finish(&mut self) {
+        let rows = take(&mut self.gathered_rows);
+        self.rows_hint = rows;
+        let columns = self.gathers.drain(..).map(|gather| gather.finish(rows)).collect();
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        let batch = RecordBatch::try_new_with_options(self.schema.clone(), columns, &options);
+        self.ready.push_back(batch.map_err(Error::internal));
+    }
+}

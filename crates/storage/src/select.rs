@@ -1,0 +1,124 @@
+//! Finds the rows of a cached column that may lie in a range.
+
+use std::ops::Range;
+
+use crate::decoded::{Decoded, INLINE_BYTES, Values, each_width, long_string};
+use crate::zone::Zone;
+
+/// Some rows of a row group.
+#[derive(Clone)]
+pub(crate) enum Rows<'a> {
+    Run(Range<usize>),
+    Picked(&'a [u32]),
+}
+
+impl<'a> Rows<'a> {
+    pub fn len(&self) -> usize {
+        match self {
+            Rows::Run(run) => run.len(),
+            Rows::Picked(picked) => picked.len(),
+        }
+    }
+
+    pub fn split_at(self, count: usize) -> (Rows<'a>, Rows<'a>) {
+        match self {
+            Rows::Run(Range { start, end }) => {
+                (Rows::Run(start..start + count), Rows::Run(start + count..end))
+            }
+            Rows::Picked(picked) => (Rows::Picked(&picked[..count]), Rows::Picked(&picked[count..])),
+        }
+    }
+}
+
+/// Where `wanted` would be among `rows` sorted values that are spread evenly over `zone`.
+pub(crate) fn guess(rows: usize, zone: &Zone, wanted: &Zone) -> Range<usize> {
+    // In 64 bits, which convert quickly. A wider zone gives a bad guess, and no wrong row.
+    let from_least =
+        |rank: i128| rank.max(zone.least).min(zone.greatest).wrapping_sub(zone.least) as i64 as f64;
+    let rows_each = rows as f64 / (from_least(zone.greatest) + 1.0);
+    let start = ((from_least(wanted.least) * rows_each) as usize).min(rows);
+    start..(((from_least(wanted.greatest) + 1.0) * rows_each) as usize).clamp(start, rows)
+}
+
+/// Compiles `$body` for each layout, with an item for each row, and the bounds of `$wanted` on `$key(item)`.
+macro_rules! with_keys {
+    ($column:expr, $wanted:expr, |$items:ident, $key:ident, $bounds:ident| $body:expr) => {
+        match &$column.values {
+            Values::Numbers { base, offsets } => each_width!(offsets, $items => {
+                let ($key, $bounds) = (|offset| as_u64(offset), offsets_of($wanted, *base));
+                $body
+            }),
+            Values::Wide($items) => {
+                let ($key, $bounds) = (|value: i128| value, ($wanted.least, $wanted.greatest));
+                $body
+            }
+            Values::Text { codes: None, views: $items, data } => {
+                let ($key, $bounds) = (|view| rank(view, data), ($wanted.least, $wanted.greatest));
+                $body
+            }
+            Values::Text { codes: Some($items), views, data } => {
+                let ($key, $bounds) = (|code: u8| rank(views[usize::from(code)], data), ($wanted.least, $wanted.greatest));
+                $body
+            }
+        }
+    };
+}
+
+impl Decoded {
+    /// The rows that may lie in `wanted`, of `rows` that are sorted with NULLs last. Starting from a guess
+    /// touches a cache line or two, where halving would touch ten.
+    pub fn search(&self, rows: usize, wanted: &Zone, guess: Range<usize>) -> Range<usize> {
+        let rows = rows - self.nulls.as_ref().map_or(0, |nulls| nulls.count);
+        with_keys!(self, wanted, |items, key, bounds| {
+            let start = gallop(&items[..rows], guess.start, |&item| key(item) < bounds.0);
+            start..gallop(&items[..rows], guess.end, |&item| key(item) <= bounds.1).max(start)
+        })
+    }
+
+    /// Keeps those of `picked` that may lie in `wanted`. A NULL may go either way.
+    pub fn sift(&self, wanted: &Zone, picked: &mut Vec<u32>) {
+        let mut kept = 0;
+        with_keys!(self, wanted, |items, key, bounds| {
+            // Without a branch, which would be mispredicted.
+            for index in 0..picked.len() {
+                let row = picked[index];
+                let key = key(items[row as usize]);
+                picked[kept] = row;
+                kept += usize::from((bounds.0 <= key) & (key <= bounds.1));
+            }
+        });
+        picked.truncate(kept);
+    }
+}
+
+fn as_u64(offset: impl Into<u64>) -> u64 {
+    offset.into()
+}
+
+fn offsets_of(wanted: &Zone, base: i64) -> (u64, u64) {
+    let (least, greatest) =
+        (wanted.least.saturating_sub(base.into()), wanted.greatest.saturating_sub(base.into()));
+    if greatest < 0 || least > u64::MAX.into() {
+        return (1, 0);
+    }
+    (least.max(0) as u64, greatest.min(u64::MAX.into()) as u64)
+}
+
+fn rank(view: u128, data: &[u8]) -> i128 {
+    match view as u32 as usize {
+        ..=INLINE_BYTES => Zone::rank(&(view >> 32).to_le_bytes()),
+        _ => Zone::rank(long_string(view, data)),
+    }
+}
+
+/// The same as `partition_point`, in steps that double from `guess` outward.
+fn gallop<T>(sorted: &[T], guess: usize, is_before: impl Fn(&T) -> bool) -> usize {
+    let mut reach = 32;
+    loop {
+        let (low, high) = (guess.min(sorted.len()).saturating_sub(reach), (guess + reach).min(sorted.len()));
+        if (low == 0 || is_before(&sorted[low - 1])) && sorted.get(high).is_none_or(|item| !is_before(item)) {
+            return low + sorted[low..high].partition_point(is_before);
+        }
+        reach *= 4;
+    }
+}
