@@ -17,7 +17,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::error::from_panic;
 use crate::input::{Inputs, Source};
-use crate::session::CONFIG;
+use crate::pace::{Turn, paced};
+use crate::session::{CONFIG, task};
 use crate::{InputExec, QueryMemory, codec, error};
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
@@ -66,13 +67,14 @@ impl Body {
     pub fn run(&self, inputs: Vec<Batches>, context: &RunContext) -> Result<Batches> {
         let task = self.task(inputs, context);
         let output = contain(|| codec::decode(&self.bytes)?.execute(0, task).map_err(error))?;
-        let mut output = Some(output);
+        let mut output = Some(paced(output));
+        let mut turn = Turn::default();
         let mut cancelled = Box::pin(context.cancel.clone().cancelled_owned());
         let batches = stream::poll_fn(move |cx| {
             let Some(running) = &mut output else { return Poll::Ready(None) };
             let polled = match cancelled.poll_unpin(cx) {
                 Poll::Ready(()) => Err(Code::Cancelled.error("the query was cancelled")),
-                Poll::Pending => contain(|| Ok(running.poll_next_unpin(cx))),
+                Poll::Pending => contain(|| Ok(turn.poll(|| running.poll_next_unpin(cx)))),
             };
             let next = match polled {
                 Ok(next) => std::task::ready!(next).map(|batch| batch.map_err(error)),
@@ -93,17 +95,7 @@ impl Body {
                 false => Source::Once(Some(batches)),
             };
         let inputs = Inputs::new(inputs.into_iter().enumerate().map(source).collect());
-        // Functions were looked up when the plan was decoded, so the task needs none.
-        Arc::new(TaskContext::new(
-            None,
-            String::new(),
-            CONFIG.clone().with_extension(Arc::new(inputs)),
-            Default::default(),
-            Default::default(),
-            Default::default(),
-            Default::default(),
-            context.memory.runtime(),
-        ))
+        task(CONFIG.clone().with_extension(Arc::new(inputs)), context.memory.runtime())
     }
 }
 

@@ -8,17 +8,22 @@ use bytes::Bytes;
 use datafusion::common::{internal_datafusion_err, internal_err, not_impl_err};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use datafusion_proto::physical_plan::{
-    AsExecutionPlan, PhysicalExtensionCodec, PhysicalProtoConverterExtension,
+    AsExecutionPlan, PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalProtoConverterExtension,
 };
+use datafusion_proto::protobuf::physical_plan_node::PhysicalPlanType;
 use datafusion_proto::protobuf::{self, PhysicalPlanNode};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use crate::concat::ConcatExec;
+use crate::meter::metered;
+use crate::pace::pace;
 use crate::session::SESSION;
 use crate::{InputExec, error};
 
@@ -39,7 +44,70 @@ pub fn encode(plan: Arc<dyn ExecutionPlan>) -> berth_plan::Result<Bytes> {
 
 pub(crate) fn decode(bytes: &[u8]) -> berth_plan::Result<Arc<dyn ExecutionPlan>> {
     let node = PhysicalPlanNode::decode(bytes).map_err(Error::internal)?;
-    node.try_into_physical_plan(&FUNCTIONS, &Codec).map_err(error)
+    Decoder.proto_to_execution_plan(&node, &PhysicalPlanDecodeContext::new(&FUNCTIONS, &Codec)).map_err(error)
+}
+
+/// Fits each operator for running in one paced task. It is done as they are decoded, because changing a
+/// finished plan would compute the properties of every operator again.
+struct Decoder;
+
+impl PhysicalProtoConverterExtension for Decoder {
+    fn proto_to_execution_plan(
+        &self,
+        node: &PhysicalPlanNode,
+        context: &PhysicalPlanDecodeContext<'_>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        use PhysicalPlanType::*;
+        let decode = || self.default_proto_to_execution_plan(node, context);
+        let Some(kind) = &node.physical_plan_type else { return internal_err!("an operator is missing") };
+        match kind {
+            // These put out no more batches than they read.
+            Filter(_) | Projection(_) | GlobalLimit(_) | LocalLimit(_) | Union(_) | ScalarSubquery(_) => {
+                decode()
+            }
+            Empty(_) | PlaceholderRow(_) => decode(),
+            HashJoin(_) | NestedLoopJoin(_) | CrossJoin(_) | SortMergeJoin(_) | Unnest(_) | Aggregate(_)
+            | Sort(_) | MemoryScan(_) | GenerateSeries(_) => pace(decode()?),
+            Window(_) => pace(metered(decode()?)?),
+            Extension(_) => {
+                decode().and_then(|plan| if plan.is::<InputExec>() { Ok(plan) } else { pace(plan) })
+            }
+            Cooperative(_) => Ok(decode()?.children()[0].clone()),
+            Merge(merge) => {
+                let all = ConcatExec::over(decode()?.children()[0].clone());
+                Ok(match merge.fetch {
+                    Some(rows) => Arc::new(GlobalLimitExec::new(all, 0, Some(rows as usize))),
+                    None => all,
+                })
+            }
+            _ => not_impl_err!("an operator that starts tasks or touches files"),
+        }
+    }
+
+    fn proto_to_physical_expr(
+        &self,
+        expr: &protobuf::PhysicalExprNode,
+        schema: &Schema,
+        context: &PhysicalPlanDecodeContext<'_>,
+    ) -> Result<Arc<dyn PhysicalExpr>> {
+        self.default_proto_to_physical_expr(expr, schema, context)
+    }
+
+    fn execution_plan_to_proto(
+        &self,
+        _: &Arc<dyn ExecutionPlan>,
+        _: &dyn PhysicalExtensionCodec,
+    ) -> Result<PhysicalPlanNode> {
+        internal_err!("the decoder does not encode")
+    }
+
+    fn physical_expr_to_proto(
+        &self,
+        _: &Arc<dyn PhysicalExpr>,
+        _: &dyn PhysicalExtensionCodec,
+    ) -> Result<protobuf::PhysicalExprNode> {
+        internal_err!("the decoder does not encode")
+    }
 }
 
 #[derive(Debug)]

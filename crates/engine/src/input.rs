@@ -14,7 +14,7 @@ use datafusion::error::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{Expr, Extension, LogicalPlan, UserDefinedLogicalNodeCore};
 use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
-use datafusion::physical_plan::coop::cooperative;
+
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
@@ -24,6 +24,8 @@ use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use crate::error::wrap;
+use crate::pace::paced;
+use crate::postgres::with_one_nan;
 use crate::{Batches, Reservation};
 
 /// The logical leaf for `Program.inputs[index]`. `rows` is an estimate, which orders the sides of joins.
@@ -150,8 +152,8 @@ impl ExecutionPlan for InputExec {
         let inputs = inputs.ok_or_else(|| wrap(Error::internal("an input was read outside a body")))?;
         let schema = self.schema();
         let batches = inputs.open(self.index).map_err(wrap)?;
-        let named = batches.map(move |batch| batch.and_then(|batch| rename(batch, &schema)).map_err(wrap));
-        Ok(Box::pin(cooperative(RecordBatchStreamAdapter::new(self.schema(), named))))
+        let named = batches.map(move |batch| batch.and_then(|batch| adopt(batch, &schema)).map_err(wrap));
+        Ok(paced(Box::pin(RecordBatchStreamAdapter::new(self.schema(), named))))
     }
 
     // Never exact, or `count(*)` would be answered from it.
@@ -161,8 +163,9 @@ impl ExecutionPlan for InputExec {
     }
 }
 
-fn rename(batch: RecordBatch, schema: &SchemaRef) -> berth_plan::Result<RecordBatch> {
+fn adopt(batch: RecordBatch, schema: &SchemaRef) -> berth_plan::Result<RecordBatch> {
     let (_, columns, rows) = batch.into_parts();
+    let columns = columns.into_iter().map(with_one_nan).collect();
     let options = RecordBatchOptions::new().with_row_count(Some(rows)).with_match_field_names(false);
     RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(Error::internal)
 }

@@ -9,8 +9,12 @@ mod concat;
 mod error;
 mod input;
 mod memory;
+mod meter;
+mod pace;
 mod physical;
+mod postgres;
 mod session;
+mod wrapper;
 
 pub use body::{Batches, Body, RunContext};
 pub use codec::encode;
@@ -18,4 +22,5 @@ pub use error::error;
 pub use input::{InputExec, InputNode};
 pub use memory::{Memory, QueryMemory, Reservation};
 pub use physical::physical;
+pub use postgres::respell_numbers;
 pub use session::session;

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use berth_plan::{Code, Result};
 use datafusion::error::DataFusionError;
 use datafusion::execution::disk_manager::DiskManagerMode;
-use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnv;
 
 /// What all the queries of one process may hold together, and where they spill.
@@ -42,6 +42,8 @@ struct Budget {
 struct Pool {
     query: Budget,
     worker: Arc<Budget>,
+    /// Sorts and aggregates that are running.
+    spillers: AtomicUsize,
 }
 
 impl Memory {
@@ -66,7 +68,11 @@ impl Memory {
     }
 
     pub fn query(&self, query_limit_bytes: usize) -> QueryMemory {
-        let pool = Arc::new(Pool { query: Budget::new(query_limit_bytes), worker: self.budget.clone() });
+        let pool = Arc::new(Pool {
+            query: Budget::new(query_limit_bytes),
+            worker: self.budget.clone(),
+            spillers: AtomicUsize::new(0),
+        });
         let runtime = Arc::new(RuntimeEnv { memory_pool: pool.clone(), ..RuntimeEnv::clone(&self.runtime) });
         QueryMemory { pool, runtime }
     }
@@ -123,11 +129,7 @@ impl Budget {
 impl Pool {
     fn take(&self, bytes: usize) -> Result<(), String> {
         if !self.query.take(bytes) {
-            return Err(format!(
-                "the query needs more than the {} MiB that it may use on one node: \
-                 filter earlier, or select fewer columns",
-                self.query.limit_bytes >> 20
-            ));
+            return Err(self.over_limit());
         }
         if !self.worker.take(bytes) {
             self.query.used_bytes.fetch_sub(bytes, Relaxed);
@@ -137,6 +139,24 @@ impl Pool {
             ));
         }
         Ok(())
+    }
+
+    fn over_limit(&self) -> String {
+        format!(
+            "the query needs more than the {} MiB that it may use on one node: \
+             filter earlier, or select fewer columns",
+            self.query.limit_bytes >> 20
+        )
+    }
+
+    /// Operators that cannot spill need room to run, so those that can get equal parts of the limit with
+    /// one part left over, and give way first when the worker is short. Each part is halved, because a
+    /// sort that spills holds its rows twice, and their keys as well.
+    fn fair_share_bytes(&self) -> usize {
+        let share =
+            self.query.limit_bytes.min(self.worker.limit_bytes) / (self.spillers.load(Relaxed) + 1) / 2;
+        let worker_is_short = self.worker.used_bytes.load(Relaxed) > self.worker.limit_bytes / 4 * 3;
+        if worker_is_short { share / 2 } else { share }
     }
 
     fn give_back(&self, bytes: usize) {
@@ -150,6 +170,18 @@ impl MemoryPool for Pool {
         "query"
     }
 
+    fn register(&self, consumer: &MemoryConsumer) {
+        if consumer.can_spill() {
+            self.spillers.fetch_add(1, Relaxed);
+        }
+    }
+
+    fn unregister(&self, consumer: &MemoryConsumer) {
+        if consumer.can_spill() {
+            self.spillers.fetch_sub(1, Relaxed);
+        }
+    }
+
     fn grow(&self, _: &MemoryReservation, bytes: usize) {
         self.query.used_bytes.fetch_add(bytes, Relaxed);
         self.worker.used_bytes.fetch_add(bytes, Relaxed);
@@ -160,7 +192,10 @@ impl MemoryPool for Pool {
     }
 
     // Operators spill on this variant, and on no other.
-    fn try_grow(&self, _: &MemoryReservation, bytes: usize) -> datafusion::error::Result<()> {
+    fn try_grow(&self, held: &MemoryReservation, bytes: usize) -> datafusion::error::Result<()> {
+        if held.consumer().can_spill() && held.size() > self.fair_share_bytes() {
+            return Err(DataFusionError::ResourcesExhausted(self.over_limit()));
+        }
         self.take(bytes).map_err(DataFusionError::ResourcesExhausted)
     }
 

@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use datafusion::catalog::Session;
-use datafusion::catalog::cte_worktable::CteWorkTable;
+
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
-use datafusion::datasource::source_as_provider;
+
 use datafusion::error::Result;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, UserDefinedLogicalNode};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_plan::memory::LazyMemoryExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 
@@ -22,7 +23,7 @@ use crate::{InputExec, InputNode, error};
 
 /// Plans `plan` as it stands: it must have been analysed, and no logical optimiser runs.
 pub async fn physical(plan: &LogicalPlan) -> berth_plan::Result<Arc<dyn ExecutionPlan>> {
-    let plan = plan.clone().transform_up_with_subqueries(read_whole_work_table).data().map_err(error)?;
+    let plan = plan.clone().transform_up_with_subqueries(scan_all_columns).data().map_err(error)?;
     let planner = DefaultPhysicalPlanner::with_extension_planners(vec![Arc::new(InputPlanner)]);
     planner.create_physical_plan(&plan, &*SESSION).await.map_err(error)
 }
@@ -33,11 +34,10 @@ pub(crate) fn rules() -> Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>> {
     rules
 }
 
-/// `WorkTableExec` does not show its projection, so one that has any cannot be encoded.
-fn read_whole_work_table(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+/// Neither a recursive query's work table nor a series keeps its projection when it is encoded.
+fn scan_all_columns(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::TableScan(scan) = &plan else { return Ok(Transformed::no(plan)) };
-    let is_work_table = source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>());
-    if !is_work_table || scan.projection.is_none() {
+    if scan.projection.is_none() || !scan.filters.is_empty() {
         return Ok(Transformed::no(plan));
     }
     let whole = LogicalPlanBuilder::scan(scan.table_name.clone(), scan.source.clone(), None)?;
@@ -71,9 +71,12 @@ struct OnePartition;
 
 impl PhysicalOptimizerRule for OnePartition {
     fn optimize(&self, plan: Arc<dyn ExecutionPlan>, _: &ConfigOptions) -> Result<Arc<dyn ExecutionPlan>> {
-        plan.transform_up(|node| match node.output_partitioning().partition_count() {
-            1 => Ok(Transformed::no(node)),
-            _ => Ok(Transformed::yes(ConcatExec::over(node))),
+        plan.transform_up(|node| {
+            // A series is in order, but no longer says so once decoded, so nothing may come to rely on it.
+            if node.output_partitioning().partition_count() > 1 || node.is::<LazyMemoryExec>() {
+                return Ok(Transformed::yes(ConcatExec::over(node)));
+            }
+            Ok(Transformed::no(node))
         })
         .data()
     }

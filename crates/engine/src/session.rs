@@ -6,19 +6,15 @@ use datafusion::config::Dialect;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreRegistry, ObjectStoreUrl};
 use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
-use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
 use datafusion::prelude::SessionConfig;
 
 pub(crate) static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
     // Unlike `with_default_features`, this leaves out file formats and table factories.
-    SessionStateBuilder::new()
+    crate::postgres::install(SessionStateBuilder::new())
         .with_config(CONFIG.clone())
         .with_runtime_env(Arc::new(runtime(DiskManagerMode::Disabled).expect("it needs no resources")))
-        .with_expr_planners(SessionStateDefaults::default_expr_planners())
-        .with_scalar_functions(SessionStateDefaults::default_scalar_functions())
         .with_higher_order_functions(SessionStateDefaults::default_higher_order_functions())
-        .with_aggregate_functions(SessionStateDefaults::default_aggregate_functions())
-        .with_window_functions(SessionStateDefaults::default_window_functions())
         .with_table_function_list(SessionStateDefaults::default_table_functions())
         .with_physical_optimizer_rules(crate::physical::rules())
         .build()
@@ -48,6 +44,12 @@ pub fn session() -> SessionState {
     let mut session = SESSION.clone();
     session.mark_start_execution();
     session
+}
+
+/// Functions were looked up when the plan was decoded, so a task needs none.
+pub(crate) fn task(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> Arc<TaskContext> {
+    let (scalar, higher_order, aggregate, window) = Default::default();
+    Arc::new(TaskContext::new(None, String::new(), config, scalar, higher_order, aggregate, window, runtime))
 }
 
 /// A runtime with no object store, so that no plan can name a file.

@@ -1,0 +1,88 @@
+//! Charges a query for the rows that a window holds, which DataFusion does not.
+//!
+//! A window puts out one row for each that it reads, so it holds those that went in and have not come out.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use datafusion::common::internal_datafusion_err;
+use datafusion::error::Result;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary};
+use futures::StreamExt;
+use parking_lot::Mutex;
+
+use crate::session::task;
+use crate::wrapper::WrapperExec;
+
+pub(crate) fn metered(window: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+    let input = WrapperExec::over(window.children()[0].clone(), run_input);
+    Ok(WrapperExec::over(replace_children_if_necessary(window, vec![input])?, run_window))
+}
+
+struct Held {
+    /// Rows and bytes of each batch, oldest first.
+    batches: VecDeque<(usize, usize)>,
+    reservation: MemoryReservation,
+}
+
+fn run_window(
+    window: &dyn ExecutionPlan,
+    partition: usize,
+    context: Arc<TaskContext>,
+) -> Result<SendableRecordBatchStream> {
+    let reservation = MemoryConsumer::new("window").register(context.memory_pool());
+    let held = Arc::new(Mutex::new(Held { batches: VecDeque::new(), reservation }));
+    let context = task(context.session_config().clone().with_extension(held.clone()), context.runtime_env());
+    let output = window
+        .execute(partition, context)?
+        .map(move |batch| batch.inspect(|batch| held.lock().release(batch.num_rows())));
+    Ok(Box::pin(RecordBatchStreamAdapter::new(window.schema(), output)))
+}
+
+fn run_input(
+    input: &dyn ExecutionPlan,
+    partition: usize,
+    context: Arc<TaskContext>,
+) -> Result<SendableRecordBatchStream> {
+    let held = context.session_config().get_extension::<Mutex<Held>>();
+    let held = held.ok_or_else(|| internal_datafusion_err!("a window's input was read without it"))?;
+    let batches = input.execute(partition, context)?.map(move |batch| held.lock().charge(batch?));
+    Ok(Box::pin(RecordBatchStreamAdapter::new(input.schema(), batches)))
+}
+
+impl Held {
+    fn charge(&mut self, batch: RecordBatch) -> Result<RecordBatch> {
+        let bytes = own_bytes(&batch)?;
+        self.reservation.try_grow(bytes)?;
+        self.batches.push_back((batch.num_rows(), bytes));
+        Ok(batch)
+    }
+
+    fn release(&mut self, mut rows: usize) {
+        while let Some((held, bytes)) = self.batches.front_mut() {
+            if *held > rows {
+                *held -= rows;
+                return;
+            }
+            rows -= *held;
+            self.reservation.shrink(*bytes);
+            self.batches.pop_front();
+        }
+    }
+}
+
+/// Sorted batches share their buffers, which must not be counted once for each.
+fn own_bytes(batch: &RecordBatch) -> Result<usize> {
+    let mut bytes = 0;
+    for column in batch.columns() {
+        bytes += match arrow::array::AsArray::as_string_view_opt(column) {
+            Some(strings) => size_of_val(&strings.views()[..]) + strings.total_buffer_bytes_used(),
+            None => column.to_data().get_slice_memory_size()?,
+        };
+    }
+    Ok(bytes)
+}

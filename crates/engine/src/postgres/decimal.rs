@@ -1,0 +1,104 @@
+//! Decimal arithmetic in 38 digits. A result is exact, or rounded far behind the point, or an error.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Datum, Decimal128Array};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION as MOST_DIGITS, DataType, Decimal128Type, i256};
+use arrow::error::ArrowError;
+
+use super::arithmetic::Arithmetic;
+
+/// Digits after the point in a quotient or an average. DataFusion's own keep four more than their input.
+pub(super) const QUOTIENT_SCALE: i8 = 16;
+/// A product that might not fit is rounded to this, so that quotients can be multiplied.
+const PRODUCT_SCALE: i8 = 20;
+
+/// The decimal type that holds every value of `kind`, if there is one.
+pub(super) fn holding(kind: &DataType) -> Option<DataType> {
+    let (precision, scale) = match kind {
+        DataType::Decimal32(precision, scale)
+        | DataType::Decimal64(precision, scale)
+        | DataType::Decimal128(precision, scale) => (*precision, *scale),
+        DataType::Null | DataType::Int8 | DataType::UInt8 | DataType::Int16 | DataType::UInt16 => (5, 0),
+        DataType::Int32 | DataType::UInt32 => (10, 0),
+        DataType::Int64 | DataType::UInt64 => (20, 0),
+        _ => return None,
+    };
+    (scale >= 0).then_some(DataType::Decimal128(precision, scale))
+}
+
+/// Arrow's rules, except for quotients and for products that might not fit.
+pub(super) fn result_type(operation: Arithmetic, (p1, s1): (u8, i8), (p2, s2): (u8, i8)) -> DataType {
+    let whole = [p1.saturating_sub(s1 as u8), p2.saturating_sub(s2 as u8)];
+    let scale = s1.max(s2);
+    let (precision, scale) = match operation {
+        Arithmetic::Divide => (MOST_DIGITS, s1.max(QUOTIENT_SCALE)),
+        Arithmetic::Multiply if p1 + p2 < MOST_DIGITS => (p1 + p2 + 1, s1 + s2),
+        Arithmetic::Multiply => (MOST_DIGITS, (s1 + s2).min(scale.max(PRODUCT_SCALE))),
+        Arithmetic::Remainder => (whole[0].min(whole[1]) + scale as u8, scale),
+        _ => (whole[0].max(whole[1]) + scale as u8 + 1, scale),
+    };
+    DataType::Decimal128(precision.min(MOST_DIGITS), scale)
+}
+
+pub(super) fn compute(
+    operation: Arithmetic,
+    left: &dyn Datum,
+    right: &dyn Datum,
+    kind: &DataType,
+) -> Result<ArrayRef, ArrowError> {
+    let scale_of = |datum: &dyn Datum| datum.get().0.as_primitive::<Decimal128Type>().scale();
+    let DataType::Decimal128(precision, scale) = *kind else { unreachable!("{kind} is no decimal") };
+    let (s1, s2) = (scale_of(left), scale_of(right));
+    let result = match operation {
+        Arithmetic::Divide => {
+            let shift = power_of_ten(scale - s1 + s2)?;
+            pairwise(left, right, |a, b| divide_rounding(a.checked_mul(shift).ok_or_else(too_large)?, b))?
+        }
+        Arithmetic::Multiply if scale < s1 + s2 => {
+            let shift = power_of_ten(s1 + s2 - scale)?;
+            pairwise(left, right, |a, b| divide_rounding(a.wrapping_mul(b), shift))?
+        }
+        _ => operation.kernel(left, right)?.as_primitive::<Decimal128Type>().clone(),
+    };
+    let result = result.with_precision_and_scale(precision, scale)?;
+    // An i128 holds some numbers of 39 digits, which Arrow would print without the last.
+    if precision == MOST_DIGITS {
+        result.validate_decimal_precision(precision)?;
+    }
+    Ok(Arc::new(result))
+}
+
+fn pairwise(
+    left: &dyn Datum,
+    right: &dyn Datum,
+    operation: impl Fn(i256, i256) -> Result<i128, ArrowError>,
+) -> Result<Decimal128Array, ArrowError> {
+    let ((left, left_is_scalar), (right, right_is_scalar)) = (left.get(), right.get());
+    let at = |array: &Decimal128Array, row| array.is_valid(row).then(|| i256::from_i128(array.value(row)));
+    let (left, right) = (left.as_primitive(), right.as_primitive());
+    let rows = if left_is_scalar { right.len() } else { left.len() };
+    (0..rows)
+        .map(|row| {
+            let a = at(left, if left_is_scalar { 0 } else { row });
+            let b = at(right, if right_is_scalar { 0 } else { row });
+            a.zip(b).map(|(a, b)| operation(a, b)).transpose()
+        })
+        .collect()
+}
+
+/// Halves go away from zero.
+fn divide_rounding(dividend: i256, divisor: i256) -> Result<i128, ArrowError> {
+    let half = divisor.wrapping_abs() >> 1;
+    let nudged = if dividend.is_negative() { dividend.checked_sub(half) } else { dividend.checked_add(half) };
+    let quotient = nudged.ok_or_else(too_large)?.checked_div(divisor).ok_or(ArrowError::DivideByZero)?;
+    quotient.to_i128().ok_or_else(too_large)
+}
+
+fn power_of_ten(exponent: i8) -> Result<i256, ArrowError> {
+    i256::from_i128(10).checked_pow(exponent as u32).ok_or_else(too_large)
+}
+
+fn too_large() -> ArrowError {
+    ArrowError::ArithmeticOverflow("a decimal needs more than 38 digits; cast it to double precision".into())
+}

@@ -1,0 +1,130 @@
+//! DataFusion's scalar functions, with a check before or after the call.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, FieldRef, Float64Type, IntervalMonthDayNanoType, TimeUnit};
+use berth_plan::Code;
+use datafusion::error::Result;
+use datafusion::logical_expr::{
+    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+};
+
+use super::floats;
+use crate::error::wrap;
+
+/// For one batch. No memory pool sees a function's result, and a failed allocation ends the process.
+const MOST_RESULT_BYTES: f64 = (256 << 20) as f64;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Check {
+    /// It has a domain, or can overflow.
+    Finite,
+    /// The second argument says how many times the first is repeated.
+    Repeats,
+    /// The second argument is the result's length.
+    Pads,
+    Counts,
+}
+
+/// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Checked(Arc<ScalarUDF>, Check);
+
+pub(super) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
+    let check = match function.name() {
+        "acos" | "acosh" | "asin" | "exp" | "ln" | "log" | "log2" | "log10" | "power" => Check::Finite,
+        "repeat" | "array_repeat" => Check::Repeats,
+        "lpad" | "rpad" | "array_resize" => Check::Pads,
+        "range" | "generate_series" => Check::Counts,
+        _ => return function,
+    };
+    Arc::new(Checked(function, check).into())
+}
+
+impl ScalarUDFImpl for Checked {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        self.0.aliases()
+    }
+
+    fn signature(&self) -> &Signature {
+        self.0.signature()
+    }
+
+    fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
+        self.0.coerce_types(kinds)
+    }
+
+    fn return_type(&self, kinds: &[DataType]) -> Result<DataType> {
+        self.0.return_type(kinds)
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        self.0.return_field_from_args(call)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        if self.1 == Check::Finite {
+            let (operands, rows) = (call.args.clone(), call.number_rows);
+            let result = self.0.invoke_with_args(call)?.into_array(rows)?;
+            return Ok(ColumnarValue::Array(floats::check(result, &operands, self.name(), false)?));
+        }
+        if result_bytes(self.1, &ColumnarValue::values_to_arrays(&call.args)?)? > MOST_RESULT_BYTES {
+            let message = format!("the result of {} is too large to hold in memory", self.name());
+            return Err(wrap(Code::OutOfMemory.error(message)));
+        }
+        self.0.invoke_with_args(call)
+    }
+}
+
+/// Roughly, over all rows.
+fn result_bytes(check: Check, arguments: &[ArrayRef]) -> Result<f64> {
+    const ELEMENT_BYTES: f64 = 8.0;
+    let total =
+        |each: &dyn Fn(usize) -> f64| (0..arguments[0].len()).map(|row| each(row).max(0.0)).sum::<f64>();
+    Ok(match (check, arguments) {
+        (Check::Repeats, [text, times]) if text.data_type().is_string() => {
+            let (text, times) = (cast(text, &DataType::Utf8View)?, numbers(times)?);
+            total(&|row| text.as_string_view().value(row).len() as f64 * times[row])
+        }
+        (Check::Repeats | Check::Pads, [value, length, ..]) => {
+            let length = numbers(length)?;
+            total(&|row| length[row]) * if value.data_type().is_string() { 1.0 } else { ELEMENT_BYTES }
+        }
+        (Check::Counts, [stop]) => {
+            let stop = numbers(stop)?;
+            total(&|row| stop[row]) * ELEMENT_BYTES
+        }
+        (Check::Counts, [start, stop, step @ ..]) => {
+            let (start, stop, step) =
+                (numbers(start)?, numbers(stop)?, step.first().map(numbers).transpose()?);
+            let step =
+                |row: usize| step.as_ref().map(|step| step[row]).filter(|step| *step != 0.0).unwrap_or(1.0);
+            total(&|row| (stop[row] - start[row]) / step(row)) * ELEMENT_BYTES
+        }
+        _ => 0.0,
+    })
+}
+
+/// Dates, timestamps and intervals are in microseconds. NULL is NaN, which counts for nothing.
+fn numbers(array: &ArrayRef) -> Result<Vec<f64>> {
+    if let Some(intervals) = array.as_primitive_opt::<IntervalMonthDayNanoType>() {
+        let micros =
+            |months, days, nanos| (f64::from(months) * 30.0 + f64::from(days)) * 864e8 + nanos as f64 / 1e3;
+        return Ok(intervals
+            .iter()
+            .map(|each| each.map_or(f64::NAN, |i| micros(i.months, i.days, i.nanoseconds)))
+            .collect());
+    }
+    let array = match array.data_type().is_temporal() {
+        true => cast(&cast(array, &DataType::Timestamp(TimeUnit::Microsecond, None))?, &DataType::Int64)?,
+        false => array.clone(),
+    };
+    let doubles = cast(&array, &DataType::Float64)?;
+    Ok(doubles.as_primitive::<Float64Type>().iter().map(|each| each.unwrap_or(f64::NAN)).collect())
+}

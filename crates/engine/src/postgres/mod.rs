@@ -1,0 +1,83 @@
+//! PostgreSQL's meaning, where DataFusion's own would give another answer.
+//!
+//! A fix that changes a type is made while SQL is planned (`operators`, `types`), so that every schema
+//! is right from the start. The rest are analyser rules (`peers`, `checks`), which also see plans that
+//! came from Substrait. What has to happen at run time is a function, since functions survive both
+//! constant folding and encoding.
+
+mod aggregates;
+mod arithmetic;
+mod checks;
+mod decimal;
+mod floats;
+mod functions;
+mod operators;
+mod peers;
+mod sum;
+mod time;
+mod types;
+mod windows;
+
+use std::sync::Arc;
+
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::error::Result;
+use datafusion::execution::{SessionStateBuilder, SessionStateDefaults};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::optimizer::{Analyzer, Optimizer};
+
+pub(crate) use floats::with_one_nan;
+pub use types::respell_numbers;
+
+pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
+    let mut planners = SessionStateDefaults::default_expr_planners();
+    planners.push(Arc::new(operators::Operators));
+
+    // Of two functions with one name, the later wins.
+    let scalars = SessionStateDefaults::default_scalar_functions().into_iter().map(functions::checked);
+    let scalars = scalars.chain(arithmetic::functions()).chain([time::now()]);
+    let mut aggregates = SessionStateDefaults::default_aggregate_functions();
+    aggregates.extend(aggregates::functions());
+    let windows = SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible);
+
+    let mut analyser = Analyzer::new().rules;
+    analyser.insert(0, Arc::new(peers::Peers));
+    analyser.push(Arc::new(checks::Checks));
+    let mut optimiser = Optimizer::new().rules;
+    let pushdown = optimiser.iter().position(|rule| rule.name() == "push_down_filter");
+    optimiser.insert(pushdown.unwrap_or(optimiser.len()), Arc::new(time::CompareAsDates));
+
+    builder
+        .with_type_planner(Arc::new(types::Types))
+        .with_expr_planners(planners)
+        .with_scalar_functions(scalars.collect())
+        .with_aggregate_functions(aggregates)
+        .with_window_functions(windows.collect())
+        .with_analyzer_rules(analyser)
+        .with_optimizer_rules(optimiser)
+}
+
+/// Rewrites the expressions of one node from their leaves up, and keeps the names of its columns.
+fn rewrite_node(
+    plan: LogicalPlan,
+    rewrite: impl Fn(Expr, &DFSchema) -> Result<Transformed<Expr>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let schema = match &plan {
+        LogicalPlan::TableScan(scan) => {
+            DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?
+        }
+        other => merge_schema(&other.inputs()),
+    };
+    let names = NamePreserver::new(&plan);
+    let named = |expr: Expr| {
+        let name = names.save(&expr);
+        Ok(expr.transform_up(|expr| rewrite(expr, &schema))?.update_data(|expr| name.restore(expr)))
+    };
+    plan.map_expressions(|expr| match expr {
+        Expr::GroupingSet(_) => expr.map_children(named)?.transform_data(|sets| rewrite(sets, &schema)),
+        _ => named(expr),
+    })
+}

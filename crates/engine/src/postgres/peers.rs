@@ -1,0 +1,114 @@
+//! The common type of values that are compared, or chosen between.
+//!
+//! DataFusion would turn a float beside a decimal into a decimal, and a date or a string beside a
+//! timestamp into nanoseconds. Both overflow on good values.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::config::ConfigOptions;
+use datafusion::error::Result;
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, cast};
+use datafusion::optimizer::AnalyzerRule;
+
+use super::rewrite_node;
+
+/// Runs before DataFusion's own coercion, which then has nothing to do.
+#[derive(Debug)]
+pub(super) struct Peers;
+
+impl AnalyzerRule for Peers {
+    fn name(&self) -> &str {
+        "postgres_peers"
+    }
+
+    fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
+        let mut changed = false;
+        plan.transform_up_with_subqueries(|node| {
+            let node = rewrite_node(node, rewrite)?.transform_data(unify_arms)?;
+            changed |= node.transformed;
+            if changed { node.map_data(LogicalPlan::recompute_schema) } else { Ok(node) }
+        })
+        .data()
+    }
+}
+
+fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let peers: Vec<&mut Expr> = match &mut expr {
+        Expr::InSubquery(test) => {
+            let set = &mut test.subquery.subquery;
+            let element = set.schema().field(0).data_type().clone();
+            let value = test.expr.get_type(schema)?;
+            if element.is_floating() && value.is_decimal() {
+                *test.expr = cast(std::mem::take(&mut test.expr), DataType::Float64);
+            } else if element.is_decimal() && value.is_floating() {
+                *set = with_doubles(set, &[true])?;
+            } else {
+                return Ok(Transformed::no(expr));
+            }
+            return Ok(Transformed::yes(expr));
+        }
+        Expr::BinaryExpr(binary) if compares(binary.op) => vec![&mut binary.left, &mut binary.right],
+        Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
+        Expr::InList(list) => list.list.iter_mut().chain([list.expr.as_mut()]).collect(),
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut case.else_expr);
+            results.map(Box::as_mut).collect()
+        }
+        Expr::ScalarFunction(call) if ["coalesce", "nullif", "greatest", "least"].contains(&call.name()) => {
+            call.args.iter_mut().collect()
+        }
+        _ => Vec::new(),
+    };
+    let changed = unify(peers, schema);
+    Ok(Transformed::new_transformed(expr, changed))
+}
+
+fn unify_arms(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Union(union) = &plan else { return Ok(Transformed::no(plan)) };
+    let any = |column, test: fn(&DataType) -> bool| {
+        union.inputs.iter().any(|arm| test(arm.schema().field(column).data_type()))
+    };
+    let mixed = (0..union.schema.fields().len())
+        .map(|column| any(column, DataType::is_floating) && any(column, DataType::is_decimal));
+    let mixed: Vec<bool> = mixed.collect();
+    if !mixed.contains(&true) {
+        return Ok(Transformed::no(plan));
+    }
+    let arms = union.inputs.iter().map(|arm| with_doubles(arm, &mixed)).collect::<Result<_>>()?;
+    Ok(Transformed::yes(LogicalPlan::Union(Union::try_new_with_loose_types(arms)?)))
+}
+
+fn with_doubles(plan: &Arc<LogicalPlan>, which: &[bool]) -> Result<Arc<LogicalPlan>> {
+    let columns = plan.schema().columns().into_iter().zip(which).map(|(column, double)| match double {
+        true => cast(Expr::Column(column.clone()), DataType::Float64)
+            .alias_qualified(column.relation, column.name),
+        false => Expr::Column(column),
+    });
+    Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), plan.clone())?)))
+}
+
+fn compares(operator: Operator) -> bool {
+    use Operator::*;
+    matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
+}
+
+fn unify(peers: Vec<&mut Expr>, schema: &DFSchema) -> bool {
+    let kinds: Vec<DataType> =
+        peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
+    let has_float = kinds.iter().any(DataType::is_floating);
+    let timestamp = kinds.iter().find(|kind| matches!(kind, DataType::Timestamp(TimeUnit::Microsecond, _)));
+    let mut changed = false;
+    for (peer, kind) in peers.into_iter().zip(&kinds) {
+        let to = match timestamp {
+            Some(timestamp) if *kind == DataType::Date32 || kind.is_string() => timestamp.clone(),
+            _ if has_float && kind.is_decimal() => DataType::Float64,
+            _ => continue,
+        };
+        *peer = cast(std::mem::take(peer), to);
+        changed = true;
+    }
+    changed
+}

@@ -1,0 +1,6 @@
+//! SQL through the whole engine: planned, encoded, decoded and run.
+
+mod harness;
+mod limits;
+mod meaning;
+mod round_trip;
