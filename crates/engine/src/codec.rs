@@ -9,10 +9,10 @@ use datafusion::common::{internal_datafusion_err, internal_err, not_impl_err};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
-use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use datafusion_proto::physical_plan::{
     AsExecutionPlan, PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalProtoConverterExtension,
 };
@@ -32,7 +32,7 @@ static FUNCTIONS: LazyLock<Arc<TaskContext>> = LazyLock::new(|| SESSION.task_ctx
 
 /// Makes a `Program.body`. Only an identical build can decode it.
 pub fn encode(plan: Arc<dyn ExecutionPlan>) -> berth_plan::Result<Bytes> {
-    let plan = if plan.output_partitioning().partition_count() == 1 { plan } else { ConcatExec::over(plan) };
+    let plan = crate::concat(plan);
     let node = PhysicalPlanNode::try_from_physical_plan(plan, &Codec).map_err(|cause| {
         // After the reason comes a dump of the whole plan.
         let message = cause.message();

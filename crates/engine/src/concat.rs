@@ -26,6 +26,11 @@ pub(crate) struct ConcatExec {
     properties: Arc<PlanProperties>,
 }
 
+/// The plan as one partition.
+pub fn concat(plan: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+    if plan.output_partitioning().partition_count() == 1 { plan } else { ConcatExec::over(plan) }
+}
+
 impl ConcatExec {
     pub(crate) fn over(child: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
         Arc::new(ConcatExec { properties: one_stream(child.schema()), child })

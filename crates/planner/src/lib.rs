@@ -1,15 +1,25 @@
 //! SQL and submitted plans to a fragment graph. `README.md` beside this crate has the goals and the rules.
 
+mod distribute;
+mod estimate;
+mod fragment;
 mod options;
+mod prune;
+mod split;
+mod sql;
+mod tree;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use berth_plan::{Code, Graph, Result, Table, TableState};
+use berth_engine::error;
+use berth_plan::{Graph, Result, Table, TableState};
 use datafusion::common::ScalarValue;
 
 pub use options::{JoinStrategy, Options};
+pub use sql::with_statement;
+use tree::{Columns, Relation};
 
 /// By name.
 pub type Tables = BTreeMap<String, Arc<TableState>>;
@@ -33,16 +43,19 @@ pub struct Description {
 }
 
 /// Plans a query or an INSERT.
-pub async fn plan(
-    _sql: &str,
-    _parameters: &[ScalarValue],
-    _tables: &Tables,
-    _options: &Options,
-) -> Result<Plan> {
-    Err(Code::Unsupported.error("SQL is not planned yet"))
+pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, options: &Options) -> Result<Plan> {
+    sql::with_statement(sql, |statement| {
+        let bound = sql::bind(statement, parameters, tables).map_err(error)?;
+        let mut columns = Columns::default();
+        let Relation { tree, columns: result } = tree::import(&bound, &mut columns).map_err(error)?;
+        let root = distribute::distribute(&tree, &result, &mut columns, options);
+        let names = bound.plan.schema().fields().iter().map(|field| field.name().clone());
+        let graph = fragment::graph(&root, &result.into_iter().zip(names).collect::<Vec<_>>(), &columns)?;
+        Ok(Plan { graph, tables: bound.tables, insert_into: bound.insert_into, reusable: bound.reusable })
+    })
 }
 
 /// What a statement takes and gives, without planning how to run it.
-pub async fn describe(_sql: &str, _tables: &Tables) -> Result<Description> {
-    Err(Code::Unsupported.error("SQL is not planned yet"))
+pub async fn describe(sql: &str, tables: &Tables) -> Result<Description> {
+    sql::with_statement(sql, |statement| sql::describe(statement, tables).map_err(error))
 }

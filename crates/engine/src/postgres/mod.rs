@@ -30,7 +30,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::{Analyzer, Optimizer};
 
 pub(crate) use floats::with_one_nan;
-pub use types::respell_numbers;
+pub use types::{respell_numbers, type_planner};
 
 pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     let mut planners = SessionStateDefaults::default_expr_planners();
@@ -38,7 +38,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
 
     // Of two functions with one name, the later wins.
     let scalars = SessionStateDefaults::default_scalar_functions().into_iter().map(functions::checked);
-    let scalars = scalars.chain(arithmetic::functions()).chain([time::now()]);
+    let scalars = scalars.chain(arithmetic::functions()).chain([time::now(), crate::only_row()]);
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
     aggregates.extend(aggregates::functions());
     let windows = SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible);
@@ -51,7 +51,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     optimiser.insert(pushdown.unwrap_or(optimiser.len()), Arc::new(time::CompareAsDates));
 
     builder
-        .with_type_planner(Arc::new(types::Types))
+        .with_type_planner(type_planner())
         .with_expr_planners(planners)
         .with_scalar_functions(scalars.collect())
         .with_aggregate_functions(aggregates)

@@ -11,8 +11,13 @@ use datafusion::sql::sqlparser::ast::{
     CastKind, DataType, ExactNumberInfo, Expr, Statement, TimezoneInfo, Value, visit_expressions_mut,
 };
 
+/// A session does not give out its own.
+pub fn type_planner() -> Arc<dyn TypePlanner> {
+    Arc::new(Types)
+}
+
 #[derive(Debug)]
-pub(super) struct Types;
+struct Types;
 
 impl TypePlanner for Types {
     fn plan_type_field(&self, name: &DataType) -> Result<Option<FieldRef>> {

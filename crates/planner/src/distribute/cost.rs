@@ -1,0 +1,85 @@
+//! What moving and joining rows costs, in nanoseconds of CPU over the whole cluster. Only ratios matter.
+
+use super::{Route, Space, Spread};
+
+/// One more instance: its messages, and setting up its operators.
+const INSTANCE_NS: f64 = 150_000.0;
+/// A row hashed, copied, encoded and decoded, apart from its bytes.
+const SEND_ROW_NS: f64 = 30.0;
+const SEND_BYTE_NS: f64 = 1.5;
+const BUILD_ROW_NS: f64 = 25.0;
+const PROBE_ROW_NS: f64 = 8.0;
+const OUTPUT_BYTE_NS: f64 = 0.4;
+/// However few the workers are, each runs a body once for each of several lanes.
+const LEAST_RUNS: f64 = 16.0;
+/// Work on one core holds up the query while the others wait.
+const SERIAL_PENALTY: f64 = 16.0;
+/// A hash stage is as wide as its bytes deserve, and this is for choosing between small ones.
+const HASH_INSTANCES: f64 = 4.0;
+
+/// Some rows, and where they are.
+#[derive(Debug, Clone, Copy)]
+pub struct Load<'a> {
+    pub spread: &'a Spread,
+    pub rows: f64,
+    pub row_bytes: f64,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Costs {
+    pub workers: f64,
+}
+
+impl Costs {
+    /// How many times a fragment's body runs.
+    pub fn runs(&self, spread: &Spread) -> f64 {
+        self.width(spread, self.most_runs())
+    }
+
+    pub fn most_runs(&self) -> f64 {
+        self.workers.max(LEAST_RUNS)
+    }
+
+    fn instances(&self, spread: &Spread) -> f64 {
+        self.width(spread, self.workers)
+    }
+
+    fn width(&self, spread: &Spread, most: f64) -> f64 {
+        match spread {
+            Spread::Everywhere | Spread::Single(_) => 1.0,
+            Spread::Units(units) if units.is_large() => most,
+            Spread::Units(units) => units.count().min(most),
+            Spread::Arms(arms) => arms.iter().map(|arm| self.width(arm, most)).sum(),
+        }
+    }
+
+    /// Of bringing `load` by `route`, or leaving it where it is, for an operator that runs as `reader`.
+    pub fn bring(&self, load: Load, route: Option<&Route>, reader: &Spread) -> f64 {
+        let once = load.rows * (SEND_ROW_NS + load.row_bytes * SEND_BYTE_NS);
+        let rebuilt = (self.runs(reader) - 1.0) * load.rows * BUILD_ROW_NS;
+        let fragment = self.instances(load.spread) * INSTANCE_NS;
+        match route {
+            None if *load.spread == Spread::Everywhere => rebuilt,
+            None => 0.0,
+            Some(Route::Gather) => fragment + once * self.runs(load.spread).min(SERIAL_PENALTY),
+            Some(Route::Broadcast) => {
+                fragment + once + rebuilt + self.instances(reader) * load.rows * load.row_bytes * SEND_BYTE_NS
+            }
+            Some(Route::Units { space: Space::Hash, .. }) => fragment + once + HASH_INSTANCES * INSTANCE_NS,
+            Some(Route::Units { .. }) => fragment + once,
+        }
+    }
+
+    pub fn join(&self, sides: [Load; 2], output: Load) -> f64 {
+        let (build, probe) = (sides[0].rows.min(sides[1].rows), sides[0].rows.max(sides[1].rows));
+        build * BUILD_ROW_NS
+            + probe * PROBE_ROW_NS
+            + output.rows * (PROBE_ROW_NS + output.row_bytes * OUTPUT_BYTE_NS)
+    }
+
+    /// How many rows are left if each run groups its own part of `rows` into at most `groups`.
+    pub fn after_partial(&self, spread: &Spread, rows: f64, groups: f64) -> f64 {
+        let runs = self.runs(spread);
+        (runs * groups * -(-rows / runs / groups).exp_m1()).max(1.0)
+    }
+}

@@ -1,0 +1,154 @@
+//! One join: the cheapest way to make its sides meet, and which side is held in memory.
+
+use datafusion::common::JoinType;
+use datafusion::logical_expr::Expr;
+
+use super::cost::Load;
+use super::spread::Pairing;
+use super::{Distributor, Placed, Route, Space, Spread};
+use crate::JoinStrategy;
+use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Side};
+
+/// A way to make the sides of a join meet.
+#[derive(Debug, Clone)]
+pub struct Meeting {
+    /// `None` for a side that stays.
+    pub routes: [Option<Route>; 2],
+    pub strategy: JoinStrategy,
+    pub spread: Spread,
+    pub cost: f64,
+}
+
+impl Distributor<'_> {
+    pub(super) fn join(&mut self, mut join: Join, inputs: [Placed; 2], needed: &ColSet) -> Placed {
+        let inputs = self.with_plain_keys(&mut join, inputs);
+        let used = needed | &join.uses();
+        let inputs = inputs.map(|input| input.keep(&used));
+        let keys = join.key_columns();
+        let pairing = Pairing { kind: join.kind, keys: &keys, nulls_match: join.nulls_match };
+        let estimate =
+            Node::new(Op::Join(join.clone()), inputs.iter().map(|input| input.tree.clone()).collect());
+
+        let lightened = [0, 1].map(|side| self.lightened(&join, side, inputs[side].clone()));
+        let meeting = self.meet(pairing, [lightened[0].load(), lightened[1].load()]);
+        join.strategy = Some(meeting.strategy);
+        let [left, right] = [0, 1].map(|side| match &meeting.routes[side] {
+            Some(route) => self.send(lightened[side].clone(), route),
+            None if join.keys.is_empty() && inputs[side].spread.as_single().is_some() => {
+                Placed { spread: inputs[side].spread.clone(), ..lightened[side].clone() }
+            }
+            None => inputs[side].clone(),
+        });
+        let mut joined = left.each(|left| {
+            right.clone().each(|right| {
+                let spread = pairing.joined([&left.spread, &right.spread]).expect("the sides have met");
+                self.once_if_unrepeatable(Placed { tree: smaller_first(&join, &left, &right), spread })
+                    .keep(needed)
+            })
+        });
+        std::rc::Rc::make_mut(&mut joined.tree).estimate = estimate.estimate.clone();
+        joined
+    }
+
+    pub(super) fn meet(&self, pairing: Pairing, loads: [Load; 2]) -> Meeting {
+        let meeting = |(routes, strategy): ([Option<Route>; 2], JoinStrategy)| {
+            let arrivals = [0, 1].map(|side| routes[side].as_ref().map(Route::arrival));
+            let spread =
+                pairing.joined([0, 1].map(|side| arrivals[side].as_ref().unwrap_or(loads[side].spread)))?;
+            let cost = (0..2).map(|side| self.costs.bring(loads[side], routes[side].as_ref(), &spread)).sum();
+            Some(Meeting { routes, strategy, spread, cost })
+        };
+        let in_place = meeting(([None, None], JoinStrategy::Colocated));
+        if let Some(free) =
+            in_place.as_ref().filter(|meeting| meeting.cost == 0.0 && self.options.join.is_none())
+        {
+            return free.clone();
+        }
+        let unforced = |meeting: &Meeting| self.options.join.is_some_and(|forced| forced != meeting.strategy);
+        let all = in_place.into_iter().chain(moves(pairing, loads).into_iter().filter_map(meeting));
+        all.min_by(|a, b| unforced(a).cmp(&unforced(b)).then(a.cost.total_cmp(&b.cost)))
+            .expect("any two sides can be gathered")
+    }
+
+    /// Computes the keys that are expressions, so that rows can be routed by them.
+    fn with_plain_keys(&mut self, join: &mut Join, [left, right]: [Placed; 2]) -> [Placed; 2] {
+        let mut values = [Vec::new(), Vec::new()];
+        for (side, key) in join.keys.iter_mut().flat_map(|(left, right)| [(0, left), (1, right)]) {
+            if Col::of(key).is_none() {
+                let column = self.columns.add_for(key).expect("the key was typed when it was bound");
+                values[side].push((column, std::mem::replace(key, column.expr())));
+            }
+        }
+        [self.compute(left, &values[0]), self.compute(right, &values[1])]
+    }
+
+    /// The side as it would be sent: without the rows that cannot change the join's output.
+    fn lightened(&self, join: &Join, side: usize, mut input: Placed) -> Placed {
+        let role = Side::of(join.kind)[side];
+        let mut keys: Vec<Col> = join.key_columns().iter().map(|key| [key.0, key.1][side]).collect();
+        keys.sort_unstable();
+        keys.dedup();
+        let nullable = keys.iter().filter(|key| input.tree.estimate.column(**key).null_fraction > 0.0);
+        let present: Vec<Expr> = nullable.map(|key| key.expr().is_not_null()).collect();
+        if !join.nulls_match && !role.keeps_unmatched && !present.is_empty() {
+            input = input.each(|arm| arm.then(Op::Filter(present.clone())));
+        }
+        let gives_columns =
+            matches!(join.kind, JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full);
+        if gives_columns || role.preserved || !join.conditions.is_empty() {
+            return input;
+        }
+        // Only whether a key is there matters, not how often.
+        if keys.is_empty() {
+            return input.each(|arm| arm.then(Op::Limit { skip: 0, fetch: Some(1), early: true }));
+        }
+        let distinct = Aggregate::new(keys, vec![]);
+        let fewer = input.clone().each(|arm| self.partial(arm, &distinct));
+        match fewer.tree.rows() < input.tree.rows() / 2.0 {
+            true => Placed { spread: input.spread.clone(), ..fewer },
+            false => input,
+        }
+    }
+}
+
+/// Every way of moving rows that might make the sides meet.
+fn moves(pairing: Pairing, loads: [Load; 2]) -> Vec<([Option<Route>; 2], JoinStrategy)> {
+    let mut moves = Vec::new();
+    for (stays, load) in loads.iter().enumerate() {
+        let mut add = |route, strategy| {
+            let mut routes = [None, None];
+            routes[1 - stays] = Some(route);
+            moves.push((routes, strategy));
+        };
+        if let Spread::Units(units) = load.spread
+            && let Some(route) = pairing.route_to(stays, units)
+        {
+            add(
+                route,
+                if units.space == Space::Hash { JoinStrategy::Shuffle } else { JoinStrategy::BucketShuffle },
+            );
+        }
+        if matches!(load.spread, Spread::Units(_) | Spread::Arms(_)) {
+            add(Route::Broadcast, JoinStrategy::Broadcast);
+        }
+        add(Route::Gather, JoinStrategy::Broadcast);
+    }
+    if !pairing.keys.is_empty() {
+        let (left, right) = pairing.keys.iter().copied().unzip();
+        moves.push((
+            [left, right].map(|by| Some(Route::Units { space: Space::Hash, by })),
+            JoinStrategy::Shuffle,
+        ));
+    }
+    moves.push(([Some(Route::Gather), Some(Route::Gather)], JoinStrategy::Shuffle));
+    moves
+}
+
+fn smaller_first(join: &Join, left: &Placed, right: &Placed) -> crate::tree::Tree {
+    // A row's entry in the hash table weighs about as much as a few columns.
+    let weight = |side: &Placed| side.tree.rows() * (24.0 + side.tree.row_bytes());
+    if weight(left) <= weight(right) {
+        return Node::new(Op::Join(join.clone()), vec![left.tree.clone(), right.tree.clone()]);
+    }
+    Node::new(Op::Join(join.swapped()), vec![right.tree.clone(), left.tree.clone()])
+}

@@ -1,0 +1,197 @@
+//! The cheapest order of some inner joins, counting the exchanges that each order needs.
+
+use std::rc::Rc;
+
+use datafusion::common::JoinType;
+use datafusion::logical_expr::Expr;
+
+use super::cost::Load;
+use super::spread::Pairing;
+use super::{Distributor, Placed, Spread};
+use crate::estimate::{Estimate, KeyPair, Values, matches, selectivity};
+use crate::tree::Col;
+
+/// Trying every split of every subset takes three to this power steps. More relations are first joined greedily.
+const MOST_EXHAUSTIVE: usize = 9;
+
+/// A set of relations, one bit each.
+type Set = u32;
+
+pub struct Problem<'a> {
+    relations: &'a [Placed],
+    classes: Vec<Vec<Member>>,
+    /// The relations that each condition needs, and its selectivity.
+    conditions: Vec<(Set, f64)>,
+}
+
+/// One of a class of columns that must all be equal.
+struct Member {
+    relation: Set,
+    column: Col,
+    values: Values,
+}
+
+pub struct Order {
+    pub shape: Shape,
+    pub rows: f64,
+    set: Set,
+    row_bytes: f64,
+    spread: Spread,
+    cost: f64,
+}
+
+pub enum Shape {
+    Relation(usize),
+    Join { sides: [Rc<Order>; 2], keys: Vec<(Col, Col)>, conditions: Vec<usize> },
+}
+
+impl<'a> Problem<'a> {
+    pub fn new(relations: &'a [Placed], classes: &[Vec<Col>], conditions: &[Expr]) -> Problem<'a> {
+        let home = |column: Col| {
+            relations
+                .iter()
+                .position(|relation| relation.tree.output.contains(&column))
+                .expect("some relation has it")
+        };
+        let member = |column: &Col| {
+            let home = home(*column);
+            Member {
+                relation: 1 << home,
+                column: *column,
+                values: relations[home].tree.estimate.column(*column),
+            }
+        };
+        let all = Estimate::beside(relations.iter().map(|relation| &relation.tree.estimate));
+        let condition = |condition: &Expr| {
+            let set = Col::used_by([condition]).into_iter().fold(0, |set, column| set | 1 << home(column));
+            (set, selectivity(condition, &all))
+        };
+        Problem {
+            relations,
+            classes: classes.iter().map(|class| class.iter().map(member).collect()).collect(),
+            conditions: conditions.iter().map(condition).collect(),
+        }
+    }
+
+    fn classes_between(&self, a: Set, b: Set) -> impl Iterator<Item = &Vec<Member>> {
+        let touches = |class: &[Member], set: Set| class.iter().any(|member| member.relation & set != 0);
+        self.classes.iter().filter(move |class| touches(class, a) && touches(class, b))
+    }
+
+    fn conditions_between(&self, a: Set, b: Set) -> impl Iterator<Item = usize> {
+        let is_new = move |set: Set| set & !(a | b) == 0 && set & a != 0 && set & b != 0;
+        (0..self.conditions.len()).filter(move |index| is_new(self.conditions[*index].0))
+    }
+
+    /// A single row, as from a scalar subquery, may be joined to anything.
+    fn is_linked(&self, a: &Order, b: &Order) -> bool {
+        let is_scalar =
+            |side: &Order| side.rows <= 1.0 && !self.classes_between(side.set, !side.set).any(|_| true);
+        self.classes_between(a.set, b.set).next().is_some()
+            || self.conditions_between(a.set, b.set).next().is_some()
+            || is_scalar(a)
+            || is_scalar(b)
+    }
+
+    /// The column that stands for `class` on one side. It is from the relation with the most links to the
+    /// other side, so that keys of several columns are seen for what they are.
+    fn key(&self, class: &[Member], side: &Order, other: &Order) -> (Col, Values) {
+        let members = || class.iter().filter(|member| member.relation & side.set != 0);
+        let chosen = members().max_by_key(|member| self.classes_between(member.relation, other.set).count());
+        let chosen = chosen.expect("the class touches this side");
+        let distinct = members().map(|member| member.values.distinct).fold(side.rows, f64::min);
+        (chosen.column, Values { distinct, ..chosen.values })
+    }
+}
+
+impl Order {
+    fn load(&self) -> Load<'_> {
+        Load { spread: &self.spread, rows: self.rows, row_bytes: self.row_bytes }
+    }
+}
+
+impl Distributor<'_> {
+    pub(super) fn best_order(&self, problem: &Problem) -> Rc<Order> {
+        let single = |(index, relation): (usize, &Placed)| {
+            let Load { spread, rows, row_bytes } = relation.load();
+            Rc::new(Order {
+                shape: Shape::Relation(index),
+                rows,
+                set: 1 << index,
+                row_bytes,
+                spread: spread.clone(),
+                cost: 0.0,
+            })
+        };
+        let mut parts: Vec<Rc<Order>> = problem.relations.iter().enumerate().map(single).collect();
+        while parts.len() > MOST_EXHAUSTIVE {
+            let pairs = || {
+                (0..parts.len())
+                    .flat_map(|a| (0..a).map(move |b| (a, b)))
+                    .map(|(a, b)| [&parts[a], &parts[b]])
+            };
+            let any_linked = pairs().any(|[a, b]| problem.is_linked(a, b));
+            let joined = pairs()
+                .filter(|[a, b]| !any_linked || problem.is_linked(a, b))
+                .map(|pair| self.pair(problem, pair, None));
+            let best = joined.min_by(|a, b| a.cost.total_cmp(&b.cost)).expect("there are several parts");
+            parts.retain(|part| part.set & best.set == 0);
+            parts.push(Rc::new(best));
+        }
+        let best = self.exhaustive(problem, &parts, false).or_else(|| self.exhaustive(problem, &parts, true));
+        best.expect("cross joins reach every relation")
+    }
+
+    fn exhaustive(&self, problem: &Problem, parts: &[Rc<Order>], may_cross: bool) -> Option<Rc<Order>> {
+        let mut best: Vec<Option<Rc<Order>>> = vec![None; 1 << parts.len()];
+        for subset in 1..best.len() {
+            if subset.is_power_of_two() {
+                best[subset] = Some(parts[subset.ilog2() as usize].clone());
+                continue;
+            }
+            let mut left = (subset - 1) & subset;
+            while left > subset ^ left {
+                if let (Some(a), Some(b)) = (&best[left], &best[subset ^ left])
+                    && best[subset].as_ref().is_none_or(|known| a.cost + b.cost < known.cost)
+                    && (may_cross || problem.is_linked(a, b))
+                {
+                    // One count of rows for each set, or the search would seek out the worst guess.
+                    let joined = self.pair(problem, [a, b], best[subset].as_ref().map(|known| known.rows));
+                    if best[subset].as_ref().is_none_or(|known| joined.cost < known.cost) {
+                        best[subset] = Some(Rc::new(joined));
+                    }
+                }
+                left = (left - 1) & subset;
+            }
+        }
+        best.pop().flatten()
+    }
+
+    fn pair(&self, problem: &Problem, [a, b]: [&Rc<Order>; 2], rows: Option<f64>) -> Order {
+        let (keys, values): (Vec<(Col, Col)>, Vec<KeyPair>) = problem
+            .classes_between(a.set, b.set)
+            .map(|class| (problem.key(class, a, b), problem.key(class, b, a)))
+            .map(|(left, right)| ((left.0, right.0), (left.1, right.1)))
+            .unzip();
+        let conditions: Vec<usize> = problem.conditions_between(a.set, b.set).collect();
+        let candidates = a.rows * b.rows * matches(&values);
+        let passing: f64 = conditions.iter().map(|index| problem.conditions[*index].1).product();
+        let rows = rows.unwrap_or((candidates * passing).clamp(1.0, 1e30));
+        let loads = [a.load(), b.load()];
+        let meeting = self.meet(Pairing { kind: JoinType::Inner, keys: &keys, nulls_match: false }, loads);
+        // Keys that have been joined on are mostly dropped.
+        let row_bytes =
+            (a.row_bytes + b.row_bytes - values.iter().map(|(left, _)| left.bytes).sum::<f64>()).max(1.0);
+        let tried = if conditions.is_empty() { rows } else { rows.max(candidates) };
+        let work = self.costs.join(loads, Load { spread: &meeting.spread, rows: tried, row_bytes });
+        let repeats = if meeting.spread == Spread::Everywhere { self.costs.most_runs() } else { 1.0 };
+        Order {
+            shape: Shape::Join { sides: [a.clone(), b.clone()], keys, conditions },
+            rows,
+            set: a.set | b.set,
+            row_bytes,
+            spread: meeting.spread,
+            cost: a.cost + b.cost + meeting.cost + work * repeats,
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! Puts exchanges into a tree, bottom up, wherever an operator needs rows that are not where it runs.
+//! On the way it orders joins, and drops the columns that nothing reads.
+
+mod aggregate;
+mod cost;
+mod join;
+mod join_graph;
+mod join_order;
+mod scan;
+mod spread;
+
+use std::collections::HashMap;
+use std::rc::Rc;
+
+use arrow::datatypes::DataType;
+use datafusion::logical_expr::{Expr, lit};
+
+pub use aggregate::needs_sorted_rows;
+use cost::{Costs, Load};
+pub use spread::{Route, Space, Spread};
+
+use crate::Options;
+use crate::tree::{Col, ColSet, Columns, Node, Op, SortKey, Tree, Window};
+
+/// Larger literal tables are not sent to every instance inside its body.
+const MOST_LITERAL_ROWS_EVERYWHERE: f64 = 1000.0;
+/// A shared result of more rows than this is partitioned, instead of being read whole by every run.
+const MOST_SHARED_ROWS_EVERYWHERE: f64 = 1000.0;
+/// Hashing by columns with fewer values than this leaves too much to chance.
+const ENOUGH_KEYS: f64 = 100.0;
+
+#[derive(Debug, Clone)]
+pub struct Placed {
+    pub tree: Tree,
+    pub spread: Spread,
+}
+
+/// The tree with its exchanges, ending in one run that gives `result`.
+pub fn distribute(tree: &Tree, result: &[Col], columns: &mut Columns, options: &Options) -> Placed {
+    let costs = Costs { workers: options.workers.max(1) as f64 };
+    let mut distributor = Distributor { columns, options, costs, shared: HashMap::new() };
+    let placed = distributor.place(tree, &result.iter().copied().collect(), &[]);
+    distributor.gather(placed)
+}
+
+struct Distributor<'a> {
+    columns: &'a mut Columns,
+    options: &'a Options,
+    costs: Costs,
+    shared: HashMap<*const Node, Placed>,
+}
+
+impl Placed {
+    fn load(&self) -> Load<'_> {
+        Load { spread: &self.spread, rows: self.tree.rows(), row_bytes: self.tree.row_bytes() }
+    }
+
+    fn then(self, op: Op) -> Placed {
+        Placed { tree: Node::new(op, vec![self.tree]), spread: self.spread }
+    }
+
+    fn arms(self) -> Vec<Placed> {
+        let Spread::Arms(spreads) = self.spread else { return vec![self] };
+        let output = self.tree.output.iter().copied().collect();
+        let arm = |(tree, spread): (&Tree, Spread)| Placed { tree: tree.clone().keep(&output), spread };
+        self.tree.inputs.iter().zip(spreads).map(arm).collect()
+    }
+
+    /// Does something that may see any part of the rows, in each fragment that has some.
+    fn each(self, work: impl FnMut(Placed) -> Placed) -> Placed {
+        Placed::union(self.arms().into_iter().map(work).collect())
+    }
+
+    fn keep(self, needed: &ColSet) -> Placed {
+        Placed { tree: self.tree.keep(needed), spread: self.spread }
+    }
+
+    /// Moves no rows: arms that cannot share a fragment stay apart until an exchange brings them together.
+    fn union(arms: Vec<Placed>) -> Placed {
+        let mut parts: Vec<(Spread, Vec<Tree>)> = Vec::new();
+        for arm in arms.into_iter().flat_map(Placed::arms) {
+            match parts.iter_mut().find_map(|part| Some((part.0.united(&arm.spread)?, part))) {
+                Some((spread, part)) => {
+                    part.0 = spread;
+                    part.1.push(arm.tree);
+                }
+                None => parts.push((arm.spread, vec![arm.tree])),
+            }
+        }
+        let whole = |mut trees: Vec<Tree>| {
+            if trees.len() == 1 { trees.remove(0) } else { Node::new(Op::Union, trees) }
+        };
+        let (mut spreads, trees): (Vec<_>, Vec<_>) =
+            parts.into_iter().map(|(spread, trees)| (spread, whole(trees))).unzip();
+        if spreads.len() == 1 {
+            return Placed { tree: whole(trees), spread: spreads.remove(0) };
+        }
+        let once = |spread| if spread == Spread::Everywhere { Spread::Single(None) } else { spread };
+        Placed { tree: whole(trees), spread: Spread::Arms(spreads.into_iter().map(once).collect()) }
+    }
+}
+
+impl Distributor<'_> {
+    /// Gives only the columns that are `needed`. If it must hash rows anyway, it prefers to do so by some
+    /// of `wanted`, which spares the caller an exchange.
+    fn place(&mut self, tree: &Tree, needed: &ColSet, wanted: &[Col]) -> Placed {
+        let with = |more: ColSet| needed | &more;
+        let placed = match &tree.op {
+            Op::Scan(scan) => self.scan(scan, needed),
+            Op::Join(_) | Op::Filter(_) if join_graph::starts_at(tree) => self.joins(tree, needed),
+            Op::Join(join) => {
+                let [left, right] =
+                    [0, 1].map(|side| self.place(&tree.inputs[side], &with(join.uses()), &[]));
+                self.join(join.clone(), [left, right], needed)
+            }
+            Op::Filter(conditions) => {
+                let input = self.place(&tree.inputs[0], &with(Col::used_by(conditions)), wanted);
+                input.each(|arm| self.once_if_unrepeatable(arm.then(tree.op.clone())))
+            }
+            Op::Compute(values) => {
+                let values: Vec<_> =
+                    values.iter().filter(|(column, _)| needed.contains(column)).cloned().collect();
+                let input = self.place(
+                    &tree.inputs[0],
+                    &with(Col::used_by(values.iter().map(|value| &value.1))),
+                    wanted,
+                );
+                self.compute(input, &values)
+            }
+            Op::Aggregate(aggregate) => self.aggregate(aggregate, &tree.inputs[0], needed, wanted),
+            Op::Window(window) => self.window(window, &tree.inputs[0], needed, wanted),
+            Op::Sort { order, fetch, .. } => self.sort(order, *fetch, &tree.inputs[0], needed),
+            Op::Limit { skip, fetch, .. } => {
+                let input = self.place(&tree.inputs[0], needed, &[]);
+                let early = fetch.map(|fetch| Op::Limit {
+                    skip: 0,
+                    fetch: Some(skip.saturating_add(fetch)),
+                    early: true,
+                });
+                self.gather_after(input, early).then(tree.op.clone())
+            }
+            Op::Union => {
+                Placed::union(tree.inputs.iter().map(|arm| self.place(arm, needed, wanted)).collect())
+            }
+            Op::Unnest { from, .. } => {
+                let input = self.place(&tree.inputs[0], &from.iter().copied().collect(), &[]);
+                input.each(|arm| arm.then(tree.op.clone()))
+            }
+            Op::Opaque { .. } => self.opaque(tree),
+            Op::Shared(pairs) => {
+                let copies: Vec<_> = pairs.iter().map(|(here, there)| (*here, there.expr())).collect();
+                let shared = self.shared(&tree.inputs[0], pairs.iter().map(|(_, there)| *there).collect());
+                self.compute(shared, &copies).keep(&pairs.iter().map(|(here, _)| *here).collect())
+            }
+            Op::Exchange { .. } => unreachable!("a tree is distributed once"),
+        };
+        placed.keep(needed)
+    }
+
+    fn compute(&self, input: Placed, values: &[(Col, Expr)]) -> Placed {
+        if values.is_empty() {
+            return input;
+        }
+        input.each(|mut arm| {
+            for (copy, value) in values {
+                if let Some(column) = self.columns.unchanged(value) {
+                    arm.spread.add_copy(column, *copy);
+                }
+            }
+            self.once_if_unrepeatable(arm.then(Op::Compute(values.to_vec())))
+        })
+    }
+
+    /// Rows are only everywhere as long as every run computes the same ones.
+    fn once_if_unrepeatable(&self, placed: Placed) -> Placed {
+        match placed.spread {
+            Spread::Everywhere if !placed.tree.op.is_repeatable(self.columns) => {
+                Placed { spread: Spread::Single(None), ..placed }
+            }
+            _ => placed,
+        }
+    }
+
+    fn window(&mut self, window: &Window, input: &Tree, needed: &ColSet, wanted: &[Col]) -> Placed {
+        let mut window = window.clone();
+        window.calls.retain(|(column, _)| needed.contains(column));
+        if window.calls.is_empty() {
+            return self.place(input, needed, wanted);
+        }
+        let by = preferred(&window.partition, wanted, input);
+        let used = Col::used_by(window.calls.iter().map(|(_, call)| call));
+        let input = self.place(input, &(needed | &used), &by);
+        let input = match input.spread.groups_by(&window.partition) {
+            true => input,
+            false => self.bring_together(input, by),
+        };
+        input.then(Op::Window(window))
+    }
+
+    fn sort(&mut self, order: &[SortKey], fetch: Option<usize>, input: &Tree, needed: &ColSet) -> Placed {
+        let needed = order.iter().map(|key| key.column).chain(needed.iter().copied()).collect();
+        let input = self.place(input, &needed, &[]);
+        let sort = |early| Op::Sort { order: order.to_vec(), fetch, early };
+        self.gather_after(input, fetch.map(|_| sort(true))).then(sort(false))
+    }
+
+    fn opaque(&mut self, tree: &Tree) -> Placed {
+        let mut input = |input: &Tree| {
+            let placed = self.place(input, &input.output.iter().copied().collect(), &[]);
+            // Two gathers in a row, if it is a union, so that each input is one exchange.
+            let placed = if matches!(placed.spread, Spread::Arms(_)) { self.gather(placed) } else { placed };
+            self.send(placed, &Route::Gather).tree
+        };
+        let inputs = tree.inputs.iter().map(&mut input).collect();
+        let is_small = tree.rows() <= MOST_LITERAL_ROWS_EVERYWHERE;
+        let spread = if is_small { Spread::Everywhere } else { Spread::Single(None) };
+        self.once_if_unrepeatable(Placed { tree: Node::new(tree.op.clone(), inputs), spread })
+    }
+
+    /// Every use reads the same exchange, and so sees the same rows.
+    fn shared(&mut self, tree: &Tree, columns: ColSet) -> Placed {
+        if let Some(placed) = self.shared.get(&Rc::as_ptr(tree)) {
+            return placed.clone();
+        }
+        let placed = self.place(tree, &columns, &[]);
+        let most_varied = |a: &Col, b: &Col| {
+            tree.estimate.column(*a).distinct.total_cmp(&tree.estimate.column(*b).distinct)
+        };
+        let route = match columns.iter().copied().max_by(most_varied) {
+            Some(column) if placed.tree.rows() > MOST_SHARED_ROWS_EVERYWHERE => {
+                Route::Units { space: Space::Hash, by: vec![column] }
+            }
+            _ => Route::Broadcast,
+        };
+        let placed = self.send(placed, &route);
+        self.shared.insert(Rc::as_ptr(tree), placed.clone());
+        placed
+    }
+
+    /// Puts rows that agree on `by` in one run.
+    fn bring_together(&mut self, input: Placed, by: Vec<Col>) -> Placed {
+        if by.is_empty() || input.spread.as_single().is_some() {
+            return self.gather(input);
+        }
+        self.send(input, &Route::Units { space: Space::Hash, by })
+    }
+
+    /// Puts all rows in one run.
+    fn gather(&mut self, input: Placed) -> Placed {
+        self.gather_after(input, None)
+    }
+
+    /// Like `gather`, with `early` applied to whatever rows have to be sent.
+    fn gather_after(&mut self, input: Placed, early: Option<Op>) -> Placed {
+        if let Some(spread) = input.spread.as_single() {
+            return Placed { spread, ..input };
+        }
+        input.each(|arm| match (&arm.spread, &early) {
+            (Spread::Single(None), _) => arm,
+            (_, Some(early)) => self.send(arm.then(early.clone()), &Route::Gather),
+            (_, None) => self.send(arm, &Route::Gather),
+        })
+    }
+
+    fn send(&mut self, input: Placed, route: &Route) -> Placed {
+        input.each(|mut arm| {
+            let output = arm.tree.output.iter().copied().collect();
+            if arm.tree.output.is_empty() && !arm.tree.has_states() {
+                // Rows need a column to be counted by.
+                let filler = self.columns.add("row", &DataType::Boolean);
+                arm = arm.then(Op::Compute(vec![(filler, lit(true))]));
+            }
+            let exchange = Op::Exchange { from: arm.spread, route: route.clone() };
+            Placed { tree: Node::new(exchange, vec![arm.tree]).keep(&output), spread: route.arrival() }
+        })
+    }
+}
+
+/// Which of `keys` to hash by: those that are `wanted` if they have enough values, else all.
+fn preferred(keys: &[Col], wanted: &[Col], input: &Node) -> Vec<Col> {
+    let common: Vec<Col> = keys.iter().copied().filter(|key| wanted.contains(key)).collect();
+    if input.estimate.groups(&common) >= ENOUGH_KEYS { common } else { keys.to_vec() }
+}

@@ -1,0 +1,65 @@
+//! Where a table's rows are, and which of its buckets are too large for one core.
+
+use berth_plan::{BucketSet, Layout};
+
+use super::spread::{KeyPart, NONE, Units};
+use super::{Distributor, Placed, Space, Spread};
+use crate::tree::{Col, ColSet, Node, Op, Scan};
+
+/// Fewer rows take one core only milliseconds, which is what cutting them up and merging would cost.
+const LARGE_BUCKET_ROWS: f64 = 250_000.0;
+/// A column with fewer values cannot deal a bucket evenly.
+const VALUES_TO_CUT_BY: u64 = 64;
+
+impl Distributor<'_> {
+    pub(super) fn scan(&mut self, scan: &Scan, needed: &ColSet) -> Placed {
+        let mut scan = scan.clone();
+        scan.columns.retain(|(column, _)| needed.contains(column));
+        let table = scan.state.table.clone();
+        let Layout::Bucketed { key, buckets } = &table.layout else {
+            return Placed { tree: Node::new(Op::Scan(scan), vec![]), spread: Spread::Everywhere };
+        };
+        let part = |position: &usize| {
+            let exact = scan.columns.iter().filter(|column| column.1 == *position).map(|column| column.0);
+            KeyPart { exact: exact.collect(), or_null: vec![] }
+        };
+        let mut units = Units {
+            space: Space::Buckets { group: table.group, count: *buckets },
+            key: key.iter().map(part).collect(),
+            occupied: scan.buckets.clone(),
+            large: NONE,
+        };
+        units.large = self.large_buckets(&scan);
+        if units.is_large() {
+            scan.columns.extend(self.column_to_cut_by(&scan, key));
+        }
+        Placed { tree: Node::new(Op::Scan(scan), vec![]), spread: Spread::Units(units) }
+    }
+
+    /// Those with many rows to read, and more than half of what any one run has to do.
+    fn large_buckets(&self, scan: &Scan) -> BucketSet {
+        if self.options.always_split {
+            return BucketSet::All;
+        }
+        let fair_share = scan.rows() / self.costs.most_runs();
+        let least = (LARGE_BUCKET_ROWS / scan.fraction_read()).max(fair_share / 2.0);
+        let is_large = |bucket: &u32| scan.state.buckets[*bucket as usize].rows as f64 > least;
+        BucketSet::Only(match &scan.buckets {
+            BucketSet::All => (0..scan.state.buckets.len() as u32).filter(is_large).collect(),
+            BucketSet::Only(buckets) => buckets.iter().copied().filter(is_large).collect(),
+        })
+    }
+
+    /// Pieces are defined by values, so `count(*)` over a large bucket has to read some.
+    fn column_to_cut_by(&mut self, scan: &Scan, key: &[usize]) -> Option<(Col, usize)> {
+        let distinct = |position: usize| scan.state.columns.get(position).map_or(0, |stats| stats.distinct);
+        let is_read = |position: usize| scan.columns.iter().any(|column| column.1 == position);
+        let others = (0..scan.state.table.columns.len()).filter(|position| !key.contains(position));
+        if others.clone().any(|position| is_read(position) && distinct(position) >= VALUES_TO_CUT_BY) {
+            return None;
+        }
+        let best = others.max_by_key(|position| distinct(*position)).filter(|best| !is_read(*best))?;
+        let column = &scan.state.table.columns[best];
+        Some((self.columns.add(&column.name, &column.kind.arrow()), best))
+    }
+}

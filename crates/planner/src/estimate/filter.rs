@@ -1,0 +1,103 @@
+//! How many rows pass a condition. Values are taken to be even, and columns to be independent.
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+
+use super::{Estimate, Values};
+use crate::prune::{comparison, nanoseconds};
+use crate::tree::Col;
+
+const UNKNOWN: f64 = 0.4;
+const PATTERN: f64 = 0.1;
+
+/// The fraction of the rows of `input` that pass.
+pub fn selectivity(condition: &Expr, input: &Estimate) -> f64 {
+    let fraction = match condition {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
+            let mut narrowed = input.clone();
+            narrowed.narrow(left) * narrowed.narrow(right)
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
+            let (a, b) = (selectivity(left, input), selectivity(right, input));
+            a + b - a * b
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => {
+            let equal = || 1.0 / input.value(left).distinct.max(input.value(right).distinct);
+            match op {
+                Operator::Eq | Operator::IsNotDistinctFrom => equal(),
+                Operator::NotEq | Operator::IsDistinctFrom => (1.0 - equal()).max(0.5),
+                Operator::RegexMatch | Operator::RegexIMatch => PATTERN,
+                _ => within_range(condition, input).map_or(UNKNOWN, |(fraction, _)| fraction),
+            }
+        }
+        Expr::InList(list) => {
+            let among = (list.list.len() as f64 / input.value(&list.expr).distinct).min(1.0);
+            if list.negated { (1.0 - among).max(PATTERN) } else { among }
+        }
+        Expr::Like(like) | Expr::SimilarTo(like) if like.negated => 1.0 - PATTERN,
+        Expr::Like(_) | Expr::SimilarTo(_) => PATTERN,
+        // Outer joins make NULLs that no statistic counts.
+        Expr::IsNull(subject) => input.value(subject).null_fraction.max(0.02),
+        Expr::IsNotNull(subject) => 1.0 - input.value(subject).null_fraction,
+        Expr::Not(inner) => (1.0 - selectivity(inner, input)).max(PATTERN),
+        Expr::Literal(..) => 1.0,
+        _ => UNKNOWN,
+    };
+    fraction.clamp(1e-12, 1.0)
+}
+
+impl Estimate {
+    pub(super) fn filtered(mut self, conditions: &[Expr]) -> Estimate {
+        let fraction: f64 = conditions.iter().map(|condition| self.narrow(condition)).product();
+        let rows = self.rows * fraction;
+        self.with_rows(rows)
+    }
+
+    /// The condition's selectivity. A column that it alone is about is left with fewer values.
+    fn narrow(&mut self, condition: &Expr) -> f64 {
+        let fraction = selectivity(condition, self);
+        let used = Col::used_by([condition]);
+        let (Some(&column), 1) = (used.first(), used.len()) else { return fraction };
+        let old = self.column(column);
+        let range = within_range(condition, self).map_or(old.range, |(_, range)| Some(range));
+        let kept = if matches!(condition, Expr::IsNotNull(_)) { 1.0 } else { fraction };
+        let (distinct, domain) = ((old.distinct * kept).max(1.0), (old.domain * kept).max(1.0));
+        let null_fraction = if matches!(condition, Expr::IsNull(_)) { 1.0 } else { 0.0 };
+        self.set(column, Values { distinct, domain, range, null_fraction, ..old });
+        fraction
+    }
+}
+
+/// For `column < constant` and the like: the fraction that passes, and its range.
+fn within_range(condition: &Expr, input: &Estimate) -> Option<(f64, (f64, f64))> {
+    let (subject, op, constant) = comparison(condition)?;
+    let values = input.value(subject);
+    let ((low, high), bound) = (values.range?, number(constant)?);
+    let step = (high - low) / (values.domain - 1.0).max(1.0);
+    let (new_low, new_high) = match op {
+        Operator::Lt => (low, high.min(bound - step)),
+        Operator::LtEq => (low, high.min(bound)),
+        Operator::Gt => (low.max(bound + step), high),
+        Operator::GtEq => (low.max(bound), high),
+        _ => return None,
+    };
+    let fraction = ((new_high - new_low).max(0.0) + step) / (high - low + step);
+    Some((if fraction.is_finite() { fraction } else { 1.0 }, (new_low, new_high.max(new_low))))
+}
+
+fn number(value: &ScalarValue) -> Option<f64> {
+    if let Some(instant) = nanoseconds(value) {
+        return Some(instant as f64 / 86_400e9);
+    }
+    match value {
+        ScalarValue::Int16(value) => value.map(f64::from),
+        ScalarValue::Int32(value) => value.map(f64::from),
+        ScalarValue::Int64(value) => value.map(|value| value as f64),
+        ScalarValue::Float32(value) => value.map(f64::from),
+        ScalarValue::Float64(value) => *value,
+        ScalarValue::Decimal128(value, _, scale) => {
+            value.map(|value| value as f64 / 10f64.powi(i32::from(*scale)))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,242 @@
+//! Guesses at how many rows each operator gives. They choose between right plans; no answer rests on them.
+
+mod filter;
+mod join;
+
+use std::ops::Bound;
+
+use berth_plan::{BucketSet, ColumnType, Layout, Value};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+
+pub use filter::selectivity;
+pub use join::{KeyPair, matches};
+
+use crate::tree::{Aggregate, Col, Op, Scan, Tree};
+
+/// For table functions and recursive queries, of which nothing is known.
+const UNKNOWN_ROWS: f64 = 1000.0;
+const MICROSECONDS_IN_DAY: f64 = 86_400e6;
+
+#[derive(Debug, Clone)]
+pub struct Estimate {
+    /// At least one.
+    pub rows: f64,
+    columns: Vec<(Col, Values)>,
+}
+
+/// What is known of one column's values.
+#[derive(Debug, Clone, Copy)]
+pub struct Values {
+    pub distinct: f64,
+    /// How many values these are drawn from. Unlike `distinct`, it does not shrink with the rows.
+    pub domain: f64,
+    /// Dates and timestamps are in days.
+    pub range: Option<(f64, f64)>,
+    pub null_fraction: f64,
+    pub bytes: f64,
+    /// The scan that they come from, named by its first column, and the rows of its table.
+    pub origin: Option<(Col, f64)>,
+}
+
+impl Values {
+    fn unknown(distinct: f64) -> Values {
+        Values { distinct, domain: distinct, range: None, null_fraction: 0.0, bytes: 12.0, origin: None }
+    }
+}
+
+impl Estimate {
+    pub fn of(op: &Op, inputs: &[Tree]) -> Estimate {
+        let input = || inputs[0].estimate.clone();
+        let estimate = match op {
+            Op::Scan(scan) => Estimate::of_scan(scan),
+            Op::Filter(conditions) => input().filtered(conditions),
+            Op::Compute(values) => {
+                let mut estimate = input();
+                let added = values.iter().map(|(column, value)| (*column, inputs[0].estimate.value(value)));
+                estimate.columns.extend(added);
+                estimate
+            }
+            Op::Join(join) => Estimate::of_join(join, &inputs[0].estimate, &inputs[1].estimate),
+            Op::Aggregate(aggregate) => inputs[0].estimate.aggregated(aggregate),
+            Op::Sort { fetch: Some(fetch), .. } | Op::Limit { fetch: Some(fetch), .. } => {
+                input().with_rows(inputs[0].rows().min(*fetch as f64))
+            }
+            Op::Window(_) | Op::Sort { .. } | Op::Limit { .. } | Op::Exchange { .. } => input(),
+            Op::Union => Estimate::of_union(inputs),
+            Op::Unnest { .. } => Estimate { rows: inputs[0].rows() * 4.0, columns: vec![] },
+            Op::Opaque { plan, .. } => {
+                let rows = match plan {
+                    LogicalPlan::Values(values) => values.values.len() as f64,
+                    LogicalPlan::EmptyRelation(_) => 1.0,
+                    _ => UNKNOWN_ROWS,
+                };
+                Estimate { rows, columns: vec![] }
+            }
+            Op::Shared(pairs) => inputs[0].estimate.renamed(pairs.iter().copied()),
+        };
+        let rows = estimate.rows;
+        estimate.with_rows(rows)
+    }
+
+    pub fn with_rows(self, rows: f64) -> Estimate {
+        Estimate { rows: rows.clamp(1.0, 1e30), ..self }
+    }
+
+    pub fn column(&self, column: Col) -> Values {
+        let known = self.columns.iter().find(|(other, _)| *other == column).map(|(_, values)| *values);
+        let values = known.unwrap_or(Values::unknown(self.rows));
+        Values { distinct: values.distinct.clamp(1.0, self.rows.max(1.0)), ..values }
+    }
+
+    pub fn value(&self, expr: &Expr) -> Values {
+        match expr {
+            Expr::Cast(cast) => self.value(&cast.expr),
+            Expr::Case(case) if case.when_then_expr.iter().all(|(_, then)| then.as_literal().is_some()) => {
+                Values::unknown(case.when_then_expr.len() as f64 + 1.0)
+            }
+            _ => match Col::of(expr) {
+                Some(column) => self.column(column),
+                None if expr.is_volatile() => Values::unknown(self.rows),
+                None => Values::unknown(self.groups(&Vec::from_iter(Col::used_by([expr])))),
+            },
+        }
+    }
+
+    /// How many different combinations of these columns there are.
+    pub fn groups(&self, columns: &[Col]) -> f64 {
+        // The columns of one table have no more combinations than it has rows.
+        let mut tables: Vec<(Option<(Col, f64)>, f64)> = Vec::new();
+        for values in columns.iter().map(|column| self.column(*column)) {
+            match tables.iter_mut().find(|(origin, _)| origin.is_some() && *origin == values.origin) {
+                Some((_, product)) => *product *= values.distinct,
+                None => tables.push((values.origin, values.distinct)),
+            }
+        }
+        let bounded =
+            |(origin, product): (Option<(Col, f64)>, f64)| product.min(origin.map_or(product, |o| o.1));
+        tables.into_iter().map(bounded).product::<f64>().clamp(1.0, self.rows)
+    }
+
+    /// Fixes the distinct counts at what today's rows allow, before something makes the rows more.
+    fn settled(&self) -> impl Iterator<Item = (Col, Values)> {
+        let settle = |values: Values| Values { distinct: values.distinct.min(self.rows), ..values };
+        self.columns.iter().map(move |(column, values)| (*column, settle(*values)))
+    }
+
+    fn set(&mut self, column: Col, values: Values) {
+        self.columns.retain(|(other, _)| *other != column);
+        self.columns.push((column, values));
+    }
+
+    fn renamed(&self, pairs: impl Iterator<Item = (Col, Col)>) -> Estimate {
+        Estimate { rows: self.rows, columns: pairs.map(|(new, old)| (new, self.column(old))).collect() }
+    }
+
+    fn of_scan(scan: &Scan) -> Estimate {
+        let state = &scan.state;
+        let all = (state.rows as f64).max(1.0);
+        let rows = scan.rows();
+        let values = |(column, position): &(Col, usize)| {
+            let kind = state.table.columns[*position].kind;
+            let stats = state.columns.get(*position).cloned().unwrap_or_default();
+            let mut distinct = if stats.distinct == 0 { all } else { (stats.distinct as f64).min(all) };
+            if let (Layout::Bucketed { key, buckets }, BucketSet::Only(read)) =
+                (&state.table.layout, &scan.buckets)
+                && *key == [*position]
+            {
+                // What these buckets hold beyond the mean is put down to the keys that were asked for.
+                let read = (read.len() as f64).max(1.0);
+                let excess = (rows - all * read / f64::from(*buckets)).max(0.0);
+                distinct = (rows / (all / distinct + excess / read)).max(1.0);
+            }
+            let unit = match kind {
+                ColumnType::Timestamp | ColumnType::TimestampTz => MICROSECONDS_IN_DAY,
+                _ => 1.0,
+            };
+            let values = Values {
+                distinct,
+                domain: distinct,
+                range: stats.range.map(|(low, high)| (low / unit, high / unit)),
+                null_fraction: (stats.nulls as f64 / all).min(1.0),
+                bytes: kind.arrow().primitive_width().unwrap_or(if kind == ColumnType::Text { 24 } else { 1 })
+                    as f64,
+                origin: Some((scan.columns[0].0, all)),
+            };
+            (*column, values)
+        };
+        Estimate { rows, columns: scan.columns.iter().map(values).collect() }
+    }
+
+    fn aggregated(&self, aggregate: &Aggregate) -> Estimate {
+        let rows = match &aggregate.sets {
+            None => self.groups(&aggregate.groups),
+            Some(sets) => {
+                let set = |nulled: &Vec<bool>| {
+                    let kept = aggregate.groups.iter().zip(nulled).filter(|(_, nulled)| !**nulled);
+                    self.groups(&kept.map(|(column, _)| *column).collect::<Vec<_>>())
+                };
+                sets.nulled.iter().map(set).sum()
+            }
+        };
+        Estimate {
+            rows,
+            columns: aggregate.groups.iter().map(|group| (*group, self.column(*group))).collect(),
+        }
+    }
+
+    fn of_union(arms: &[Tree]) -> Estimate {
+        let merge = |a: Values, b: Values| {
+            // A column of constants tells the arms apart. Other columns mostly share their values.
+            let combine = |a: f64, b: f64| if a.min(b) <= 1.0 { a + b } else { a.max(b) };
+            Values {
+                distinct: combine(a.distinct, b.distinct),
+                domain: combine(a.domain, b.domain),
+                range: a.range.zip(b.range).map(|(a, b)| (a.0.min(b.0), a.1.max(b.1))),
+                null_fraction: a.null_fraction.max(b.null_fraction),
+                bytes: a.bytes,
+                origin: None,
+            }
+        };
+        let column = |column: &Col| {
+            Some((*column, arms.iter().map(|arm| arm.estimate.column(*column)).reduce(merge)?))
+        };
+        let columns = arms[0].output.iter().filter_map(column).collect();
+        Estimate { rows: arms.iter().map(|arm| arm.rows()).sum(), columns }
+    }
+}
+
+impl Scan {
+    /// How much of a bucket is left to read once its sorted segments have been cut to the ranges.
+    pub fn fraction_read(&self) -> f64 {
+        let fraction = || {
+            let sorted = *self.state.table.sort_by.first()?;
+            let range = self.ranges.iter().find(|range| range.column == sorted)?;
+            let stats = self.state.columns.get(sorted)?;
+            let (least, greatest) = stats.range?;
+            let unit = match self.state.table.columns[sorted].kind {
+                ColumnType::Decimal { scale, .. } => 10f64.powi(i32::from(scale)),
+                _ => 1.0,
+            };
+            let number = |bound: &Bound<Value>| match bound {
+                Bound::Included(Value::Number(number)) | Bound::Excluded(Value::Number(number)) => {
+                    Some(*number as f64 / unit)
+                }
+                _ => None,
+            };
+            let width = number(&range.high).map_or(greatest, |high| high.min(greatest))
+                - number(&range.low).map_or(least, |low| low.max(least));
+            Some((width / (greatest - least)).max(1.0 / stats.distinct.max(1) as f64).min(1.0))
+        };
+        fraction().unwrap_or(1.0)
+    }
+
+    /// The rows of the buckets that it reads.
+    pub fn rows(&self) -> f64 {
+        match &self.buckets {
+            BucketSet::All => self.state.rows as f64,
+            BucketSet::Only(buckets) => {
+                buckets.iter().map(|bucket| self.state.buckets[*bucket as usize].rows as f64).sum()
+            }
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Cuts a distributed tree at its exchanges into the fragments of a graph.
+
+mod aggregate;
+mod join;
+mod lower;
+mod outline;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use berth_engine::{Body, error};
+use berth_plan::{
+    BucketSet, Code, Cut, Fragment, FragmentId, Graph, Input, Layout, Output, Partitioning, Program, Result,
+    Split,
+};
+use datafusion::physical_plan::ExecutionPlan;
+
+use self::lower::Lowering;
+use crate::distribute::{Placed, Route, Space, Spread};
+use crate::prune::intersect;
+use crate::split;
+use crate::tree::{Col, Columns, Node, Op, Tree};
+
+const MOST_FRAGMENTS: usize = 1000;
+
+/// `result` is the answer's columns, with their names.
+pub fn graph(root: &Placed, result: &[(Col, String)], columns: &Columns) -> Result<Graph> {
+    let mut cutter = Cutter { columns, fragments: Vec::new(), done: Vec::new() };
+    cutter.fragment(&root.tree, &root.spread, Destination::Client(result))?;
+    Ok(Graph { fragments: cutter.fragments })
+}
+
+struct Cutter<'a> {
+    columns: &'a Columns,
+    fragments: Vec<Fragment>,
+    /// The exchanges that have their fragment already. One that is read twice is made once.
+    done: Vec<(Tree, Route, FragmentId)>,
+}
+
+#[derive(Clone, Copy)]
+enum Destination<'a> {
+    Exchange(&'a Route),
+    Client(&'a [(Col, String)]),
+}
+
+impl Cutter<'_> {
+    fn fragment(&mut self, root: &Tree, spread: &Spread, destination: Destination) -> Result<FragmentId> {
+        let partitioning = partitioning(spread);
+        let operators = operators(root);
+        let leaves: Vec<&Node> = operators
+            .iter()
+            .copied()
+            .filter(|node| matches!(node.op, Op::Scan(_) | Op::Exchange { .. }))
+            .collect();
+        let inputs = leaves.iter().map(|leaf| self.input(leaf, &partitioning)).collect::<Result<Vec<_>>>()?;
+
+        let mut lowering = Lowering::new(self.columns, &inputs, &self.fragments);
+        let (body, output) = match destination {
+            Destination::Client(result) => (lowering.answer(root, result), Output::Result),
+            Destination::Exchange(route) => (lowering.output(root), output(route, &root.output)),
+        };
+        let (body, is_volatile) = (body.map_err(error)?, lowering.is_volatile);
+        let cuts = matches!(spread, Spread::Units(_)).then(|| split::best(root, self.columns)).flatten();
+        let split = cuts
+            .map(|cuts| Split { cuts: cuts.iter().zip(&leaves).map(|(by, leaf)| cut(by, leaf)).collect() });
+        let schema = nullable(&body.schema());
+        let program = Program { body: encode(body)?, inputs, output, split };
+
+        // A WITH query that is used twice has been copied, and need not be run twice.
+        let is_same = |other: &Fragment| *other.program == program && other.partitioning == partitioning;
+        if let Some(same) = self.fragments.iter().position(is_same).filter(|_| !is_volatile) {
+            return Ok(FragmentId(same as u16));
+        }
+        if self.fragments.len() == MOST_FRAGMENTS {
+            return Err(Code::TooComplex
+                .error(format!("the query needs over {MOST_FRAGMENTS} fragments: split it up")));
+        }
+        self.fragments.push(Fragment {
+            name: format!("f{}", self.fragments.len()),
+            outline: outline::of(root, &program.inputs, self.columns),
+            merges_only: operators.iter().all(|node| merges_only(&node.op)),
+            cost_ns_per_row: cost_ns_per_row(&operators),
+            estimated_rows: root.rows(),
+            program: Arc::new(program),
+            partitioning,
+            schema,
+        });
+        Ok(FragmentId(self.fragments.len() as u16 - 1))
+    }
+
+    fn input(&mut self, leaf: &Node, partitioning: &Partitioning) -> Result<Input> {
+        match &leaf.op {
+            Op::Scan(scan) => {
+                let replicated = scan.state.table.layout == Layout::Replicated;
+                let buckets = match partitioning {
+                    Partitioning::Buckets { buckets, .. } if !replicated => intersect(&scan.buckets, buckets),
+                    _ => BucketSet::All,
+                };
+                let columns = scan.columns.iter().map(|(_, position)| *position).collect();
+                let ranges = scan.ranges.clone();
+                Ok(Input::Scan(berth_plan::Scan {
+                    table: scan.state.table.id,
+                    replicated,
+                    columns,
+                    buckets,
+                    ranges,
+                }))
+            }
+            Op::Exchange { from: spread, route } => {
+                let source = &leaf.inputs[0];
+                let from = match self.done.iter().find(|done| Rc::ptr_eq(&done.0, source) && done.1 == *route)
+                {
+                    Some(done) => done.2,
+                    None => {
+                        let from = self.fragment(source, spread, Destination::Exchange(route))?;
+                        self.done.push((source.clone(), route.clone(), from));
+                        from
+                    }
+                };
+                Ok(Input::Exchange { from, partitioned: matches!(route, Route::Units { .. }) })
+            }
+            _ => unreachable!("a leaf is a scan or an exchange"),
+        }
+    }
+}
+
+/// Those of the fragment at `root`, parents first and from left to right.
+fn operators(root: &Node) -> Vec<&Node> {
+    let mut found = Vec::new();
+    let mut pending = vec![root];
+    while let Some(node) = pending.pop() {
+        found.push(node);
+        if !matches!(node.op, Op::Exchange { .. }) {
+            pending.extend(node.inputs.iter().rev().map(Rc::as_ref));
+        }
+    }
+    found
+}
+
+fn partitioning(spread: &Spread) -> Partitioning {
+    match spread {
+        Spread::Everywhere | Spread::Single(None) => Partitioning::Single,
+        Spread::Single(Some(home)) => {
+            Partitioning::Buckets { group: home.group, buckets: home.buckets.clone() }
+        }
+        Spread::Units(units) => match units.space {
+            Space::Buckets { group, .. } => Partitioning::Buckets { group, buckets: units.occupied.clone() },
+            Space::Hash => Partitioning::Hash,
+        },
+        Spread::Arms(_) => unreachable!("each arm is sent by itself"),
+    }
+}
+
+fn output(route: &Route, columns: &[Col]) -> Output {
+    match route {
+        Route::Gather => Output::Gather,
+        Route::Broadcast => Output::Broadcast,
+        Route::Units { space: Space::Hash, by } => Output::Hash { by: positions(by, columns) },
+        Route::Units { space: Space::Buckets { group, count }, by } => {
+            Output::BucketsOf { group: *group, buckets: *count, by: positions(by, columns) }
+        }
+    }
+}
+
+fn cut(by: &[Col], leaf: &Node) -> Cut {
+    if by.is_empty() { Cut::Repeat } else { Cut::By(positions(by, &leaf.op.columns(&leaf.inputs))) }
+}
+
+fn positions(wanted: &[Col], among: &[Col]) -> Vec<usize> {
+    let position = |column| among.iter().position(|other| other == column).expect("the column was kept");
+    wanted.iter().map(position).collect()
+}
+
+fn nullable(schema: &Schema) -> SchemaRef {
+    let fields =
+        schema.fields().iter().map(|field| Field::new(field.name(), field.data_type().clone(), true));
+    Arc::new(Schema::new(fields.collect::<Vec<_>>()))
+}
+
+/// Decodes it too, so that what no worker could run is refused here, by name.
+fn encode(plan: Arc<dyn ExecutionPlan>) -> Result<bytes::Bytes> {
+    let body = berth_engine::encode(plan)?;
+    match Body::decode(&body) {
+        Ok(_) => Ok(body),
+        Err(cause) if cause.message.contains("recursion limit") => {
+            Err(Code::TooComplex.error("the query is nested too deeply to be sent to workers: split it up"))
+        }
+        Err(cause) => Err(cause),
+    }
+}
+
+fn merges_only(op: &Op) -> bool {
+    match op {
+        Op::Scan(_) | Op::Join(_) | Op::Unnest { .. } => false,
+        Op::Opaque { plan, .. } => crate::tree::is_literal(plan),
+        _ => true,
+    }
+}
+
+/// The work of all its operators, over the rows of its units.
+fn cost_ns_per_row(operators: &[&Node]) -> f64 {
+    let (mut work_ns, mut unit_rows) = (0.0, 0.0);
+    for node in operators {
+        let taken: f64 = node.inputs.iter().map(|input| input.rows()).sum();
+        work_ns += match &node.op {
+            Op::Scan(scan) => {
+                unit_rows += if scan.state.table.layout == Layout::Replicated { 0.0 } else { scan.rows() };
+                scan.rows() * (0.1 + scan.fraction_read() * (1.0 + scan.columns.len() as f64))
+            }
+            Op::Exchange { route, .. } => {
+                unit_rows += if matches!(route, Route::Units { .. }) { taken } else { 0.0 };
+                taken * 10.0
+            }
+            // A filter sees only the rows that its scan could not skip.
+            Op::Filter(_) => node.rows() * 5.0,
+            Op::Compute(values) => taken * 3.0 * values.len() as f64,
+            Op::Join(_) => node.inputs[0].rows() * 25.0 + (node.inputs[1].rows() + node.rows()) * 8.0,
+            Op::Aggregate(aggregate) => {
+                taken * (10.0 * aggregate.groups.len() as f64 + 3.0 * aggregate.calls.len() as f64)
+            }
+            Op::Sort { fetch: None, .. } | Op::Window(_) => taken * 100.0,
+            _ => taken * 5.0,
+        };
+    }
+    let rows_in = operators.iter().map(|node| node.rows()).fold(1.0, f64::max);
+    (work_ns / if unit_rows > 0.0 { unit_rows } else { rows_in }).clamp(0.1, 1e6)
+}

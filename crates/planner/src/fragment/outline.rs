@@ -1,0 +1,162 @@
+//! A fragment's operators in words, for EXPLAIN.
+
+use std::fmt::Write;
+
+use berth_plan::{BucketSet, Input};
+use datafusion::common::{Column, JoinType};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+
+use crate::tree::{Aggregate, Col, Columns, Join, Node, Op, Phase, Scan, SortKey, substitute};
+
+const LONGEST_LINE: usize = 240;
+
+pub fn of(root: &Node, inputs: &[Input], columns: &Columns) -> String {
+    let mut outline = Outline { text: String::new(), inputs: inputs.iter(), columns };
+    outline.add(root, 0);
+    outline.text.truncate(outline.text.trim_end().len());
+    outline.text
+}
+
+struct Outline<'a> {
+    text: String,
+    inputs: std::slice::Iter<'a, Input>,
+    columns: &'a Columns,
+}
+
+impl Outline<'_> {
+    fn add(&mut self, node: &Node, depth: usize) {
+        let mut line = self.line(node);
+        if let Some((end, _)) = line.char_indices().nth(LONGEST_LINE) {
+            line.replace_range(end.., "...");
+        }
+        let _ = writeln!(self.text, "{:1$}{line}  (~{2:.0} rows)", "", 2 * depth, node.rows());
+        if !matches!(node.op, Op::Exchange { .. }) {
+            node.inputs.iter().for_each(|input| self.add(input, depth + 1));
+        }
+    }
+
+    fn line(&mut self, node: &Node) -> String {
+        match &node.op {
+            Op::Scan(scan) => self.scan(scan),
+            Op::Exchange { .. } => match self.inputs.next() {
+                Some(Input::Exchange { from, .. }) => format!("read f{}", from.0),
+                _ => unreachable!("inputs are in the order of the leaves"),
+            },
+            Op::Filter(conditions) => format!("filter {}", self.conditions(conditions)),
+            Op::Compute(values) => format!("compute {}", self.values(values)),
+            Op::Join(join) => self.join(join),
+            Op::Aggregate(aggregate) => self.aggregate(aggregate),
+            Op::Window(window) => format!("window {}", self.values(&window.calls)),
+            Op::Sort { order, fetch: Some(fetch), .. } => format!("top {fetch} by {}", self.order(order)),
+            Op::Sort { order, .. } => format!("sort by {}", self.order(order)),
+            Op::Limit { skip: 0, fetch: Some(fetch), .. } => format!("limit {fetch}"),
+            Op::Limit { skip, fetch: Some(fetch), .. } => format!("limit {fetch} offset {skip}"),
+            Op::Limit { skip, .. } => format!("offset {skip}"),
+            Op::Union => "union all".into(),
+            Op::Unnest { .. } => "unnest".into(),
+            Op::Opaque { plan: LogicalPlan::RecursiveQuery(query), .. } => {
+                format!("recursive query {}", query.name)
+            }
+            Op::Opaque { plan: LogicalPlan::TableScan(scan), .. } => format!("call {}", scan.table_name),
+            Op::Opaque { .. } => "values".into(),
+            Op::Shared(_) => unreachable!("a shared tree has become an exchange"),
+        }
+    }
+
+    fn scan(&mut self, scan: &Scan) -> String {
+        let Some(Input::Scan(input)) = self.inputs.next() else {
+            unreachable!("inputs are in the order of the leaves")
+        };
+        let table = &scan.state.table;
+        let buckets = match &input.buckets {
+            _ if input.replicated => "replicated".into(),
+            BucketSet::All => format!("{0} of {0} buckets", table.buckets()),
+            BucketSet::Only(buckets) => format!("{} of {} buckets", buckets.len(), table.buckets()),
+        };
+        let names = |positions: &mut dyn Iterator<Item = usize>| {
+            list(positions.map(|at| table.columns[at].name.clone()))
+        };
+        let mut line =
+            format!("scan {} ({}), {buckets}", table.name, names(&mut input.columns.iter().copied()));
+        if !input.ranges.is_empty() {
+            line += &format!(", skipping by {}", names(&mut input.ranges.iter().map(|range| range.column)));
+        }
+        line
+    }
+
+    /// The first input is the one in memory, so "left" and "right" may be the SQL's the other way round.
+    fn join(&self, join: &Join) -> String {
+        let kind = match join.kind {
+            JoinType::Inner if join.keys.is_empty() && join.conditions.is_empty() => "cross",
+            JoinType::Inner => "inner",
+            JoinType::Left => "left",
+            JoinType::Right => "right",
+            JoinType::Full => "full",
+            JoinType::LeftSemi => "left semi",
+            JoinType::RightSemi => "right semi",
+            JoinType::LeftAnti => "left anti",
+            JoinType::RightAnti => "right anti",
+            JoinType::LeftMark => "left mark",
+            JoinType::RightMark => "right mark",
+        };
+        let strategy = join.strategy.expect("the join has been placed");
+        match join.all_conditions().as_slice() {
+            [] => format!("{strategy} {kind} join"),
+            conditions => format!("{strategy} {kind} join on {}", self.conditions(conditions)),
+        }
+    }
+
+    fn aggregate(&self, aggregate: &Aggregate) -> String {
+        let mut line = String::from(match aggregate.phase {
+            Phase::Whole => "aggregate",
+            Phase::Partial => "partial aggregate",
+            Phase::Final => "final aggregate",
+        });
+        if !aggregate.calls.is_empty() {
+            line += &format!(" {}", self.values(&aggregate.calls));
+        }
+        if !aggregate.groups.is_empty() {
+            line += &format!(
+                " by {}",
+                list(aggregate.groups.iter().map(|group| self.columns.label(*group).into()))
+            );
+        }
+        if let Some(sets) = &aggregate.sets {
+            line += &format!(" in {} grouping sets", sets.nulled.len());
+        }
+        line
+    }
+
+    fn expr(&self, expr: &Expr) -> String {
+        let labelled =
+            substitute(expr, |column| Expr::Column(Column::new_unqualified(self.columns.label(column))));
+        labelled.human_display().to_string()
+    }
+
+    fn conditions(&self, conditions: &[Expr]) -> String {
+        let text = |condition: &Expr| match condition {
+            Expr::BinaryExpr(binary) if conditions.len() > 1 && binary.op.is_logic_operator() => {
+                format!("({})", self.expr(condition))
+            }
+            _ => self.expr(condition),
+        };
+        conditions.iter().map(text).collect::<Vec<_>>().join(" AND ")
+    }
+
+    fn values(&self, values: &[(Col, Expr)]) -> String {
+        list(
+            values
+                .iter()
+                .map(|(column, value)| format!("{} = {}", self.columns.label(*column), self.expr(value))),
+        )
+    }
+
+    fn order(&self, order: &[SortKey]) -> String {
+        let direction = |key: &SortKey| if key.options.descending { " DESC" } else { "" };
+        list(order.iter().map(|key| format!("{}{}", self.columns.label(key.column), direction(key))))
+    }
+}
+
+fn list(items: impl Iterator<Item = String>) -> String {
+    items.collect::<Vec<_>>().join(", ")
+}

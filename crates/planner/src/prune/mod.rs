@@ -1,0 +1,62 @@
+//! What a filter lets a scan leave unread: buckets by their key, and rows by their range.
+
+mod buckets;
+mod ranges;
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, Operator};
+
+pub use buckets::{intersect, unite};
+pub use ranges::nanoseconds;
+
+use crate::tree::{Col, Columns, Node, Op, Tree};
+
+/// Filters `input`, as far down as is free, and narrows the scan that the filter then stands on.
+pub fn filter(input: Tree, mut conditions: Vec<Expr>, columns: &Columns) -> Tree {
+    if conditions.is_empty() {
+        return input;
+    }
+    let input = match &input.op {
+        Op::Scan(scan) => {
+            let mut scan = scan.clone();
+            scan.buckets = intersect(&scan.buckets, &buckets::matching(&scan, &conditions, columns));
+            scan.ranges = ranges::matching(&scan, &conditions, columns);
+            Node::new(Op::Scan(scan), vec![])
+        }
+        Op::Filter(earlier) => {
+            return filter(input.inputs[0].clone(), [earlier.clone(), conditions].concat(), columns);
+        }
+        Op::Compute(values) => {
+            let below = &input.inputs[0];
+            let early =
+                conditions.extract_if(.., |condition| below.has(&Col::used_by([&*condition]))).collect();
+            let needed = input.output.iter().copied().collect();
+            Node::compute(filter(below.clone(), early, columns), values.clone()).keep(&needed)
+        }
+        _ => input,
+    };
+    if conditions.is_empty() { input } else { Node::new(Op::Filter(conditions), vec![input]) }
+}
+
+/// Reads `condition` as `subject op constant`, whichever way round it is written.
+pub fn comparison(condition: &Expr) -> Option<(&Expr, Operator, &ScalarValue)> {
+    let Expr::BinaryExpr(binary) = condition else { return None };
+    match (binary.left.as_ref(), binary.right.as_ref()) {
+        (subject, Expr::Literal(value, _)) => Some((subject, binary.op, value)),
+        (Expr::Literal(value, _), subject) => Some((subject, binary.op.swap()?, value)),
+        _ => None,
+    }
+}
+
+/// Reads `condition` as `subject IN (constants)`.
+fn membership(condition: &Expr) -> Option<(&Expr, Vec<&ScalarValue>)> {
+    match condition {
+        Expr::InList(list) if !list.negated => {
+            Some((&list.expr, list.list.iter().map(Expr::as_literal).collect::<Option<_>>()?))
+        }
+        _ => match comparison(condition)? {
+            (subject, Operator::Eq, value) => Some((subject, vec![value])),
+            _ => None,
+        },
+    }
+}

@@ -1,0 +1,148 @@
+//! The range of each column that holds every row that passes a filter.
+
+use std::ops::Bound::{self, Excluded, Included, Unbounded};
+
+use arrow::datatypes::TimeUnit;
+use berth_plan::{ColumnRange, ColumnType, Value};
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
+
+use super::{comparison, membership};
+use crate::tree::{Col, Columns, Scan};
+
+type Range = (Bound<Value>, Bound<Value>);
+
+const NANOSECONDS_IN_DAY: i128 = 86_400_000_000_000;
+
+pub fn matching(scan: &Scan, conditions: &[Expr], columns: &Columns) -> Vec<ColumnRange> {
+    let range = |(column, position): &(Col, usize)| {
+        let finder = Finder { column: *column, kind: scan.state.table.columns[*position].kind, columns };
+        let (low, high) =
+            conditions.iter().filter_map(|condition| finder.range(condition)).reduce(overlap)?;
+        Some(ColumnRange { column: *position, low, high })
+    };
+    scan.columns.iter().filter_map(range).collect()
+}
+
+struct Finder<'a> {
+    column: Col,
+    kind: ColumnType,
+    columns: &'a Columns,
+}
+
+impl Finder<'_> {
+    /// `None` if `condition` may pass any value, or NULL.
+    fn range(&self, condition: &Expr) -> Option<Range> {
+        if let Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right }) =
+            condition
+        {
+            return match op {
+                Operator::And => self.range(left).into_iter().chain(self.range(right)).reduce(overlap),
+                _ => Some(hull(self.range(left)?, self.range(right)?)),
+            };
+        }
+        if let Some((subject, values)) = membership(condition) {
+            let points = values.into_iter().map(|value| self.compared(subject, Operator::Eq, value));
+            return points.reduce(|a, b| Some(hull(a?, b?)))?;
+        }
+        let (subject, op, value) = match condition {
+            Expr::Column(_) => (condition, Operator::Eq, &ScalarValue::Boolean(Some(true))),
+            Expr::Not(inner) => (inner.as_ref(), Operator::Eq, &ScalarValue::Boolean(Some(false))),
+            _ => comparison(condition)?,
+        };
+        self.compared(subject, op, value)
+    }
+
+    fn compared(&self, subject: &Expr, op: Operator, value: &ScalarValue) -> Option<Range> {
+        if self.columns.unchanged(subject) != Some(self.column) {
+            return None;
+        }
+        let (floor, is_exact) = stored(value, self.kind)?;
+        Some(match (op, is_exact) {
+            (Operator::Eq, _) => (Included(floor.clone()), Included(floor)),
+            (Operator::GtEq, true) => (Included(floor), Unbounded),
+            (Operator::Gt | Operator::GtEq, _) => (Excluded(floor), Unbounded),
+            (Operator::Lt, true) => (Unbounded, Excluded(floor)),
+            (Operator::Lt | Operator::LtEq, _) => (Unbounded, Included(floor)),
+            _ => return None,
+        })
+    }
+}
+
+/// The greatest value of the column's type that is not above `value`, and whether the two are equal.
+fn stored(value: &ScalarValue, kind: ColumnType) -> Option<(Value, bool)> {
+    let (numerator, denominator) = match kind {
+        ColumnType::Text => return Some((Value::Text(value.try_as_str()??.to_owned()), true)),
+        ColumnType::Real | ColumnType::Double => return None,
+        ColumnType::Boolean => match value {
+            ScalarValue::Boolean(truth) => (i128::from((*truth)?), 1),
+            _ => return None,
+        },
+        ColumnType::SmallInt | ColumnType::Integer | ColumnType::BigInt => scaled(value, 0)?,
+        ColumnType::Decimal { scale, .. } => scaled(value, scale)?,
+        ColumnType::Date => (nanoseconds(value)?, NANOSECONDS_IN_DAY),
+        ColumnType::Timestamp | ColumnType::TimestampTz => (nanoseconds(value)?, 1000),
+    };
+    Some((Value::Number(numerator.div_euclid(denominator)), numerator % denominator == 0))
+}
+
+/// `value` times ten to the power of `scale`, as a fraction.
+fn scaled(value: &ScalarValue, scale: i8) -> Option<(i128, i128)> {
+    let (unscaled, own_scale) = match value {
+        ScalarValue::Int16(value) => (i128::from((*value)?), 0),
+        ScalarValue::Int32(value) => (i128::from((*value)?), 0),
+        ScalarValue::Int64(value) => (i128::from((*value)?), 0),
+        ScalarValue::Decimal128(value, _, scale) => ((*value)?, *scale),
+        _ => return None,
+    };
+    let factor = 10i128.checked_pow(u32::from(scale.abs_diff(own_scale)))?;
+    if scale >= own_scale { Some((unscaled.checked_mul(factor)?, 1)) } else { Some((unscaled, factor)) }
+}
+
+pub fn nanoseconds(value: &ScalarValue) -> Option<i128> {
+    let (count, unit) = match value {
+        ScalarValue::Date32(days) => return Some(i128::from((*days)?) * NANOSECONDS_IN_DAY),
+        ScalarValue::TimestampSecond(count, _) => (count, TimeUnit::Second),
+        ScalarValue::TimestampMillisecond(count, _) => (count, TimeUnit::Millisecond),
+        ScalarValue::TimestampMicrosecond(count, _) => (count, TimeUnit::Microsecond),
+        ScalarValue::TimestampNanosecond(count, _) => (count, TimeUnit::Nanosecond),
+        _ => return None,
+    };
+    let each = match unit {
+        TimeUnit::Second => 1_000_000_000,
+        TimeUnit::Millisecond => 1_000_000,
+        TimeUnit::Microsecond => 1_000,
+        TimeUnit::Nanosecond => 1,
+    };
+    Some(i128::from((*count)?) * each)
+}
+
+fn overlap(a: Range, b: Range) -> Range {
+    let low = if starts_before(&a.0, &b.0) { b.0 } else { a.0 };
+    let high = if ends_after(&a.1, &b.1) { b.1 } else { a.1 };
+    (low, high)
+}
+
+fn hull(a: Range, b: Range) -> Range {
+    let low = if starts_before(&a.0, &b.0) { a.0 } else { b.0 };
+    let high = if ends_after(&a.1, &b.1) { a.1 } else { b.1 };
+    (low, high)
+}
+
+fn starts_before(a: &Bound<Value>, b: &Bound<Value>) -> bool {
+    match (a, b) {
+        (_, Unbounded) => false,
+        (Unbounded, _) => true,
+        (Included(a), Excluded(b)) => a <= b,
+        (Included(a) | Excluded(a), Included(b) | Excluded(b)) => a < b,
+    }
+}
+
+fn ends_after(a: &Bound<Value>, b: &Bound<Value>) -> bool {
+    match (a, b) {
+        (_, Unbounded) => false,
+        (Unbounded, _) => true,
+        (Included(a), Excluded(b)) => a >= b,
+        (Included(a) | Excluded(a), Included(b) | Excluded(b)) => a > b,
+    }
+}

@@ -1,0 +1,158 @@
+//! How a fragment's large unit may be cut into pieces.
+//!
+//! Bottom up, each operator offers the ways to cut its leaves such that its outputs over the pieces add up
+//! to its output over the whole. An operator that needs rows together passes on only the ways that keep them so.
+
+use berth_plan::Layout;
+
+use crate::distribute::Route;
+use crate::tree::{Col, Columns, Join, Node, Op, Phase, Side};
+
+/// No unit is cut into many more pieces.
+const MOST_PIECES: f64 = 64.0;
+/// A unit is mostly large because of one key, so cutting by the key that chose the unit gains little.
+const PIECES_BY_UNIT_KEY: f64 = 1.5;
+
+#[derive(Debug, Clone)]
+struct Way {
+    /// For each leaf from left to right, the columns to cut it by. None to repeat it.
+    cuts: Vec<Vec<Col>>,
+    /// Output columns whose hash says which piece a row is in. They are all equal.
+    follows: Vec<Col>,
+    /// The rows that the largest piece is spared.
+    gain: f64,
+}
+
+/// For each scan and exchange of the fragment at `root`, from left to right, the columns to cut it by.
+pub fn best(root: &Node, columns: &Columns) -> Option<Vec<Vec<Col>>> {
+    best_of(ways(root, columns)).map(|way| way.cuts)
+}
+
+pub fn gain(root: &Node, columns: &Columns) -> f64 {
+    best_of(ways(root, columns)).map_or(0.0, |way| way.gain)
+}
+
+fn best_of(ways: Vec<Way>) -> Option<Way> {
+    ways.into_iter().reduce(|best, way| if way.gain > best.gain { way } else { best })
+}
+
+fn ways(node: &Node, columns: &Columns) -> Vec<Way> {
+    let input = || ways(&node.inputs[0], columns);
+    let within = |keys: &[Col]| {
+        let mut ways = input();
+        ways.retain(|way| way.follows.iter().any(|column| keys.contains(column)));
+        ways
+    };
+    let untraced = || Vec::from_iter(best_of(input()).map(|way| Way { follows: vec![], ..way }));
+    match &node.op {
+        Op::Scan(scan) => match &scan.state.table.layout {
+            Layout::Bucketed { key, .. } => {
+                let all: Vec<Col> = scan.columns.iter().map(|column| column.0).collect();
+                let key = scan.columns.iter().filter(|column| key.contains(&column.1)).map(|column| column.0);
+                of_leaf(node, &all, &key.collect::<Vec<_>>())
+            }
+            Layout::Replicated => vec![],
+        },
+        Op::Exchange { route: Route::Units { by, .. }, .. } => of_leaf(node, &node.inputs[0].output, by),
+        Op::Filter(_) => input(),
+        Op::Compute(values) => {
+            let mut ways = input();
+            for way in &mut ways {
+                let is_copy =
+                    |value| columns.unchanged(value).is_some_and(|column| way.follows.contains(&column));
+                let copies: Vec<Col> =
+                    values.iter().filter(|(_, value)| is_copy(value)).map(|value| value.0).collect();
+                way.follows.extend(copies);
+            }
+            ways
+        }
+        Op::Join(join) => of_join(node, join, columns),
+        Op::Aggregate(aggregate) if aggregate.phase == Phase::Partial => untraced(),
+        Op::Aggregate(aggregate) if aggregate.phase == Phase::Whole && aggregate.sets.is_some() => vec![],
+        Op::Aggregate(aggregate) => within(&aggregate.keys()),
+        Op::Window(window) => within(&window.partition),
+        Op::Sort { early: true, .. } | Op::Limit { early: true, .. } | Op::Unnest { .. } => untraced(),
+        Op::Union => of_union(node, columns),
+        Op::Sort { .. } | Op::Limit { .. } | Op::Opaque { .. } | Op::Shared(_) | Op::Exchange { .. } => {
+            vec![]
+        }
+    }
+}
+
+/// By all its columns, or by any one.
+fn of_leaf(leaf: &Node, all: &[Col], unit_key: &[Col]) -> Vec<Way> {
+    let pieces = |column: &Col| match unit_key.contains(column) {
+        true => PIECES_BY_UNIT_KEY,
+        false => leaf.estimate.column(*column).distinct.max(2.0),
+    };
+    let gain = |pieces: f64| leaf.rows() * (1.0 - 1.0 / pieces.min(MOST_PIECES));
+    let by_all =
+        Way { cuts: vec![all.to_vec()], follows: vec![], gain: gain(all.iter().map(pieces).product()) };
+    let by_one =
+        |column: &Col| Way { cuts: vec![vec![*column]], follows: vec![*column], gain: gain(pieces(column)) };
+    (all.len() > 1).then_some(by_all).into_iter().chain(all.iter().map(by_one)).collect()
+}
+
+/// Both sides by a key, or one side in any way while every piece reads all of the other.
+fn of_join(node: &Node, join: &Join, columns: &Columns) -> Vec<Way> {
+    let sides = Side::of(join.kind);
+    let keys = join.key_columns();
+    let offered = [0, 1].map(|side| ways(&node.inputs[side], columns));
+    let combine = |left: &Way, right: &Way| {
+        let traced = [left, right].into_iter().zip(sides).filter(|(_, side)| !side.null_extended);
+        let mut follows: Vec<Col> = traced.flat_map(|(way, _)| way.follows.clone()).collect();
+        if sides.iter().all(|side| !side.keeps_unmatched) {
+            let partners = keys.iter().flat_map(|(a, b)| [(*a, *b), (*b, *a)]);
+            let equal: Vec<Col> = partners.filter(|(a, _)| follows.contains(a)).map(|(_, b)| b).collect();
+            follows.extend(equal);
+        }
+        follows.retain(|column| node.output.contains(column));
+        follows.sort_unstable();
+        follows.dedup();
+        Way { cuts: [left.cuts.clone(), right.cuts.clone()].concat(), follows, gain: left.gain + right.gain }
+    };
+    let mut found = Vec::new();
+    for (a, b) in &keys {
+        let by = |side: usize, key: &Col| {
+            best_of(offered[side].iter().filter(|way| way.follows.contains(key)).cloned().collect())
+        };
+        found.extend(by(0, a).zip(by(1, b)).map(|(left, right)| combine(&left, &right)));
+    }
+    for (cut, repeated) in [(0, 1), (1, 0)] {
+        if !sides[repeated].preserved && node.inputs[repeated].is_repeatable(columns) {
+            let whole =
+                Way { cuts: vec![vec![]; leaves(&node.inputs[repeated])], follows: vec![], gain: 0.0 };
+            found.extend(
+                offered[cut]
+                    .iter()
+                    .map(|way| if cut == 0 { combine(way, &whole) } else { combine(&whole, way) }),
+            );
+        }
+    }
+    // Of ways that later operators cannot tell apart, only the best is worth keeping.
+    found.sort_by(|a, b| a.follows.cmp(&b.follows).then(b.gain.total_cmp(&a.gain)));
+    found.dedup_by(|a, b| a.follows == b.follows);
+    found
+}
+
+/// Every arm must be cut, or each piece would repeat its rows.
+fn of_union(node: &Node, columns: &Columns) -> Vec<Way> {
+    let offered: Vec<Vec<Way>> = node.inputs.iter().map(|arm| ways(arm, columns)).collect();
+    let together = |column: Option<Col>| {
+        let start = Way { cuts: vec![], follows: Vec::from_iter(column), gain: 0.0 };
+        offered.iter().try_fold(start, |mut all, ways| {
+            let fitting = ways.iter().filter(|way| column.is_none_or(|column| way.follows.contains(&column)));
+            let way = best_of(fitting.cloned().collect())?;
+            all.cuts.extend(way.cuts);
+            Some(Way { gain: all.gain + way.gain, ..all })
+        })
+    };
+    std::iter::once(None).chain(node.output.iter().copied().map(Some)).filter_map(together).collect()
+}
+
+fn leaves(node: &Node) -> usize {
+    match node.op {
+        Op::Scan(_) | Op::Exchange { .. } => 1,
+        _ => node.inputs.iter().map(|input| leaves(input)).sum(),
+    }
+}

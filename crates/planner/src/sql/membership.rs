@@ -1,0 +1,100 @@
+//! `x IN (subquery)` with its NULLs spelt out.
+//!
+//! Without a match it is NULL, not false, if the subquery holds a NULL, or if `x` is NULL and the subquery
+//! holds anything. Those are facts about the whole subquery, which no one bucket knows. Asked as `EXISTS`,
+//! they reach every instance and piece like any broadcast, and what is left is a plain semi or anti join.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::logical_expr::expr::{InSubquery, SetComparison, SetQuantifier};
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, lit, not_exists,
+};
+
+pub fn spell_out_nulls(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let rewritten = plan.transform_up_with_subqueries(|plan| {
+        let mut found = false;
+        plan.apply_expressions(|expr| {
+            found |= expr.exists(|part| Ok(as_membership(part).is_some()))?;
+            Ok(datafusion::common::tree_node::TreeNodeRecursion::Continue)
+        })?;
+        if !found {
+            return Ok(Transformed::no(plan));
+        }
+        let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
+        let is_condition = matches!(plan, LogicalPlan::Filter(_));
+        plan.map_expressions(|expr| {
+            let name = names.save(&expr);
+            let expr = if is_condition { condition(expr, &schema)? } else { value(expr, &schema)? };
+            Ok(Transformed::yes(name.restore(expr)))
+        })
+    });
+    rewritten.data()
+}
+
+/// For a place where NULL and false mean the same.
+fn condition(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    match (as_membership(&expr), expr) {
+        (Some(test), _) if test.negated => match is_known(&test, schema)? {
+            Some(known) => Ok(Expr::InSubquery(test).and(known)),
+            None => Ok(Expr::InSubquery(test)),
+        },
+        (Some(test), _) => Ok(Expr::InSubquery(test)),
+        (None, Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right })) => {
+            Ok(binary_expr(condition(*left, schema)?, op, condition(*right, schema)?))
+        }
+        (None, other) => value(other, schema),
+    }
+}
+
+fn value(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+    let rewritten = expr.transform_up(|part| {
+        let Some(test) = as_membership(&part).filter(|_| !matches!(part, Expr::Not(_))) else {
+            return Ok(Transformed::no(part));
+        };
+        let Some(known) = is_known(&test, schema)? else {
+            return Ok(Transformed::yes(Expr::InSubquery(test)));
+        };
+        let negated = test.negated;
+        let absent = Expr::InSubquery(InSubquery { negated: true, ..test });
+        let absent = absent.and(known.or(lit(ScalarValue::Boolean(None))));
+        Ok(Transformed::yes(if negated { absent } else { !absent }))
+    });
+    rewritten.data()
+}
+
+/// Reads all the spellings of `IN` and `NOT IN`.
+fn as_membership(expr: &Expr) -> Option<InSubquery> {
+    match expr {
+        Expr::InSubquery(test) => Some(test.clone()),
+        Expr::Not(inner) => as_membership(inner).map(|test| InSubquery { negated: !test.negated, ..test }),
+        Expr::SetComparison(SetComparison { expr, subquery, op, quantifier }) => match (op, quantifier) {
+            (Operator::Eq, SetQuantifier::Any) => {
+                Some(InSubquery::new(expr.clone(), subquery.clone(), false))
+            }
+            (Operator::NotEq, SetQuantifier::All) => {
+                Some(InSubquery::new(expr.clone(), subquery.clone(), true))
+            }
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// Whether finding no match means false. `None` if it always does.
+fn is_known(test: &InSubquery, schema: &DFSchema) -> Result<Option<Expr>> {
+    let members = &test.subquery.subquery;
+    let mut known = Vec::new();
+    if let Some((table, field)) = members.schema().iter().next().filter(|(_, field)| field.is_nullable()) {
+        let nulls = LogicalPlanBuilder::from(members.clone()).filter(Expr::from((table, field)).is_null())?;
+        known.push(not_exists(Arc::new(nulls.build()?)));
+    }
+    if test.expr.nullable(schema)? {
+        known.push(test.expr.clone().is_not_null().or(not_exists(members.clone())));
+    }
+    Ok(known.into_iter().reduce(Expr::and))
+}

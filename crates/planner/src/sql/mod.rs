@@ -1,0 +1,125 @@
+//! From SQL text to DataFusion's optimised logical plan.
+
+mod membership;
+mod multiset;
+mod nesting;
+mod provider;
+mod shared;
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{DataType, Field, Schema};
+use berth_plan::Table;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::dml::InsertOp;
+use datafusion::logical_expr::{Expr, LogicalPlan, Volatility, WriteOp};
+use datafusion::optimizer::OptimizerContext;
+use datafusion::sql::parser::Statement;
+use datafusion::sql::planner::{ParserOptions, SqlToRel};
+use datafusion::sql::sqlparser::ast;
+
+pub use nesting::with_statement;
+use provider::Provider;
+pub use provider::Source;
+pub use shared::SharedRef;
+
+use crate::{Description, Tables};
+
+/// PostgreSQL's wire protocol counts parameters in 16 bits.
+const MOST_PARAMETERS: usize = u16::MAX as usize;
+
+pub static SESSION: LazyLock<SessionState> = LazyLock::new(berth_engine::session);
+
+pub struct Bound {
+    pub plan: LogicalPlan,
+    /// What each [`SharedRef`] stands for. Each refers only to earlier ones.
+    pub shared: Vec<LogicalPlan>,
+    pub tables: Vec<Arc<Table>>,
+    pub insert_into: Option<Arc<Table>>,
+    pub reusable: bool,
+}
+
+pub fn bind(statement: Statement, parameters: &[ScalarValue], tables: &Tables) -> Result<Bound> {
+    let provider = Provider::new(tables);
+    let (plan, insert_into) = resolve(statement, &provider)?;
+    let reusable = !provider.folded_time() && !is_folded_too_early(&plan)?;
+    let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone());
+    let optimise = |plan| {
+        let plan = analyse(plan, parameters)?;
+        SESSION.optimizer().optimize(plan, &context, |_, _| {})
+    };
+    let (plan, shared) = shared::extract(plan, &optimise)?;
+    Ok(Bound { plan: optimise(plan)?, shared, tables: provider.into_tables(), insert_into, reusable })
+}
+
+pub fn describe(statement: Statement, tables: &Tables) -> Result<Description> {
+    let (plan, _) = resolve(statement, &Provider::new(tables))?;
+    let mut parameters = Vec::new();
+    for (name, kind) in plan.get_parameter_types()? {
+        let Some(number @ 1..=MOST_PARAMETERS) =
+            name.strip_prefix('$').and_then(|digits| digits.parse().ok())
+        else {
+            return plan_err!("{name} is no parameter: number them from $1");
+        };
+        parameters.resize(parameters.len().max(number), None);
+        parameters[number - 1] = kind;
+    }
+    let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
+    let plan = analyse(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?;
+    let fields = plan.schema().fields().iter();
+    let fields = fields.map(|field| Field::new(field.name(), field.data_type().clone(), true));
+    Ok(Description { parameters, schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())) })
+}
+
+/// The query, or the rows that an INSERT adds and its table.
+fn resolve(mut statement: Statement, provider: &Provider) -> Result<(LogicalPlan, Option<Arc<Table>>)> {
+    let is_ours =
+        |inner: &ast::Statement| matches!(inner, ast::Statement::Query(_) | ast::Statement::Insert(_));
+    match &mut statement {
+        Statement::Statement(inner) if is_ours(inner) => berth_engine::respell_numbers(inner),
+        other => return not_impl_err!("{}", other.to_string().split_whitespace().next().unwrap_or_default()),
+    }
+    let options = ParserOptions::from(&SESSION.config_options().sql_parser);
+    let plan = SqlToRel::new_with_options(provider, options).statement_to_plan(statement)?;
+    nesting::check_size(&plan)?;
+    match plan {
+        LogicalPlan::Dml(dml) => match (&dml.op, dml.target.downcast_ref::<Source>()) {
+            (WriteOp::Insert(InsertOp::Append), Some(Source(state))) => {
+                Ok((Arc::unwrap_or_clone(dml.input), Some(state.table.clone())))
+            }
+            (op, _) => not_impl_err!("{op}"),
+        },
+        LogicalPlan::Ddl(_) => not_impl_err!("SELECT INTO"),
+        query => Ok((query, None)),
+    }
+}
+
+fn analyse(mut plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan> {
+    if !parameters.is_empty() || !plan.get_parameter_names()?.is_empty() {
+        plan = plan.with_param_values(parameters.to_vec())?;
+    }
+    let plan = multiset::count_copies(membership::spell_out_nulls(plan)?)?;
+    SESSION.analyzer().execute_and_check(plan, SESSION.config_options(), |_, _| {})
+}
+
+/// Whether planning will compute a value that the next run must compute again.
+fn is_folded_too_early(plan: &LogicalPlan) -> Result<bool> {
+    let found = plan.apply_with_subqueries(|part| {
+        // VALUES are evaluated as they are planned, even `random()`.
+        let is_values = matches!(part, LogicalPlan::Values(_));
+        part.apply_expressions(|expr| {
+            let folded = is_stable(expr)? || is_values && expr.is_volatile();
+            Ok(if folded { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        })
+    })?;
+    Ok(found == TreeNodeRecursion::Stop)
+}
+
+/// Whether it calls a function that is constant for one statement only, as `now()` is.
+fn is_stable(expr: &Expr) -> Result<bool> {
+    expr.exists(|part| {
+        Ok(matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable))
+    })
+}

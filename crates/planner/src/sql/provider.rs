@@ -1,0 +1,145 @@
+//! What DataFusion's SQL binder looks up: the catalog's tables, and the engine's functions.
+
+use std::cell::{Cell, RefCell};
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, SchemaRef};
+use berth_plan::{Code, Table, TableState};
+use datafusion::catalog::TableFunctionArgs;
+use datafusion::catalog::cte_worktable::CteWorkTable;
+use datafusion::common::{DFSchema, Result, TableReference, plan_datafusion_err};
+use datafusion::config::ConfigOptions;
+use datafusion::datasource::provider_as_source;
+use datafusion::error::DataFusionError;
+use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+
+use super::{SESSION, is_stable, nesting};
+use crate::Tables;
+
+/// A list in FROM is flat in the text and deep in the plan, so the count of tokens misses it.
+const MOST_RELATIONS: usize = 1000;
+
+/// One of our tables, in a logical plan.
+#[derive(Debug)]
+pub struct Source(pub Arc<TableState>);
+
+impl TableSource for Source {
+    fn schema(&self) -> SchemaRef {
+        self.0.table.schema()
+    }
+}
+
+pub struct Provider<'a> {
+    tables: &'a Tables,
+    used: RefCell<Vec<Arc<Table>>>,
+    folded_time: Cell<bool>,
+}
+
+impl<'a> Provider<'a> {
+    pub fn new(tables: &'a Tables) -> Provider<'a> {
+        Provider { tables, used: RefCell::default(), folded_time: Cell::new(false) }
+    }
+
+    /// Whether `now()` or the like was evaluated, as an argument of a table function.
+    pub fn folded_time(&self) -> bool {
+        self.folded_time.get()
+    }
+
+    pub fn into_tables(self) -> Vec<Arc<Table>> {
+        let mut used = self.used.into_inner();
+        used.sort_by_key(|table| table.id);
+        used.dedup_by_key(|table| table.id);
+        used
+    }
+}
+
+impl ContextProvider for Provider<'_> {
+    fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        let is_public =
+            matches!(name.schema(), None | Some("public")) && matches!(name.catalog(), None | Some("berth"));
+        let Some(state) = self.tables.get(name.table()).filter(|_| is_public) else {
+            let error = Code::UndefinedTable.error(format!("table \"{name}\" does not exist"));
+            return Err(DataFusionError::External(Box::new(error)));
+        };
+        let mut used = self.used.borrow_mut();
+        used.push(state.table.clone());
+        if used.len() > MOST_RELATIONS {
+            return Err(nesting::too_large());
+        }
+        Ok(Arc::new(Source(state.clone())))
+    }
+
+    fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {
+        let function = SESSION.table_functions().get(name);
+        let function = function.ok_or_else(|| plan_datafusion_err!("table function '{name}' not found"))?;
+        let context = SimplifyContext::builder().with_config_options(SESSION.config_options().clone());
+        let simplifier = ExprSimplifier::new(context.with_current_time().build());
+        let constant = |arg: Expr| {
+            self.folded_time.set(self.folded_time.get() || is_stable(&arg)?);
+            simplifier.simplify(simplifier.coerce(arg, &DFSchema::empty())?)
+        };
+        let args = args.into_iter().map(constant).collect::<Result<Vec<_>>>()?;
+        Ok(provider_as_source(
+            function.create_table_provider_with_args(TableFunctionArgs::new(&args, &*SESSION))?,
+        ))
+    }
+
+    fn create_cte_work_table(&self, name: &str, schema: SchemaRef) -> Result<Arc<dyn TableSource>> {
+        Ok(provider_as_source(Arc::new(CteWorkTable::new(name, schema))))
+    }
+
+    fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
+        SESSION.expr_planners()
+    }
+
+    fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
+        SESSION.relation_planners()
+    }
+
+    fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
+        Some(berth_engine::type_planner())
+    }
+
+    fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
+        SESSION.scalar_functions().get(name).cloned()
+    }
+
+    fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {
+        SESSION.higher_order_functions().get(name).cloned()
+    }
+
+    fn get_aggregate_meta(&self, name: &str) -> Option<Arc<AggregateUDF>> {
+        SESSION.aggregate_functions().get(name).cloned()
+    }
+
+    fn get_window_meta(&self, name: &str) -> Option<Arc<WindowUDF>> {
+        SESSION.window_functions().get(name).cloned()
+    }
+
+    fn get_variable_type(&self, _: &[String]) -> Option<DataType> {
+        None
+    }
+
+    fn options(&self) -> &ConfigOptions {
+        SESSION.config_options()
+    }
+
+    fn udf_names(&self) -> Vec<String> {
+        SESSION.scalar_functions().keys().cloned().collect()
+    }
+
+    fn higher_order_function_names(&self) -> Vec<String> {
+        SESSION.higher_order_functions().keys().cloned().collect()
+    }
+
+    fn udaf_names(&self) -> Vec<String> {
+        SESSION.aggregate_functions().keys().cloned().collect()
+    }
+
+    fn udwf_names(&self) -> Vec<String> {
+        SESSION.window_functions().keys().cloned().collect()
+    }
+}

@@ -1,0 +1,132 @@
+//! WITH queries that must be evaluated once.
+//!
+//! DataFusion copies a WITH query to each use, which lets filters into it. But if two evaluations could
+//! differ, by `random()`, a LIMIT, ties in a window or the order of a float sum, all uses must share one.
+
+use std::cmp::Ordering;
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
+use datafusion::common::{DFSchemaRef, Result};
+use datafusion::logical_expr::{
+    Distinct, Expr, Extension, LogicalPlan, SubqueryAlias, UserDefinedLogicalNodeCore,
+};
+
+use crate::tree::{ignores_order, recurses};
+
+/// A leaf that stands for one of [`Bound::shared`](super::Bound::shared).
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct SharedRef {
+    pub index: usize,
+    schema: DFSchemaRef,
+}
+
+/// The uses of one WITH query point to the same plan, until something rewrites them.
+type Identity = *const LogicalPlan;
+
+/// The plan with a [`SharedRef`] for each use of such a query, and those queries, optimised.
+pub fn extract(
+    plan: LogicalPlan,
+    optimise: &dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
+) -> Result<(LogicalPlan, Vec<LogicalPlan>)> {
+    let mut uses = HashMap::<Identity, (Arc<LogicalPlan>, usize)>::new();
+    plan.apply_with_subqueries(|part| {
+        let LogicalPlan::SubqueryAlias(alias) = part else { return Ok(TreeNodeRecursion::Continue) };
+        let (_, count) = uses.entry(Arc::as_ptr(&alias.input)).or_insert((alias.input.clone(), 0));
+        *count += 1;
+        Ok(if *count == 1 { TreeNodeRecursion::Continue } else { TreeNodeRecursion::Jump })
+    })?;
+    let mut extractor = Extractor { wanted: HashMap::new(), plans: Vec::new(), optimise };
+    for (identity, (query, count)) in &uses {
+        if *count > 1 && may_differ(query)? && query.all_out_ref_exprs().is_empty() && !recurses(query)? {
+            extractor.wanted.insert(*identity, None);
+        }
+    }
+    let plan = if extractor.wanted.is_empty() { plan } else { extractor.replace(plan)? };
+    Ok((plan, extractor.plans))
+}
+
+struct Extractor<'a> {
+    /// With the index in `plans`, once it is there.
+    wanted: HashMap<Identity, Option<usize>>,
+    plans: Vec<LogicalPlan>,
+    optimise: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
+}
+
+impl Extractor<'_> {
+    fn replace(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
+        let replaced = plan.transform_down_with_subqueries(|part| {
+            let LogicalPlan::SubqueryAlias(alias) = &part else { return Ok(Transformed::no(part)) };
+            let identity = Arc::as_ptr(&alias.input);
+            let index = match self.wanted.get(&identity) {
+                None => return Ok(Transformed::no(part)),
+                Some(Some(index)) => *index,
+                Some(None) => {
+                    let query = self.replace(alias.input.as_ref().clone())?;
+                    self.plans.push((self.optimise)(query)?);
+                    self.wanted.insert(identity, Some(self.plans.len() - 1));
+                    self.plans.len() - 1
+                }
+            };
+            let node = Arc::new(SharedRef { index, schema: self.plans[index].schema().clone() });
+            let alias = SubqueryAlias::try_new(
+                Arc::new(LogicalPlan::Extension(Extension { node })),
+                alias.alias.clone(),
+            )?;
+            Ok(Transformed::new(LogicalPlan::SubqueryAlias(alias), true, TreeNodeRecursion::Jump))
+        });
+        replaced.data()
+    }
+}
+
+fn may_differ(query: &LogicalPlan) -> Result<bool> {
+    let found = query.apply_with_subqueries(|part| {
+        let differs = match part {
+            LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => true,
+            LogicalPlan::Aggregate(aggregate) => {
+                let mut calls = aggregate.aggr_expr.iter().rev().zip(aggregate.schema.fields().iter().rev());
+                calls.any(|(call, field)| {
+                    !ignores_order(&call.clone().unalias(), field.data_type().is_floating())
+                })
+            }
+            _ => false,
+        };
+        let differs = differs || part.expressions().iter().any(Expr::is_volatile);
+        Ok(if differs { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    })?;
+    Ok(found == TreeNodeRecursion::Stop)
+}
+
+impl PartialOrd for SharedRef {
+    fn partial_cmp(&self, other: &SharedRef) -> Option<Ordering> {
+        self.index.partial_cmp(&other.index)
+    }
+}
+
+impl UserDefinedLogicalNodeCore for SharedRef {
+    fn name(&self) -> &str {
+        "Shared"
+    }
+
+    fn inputs(&self) -> Vec<&LogicalPlan> {
+        Vec::new()
+    }
+
+    fn schema(&self) -> &DFSchemaRef {
+        &self.schema
+    }
+
+    fn expressions(&self) -> Vec<Expr> {
+        Vec::new()
+    }
+
+    fn fmt_for_explain(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Shared: {}", self.index)
+    }
+
+    fn with_exprs_and_inputs(&self, _: Vec<Expr>, _: Vec<LogicalPlan>) -> Result<SharedRef> {
+        Ok(self.clone())
+    }
+}

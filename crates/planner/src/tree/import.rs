@@ -1,0 +1,337 @@
+//! From DataFusion's optimised plan to a [`Tree`].
+
+use std::collections::HashMap;
+
+use arrow::compute::SortOptions;
+use berth_engine::InputNode;
+use datafusion::catalog::cte_worktable::CteWorkTable;
+use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::{DFSchema, JoinType, NullEquality, Result, internal_err, not_impl_err};
+use datafusion::datasource::source_as_provider;
+use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
+use datafusion::logical_expr::{
+    self as logical, Expr, FetchType, GroupingSet, LogicalPlan, Operator, SkipType, SortExpr, binary_expr,
+};
+
+use super::{Aggregate, Col, Columns, GroupingSets, Join, Node, Op, Phase, Scan, SortKey, Tree, Window};
+use crate::prune;
+use crate::sql::{Bound, SharedRef, Source};
+
+/// A tree, and its columns in the order of the plan's schema.
+#[derive(Debug, Clone)]
+pub struct Relation {
+    pub tree: Tree,
+    pub columns: Vec<Col>,
+}
+
+pub fn import(bound: &Bound, columns: &mut Columns) -> Result<Relation> {
+    let mut importer = Importer { columns, shared: Vec::new(), outer: Vec::new() };
+    for plan in &bound.shared {
+        let relation = importer.relation(plan)?;
+        importer.shared.push(relation);
+    }
+    importer.relation(&bound.plan)
+}
+
+pub(super) struct Importer<'a> {
+    pub columns: &'a mut Columns,
+    shared: Vec<Relation>,
+    /// The scopes of the queries around the subquery that is being imported, innermost last.
+    pub outer: Vec<(DFSchema, Vec<Col>)>,
+}
+
+/// An operator's input while its expressions are imported, which may add to it.
+pub(super) struct Scope<'a> {
+    pub tree: Tree,
+    pub schema: &'a DFSchema,
+    pub columns: Vec<Col>,
+    /// Values that the operator wants as columns, not yet added to `tree`.
+    pending: Vec<(Col, Expr)>,
+    pub subqueries: HashMap<Expr, Expr>,
+}
+
+impl<'a> Scope<'a> {
+    fn new(relation: Relation, schema: &'a DFSchema) -> Scope<'a> {
+        let Relation { tree, columns } = relation;
+        Scope { tree, schema, columns, pending: Vec::new(), subqueries: HashMap::new() }
+    }
+
+    fn finish(self) -> Tree {
+        Node::compute(self.tree, self.pending)
+    }
+}
+
+impl Importer<'_> {
+    pub fn relation(&mut self, plan: &LogicalPlan) -> Result<Relation> {
+        match plan {
+            LogicalPlan::TableScan(scan) => self.scan(plan, scan),
+            LogicalPlan::SubqueryAlias(alias) => self.relation(&alias.input),
+            LogicalPlan::Repartition(repartition) => self.relation(&repartition.input),
+            LogicalPlan::Projection(projection) => {
+                let mut scope = self.scope(&projection.input)?;
+                let columns = projection.expr.iter().map(|expr| self.column(expr, &mut scope));
+                Ok(Relation { columns: columns.collect::<Result<_>>()?, tree: scope.finish() })
+            }
+            LogicalPlan::Filter(filter) => {
+                let mut scope = self.scope(&filter.input)?;
+                self.filter(split_conjunction(&filter.predicate), &mut scope)?;
+                Ok(Relation { tree: scope.tree, columns: scope.columns })
+            }
+            LogicalPlan::Join(join) => self.join(join),
+            LogicalPlan::Aggregate(aggregate) => self.aggregate(aggregate),
+            LogicalPlan::Window(window) => self.window(window),
+            LogicalPlan::Sort(sort) => {
+                let mut scope = self.scope(&sort.input)?;
+                let order = self.order(&sort.expr, &mut scope)?;
+                let op = Op::Sort { order, fetch: sort.fetch, early: false };
+                Ok(Relation { columns: scope.columns.clone(), tree: Node::new(op, vec![scope.finish()]) })
+            }
+            LogicalPlan::Limit(limit) => self.limit(limit),
+            LogicalPlan::Union(union) => {
+                let columns = self.number(&union.schema);
+                let arms = union.inputs.iter().map(|arm| self.renamed(arm, &columns));
+                Ok(Relation { tree: Node::new(Op::Union, arms.collect::<Result<_>>()?), columns })
+            }
+            LogicalPlan::Unnest(unnest) => {
+                let (from, to) = (self.number(unnest.input.schema()), self.number(&unnest.schema));
+                let input = self.renamed(&unnest.input, &from)?;
+                let op = Op::Unnest { plan: unnest.clone(), from, to: to.clone() };
+                Ok(Relation { tree: Node::new(op, vec![input]), columns: to })
+            }
+            LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) | LogicalPlan::RecursiveQuery(_) => {
+                self.opaque(plan)
+            }
+            LogicalPlan::Extension(extension) => match extension.node.as_any().downcast_ref::<SharedRef>() {
+                Some(reference) => {
+                    let Relation { tree, columns: there } = self.shared[reference.index].clone();
+                    let columns = self.number(plan.schema());
+                    let pairs = columns.iter().copied().zip(there).collect();
+                    Ok(Relation { tree: Node::new(Op::Shared(pairs), vec![tree]), columns })
+                }
+                None => internal_err!("an unknown operator: {}", extension.node.name()),
+            },
+            LogicalPlan::Subquery(_) => not_impl_err!("this LATERAL subquery; write it as a join"),
+            other => not_impl_err!("{} in a query", other.display()),
+        }
+    }
+
+    fn scope<'p>(&mut self, input: &'p LogicalPlan) -> Result<Scope<'p>> {
+        Ok(Scope::new(self.relation(input)?, input.schema()))
+    }
+
+    fn number(&mut self, schema: &DFSchema) -> Vec<Col> {
+        schema.fields().iter().map(|field| self.columns.add(field.name(), field.data_type())).collect()
+    }
+
+    /// A tree whose output is exactly `names`.
+    fn renamed(&mut self, plan: &LogicalPlan, names: &[Col]) -> Result<Tree> {
+        let Relation { tree, columns } = self.relation(plan)?;
+        let value = |(name, column): (&Col, Col)| match self.columns.kind(*name) {
+            kind if kind == self.columns.kind(column) => (*name, column.expr()),
+            kind => (*name, logical::cast(column.expr(), kind.clone())),
+        };
+        let values = names.iter().zip(columns).map(value).collect();
+        Ok(Node::compute(tree, values).keep(&names.iter().copied().collect()))
+    }
+
+    /// The column that holds `expr`, which is computed if none does.
+    fn column(&mut self, expr: &Expr, scope: &mut Scope) -> Result<Col> {
+        let value = self.expr(expr, scope)?;
+        if let Some(column) = Col::of(&value).filter(|column| scope.tree.output.contains(column)) {
+            return Ok(column);
+        }
+        let earlier = scope.pending.iter().find(|(_, other)| *other == value && !value.is_volatile());
+        if let Some((column, _)) = earlier {
+            return Ok(*column);
+        }
+        let column = self.columns.add_for(&value)?;
+        scope.pending.push((column, value));
+        Ok(column)
+    }
+
+    fn order(&mut self, order: &[SortExpr], scope: &mut Scope) -> Result<Vec<SortKey>> {
+        let key = |sort: &SortExpr| {
+            let options = SortOptions { descending: !sort.asc, nulls_first: sort.nulls_first };
+            Ok(SortKey { column: self.column(&sort.expr, scope)?, options })
+        };
+        order.iter().map(key).collect()
+    }
+
+    fn scan(&mut self, plan: &LogicalPlan, scan: &logical::TableScan) -> Result<Relation> {
+        let Some(Source(state)) = scan.source.downcast_ref::<Source>() else { return self.opaque(plan) };
+        if !scan.filters.is_empty() {
+            return internal_err!("a filter was pushed into the scan of {}", scan.table_name);
+        }
+        let columns = self.number(&scan.projected_schema);
+        let positions = scan.projection.clone().unwrap_or_else(|| (0..columns.len()).collect());
+        let scan = Scan {
+            state: state.clone(),
+            columns: columns.iter().copied().zip(positions).collect(),
+            buckets: berth_plan::BucketSet::All,
+            ranges: Vec::new(),
+        };
+        Ok(Relation { tree: Node::new(Op::Scan(scan), vec![]), columns })
+    }
+
+    /// Conditions without subqueries go first, so that they stay next to the scan that they prune.
+    fn filter(&mut self, conditions: Vec<&Expr>, scope: &mut Scope) -> Result<()> {
+        let (late, early): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|c| Self::has_subquery(c));
+        for conditions in [early, late] {
+            let conditions = conditions.into_iter().map(|condition| self.expr(condition, scope));
+            let conditions = conditions.collect::<Result<_>>()?;
+            scope.tree = prune::filter(scope.tree.clone(), conditions, self.columns);
+        }
+        Ok(())
+    }
+
+    /// A null-aware anti join is taken as a plain one: `sql::membership` has added what it lacks.
+    fn join(&mut self, join: &logical::Join) -> Result<Relation> {
+        let (mut left, mut right) = (self.scope(&join.left)?, self.scope(&join.right)?);
+        let equality = match join.null_equality {
+            NullEquality::NullEqualsNothing => Operator::Eq,
+            NullEquality::NullEqualsNull => Operator::IsNotDistinctFrom,
+        };
+        let mut conditions = Vec::new();
+        for (a, b) in &join.on {
+            conditions.push(binary_expr(self.expr(a, &mut left)?, equality, self.expr(b, &mut right)?));
+        }
+        let both = [left.columns.clone(), right.columns.clone()].concat();
+        if let Some(filter) = &join.filter {
+            // The sides of a semi join may share names, which a checked schema refuses.
+            let fields = join.left.schema().iter().chain(join.right.schema().iter());
+            let fields = fields.map(|(table, field)| (table.cloned(), field.clone())).collect();
+            let schema = DFSchema::new_with_metadata(fields, HashMap::new())?;
+            // A subquery's value is joined to the left side, where the condition can then read it.
+            let mut scope = Scope::new(Relation { tree: left.tree, columns: both }, &schema);
+            for condition in split_conjunction(filter) {
+                conditions.push(self.expr(condition, &mut scope)?);
+            }
+            left.tree = scope.tree;
+        }
+        let mark = matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark)
+            .then(|| self.columns.add("matched", &arrow::datatypes::DataType::Boolean));
+        let join = Join::new(join.join_type, mark, conditions, &left.tree, &right.tree);
+        let columns = join.columns(&left.columns, &right.columns);
+        let op = Op::Join(join);
+        Ok(Relation { tree: Node::new(op, vec![left.tree, right.tree]), columns })
+    }
+
+    fn aggregate(&mut self, plan: &logical::Aggregate) -> Result<Relation> {
+        let mut scope = self.scope(&plan.input)?;
+        let exprs = grouping_set_to_exprlist(&plan.group_expr)?;
+        let mut aggregate = Aggregate { groups: vec![], sets: None, calls: vec![], phase: Phase::Whole };
+        let mut columns = Vec::new();
+        if let [Expr::GroupingSet(sets)] = plan.group_expr.as_slice() {
+            // A set may leave a column NULL, so above here it is not the input's column any more.
+            for expr in &exprs {
+                let value = self.expr(expr, &mut scope)?;
+                aggregate.groups.push(self.columns.add_for(&value)?);
+                scope.pending.push((aggregate.groups[aggregate.groups.len() - 1], value));
+            }
+            let id = self.columns.add("grouping", plan.schema.field(exprs.len()).data_type());
+            aggregate.sets = Some(GroupingSets { nulled: nulled(sets, &exprs), id });
+            columns = aggregate.keys();
+        } else {
+            for expr in exprs {
+                let column = self.column(expr, &mut scope)?;
+                columns.push(column);
+                if !aggregate.groups.contains(&column) {
+                    aggregate.groups.push(column);
+                }
+            }
+        }
+        for call in &plan.aggr_expr {
+            let call = self.expr(call, &mut scope)?;
+            let column = self.columns.add_for(&call)?;
+            columns.push(column);
+            aggregate.calls.push((column, call));
+        }
+        Ok(Relation { tree: Node::new(Op::Aggregate(aggregate), vec![scope.finish()]), columns })
+    }
+
+    fn window(&mut self, plan: &logical::Window) -> Result<Relation> {
+        let mut scope = self.scope(&plan.input)?;
+        let mut columns = scope.columns.clone();
+        let mut windows: Vec<Window> = Vec::new();
+        for expr in &plan.window_expr {
+            let Expr::WindowFunction(mut call) = expr.clone().unalias_nested().data else {
+                return internal_err!("{expr} is no window function");
+            };
+            let partition = std::mem::take(&mut call.params.partition_by);
+            let partition = partition.iter().map(|expr| self.column(expr, &mut scope));
+            let partition = partition.collect::<Result<Vec<_>>>()?;
+            let order = self.order(&std::mem::take(&mut call.params.order_by), &mut scope)?;
+            let mut call = self.expr(&Expr::WindowFunction(call), &mut scope)?;
+            if let Expr::WindowFunction(call) = &mut call {
+                call.params.partition_by = partition.iter().map(|column| column.expr()).collect();
+                let sort =
+                    |key: &SortKey| key.column.expr().sort(!key.options.descending, key.options.nulls_first);
+                call.params.order_by = order.iter().map(sort).collect();
+            }
+            let column = self.columns.add_for(&call)?;
+            columns.push(column);
+            match windows.iter_mut().find(|other| other.partition == partition && other.order == order) {
+                Some(window) => window.calls.push((column, call)),
+                None => windows.push(Window { partition, order, calls: vec![(column, call)] }),
+            }
+        }
+        let stack = |input, window| Node::new(Op::Window(window), vec![input]);
+        Ok(Relation { tree: windows.into_iter().fold(scope.finish(), stack), columns })
+    }
+
+    fn limit(&mut self, limit: &logical::Limit) -> Result<Relation> {
+        let (SkipType::Literal(skip), FetchType::Literal(fetch)) =
+            (limit.get_skip_type()?, limit.get_fetch_type()?)
+        else {
+            return not_impl_err!("a LIMIT or OFFSET that is not a constant");
+        };
+        let Relation { tree, columns } = self.relation(&limit.input)?;
+        Ok(Relation { tree: Node::new(Op::Limit { skip, fetch, early: false }, vec![tree]), columns })
+    }
+
+    /// Those parts of a recursive query that do not recurse become inputs, and run wherever they like.
+    fn opaque(&mut self, plan: &LogicalPlan) -> Result<Relation> {
+        let mut inputs = Vec::new();
+        let mut is_root = true;
+        let cut = plan.clone().transform_down_with_subqueries(|part| {
+            if std::mem::take(&mut is_root) || matches!(part, LogicalPlan::Subquery(_)) || recurses(&part)? {
+                return Ok(Transformed::no(part));
+            }
+            let names = self.number(part.schema());
+            let tree = self.renamed(&part, &names)?;
+            let leaf = InputNode::plan(inputs.len(), part.schema().clone(), Some(tree.rows() as usize));
+            inputs.push(tree);
+            Ok(Transformed::new(leaf, true, TreeNodeRecursion::Jump))
+        })?;
+        let columns = self.number(plan.schema());
+        let op = Op::Opaque { plan: cut.data, columns: columns.clone() };
+        Ok(Relation { tree: Node::new(op, inputs), columns })
+    }
+}
+
+/// Whether it reads the previous round of a recursive query.
+pub fn recurses(plan: &LogicalPlan) -> Result<bool> {
+    let found = plan.apply_with_subqueries(|part| match part {
+        LogicalPlan::TableScan(scan)
+            if source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>()) =>
+        {
+            Ok(TreeNodeRecursion::Stop)
+        }
+        _ => Ok(TreeNodeRecursion::Continue),
+    })?;
+    Ok(found == TreeNodeRecursion::Stop)
+}
+
+fn nulled(sets: &GroupingSet, all: &[&Expr]) -> Vec<Vec<bool>> {
+    let without = |set: Vec<&Expr>| all.iter().map(|expr| !set.contains(expr)).collect();
+    match sets {
+        GroupingSet::GroupingSets(sets) => sets.iter().map(|set| without(set.iter().collect())).collect(),
+        GroupingSet::Rollup(exprs) => {
+            (0..=exprs.len()).map(|kept| without(exprs[..kept].iter().collect())).collect()
+        }
+        GroupingSet::Cube(exprs) => {
+            let chosen = |bits: u64| exprs.iter().enumerate().filter(move |(at, _)| bits >> at & 1 == 1);
+            (0..1 << exprs.len()).map(|bits| without(chosen(bits).map(|(_, expr)| expr).collect())).collect()
+        }
+    }
+}

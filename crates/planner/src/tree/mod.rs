@@ -1,0 +1,335 @@
+//! The tree of operators that is cut into fragments.
+//!
+//! It holds DataFusion's expressions, but none of its names: there are no aliases and no projections,
+//! only columns that an operator adds and the list of those that it passes on.
+
+mod columns;
+mod import;
+mod subquery;
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use arrow::compute::SortOptions;
+use berth_plan::{BucketSet, ColumnRange, TableState};
+use datafusion::common::JoinType;
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Unnest};
+
+pub use columns::{Col, ColSet, Columns, substitute};
+pub use import::{Relation, import, recurses};
+
+use crate::JoinStrategy;
+use crate::distribute::{Route, Spread};
+use crate::estimate::Estimate;
+
+pub type Tree = Rc<Node>;
+
+#[derive(Debug, Clone)]
+pub struct Node {
+    pub op: Op,
+    pub inputs: Vec<Tree>,
+    pub output: Vec<Col>,
+    pub estimate: Estimate,
+}
+
+#[derive(Debug, Clone)]
+pub enum Op {
+    Scan(Scan),
+    /// Keeps the rows for which all are true.
+    Filter(Vec<Expr>),
+    /// Adds columns.
+    Compute(Vec<(Col, Expr)>),
+    Join(Join),
+    Aggregate(Aggregate),
+    Window(Window),
+    /// If `early`, it only spares a later operator some rows, and may see any part of its input.
+    Sort {
+        order: Vec<SortKey>,
+        fetch: Option<usize>,
+        early: bool,
+    },
+    Limit {
+        skip: usize,
+        fetch: Option<usize>,
+        early: bool,
+    },
+    /// Its arms all have the same columns.
+    Union,
+    /// `plan` says what to do with `from`, by position.
+    Unnest {
+        plan: Unnest,
+        from: Vec<Col>,
+        to: Vec<Col>,
+    },
+    /// VALUES, a table function or a recursive query, which DataFusion plans whole. Its `InputNode`s
+    /// name this node's inputs.
+    Opaque {
+        plan: LogicalPlan,
+        columns: Vec<Col>,
+    },
+    /// One use of a tree that must be evaluated once for all its uses. Each pair is (here, there).
+    Shared(Vec<(Col, Col)>),
+    /// Its input is another fragment.
+    Exchange {
+        from: Spread,
+        route: Route,
+    },
+}
+
+#[derive(Debug, Clone)]
+pub struct Scan {
+    pub state: Arc<TableState>,
+    /// With their positions in the table.
+    pub columns: Vec<(Col, usize)>,
+    pub buckets: BucketSet,
+    pub ranges: Vec<ColumnRange>,
+}
+
+/// Once it is placed, its left input is the one that is held in memory.
+#[derive(Debug, Clone)]
+pub struct Join {
+    pub kind: JoinType,
+    /// The column that a mark join adds.
+    pub mark: Option<Col>,
+    /// Left and right. They are plain columns once the join is placed.
+    pub keys: Vec<(Expr, Expr)>,
+    pub nulls_match: bool,
+    pub conditions: Vec<Expr>,
+    pub strategy: Option<JoinStrategy>,
+}
+
+#[derive(Debug, Clone)]
+pub struct Aggregate {
+    pub groups: Vec<Col>,
+    pub sets: Option<GroupingSets>,
+    pub calls: Vec<(Col, Expr)>,
+    pub phase: Phase,
+}
+
+#[derive(Debug, Clone)]
+pub struct GroupingSets {
+    /// For each set, which of the group columns it leaves NULL.
+    pub nulled: Vec<Vec<bool>>,
+    pub id: Col,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Phase {
+    Whole,
+    /// Its rows are the groups and then the calls' states, which have no `Col`: only a `Final` reads them.
+    Partial,
+    Final,
+}
+
+#[derive(Debug, Clone)]
+pub struct Window {
+    pub partition: Vec<Col>,
+    pub order: Vec<SortKey>,
+    pub calls: Vec<(Col, Expr)>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct SortKey {
+    pub column: Col,
+    pub options: SortOptions,
+}
+
+impl Node {
+    /// A node that passes on every column that it has.
+    pub fn new(op: Op, inputs: Vec<Tree>) -> Tree {
+        let estimate = Estimate::of(&op, &inputs);
+        Rc::new(Node { output: op.columns(&inputs), op, inputs, estimate })
+    }
+
+    pub fn compute(input: Tree, values: Vec<(Col, Expr)>) -> Tree {
+        if values.is_empty() { input } else { Node::new(Op::Compute(values), vec![input]) }
+    }
+
+    /// Passes on only those columns that are `needed`.
+    pub fn keep(mut self: Tree, needed: &ColSet) -> Tree {
+        if !self.output.iter().all(|column| needed.contains(column)) {
+            Rc::make_mut(&mut self).output.retain(|column| needed.contains(column));
+        }
+        self
+    }
+
+    pub fn has(&self, columns: &ColSet) -> bool {
+        columns.iter().all(|column| self.output.contains(column))
+    }
+
+    /// Whether its rows end in aggregates' states, which `output` does not list.
+    pub fn has_states(&self) -> bool {
+        match &self.op {
+            Op::Aggregate(aggregate) => aggregate.phase == Phase::Partial && !aggregate.calls.is_empty(),
+            Op::Union => self.inputs[0].has_states(),
+            _ => false,
+        }
+    }
+
+    pub fn rows(&self) -> f64 {
+        self.estimate.rows
+    }
+
+    pub fn row_bytes(&self) -> f64 {
+        self.output.iter().map(|column| self.estimate.column(*column).bytes).sum()
+    }
+
+    /// Whether two runs over the same rows, in whatever order, give the same rows.
+    pub fn is_repeatable(&self, columns: &Columns) -> bool {
+        matches!(self.op, Op::Exchange { .. })
+            || self.op.is_repeatable(columns) && self.inputs.iter().all(|input| input.is_repeatable(columns))
+    }
+}
+
+impl Op {
+    /// All that it can give, in order.
+    pub fn columns(&self, inputs: &[Tree]) -> Vec<Col> {
+        let first = || inputs[0].output.iter().copied();
+        let named = |calls: &[(Col, Expr)]| calls.iter().map(|(column, _)| *column).collect::<Vec<_>>();
+        match self {
+            Op::Scan(scan) => scan.columns.iter().map(|(column, _)| *column).collect(),
+            Op::Filter(_) | Op::Sort { .. } | Op::Limit { .. } | Op::Union | Op::Exchange { .. } => {
+                first().collect()
+            }
+            Op::Compute(calls) | Op::Window(Window { calls, .. }) => first().chain(named(calls)).collect(),
+            Op::Join(join) => join.columns(&inputs[0].output, &inputs[1].output),
+            Op::Aggregate(aggregate) if aggregate.phase == Phase::Partial => aggregate.keys(),
+            Op::Aggregate(aggregate) => [aggregate.keys(), named(&aggregate.calls)].concat(),
+            Op::Shared(pairs) => pairs.iter().map(|(here, _)| *here).collect(),
+            Op::Unnest { to: columns, .. } | Op::Opaque { columns, .. } => columns.clone(),
+        }
+    }
+
+    pub fn is_repeatable(&self, columns: &Columns) -> bool {
+        match self {
+            Op::Filter(conditions) => !conditions.iter().any(Expr::is_volatile),
+            Op::Compute(values) => !values.iter().any(|(_, value)| value.is_volatile()),
+            Op::Join(join) => !join.conditions.iter().any(Expr::is_volatile),
+            Op::Aggregate(aggregate) => aggregate
+                .calls
+                .iter()
+                .all(|(column, call)| ignores_order(call, columns.kind(*column).is_floating())),
+            Op::Window(_) | Op::Limit { .. } | Op::Sort { fetch: Some(_), .. } => false,
+            Op::Opaque { plan, .. } => is_literal(plan),
+            _ => true,
+        }
+    }
+}
+
+pub fn is_literal(plan: &LogicalPlan) -> bool {
+    matches!(plan, LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_))
+}
+
+/// Whether an aggregate call gives exactly the same value whatever the order of its rows.
+pub fn ignores_order(call: &Expr, gives_float: bool) -> bool {
+    let Expr::AggregateFunction(function) = call else { return false };
+    !call.is_volatile()
+        && match function.func.name() {
+            "count" | "min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" => true,
+            "sum" | "avg" => !gives_float,
+            _ => false,
+        }
+}
+
+impl Join {
+    /// Sorts `conditions` into the equalities that a hash join can use, and the rest.
+    pub fn new(kind: JoinType, mark: Option<Col>, conditions: Vec<Expr>, left: &Node, right: &Node) -> Join {
+        let as_key = |condition: &Expr, equality: Operator| {
+            let Expr::BinaryExpr(BinaryExpr { left: a, op, right: b }) = condition else { return None };
+            if *op != equality || condition.is_volatile() {
+                return None;
+            }
+            let is_over = |expr: &Expr, side: &Node| {
+                let used = Col::used_by([expr]);
+                !used.is_empty() && side.has(&used)
+            };
+            let oriented = [(a, b), (b, a)].into_iter().find(|(a, b)| is_over(a, left) && is_over(b, right));
+            oriented.map(|(a, b)| (a.as_ref().clone(), b.as_ref().clone()))
+        };
+        let nulls_match = !conditions.iter().any(|condition| as_key(condition, Operator::Eq).is_some());
+        let equality = if nulls_match { Operator::IsNotDistinctFrom } else { Operator::Eq };
+        let mut join = Join { kind, mark, keys: vec![], nulls_match, conditions: vec![], strategy: None };
+        for condition in conditions {
+            match as_key(&condition, equality) {
+                Some(key) => join.keys.push(key),
+                None => join.conditions.push(condition),
+            }
+        }
+        join
+    }
+
+    /// The keys as conditions again, and then the rest.
+    pub fn all_conditions(&self) -> Vec<Expr> {
+        let op = if self.nulls_match { Operator::IsNotDistinctFrom } else { Operator::Eq };
+        let equal = |(a, b): &(Expr, Expr)| {
+            Expr::BinaryExpr(BinaryExpr::new(Box::new(a.clone()), op, Box::new(b.clone())))
+        };
+        self.keys.iter().map(equal).chain(self.conditions.iter().cloned()).collect()
+    }
+
+    pub fn swapped(&self) -> Join {
+        let keys = self.keys.iter().map(|(left, right)| (right.clone(), left.clone())).collect();
+        Join { kind: self.kind.swap(), keys, ..self.clone() }
+    }
+
+    /// What it gives from inputs with these columns.
+    pub fn columns(&self, left: &[Col], right: &[Col]) -> Vec<Col> {
+        match self.kind {
+            JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => {
+                [left, self.mark.as_slice()].concat()
+            }
+            JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => {
+                [right, self.mark.as_slice()].concat()
+            }
+            _ => [left, right].concat(),
+        }
+    }
+
+    pub fn uses(&self) -> ColSet {
+        Col::used_by(self.keys.iter().flat_map(|(left, right)| [left, right]).chain(&self.conditions))
+    }
+
+    pub fn key_columns(&self) -> Vec<(Col, Col)> {
+        self.keys.iter().filter_map(|(left, right)| Col::of(left).zip(Col::of(right))).collect()
+    }
+}
+
+/// What a join does with the rows of one of its inputs.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Side {
+    /// The fate of each row depends on all of the other side, so no two runs may both see the row.
+    pub preserved: bool,
+    pub keeps_unmatched: bool,
+    pub null_extended: bool,
+}
+
+impl Side {
+    /// Left and right.
+    pub fn of(kind: JoinType) -> [Side; 2] {
+        let side =
+            |preserved, keeps_unmatched, null_extended| Side { preserved, keeps_unmatched, null_extended };
+        let plain = side(false, false, false);
+        match kind {
+            JoinType::Inner => [plain, plain],
+            JoinType::Left => [side(true, true, false), side(false, false, true)],
+            JoinType::Full => [side(true, true, true); 2],
+            JoinType::LeftSemi => [side(true, false, false), plain],
+            JoinType::LeftAnti | JoinType::LeftMark => [side(true, true, false), plain],
+            JoinType::Right | JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => {
+                let [left, right] = Side::of(kind.swap());
+                [right, left]
+            }
+        }
+    }
+}
+
+impl Aggregate {
+    pub fn new(groups: Vec<Col>, calls: Vec<(Col, Expr)>) -> Aggregate {
+        Aggregate { groups, sets: None, calls, phase: Phase::Whole }
+    }
+
+    /// The columns that tell its output rows apart.
+    pub fn keys(&self) -> Vec<Col> {
+        self.groups.iter().copied().chain(self.sets.as_ref().map(|sets| sets.id)).collect()
+    }
+}
