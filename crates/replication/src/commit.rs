@@ -1,5 +1,6 @@
 //! Answers a coordinator's commits: write, make readable, sync, and only then acknowledge.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
@@ -7,20 +8,21 @@ use berth_plan::{Code, CommitId, Error, Head, ReplicaKey, Result};
 use berth_protocol::data::{CatchUp, Link, Linked, Stage};
 use berth_storage::{Arrival, SegmentId, Store};
 use berth_transport::Router;
-use tokio::sync::{Mutex, oneshot};
+use tokio::sync::{Mutex, Semaphore, oneshot};
 
 use crate::Replicas;
-use crate::pull::Urgency;
 
-const QUEUED_WRITES_MAX: usize = 1024;
+const QUEUED_WRITES_MAX: usize = 4096;
+const QUEUED_BYTES_MAX: u32 = 512 << 20;
 /// How long a link waits for its missing parent. The other replicas have usually made a majority by then.
 const PARENT_WAIT: Duration = Duration::from_secs(1);
-/// The fetching goes on afterwards, and the caller asks again.
+/// What was fetched by then is kept, and the caller asks again.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(2);
 
 /// Applies writes in the order of their arrival, so that a link never overtakes its segments or its parent.
 pub(crate) struct Scribe {
     queue: mpsc::SyncSender<Box<dyn FnOnce() + Send>>,
+    room: Arc<Semaphore>,
     /// Those who wait for a sync wait here, without a thread each.
     syncing: Mutex<()>,
 }
@@ -30,7 +32,11 @@ impl Scribe {
         let (queue, jobs) = mpsc::sync_channel::<Box<dyn FnOnce() + Send>>(QUEUED_WRITES_MAX);
         let thread = std::thread::Builder::new().name("scribe".into());
         thread.spawn(move || jobs.into_iter().for_each(|job| job())).map_err(Error::internal)?;
-        Ok(Scribe { queue, syncing: Mutex::default() })
+        Ok(Scribe {
+            queue,
+            room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX as usize)),
+            syncing: Mutex::default(),
+        })
     }
 }
 
@@ -39,7 +45,7 @@ impl Replicas {
         let this = self.clone();
         router.on(move |stage: Stage| {
             let checked = this.check_cluster(stage.cluster);
-            let written = checked.map(|()| this.write(|store| store.stage(arrivals(stage))));
+            let written = checked.map(|()| this.write(size(&stage), |store| store.stage(arrivals(stage))));
             let this = this.clone();
             async move {
                 written?.await?;
@@ -51,8 +57,9 @@ impl Replicas {
             let links: Vec<_> = links.iter().map(|link| (link.key, link.parent, link.segments)).collect();
             let (commit, to_make) = (stage.commit, links.clone());
             let checked = this.check_cluster(stage.cluster);
-            let written =
-                checked.map(|()| this.write(move |store| store.link(commit, arrivals(stage), &to_make)));
+            let written = checked.map(|()| {
+                this.write(size(&stage), move |store| store.link(commit, arrivals(stage), &to_make))
+            });
             let this = this.clone();
             async move {
                 let refused = this.link_after_parents(commit, links, written?.await?).await?;
@@ -65,7 +72,11 @@ impl Replicas {
     }
 
     /// Queues `work` at once, whether or not the future is polled.
-    pub(crate) fn write<T, W>(self: &Arc<Self>, work: W) -> impl Future<Output = Result<T>> + use<T, W>
+    pub(crate) fn write<T, W>(
+        self: &Arc<Self>,
+        bytes: usize,
+        work: W,
+    ) -> impl Future<Output = Result<T>> + use<T, W>
     where
         T: Send + 'static,
         W: FnOnce(&Store) -> Result<T> + Send + 'static,
@@ -73,11 +84,19 @@ impl Replicas {
         let (reply, outcome) = oneshot::channel();
         let this = self.clone();
         let job = move || {
-            let _ = reply.send(work(&this.store));
+            let outcome = catch_unwind(AssertUnwindSafe(|| work(&this.store)));
+            let _ = reply.send(outcome.unwrap_or_else(|_| Err(Error::internal("a write panicked"))));
             this.pulls.progress.notify_waiters();
         };
-        // A job that is not queued is dropped, and its reply with it.
-        let _ = self.scribe.queue.try_send(Box::new(job));
+        // A job that finds no room is dropped, and its reply with it.
+        if let Ok(room) =
+            self.scribe.room.clone().try_acquire_many_owned(bytes.min(QUEUED_BYTES_MAX as usize) as u32)
+        {
+            let _ = self.scribe.queue.try_send(Box::new(move || {
+                job();
+                drop(room);
+            }));
+        }
         async {
             outcome
                 .await
@@ -103,8 +122,8 @@ impl Replicas {
         refused.sort_unstable();
         links.retain(|(key, ..)| refused.binary_search(key).is_ok());
         let parents = links.iter().map(|&(key, parent, _)| (key, parent)).collect();
-        let _ = tokio::time::timeout(PARENT_WAIT, self.obtain(None, parents, Urgency::Awaited)).await;
-        self.write(move |store| store.link(commit, Vec::new(), &links)).await
+        let _ = tokio::time::timeout(PARENT_WAIT, self.obtain(None, parents)).await;
+        self.write(0, move |store| store.link(commit, Vec::new(), &links)).await
     }
 
     async fn catch_up(self: Arc<Self>, CatchUp { cluster, heads }: CatchUp) -> Result<Vec<ReplicaKey>> {
@@ -112,13 +131,16 @@ impl Replicas {
         if heads.is_empty() {
             return Ok(Vec::new());
         }
-        let _ =
-            tokio::time::timeout(CATCH_UP_WAIT, self.obtain(None, heads.clone(), Urgency::Background)).await;
+        let _ = tokio::time::timeout(CATCH_UP_WAIT, self.obtain_in_background(&heads)).await;
         // Before the sync, which then covers all that was found.
         let lacking = self.store.lacking(heads);
         self.sync().await?;
         Ok(lacking.into_iter().map(|(key, _)| key).collect())
     }
+}
+
+fn size(stage: &Stage) -> usize {
+    stage.segments.iter().map(|segment| segment.bytes.len()).sum()
 }
 
 fn arrivals(Stage { commit, segments, .. }: Stage) -> Vec<Arrival> {

@@ -27,7 +27,7 @@ use crate::assignment::Current;
 use crate::commit::Scribe;
 use crate::identity::Identity;
 use crate::metrics::Counters;
-use crate::pull::{Pulls, Urgency};
+use crate::pull::{KEYS_PER_PULL, Pulls};
 
 /// How long a query waits for heads that are being fetched.
 const READ_WAIT: Duration = Duration::from_secs(10);
@@ -109,10 +109,14 @@ impl Replicas {
             Err(missing) => missing,
         };
         let key = |bucket| ReplicaKey { table, bucket };
-        let is_lagging = missing.iter().any(|&bucket| self.lagging.lock().contains(&key(bucket)));
-        let wait = if is_lagging { READ_WAIT_LAGGING } else { READ_WAIT };
-        let wants = heads.iter().map(|&(bucket, head)| (key(bucket), head)).collect();
-        let _ = tokio::time::timeout(wait, self.obtain(Some(coordinator), wants, Urgency::Awaited)).await;
+        let is_lagging = self.current.borrow().is_none()
+            || missing.iter().any(|&bucket| self.lagging.lock().contains(&key(bucket)));
+        // The bulk of a repair is left to the background, where its rate is bounded.
+        if !is_lagging || missing.len() <= KEYS_PER_PULL {
+            let wait = if is_lagging { READ_WAIT_LAGGING } else { READ_WAIT };
+            let wants = heads.iter().map(|&(bucket, head)| (key(bucket), head)).collect();
+            let _ = tokio::time::timeout(wait, self.obtain(Some(coordinator), wants)).await;
+        }
         self.store.read(table, heads).inspect_err(|_| {
             self.counters.refused_reads.fetch_add(1, Relaxed);
         })

@@ -13,6 +13,7 @@ use berth_transport::{Call, Lane, Router};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
+use rand::seq::SliceRandom;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
@@ -22,7 +23,7 @@ use crate::Replicas;
 /// A page holds this much, and one more segment.
 const PAGE_BYTES: usize = 4 << 20;
 const SEGMENTS_PER_PAGE_MAX: usize = 4096;
-const KEYS_PER_PULL: usize = 256;
+pub(crate) const KEYS_PER_PULL: usize = 256;
 /// A peer may compact, or find its own copy damaged, between describing a head and sending it.
 const ROUNDS: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -59,7 +60,7 @@ impl Call for Fetch {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Urgency {
+enum Urgency {
     /// By a query or a commit.
     Awaited,
     /// One pull at a time, at a bounded rate.
@@ -125,9 +126,28 @@ impl Replicas {
         .await
     }
 
+    /// Claims only what it is fetching right now, so that a query or a commit can get a replica ahead of its turn.
+    pub(crate) async fn obtain_in_background(self: &Arc<Self>, heads: &[(ReplicaKey, Head)]) {
+        let mut chunks: Vec<_> = heads.chunks(KEYS_PER_PULL).collect();
+        // A caller that gives up and starts over must not meet the same stubborn replicas first each time.
+        chunks.shuffle(&mut rand::rng());
+        for heads in chunks {
+            self.pull(None, heads.to_vec(), Urgency::Background).await;
+        }
+    }
+
+    /// For a query or a commit that waits. Without a `coordinator` it asks the one that it checks in with.
+    pub(crate) async fn obtain(
+        self: &Arc<Self>,
+        coordinator: Option<SocketAddr>,
+        heads: Vec<(ReplicaKey, Head)>,
+    ) {
+        self.pull(coordinator, heads, Urgency::Awaited).await
+    }
+
     /// Returns once each head is here, by whatever way, or a pull of this call's own has failed to get it.
     /// What arrives is readable, but not yet synced.
-    pub(crate) async fn obtain(
+    async fn pull(
         self: &Arc<Self>,
         coordinator: Option<SocketAddr>,
         mut heads: Vec<(ReplicaKey, Head)>,
@@ -255,7 +275,7 @@ impl Pull {
 
     async fn adopt(&self, segments: Vec<Arrival>, links: Vec<(ReplicaKey, Link)>) -> Result<()> {
         let bytes: usize = segments.iter().map(|segment| segment.bytes.len()).sum();
-        self.replicas.write(|store| store.adopt(segments, links)).await?;
+        self.replicas.write(bytes, |store| store.adopt(segments, links)).await?;
         self.replicas.counters.pulled_bytes.fetch_add(bytes as u64, Relaxed);
         if self.urgency == Urgency::Background {
             tokio::time::sleep(Duration::from_secs_f64(bytes as f64 / BACKGROUND_BYTES_PER_SECOND)).await;

@@ -8,7 +8,6 @@ use berth_plan::{Head, ReplicaKey, Result};
 
 use crate::Replicas;
 use crate::assignment::Current;
-use crate::pull::Urgency;
 
 /// A head that an assignment names may still be on its way here, since a majority is enough to commit.
 const IN_FLIGHT_GRACE: Duration = Duration::from_millis(200);
@@ -36,6 +35,7 @@ impl Replicas {
     async fn repair(self: &Arc<Self>, current: Current) -> Result<bool> {
         let mut lacking = self.on_disk(move |store| store.lacking(current.heads())).await?;
         if !lacking.is_empty() {
+            self.set_lagging(&lacking);
             tokio::time::sleep(IN_FLIGHT_GRACE).await;
             lacking = self.store.lacking(lacking);
         }
@@ -44,7 +44,7 @@ impl Replicas {
             return Ok(true);
         }
         let before = lacking.len();
-        let _ = tokio::time::timeout(PASS_MAX, self.obtain(None, lacking.clone(), Urgency::Background)).await;
+        let _ = tokio::time::timeout(PASS_MAX, self.obtain_in_background(&lacking)).await;
         lacking = self.store.lacking(lacking);
         self.set_lagging(&lacking);
         let repaired = before - lacking.len();
