@@ -102,7 +102,7 @@ impl Worker {
 
         let mut registry = berth_telemetry::registry();
         metrics.register(&mut registry);
-        replicas.register_metrics(registry.sub_registry_with_prefix("berth"));
+        replicas.register_metrics(&mut registry);
         let (listed, used, meter) = (listing.clone(), memory.clone(), cpu.clone());
         gauge(&mut registry, "berth_instances_and_buffers", "What queries hold here", move || {
             listed.len() as f64
