@@ -19,6 +19,8 @@ use std::sync::Arc;
 
 use berth_coordinator::Coordinator;
 use berth_plan::{Code, Result};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
 
 pub use tls::Tls;
 pub use users::{Role, User};
@@ -44,6 +46,8 @@ pub struct Frontend {
     security: postgres::Security,
     cancellers: postgres::Cancellers,
     local: local::Local,
+    draining: CancellationToken,
+    connections: TaskTracker,
 }
 
 impl Frontend {
@@ -56,8 +60,18 @@ impl Frontend {
             local: local::Local::new(coordinator.clone(), users.all().cloned().collect()),
             security: postgres::Security::new(config.tls.as_ref())?,
             cancellers: postgres::Cancellers::new(config.most_connections),
+            draining: CancellationToken::new(),
+            connections: TaskTracker::new(),
             coordinator,
             users,
         }))
+    }
+
+    /// Takes no more clients, and sends each of those that it has away once it is between transactions.
+    /// Returns when all have left and no query runs.
+    pub async fn drain(&self) {
+        self.draining.cancel();
+        self.connections.close();
+        tokio::join!(self.coordinator.drain(), self.connections.wait());
     }
 }

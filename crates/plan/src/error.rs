@@ -51,6 +51,8 @@ pub enum Code {
     Cancelled,
     Unavailable,
     Conflict,
+    /// This coordinator is stopping, and has not begun the statement.
+    Stopping,
     /// The only error after which a commit may have happened.
     OutcomeUnknown,
     /// Our own bug.
@@ -93,6 +95,7 @@ impl Code {
             Code::OutOfMemory => "53200",
             Code::Cancelled => "57014",
             Code::Unavailable => "58000",
+            Code::Stopping => "57P01",
             Code::Conflict => "40001",
             Code::OutcomeUnknown => "40003",
             Code::Internal => "XX000",

@@ -80,13 +80,13 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
         keeper: args.limits.keeper(),
     };
     let coordinator = Coordinator::start(config, open_catalog(&args).await?, server, network).await?;
-    let frontend = Frontend::new(coordinator.clone(), frontend_config)?;
+    let frontend = Frontend::new(coordinator, frontend_config)?;
     let signals = StopSignals::catch()?;
     tracing::info!(postgres = %postgres.local_addr()?, http = %http.local_addr()?, "serving");
     tokio::spawn(frontend.clone().serve_postgres(postgres));
     tokio::select! {
         ended = axum::serve(http, frontend.http()) => Ok(ended?),
-        () = signals.until_stopped(coordinator.drain(), args.drain_timeout) => Ok(()),
+        () = signals.until_stopped(frontend.drain(), args.drain_timeout) => Ok(()),
     }
 }
 

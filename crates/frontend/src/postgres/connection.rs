@@ -8,6 +8,7 @@ use pgwire::messages::PgWireFrontendMessage as Received;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use super::cancel::Registration;
 use super::extended::Portals;
@@ -33,6 +34,8 @@ pub struct Connection {
     pub unconfirmed: Option<String>,
     /// After an error in the extended protocol, messages are dropped until Sync.
     skipping: bool,
+    /// Nothing has come since the client was told that it is in no transaction.
+    at_rest: bool,
     /// The values of the reported settings, as the client knows them.
     reported: Vec<String>,
 }
@@ -54,14 +57,15 @@ impl Connection {
             portals,
             unconfirmed: None,
             skipping: false,
+            at_rest: false,
             reported: Vec::new(),
         }
     }
 
-    pub async fn serve(mut self) {
+    pub async fn serve(mut self, draining: CancellationToken) {
         let mut result = self.ready().await;
         while !self.wire.broken {
-            result = match self.receive().await {
+            result = match self.receive(&draining).await {
                 Ok(Received::Terminate(_)) => return,
                 // Boxed, so that an idle connection does not hold a running statement's memory.
                 Ok(message) => Box::pin(self.handle(message)).await,
@@ -76,8 +80,12 @@ impl Connection {
         }
     }
 
-    async fn receive(&mut self) -> Result<Received> {
-        if self.session.holds_resources() || self.portals.any_running() {
+    async fn receive(&mut self, draining: &CancellationToken) -> Result<Received> {
+        if std::mem::take(&mut self.at_rest) {
+            draining.run_until_cancelled(self.wire.receive()).await.unwrap_or_else(|| {
+                Err(self.wire.fatal(Code::Stopping, "this coordinator is stopping: connect to another"))
+            })
+        } else if self.session.holds_resources() || self.portals.any_running() {
             self.receive_in_time().await
         } else {
             self.wire.receive().await
@@ -229,6 +237,7 @@ impl Connection {
 
     async fn ready(&mut self) -> Result<()> {
         self.skipping = false;
+        self.at_rest = self.session.block() == Block::Implicit && !self.session.holds_resources();
         for (index, (name, value)) in self.session.settings.reported().enumerate() {
             match self.reported.get_mut(index) {
                 Some(known) if known == value => continue,

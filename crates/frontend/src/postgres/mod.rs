@@ -22,16 +22,16 @@ pub use startup::Security;
 
 impl Frontend {
     pub async fn serve_postgres(self: Arc<Self>, listener: TcpListener) {
-        loop {
-            let socket = accept(&listener).await;
-            tokio::spawn(self.clone().converse(socket));
+        while let Some(socket) = self.draining.run_until_cancelled(accept(&listener)).await {
+            self.connections.spawn(self.clone().converse(socket));
         }
     }
 
     async fn converse(self: Arc<Self>, socket: TcpStream) {
         let on_this_machine = socket.peer_addr().is_ok_and(|peer| peer.ip().to_canonical().is_loopback());
+        let draining = self.draining.child_token();
         if let Some(connection) = Box::pin(startup::greet(self, Box::new(socket), on_this_machine)).await {
-            connection.serve().await;
+            connection.serve(draining).await;
         }
     }
 }
