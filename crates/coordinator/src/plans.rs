@@ -78,7 +78,7 @@ impl Planned {
             Source::Sql { text, parameters } => {
                 berth_planner::plan(text, parameters, &snapshot.tables, options).await?
             }
-            Source::Plan(_) => return Err(berth_plan::Code::Unsupported.error("submitted plans")),
+            Source::Plan(json) => berth_planner::submitted::plan(json, &snapshot.tables).await?,
         };
         let graph = plan.graph;
         graph.check()?;

@@ -7,6 +7,7 @@ mod options;
 mod prune;
 mod split;
 mod sql;
+pub mod submitted;
 mod tree;
 
 use std::collections::BTreeMap;
@@ -45,9 +46,10 @@ pub struct Description {
 /// Plans a query or an INSERT.
 pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, options: &Options) -> Result<Plan> {
     sql::with_statement(sql, |statement| {
-        let bound = sql::bind(statement, parameters, tables).map_err(error)?;
+        let bound = sql::bind(statement, parameters, sql::Provider::new(tables)).map_err(error)?;
         let mut columns = Columns::default();
-        let Relation { tree, columns: result } = tree::import(&bound, &mut columns).map_err(error)?;
+        let Relation { tree, columns: result } =
+            tree::import(&bound, &mut columns, &|_, _| None).map_err(error)?;
         let root = distribute::distribute(&tree, &result, &mut columns, options);
         let names = bound.plan.schema().fields().iter().map(|field| field.name().clone());
         let graph = fragment::graph(&root, &result.into_iter().zip(names).collect::<Vec<_>>(), &columns)?;

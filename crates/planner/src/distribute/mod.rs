@@ -38,15 +38,25 @@ pub struct Placed {
 /// The tree with its exchanges, ending in one run that gives `result`.
 pub fn distribute(tree: &Tree, result: &[Col], columns: &mut Columns, options: &Options) -> Placed {
     let costs = Costs { workers: options.workers.max(1) as f64 };
-    let mut distributor = Distributor { columns, options, costs, shared: HashMap::new() };
+    let mut distributor = Distributor { columns, options, costs, in_place: false, shared: HashMap::new() };
     let placed = distributor.place(tree, &result.iter().copied().collect(), &[]);
     distributor.gather(placed)
+}
+
+/// The tree for one run that is given all its inputs, which needs no more exchanges than it has.
+pub fn in_place(tree: &Tree, result: &[Col], columns: &mut Columns) -> Tree {
+    let options = &Options { join_filters: Some(false), ..Options::default() };
+    let costs = Costs { workers: 1.0 };
+    let mut distributor = Distributor { columns, options, costs, in_place: true, shared: HashMap::new() };
+    distributor.place(tree, &result.iter().copied().collect(), &[]).tree
 }
 
 struct Distributor<'a> {
     columns: &'a mut Columns,
     options: &'a Options,
     costs: Costs,
+    /// Tables are taken to be wholly in the one run, whatever their layout.
+    in_place: bool,
     shared: HashMap<*const Node, Placed>,
 }
 
@@ -152,7 +162,7 @@ impl Distributor<'_> {
                 let shared = self.shared(&tree.inputs[0], pairs.iter().map(|(_, there)| *there).collect());
                 self.compute(shared, &copies).keep(&pairs.iter().map(|(here, _)| *here).collect())
             }
-            Op::Exchange { .. } => unreachable!("a tree is distributed once"),
+            Op::Exchange { .. } => Placed { tree: tree.clone(), spread: Spread::Single(None) },
         };
         placed.keep(needed)
     }

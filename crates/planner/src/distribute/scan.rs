@@ -15,6 +15,9 @@ impl Distributor<'_> {
     pub(super) fn scan(&mut self, scan: &Scan, needed: &ColSet) -> Placed {
         let mut scan = scan.clone();
         scan.columns.retain(|(column, _)| needed.contains(column));
+        if self.in_place {
+            return Placed { tree: Node::new(Op::Scan(scan), vec![]), spread: Spread::Single(None) };
+        }
         let table = scan.state.table.clone();
         let Layout::Bucketed { key, buckets } = &table.layout else {
             return Placed { tree: Node::new(Op::Scan(scan), vec![]), spread: Spread::Everywhere };

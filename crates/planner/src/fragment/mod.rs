@@ -20,15 +20,53 @@ use self::lower::Lowering;
 use crate::distribute::{Placed, Route, Space, Spread};
 use crate::prune::intersect;
 use crate::split;
-use crate::tree::{Col, Columns, Node, Op, Tree};
+use crate::tree::{Col, Columns, Node, Op, Scan, Tree};
 
-const MOST_FRAGMENTS: usize = 1000;
+pub const MOST_FRAGMENTS: usize = 1000;
 
 /// `result` is the answer's columns, with their names.
 pub fn graph(root: &Placed, result: &[(Col, String)], columns: &Columns) -> Result<Graph> {
     let mut cutter = Cutter { columns, fragments: Vec::new(), done: Vec::new() };
     cutter.fragment(&root.tree, &root.spread, Destination::Client(result))?;
     Ok(Graph { fragments: cutter.fragments })
+}
+
+/// All that is decided about a fragment before its body is made.
+pub struct Blueprint<'a> {
+    pub name: String,
+    pub root: &'a Node,
+    /// The columns to put out, with their names. Otherwise it is the root's output.
+    pub named: Option<&'a [(Col, String)]>,
+    /// One for each of the root's [`leaves`].
+    pub inputs: Vec<Input>,
+    pub output: Output,
+    pub split: Option<Split>,
+    pub partitioning: Partitioning,
+}
+
+impl Blueprint<'_> {
+    /// The fragment, and whether it calls anything like `random()`.
+    pub fn build(self, earlier: &[Fragment], columns: &Columns) -> Result<(Fragment, bool)> {
+        let Blueprint { name, root, named, inputs, output, split, partitioning } = self;
+        let operators = operators(root);
+        let mut lowering = Lowering::new(columns, &inputs, earlier);
+        let body = match named {
+            Some(named) => lowering.answer(root, named),
+            None => lowering.output(root),
+        };
+        let (body, is_volatile) = (body.map_err(error)?, lowering.is_volatile);
+        let fragment = Fragment {
+            name,
+            partitioning,
+            schema: nullable(&body.schema()),
+            outline: outline::of(root, &inputs, earlier, columns),
+            merges_only: operators.iter().all(|node| merges_only(&node.op)),
+            cost_ns_per_row: cost_ns_per_row(&operators),
+            estimated_rows: root.rows(),
+            program: Arc::new(Program { body: encode(body)?, inputs, output, split }),
+        };
+        Ok((fragment, is_volatile))
+    }
 }
 
 struct Cutter<'a> {
@@ -47,28 +85,23 @@ enum Destination<'a> {
 impl Cutter<'_> {
     fn fragment(&mut self, root: &Tree, spread: &Spread, destination: Destination) -> Result<FragmentId> {
         let partitioning = partitioning(spread);
-        let operators = operators(root);
-        let leaves: Vec<&Node> = operators
-            .iter()
-            .copied()
-            .filter(|node| matches!(node.op, Op::Scan(_) | Op::Exchange { .. }))
-            .collect();
+        let leaves = leaves(root);
         let inputs = leaves.iter().map(|leaf| self.input(leaf, &partitioning)).collect::<Result<Vec<_>>>()?;
-
-        let mut lowering = Lowering::new(self.columns, &inputs, &self.fragments);
-        let (body, output) = match destination {
-            Destination::Client(result) => (lowering.answer(root, result), Output::Result),
-            Destination::Exchange(route) => (lowering.output(root), output(route, &root.output)),
+        let (named, output) = match destination {
+            Destination::Client(result) => (Some(result), Output::Result),
+            Destination::Exchange(route) => (None, output(route, &root.output)),
         };
-        let (body, is_volatile) = (body.map_err(error)?, lowering.is_volatile);
         let cuts = matches!(spread, Spread::Units(_)).then(|| split::best(root, self.columns)).flatten();
         let split = cuts
             .map(|cuts| Split { cuts: cuts.iter().zip(&leaves).map(|(by, leaf)| cut(by, leaf)).collect() });
-        let schema = nullable(&body.schema());
-        let program = Program { body: encode(body)?, inputs, output, split };
+        let name = format!("f{}", self.fragments.len());
+        let blueprint = Blueprint { name, root, named, inputs, output, split, partitioning };
+        let (fragment, is_volatile) = blueprint.build(&self.fragments, self.columns)?;
 
         // A WITH query that is used twice has been copied, and need not be run twice.
-        let is_same = |other: &Fragment| *other.program == program && other.partitioning == partitioning;
+        let is_same = |other: &Fragment| {
+            other.program == fragment.program && other.partitioning == fragment.partitioning
+        };
         if let Some(same) = self.fragments.iter().position(is_same).filter(|_| !is_volatile) {
             return Ok(FragmentId(same as u16));
         }
@@ -76,37 +109,13 @@ impl Cutter<'_> {
             return Err(Code::TooComplex
                 .error(format!("the query needs over {MOST_FRAGMENTS} fragments: split it up")));
         }
-        self.fragments.push(Fragment {
-            name: format!("f{}", self.fragments.len()),
-            outline: outline::of(root, &program.inputs, self.columns),
-            merges_only: operators.iter().all(|node| merges_only(&node.op)),
-            cost_ns_per_row: cost_ns_per_row(&operators),
-            estimated_rows: root.rows(),
-            program: Arc::new(program),
-            partitioning,
-            schema,
-        });
+        self.fragments.push(fragment);
         Ok(FragmentId(self.fragments.len() as u16 - 1))
     }
 
     fn input(&mut self, leaf: &Node, partitioning: &Partitioning) -> Result<Input> {
         match &leaf.op {
-            Op::Scan(scan) => {
-                let replicated = scan.state.table.layout == Layout::Replicated;
-                let buckets = match partitioning {
-                    Partitioning::Buckets { buckets, .. } if !replicated => intersect(&scan.buckets, buckets),
-                    _ => BucketSet::All,
-                };
-                let columns = scan.columns.iter().map(|(_, position)| *position).collect();
-                let ranges = scan.ranges.clone();
-                Ok(Input::Scan(berth_plan::Scan {
-                    table: scan.state.table.id,
-                    replicated,
-                    columns,
-                    buckets,
-                    ranges,
-                }))
-            }
+            Op::Scan(scan) => Ok(scan_input(scan, partitioning)),
             Op::Exchange { from: spread, route } => {
                 let source = &leaf.inputs[0];
                 let from = match self.done.iter().find(|done| Rc::ptr_eq(&done.0, source) && done.1 == *route)
@@ -123,6 +132,22 @@ impl Cutter<'_> {
             _ => unreachable!("a leaf is a scan or an exchange"),
         }
     }
+}
+
+pub fn scan_input(scan: &Scan, partitioning: &Partitioning) -> Input {
+    let replicated = scan.state.table.layout == Layout::Replicated;
+    let buckets = match partitioning {
+        Partitioning::Buckets { buckets, .. } if !replicated => intersect(&scan.buckets, buckets),
+        _ => BucketSet::All,
+    };
+    let columns = scan.columns.iter().map(|(_, position)| *position).collect();
+    let ranges = scan.ranges.clone();
+    Input::Scan(berth_plan::Scan { table: scan.state.table.id, replicated, columns, buckets, ranges })
+}
+
+/// The scans and exchanges of the fragment at `root`, from left to right.
+pub fn leaves(root: &Node) -> Vec<&Node> {
+    operators(root).into_iter().filter(|node| matches!(node.op, Op::Scan(_) | Op::Exchange { .. })).collect()
 }
 
 /// Those of the fragment at `root`, parents first and from left to right.

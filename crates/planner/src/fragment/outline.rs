@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use berth_plan::{BucketSet, Input};
+use berth_plan::{BucketSet, Fragment, Input};
 use datafusion::common::{Column, JoinType};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
@@ -10,8 +10,8 @@ use crate::tree::{Aggregate, Col, Columns, Join, Node, Op, Phase, Scan, SortKey,
 
 const LONGEST_LINE: usize = 240;
 
-pub fn of(root: &Node, inputs: &[Input], columns: &Columns) -> String {
-    let mut outline = Outline { text: String::new(), inputs: inputs.iter(), columns };
+pub fn of(root: &Node, inputs: &[Input], earlier: &[Fragment], columns: &Columns) -> String {
+    let mut outline = Outline { text: String::new(), inputs: inputs.iter(), earlier, columns };
     outline.add(root, 0);
     outline.text.truncate(outline.text.trim_end().len());
     outline.text
@@ -20,6 +20,7 @@ pub fn of(root: &Node, inputs: &[Input], columns: &Columns) -> String {
 struct Outline<'a> {
     text: String,
     inputs: std::slice::Iter<'a, Input>,
+    earlier: &'a [Fragment],
     columns: &'a Columns,
 }
 
@@ -39,7 +40,7 @@ impl Outline<'_> {
         match &node.op {
             Op::Scan(scan) => self.scan(scan),
             Op::Exchange { .. } => match self.inputs.next() {
-                Some(Input::Exchange { from, .. }) => format!("read f{}", from.0),
+                Some(Input::Exchange { from, .. }) => format!("read {}", self.earlier[from.index()].name),
                 _ => unreachable!("inputs are in the order of the leaves"),
             },
             Op::Filter(conditions) => format!("filter {}", self.conditions(conditions)),

@@ -20,9 +20,8 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, SqlToRel};
 use datafusion::sql::sqlparser::ast;
 
-pub use nesting::with_statement;
-use provider::Provider;
-pub use provider::Source;
+pub use nesting::{check_size, with_statement};
+pub use provider::{Provider, Source};
 pub use shared::SharedRef;
 
 use crate::{Description, Tables};
@@ -41,9 +40,18 @@ pub struct Bound {
     pub reusable: bool,
 }
 
-pub fn bind(statement: Statement, parameters: &[ScalarValue], tables: &Tables) -> Result<Bound> {
-    let provider = Provider::new(tables);
+pub fn bind(statement: Statement, parameters: &[ScalarValue], provider: Provider) -> Result<Bound> {
     let (plan, insert_into) = resolve(statement, &provider)?;
+    optimise(plan, insert_into, parameters, provider)
+}
+
+/// `provider` is the one that `plan` was resolved with.
+pub fn optimise(
+    plan: LogicalPlan,
+    insert_into: Option<Arc<Table>>,
+    parameters: &[ScalarValue],
+    provider: Provider,
+) -> Result<Bound> {
     let reusable = !provider.folded_time() && !is_folded_too_early(&plan)?;
     let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone());
     let optimise = |plan| {

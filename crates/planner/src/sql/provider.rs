@@ -32,15 +32,23 @@ impl TableSource for Source {
     }
 }
 
+/// Finds the `ID` of `fragment.ID`.
+type Fragments<'a> = &'a dyn Fn(&str) -> Result<Arc<dyn TableSource>>;
+
 pub struct Provider<'a> {
     tables: &'a Tables,
+    fragments: Option<Fragments<'a>>,
     used: RefCell<Vec<Arc<Table>>>,
     folded_time: Cell<bool>,
 }
 
 impl<'a> Provider<'a> {
     pub fn new(tables: &'a Tables) -> Provider<'a> {
-        Provider { tables, used: RefCell::default(), folded_time: Cell::new(false) }
+        Provider { tables, fragments: None, used: RefCell::default(), folded_time: Cell::new(false) }
+    }
+
+    pub fn with_fragments(self, fragments: Fragments<'a>) -> Provider<'a> {
+        Provider { fragments: Some(fragments), ..self }
     }
 
     /// Whether `now()` or the like was evaluated, as an argument of a table function.
@@ -58,6 +66,9 @@ impl<'a> Provider<'a> {
 
 impl ContextProvider for Provider<'_> {
     fn get_table_source(&self, name: TableReference) -> Result<Arc<dyn TableSource>> {
+        if let (Some(fragments), Some("fragment")) = (self.fragments, name.schema()) {
+            return fragments(name.table());
+        }
         let is_public =
             matches!(name.schema(), None | Some("public")) && matches!(name.catalog(), None | Some("berth"));
         let Some(state) = self.tables.get(name.table()).filter(|_| is_public) else {

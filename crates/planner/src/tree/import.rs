@@ -24,8 +24,11 @@ pub struct Relation {
     pub columns: Vec<Col>,
 }
 
-pub fn import(bound: &Bound, columns: &mut Columns) -> Result<Relation> {
-    let mut importer = Importer { columns, shared: Vec::new(), outer: Vec::new() };
+/// Makes the leaf for a scan of something that is neither a table nor a table function.
+type OtherLeaf<'a> = &'a dyn Fn(&logical::TableScan, &mut Columns) -> Option<Relation>;
+
+pub fn import(bound: &Bound, columns: &mut Columns, other_leaf: OtherLeaf) -> Result<Relation> {
+    let mut importer = Importer { columns, other_leaf, shared: Vec::new(), outer: Vec::new() };
     for plan in &bound.shared {
         let relation = importer.relation(plan)?;
         importer.shared.push(relation);
@@ -35,6 +38,7 @@ pub fn import(bound: &Bound, columns: &mut Columns) -> Result<Relation> {
 
 pub(super) struct Importer<'a> {
     pub columns: &'a mut Columns,
+    other_leaf: OtherLeaf<'a>,
     shared: Vec<Relation>,
     /// The scopes of the queries around the subquery that is being imported, innermost last.
     pub outer: Vec<(DFSchema, Vec<Col>)>,
@@ -158,7 +162,9 @@ impl Importer<'_> {
     }
 
     fn scan(&mut self, plan: &LogicalPlan, scan: &logical::TableScan) -> Result<Relation> {
-        let Some(Source(state)) = scan.source.downcast_ref::<Source>() else { return self.opaque(plan) };
+        let Some(Source(state)) = scan.source.downcast_ref::<Source>() else {
+            return (self.other_leaf)(scan, self.columns).map_or_else(|| self.opaque(plan), Ok);
+        };
         if !scan.filters.is_empty() {
             return internal_err!("a filter was pushed into the scan of {}", scan.table_name);
         }

@@ -1,0 +1,173 @@
+//! One submitted fragment, from the text of its body to its program.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use berth_engine::error;
+use berth_plan::{Code, Error, Fragment, FragmentId, Input, Result, Table};
+use datafusion::error::DataFusionError;
+use datafusion::logical_expr::{LogicalPlan, TableScan, TableSource};
+
+use super::document::{Spec, find, refusal};
+use super::layout::{self, Leaf};
+use super::{split, substrait};
+use crate::Tables;
+use crate::distribute::{self, Route, Spread};
+use crate::fragment::{self, Blueprint};
+use crate::sql::{self, Bound, Provider};
+use crate::tree::{self, Columns, Node, Op, Relation, Tree};
+
+pub struct Context<'a> {
+    pub specs: &'a [Spec],
+    pub tables: &'a Tables,
+    /// Those built so far, each after its inputs.
+    pub fragments: Vec<Fragment>,
+    /// One for each of `fragments`.
+    pub built: Vec<Built>,
+}
+
+pub struct Built {
+    /// Its position in the document.
+    pub spec: usize,
+    /// The fragments that its body names.
+    pub names: Vec<usize>,
+    pub tables: Vec<Arc<Table>>,
+    pub reusable: bool,
+}
+
+pub enum Stop {
+    /// The body reads the fragment at this position in the document, which is not built yet.
+    Needs(usize),
+    Refused(Error),
+}
+
+/// Another fragment's output, in a logical plan.
+struct Received {
+    from: FragmentId,
+    schema: SchemaRef,
+}
+
+impl TableSource for Received {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+}
+
+pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), Stop> {
+    let named = RefCell::new(Vec::new());
+    let received = |id: &str| {
+        let spec = input(id, context.specs).map_err(|cause| DataFusionError::External(Box::new(cause)))?;
+        named.borrow_mut().push(spec);
+        let from =
+            context.id_of(spec).ok_or_else(|| DataFusionError::Plan(format!("{id} is not built yet")))?;
+        Ok(Arc::new(Received { from, schema: context.fragments[from.index()].schema.clone() }) as _)
+    };
+    let provider = Provider::new(context.tables).with_fragments(&received);
+    let spec = &context.specs[position];
+    let finish = |bound: Bound| {
+        let (fragment, target) = assemble(spec, &bound, context)?;
+        Ok((fragment, bound.tables.into_iter().chain(target).collect(), bound.reusable))
+    };
+    let outcome = match (&spec.sql, &spec.substrait) {
+        (Some(text), None) => {
+            sql::with_statement(text, |statement| finish(sql::bind(statement, &[], provider).map_err(error)?))
+        }
+        (None, Some(encoded)) => substrait::with_plan(encoded, provider, finish),
+        _ => Err(refusal(r#"it needs one body: either "sql" or "substrait""#)),
+    };
+    let names = named
+        .into_inner()
+        .into_iter()
+        .map(|spec| context.id_of(spec).map(FragmentId::index).ok_or(Stop::Needs(spec)));
+    let names = names.collect::<Result<_, _>>()?;
+    let (fragment, tables, reusable) = outcome.map_err(Stop::Refused)?;
+    Ok((fragment, Built { spec: position, names, tables, reusable }))
+}
+
+impl Context<'_> {
+    fn id_of(&self, spec: usize) -> Option<FragmentId> {
+        self.built.iter().position(|built| built.spec == spec).map(|id| FragmentId(id as u16))
+    }
+}
+
+fn input(id: &str, specs: &[Spec]) -> Result<usize> {
+    match find(id, specs.iter().map(|spec| spec.id.as_str())) {
+        None => {
+            Err(Code::UndefinedTable.error(format!("unknown input fragment.{id}: no fragment has that id")))
+        }
+        Some(spec) if specs[spec].is_result() => Err(refusal(format!(
+            "it reads fragment.{id}, the result, which makes a cycle: the result comes last"
+        ))),
+        Some(spec) => Ok(spec),
+    }
+}
+
+/// The fragment, and the table to whose buckets it sends its rows.
+fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, Option<Arc<Table>>)> {
+    if bound.insert_into.is_some() {
+        return Err(Code::Unsupported.error("a body is a query, and cannot be an INSERT"));
+    }
+    if !bound.shared.is_empty() {
+        let message = "a WITH query that is read twice could differ between the two: make it a fragment";
+        return Err(Code::Unsupported.error(message));
+    }
+    let mut columns = Columns::default();
+    let leaf = |scan: &TableScan, columns: &mut Columns| exchange(scan, columns, &context.fragments);
+    let Relation { tree, columns: result } = tree::import(bound, &mut columns, &leaf).map_err(error)?;
+    let mut root = distribute::in_place(&tree, &result, &mut columns);
+    let cuts =
+        spec.split.as_ref().map(|split| split::apply(split, &mut root, &mut columns, &context.fragments));
+    let cuts = cuts.transpose()?;
+
+    let leaves = fragment::leaves(&root).into_iter().map(|node| Leaf::of(node, &context.fragments));
+    let leaves = leaves.collect::<Result<Vec<_>>>()?;
+    let partitioning = layout::partitioning(&leaves)?;
+    layout::check_instances(spec, &root, &leaves, &partitioning, cuts.as_ref())?;
+    let schema = bound.plan.schema().as_arrow();
+    let (output, target) = layout::output(&spec.output, schema, context.tables)?;
+    let inputs = leaves.iter().map(|leaf| match leaf {
+        Leaf::Scan(scan) => fragment::scan_input(scan, &partitioning),
+        Leaf::Received(from, sender) => {
+            Input::Exchange { from: *from, partitioned: sender.program.output.units().is_some() }
+        }
+    });
+    let named: Vec<_> =
+        result.into_iter().zip(schema.fields().iter().map(|field| field.name().clone())).collect();
+    let blueprint = Blueprint {
+        name: spec.id.clone(),
+        root: &root,
+        named: Some(&named),
+        inputs: inputs.collect(),
+        output,
+        split: cuts,
+        partitioning,
+    };
+    Ok((blueprint.build(&context.fragments, &columns)?.0, target))
+}
+
+/// A leaf for a scan of `fragment.ID`. The scan itself stands for the fragment, under the exchange.
+fn exchange(scan: &TableScan, columns: &mut Columns, fragments: &[Fragment]) -> Option<Relation> {
+    let Received { from, schema } = scan.source.downcast_ref()?;
+    let all: Vec<_> =
+        schema.fields().iter().map(|field| columns.add(field.name(), field.data_type())).collect();
+    let mut sender =
+        Node::new(Op::Opaque { plan: LogicalPlan::TableScan(scan.clone()), columns: all.clone() }, vec![]);
+    Rc::make_mut(&mut sender).estimate.rows = fragments[from.index()].estimated_rows;
+    let route = match fragments[from.index()].program.output.units() {
+        Some(_) => Route::Units { space: distribute::Space::Hash, by: Vec::new() },
+        None => Route::Broadcast,
+    };
+    let tree: Tree = Node::new(Op::Exchange { from: Spread::Single(None), route }, vec![sender]);
+    let read = scan.projection.as_ref().map_or(all.clone(), |read| read.iter().map(|at| all[*at]).collect());
+    Some(Relation { tree, columns: read })
+}
+
+/// The fragment that an exchange from [`exchange`] reads.
+pub fn sender(exchange: &Node) -> Option<FragmentId> {
+    let Op::Opaque { plan: LogicalPlan::TableScan(scan), .. } = &exchange.inputs.first()?.op else {
+        return None;
+    };
+    scan.source.downcast_ref::<Received>().map(|received| received.from)
+}

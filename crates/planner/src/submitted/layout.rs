@@ -1,0 +1,239 @@
+//! Where a submitted fragment's rows come from and go to, and the layouts that are refused.
+
+use std::mem::discriminant;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Schema};
+use berth_plan::{
+    BucketSet, Code, Cut, Fragment, FragmentId, Layout, Output, Partitioning, Result, Split, Table,
+};
+
+use super::body::sender;
+use super::document::{OutputSpec, Spec, Whole, find, refusal};
+use crate::Tables;
+use crate::prune::unite;
+use crate::tree::{Node, Op, Scan, Side};
+
+pub enum Leaf<'a> {
+    Scan(&'a Scan),
+    Received(FragmentId, &'a Fragment),
+}
+
+impl<'a> Leaf<'a> {
+    pub fn of(node: &'a Node, fragments: &'a [Fragment]) -> Result<Leaf<'a>> {
+        match (&node.op, sender(node)) {
+            (Op::Scan(scan), _) => Ok(Leaf::Scan(scan)),
+            (_, Some(from)) => Ok(Leaf::Received(from, &fragments[from.index()])),
+            _ => Err(Code::Unsupported.error("WITH RECURSIVE is not supported in a fragment's body")),
+        }
+    }
+
+    pub fn name(&self) -> String {
+        match self {
+            Leaf::Scan(scan) => scan.state.table.name.clone(),
+            Leaf::Received(_, sender) => format!("fragment.{}", sender.name),
+        }
+    }
+
+    pub fn is_partitioned(&self) -> bool {
+        self.demand().is_some_and(|demand| demand != Partitioning::Single)
+    }
+
+    /// How its reader must be partitioned. `None` if any number of instances can each read all of it.
+    fn demand(&self) -> Option<Partitioning> {
+        match self {
+            Leaf::Scan(scan) => match scan.state.table.layout {
+                Layout::Replicated => None,
+                Layout::Bucketed { buckets, .. } => {
+                    let buckets = if buckets == 1 { BucketSet::Only(vec![0]) } else { scan.buckets.clone() };
+                    Some(Partitioning::Buckets { group: scan.state.table.group, buckets })
+                }
+            },
+            Leaf::Received(_, sender) => match sender.program.output {
+                Output::Broadcast => None,
+                Output::Gather | Output::Result => Some(Partitioning::Single),
+                Output::Hash { .. } => Some(Partitioning::Hash),
+                Output::BucketsOf { group, .. } => {
+                    Some(Partitioning::Buckets { group, buckets: BucketSet::All })
+                }
+            },
+        }
+    }
+
+    fn hash_key(&self) -> Vec<&DataType> {
+        match self {
+            Leaf::Received(_, Fragment { program, schema, .. })
+                if let Output::Hash { by } = &program.output =>
+            {
+                by.iter().map(|column| schema.field(*column).data_type()).collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    fn describe(&self) -> String {
+        let how = match (self, self.demand()) {
+            (Leaf::Scan(scan), _) => {
+                format!("in {} buckets of {}", scan.state.table.buckets(), scan.state.table.group)
+            }
+            (_, Some(Partitioning::Buckets { group, .. })) => format!("sent to the buckets of {group}"),
+            (_, Some(Partitioning::Hash)) => format!("hashed by {}", kinds(&self.hash_key())),
+            _ => "gathered to one instance".into(),
+        };
+        format!("{} is {how}", self.name())
+    }
+}
+
+pub fn partitioning(leaves: &[Leaf]) -> Result<Partitioning> {
+    let mut demands = leaves.iter().filter_map(|leaf| Some((leaf, leaf.demand()?)));
+    let Some((first, mut common)) = demands.next() else { return Ok(Partitioning::Single) };
+    for (other, demand) in demands {
+        match (&mut common, demand) {
+            (
+                Partitioning::Buckets { group, buckets },
+                Partitioning::Buckets { group: theirs, buckets: more },
+            ) if *group == theirs => *buckets = unite(buckets, &more),
+            (Partitioning::Hash, Partitioning::Hash) if hash_alike(&first.hash_key(), &other.hash_key()) => {}
+            (Partitioning::Single, Partitioning::Single) => {}
+            _ => {
+                return Err(refusal(format!(
+                    "its inputs are partitioned differently: {}, but {}. Broadcast one, or send both the same way",
+                    first.describe(),
+                    other.describe()
+                )));
+            }
+        }
+    }
+    Ok(common)
+}
+
+/// Refuses a fragment whose output would depend on how many instances it gets.
+pub fn check_instances(
+    spec: &Spec,
+    root: &Node,
+    leaves: &[Leaf],
+    partitioning: &Partitioning,
+    split: Option<&Split>,
+) -> Result<()> {
+    let one_unit = match partitioning {
+        Partitioning::Single => true,
+        Partitioning::Buckets { buckets: BucketSet::Only(buckets), .. } => buckets.len() <= 1,
+        _ => false,
+    };
+    if one_unit && split.is_none() {
+        return Ok(());
+    }
+    if spec.is_result() {
+        let input = leaves.iter().find(|leaf| leaf.is_partitioned()).map(Leaf::describe).unwrap_or_default();
+        return Err(refusal(format!(
+            "the result must come from one instance, and this would need several: {input}. \
+             Give it the output \"gather\", and add a fragment that reads it"
+        )));
+    }
+    let mut by_unit = leaves.iter().map(|leaf| (leaf, leaf.is_partitioned()));
+    repeated(root, &mut by_unit, "instance")?;
+    if let Some(split) = split {
+        repeated(root, &mut leaves.iter().zip(split.cuts.iter().map(|cut| *cut != Cut::Repeat)), "piece")?;
+    }
+    Ok(())
+}
+
+/// What to call the rows of `node` if each `reader` has them all, and `None` if they are shared out.
+/// `leaves` says of each leaf in turn whether it is shared out.
+fn repeated<'a>(
+    node: &Node,
+    leaves: &mut dyn Iterator<Item = (&'a Leaf<'a>, bool)>,
+    reader: &str,
+) -> Result<Option<String>> {
+    if matches!(node.op, Op::Scan(_) | Op::Exchange { .. }) {
+        let (leaf, is_shared_out) = leaves.next().expect("there is one for each leaf");
+        return Ok((!is_shared_out).then(|| leaf.name()));
+    }
+    let inputs =
+        node.inputs.iter().map(|input| repeated(input, leaves, reader)).collect::<Result<Vec<_>>>()?;
+    if inputs.iter().all(Option::is_some) {
+        return Ok(inputs.into_iter().next().unwrap_or(Some("a constant".into())));
+    }
+    for (position, name) in inputs.iter().enumerate() {
+        let role = match &node.op {
+            Op::Union => "an arm of a union",
+            Op::Join(join) if Side::of(join.kind)[position].preserved => "the preserved side of a join",
+            _ => continue,
+        };
+        if let Some(name) = name {
+            return Err(refusal(format!(
+                "every {reader} would repeat the rows of {name}, which it reads whole and which is {role}"
+            )));
+        }
+    }
+    Ok(None)
+}
+
+/// The output, and the table that it names.
+pub fn output(spec: &OutputSpec, schema: &Schema, tables: &Tables) -> Result<(Output, Option<Arc<Table>>)> {
+    let names = schema.fields().iter().map(|field| field.name().as_str());
+    let twice =
+        names.clone().enumerate().find(|(at, name)| names.clone().take(*at).any(|other| other == *name));
+    match (spec, twice) {
+        (OutputSpec::Whole(Whole::Result), _) => Ok((Output::Result, None)),
+        (_, Some((_, name))) => Err(refusal(format!("it has two columns called \"{name}\": rename one"))),
+        (OutputSpec::Whole(Whole::Gather), _) => Ok((Output::Gather, None)),
+        (OutputSpec::Whole(Whole::Broadcast), _) => Ok((Output::Broadcast, None)),
+        (OutputSpec::Hash { hash }, _) => {
+            Ok((Output::Hash { by: positions(hash, schema, "its output")? }, None))
+        }
+        (OutputSpec::BucketsOf { buckets_of: name, by }, _) => {
+            let state = tables.get(name).or_else(|| tables.get(&name.to_lowercase()));
+            let table = &state
+                .ok_or_else(|| Code::UndefinedTable.error(format!("table \"{name}\" does not exist")))?
+                .table;
+            let Layout::Bucketed { key, buckets } = &table.layout else {
+                return Err(refusal(format!("{name} is replicated and has no buckets: use \"broadcast\"")));
+            };
+            let (by, theirs) = (positions(by, schema, "its output")?, table.schema());
+            let sent: Vec<_> = by.iter().map(|column| schema.field(*column).data_type()).collect();
+            let key: Vec<_> = key.iter().map(|column| theirs.field(*column).data_type()).collect();
+            if !hash_alike(&sent, &key) {
+                return Err(refusal(format!(
+                    "it sends by {}, but {name} is bucketed by {}",
+                    kinds(&sent),
+                    kinds(&key)
+                )));
+            }
+            Ok((Output::BucketsOf { group: table.group, buckets: *buckets, by }, Some(table.clone())))
+        }
+    }
+}
+
+pub fn positions(wanted: &[String], schema: &Schema, owner: &str) -> Result<Vec<usize>> {
+    if wanted.is_empty() {
+        return Err(refusal("a list of columns is empty"));
+    }
+    let names = schema.fields().iter().map(|field| field.name().as_str());
+    let position = |name: &String| {
+        find(name, names.clone()).ok_or_else(|| {
+            let all = names.clone().collect::<Vec<_>>().join(", ");
+            Code::UndefinedColumn.error(format!("{owner} has no column \"{name}\", only {all}"))
+        })
+    };
+    wanted.iter().map(position).collect()
+}
+
+/// Whether values that SQL calls equal have the same hash. Where a comparison rounds, they may not.
+pub fn hash_alike(left: &[&DataType], right: &[&DataType]) -> bool {
+    let exact = |kind: &DataType| kind.is_integer() || kind.is_decimal();
+    let instant = |kind: &DataType| matches!(kind, DataType::Date32 | DataType::Timestamp(..));
+    let families: [fn(&DataType) -> bool; 4] = [exact, instant, DataType::is_floating, DataType::is_string];
+    let alike = |(a, b): (&&DataType, &&DataType)| {
+        discriminant(*a) == discriminant(*b)
+            || a.is_null()
+            || b.is_null()
+            || families.iter().any(|is| is(a) && is(b))
+    };
+    left.len() == right.len() && left.iter().zip(right).all(alike)
+}
+
+fn kinds(key: &[&DataType]) -> String {
+    let name = |kind: &&DataType| if kind.is_string() { "text".into() } else { kind.to_string() };
+    format!("({})", key.iter().map(name).collect::<Vec<_>>().join(", "))
+}

@@ -1,0 +1,90 @@
+//! Plans that a client has already cut into fragments, as `docs/plans.md` describes them.
+//!
+//! Each body goes the way of a SQL query, so it is pruned and its joins are ordered alike, except that no
+//! exchange is added: where rows go is the client's decision, and is only checked.
+
+mod body;
+mod document;
+mod layout;
+mod split;
+mod substrait;
+
+use std::sync::Arc;
+
+use berth_plan::{FragmentId, Graph, Input, Result};
+
+use self::body::{Built, Context, Stop};
+use self::document::{Spec, blame, refusal};
+use crate::{Plan, Tables};
+
+pub async fn plan(json: &str, tables: &Tables) -> Result<Plan> {
+    let specs = document::parse(json)?;
+    let mut context = Context { specs: &specs, tables, fragments: Vec::new(), built: Vec::new() };
+    for position in 0..specs.len() {
+        build_with_inputs(position, &mut context)?;
+    }
+    let Context { fragments, built, .. } = context;
+    let is_read = |id: usize| built.iter().any(|reader| reader.names.contains(&id));
+    if let Some(idle) = (0..built.len()).find(|id| !is_read(*id) && !specs[built[*id].spec].is_result()) {
+        let id = &fragments[idle].name;
+        return Err(blame(id, refusal(format!("no fragment reads it: read fragment.{id}, or leave it out"))));
+    }
+    let mut tables: Vec<_> = built.iter().flat_map(|built| built.tables.iter().cloned()).collect();
+    tables.sort_by_key(|table| table.id);
+    tables.dedup_by_key(|table| table.id);
+    let reusable = built.iter().all(|built| built.reusable);
+    Ok(Plan { graph: without_unread(Graph { fragments }), tables, insert_into: None, reusable })
+}
+
+/// A body's inputs only show as it is bound. When it stops at one that is not built yet, that goes first.
+fn build_with_inputs(position: usize, context: &mut Context) -> Result<()> {
+    let mut waiting = vec![position];
+    while let Some(&next) = waiting.last() {
+        let spec = &context.specs[next];
+        if context.built.iter().any(|built: &Built| built.spec == next) {
+            waiting.pop();
+            continue;
+        }
+        match body::build(next, context) {
+            Ok((fragment, built)) => {
+                context.fragments.push(fragment);
+                context.built.push(built);
+            }
+            Err(Stop::Refused(cause)) => return Err(blame(&spec.id, cause)),
+            Err(Stop::Needs(input)) => match waiting.iter().position(|other| *other == input) {
+                Some(start) => return Err(cycle(&waiting[start..], context.specs)),
+                None => waiting.push(input),
+            },
+        }
+    }
+    Ok(())
+}
+
+fn cycle(members: &[usize], specs: &[Spec]) -> berth_plan::Error {
+    let ids: Vec<_> = members.iter().chain(&members[..1]).map(|member| specs[*member].id.as_str()).collect();
+    blame(ids[0], refusal(format!("it is part of a cycle: {}", ids.join(" reads "))))
+}
+
+/// The optimiser may have proved that a body needs no row of an input that it names.
+fn without_unread(graph: Graph) -> Graph {
+    let mut is_read = vec![false; graph.fragments.len() - 1];
+    is_read.push(true);
+    for (id, fragment) in graph.fragments.iter().enumerate().rev() {
+        for input in &fragment.program.inputs {
+            if let Input::Exchange { from, .. } = input {
+                is_read[from.index()] |= is_read[id];
+            }
+        }
+    }
+    let renumbered = |old: FragmentId| is_read[..old.index()].iter().filter(|read| **read).count() as u16;
+    let kept = graph.fragments.into_iter().zip(&is_read).filter(|(_, read)| **read);
+    let kept = kept.map(|(mut fragment, _)| {
+        for input in &mut Arc::make_mut(&mut fragment.program).inputs {
+            if let Input::Exchange { from, .. } = input {
+                *from = FragmentId(renumbered(*from));
+            }
+        }
+        fragment
+    });
+    Graph { fragments: kept.collect() }
+}

@@ -1,0 +1,111 @@
+//! A submitted fragment's `split`, as a cut for each of its inputs.
+
+use std::rc::Rc;
+
+use arrow::datatypes::DataType;
+use berth_plan::{Cut, Fragment, Result, Split};
+
+use super::document::{SplitSpec, refusal};
+use super::layout::{Leaf, hash_alike, positions};
+use crate::fragment::leaves;
+use crate::tree::{Columns, Op, Scan, Tree};
+
+/// Also makes each scan read the columns that it is cut by.
+pub fn apply(
+    spec: &SplitSpec,
+    root: &mut Tree,
+    columns: &mut Columns,
+    fragments: &[Fragment],
+) -> Result<Split> {
+    let inputs =
+        leaves(root).into_iter().map(|node| Leaf::of(node, fragments)).collect::<Result<Vec<_>>>()?;
+    let wanted = match spec {
+        SplitSpec::By { by } => by_columns(by, &inputs)?,
+        SplitSpec::RowsOf { rows_of } => by_rows(rows_of, &inputs)?,
+    };
+    let mut cuts = Vec::new();
+    cut(root, &mut wanted.into_iter(), columns, &mut cuts);
+    Ok(Split { cuts })
+}
+
+/// For each input, positions in its table or its sender's output. None to repeat it.
+type Wanted = Vec<Vec<usize>>;
+
+fn by_columns(names: &[String], inputs: &[Leaf]) -> Result<Wanted> {
+    let mut first: Option<Vec<DataType>> = None;
+    let of_input = |input: &Leaf| {
+        let schema = match input {
+            _ if !input.is_partitioned() => return Ok(Vec::new()),
+            Leaf::Scan(scan) => scan.state.table.schema(),
+            Leaf::Received(_, sender) => sender.schema.clone(),
+        };
+        let by = positions(
+            names,
+            &schema,
+            &format!("its split cuts every partitioned input, and {}", input.name()),
+        )?;
+        let kinds: Vec<_> = by.iter().map(|column| schema.field(*column).data_type()).collect();
+        let first = first.get_or_insert_with(|| kinds.iter().copied().cloned().collect());
+        match hash_alike(&first.iter().collect::<Vec<_>>(), &kinds) {
+            true => Ok(by),
+            false => Err(refusal(format!("the columns of its split have other types in {}", input.name()))),
+        }
+    };
+    let wanted = inputs.iter().map(of_input).collect::<Result<Wanted>>()?;
+    first.map(|_| wanted).ok_or_else(|| refusal("it has a split, but no partitioned input to cut"))
+}
+
+fn by_rows(name: &str, inputs: &[Leaf]) -> Result<Wanted> {
+    let is_named = |input: &Leaf| input.is_partitioned() && input.name().eq_ignore_ascii_case(name);
+    match inputs.iter().filter(|input| is_named(input)).count() {
+        1 => {}
+        0 => return Err(refusal(format!("its split names {name}, which is none of its partitioned inputs"))),
+        _ => {
+            return Err(refusal(format!("its split names {name}, which it reads more than once: use \"by\"")));
+        }
+    }
+    let of_input = |input: &Leaf| match input {
+        _ if !is_named(input) => Vec::new(),
+        Leaf::Scan(scan) => varied_columns(scan),
+        Leaf::Received(_, sender) => (0..sender.schema.fields().len()).collect(),
+    };
+    Ok(inputs.iter().map(of_input).collect())
+}
+
+/// Pieces are defined by values, and those that the body reads may be the same in a whole bucket.
+fn varied_columns(scan: &Scan) -> Vec<usize> {
+    let distinct = |position: &usize| scan.state.columns.get(*position).map_or(0, |stats| stats.distinct);
+    let is_key = |position: &usize| matches!(&scan.state.table.layout, berth_plan::Layout::Bucketed { key, .. } if key.contains(position));
+    let most_varied =
+        (0..scan.state.table.columns.len()).max_by_key(|position| (!is_key(position), distinct(position)));
+    let mut columns: Vec<usize> =
+        scan.columns.iter().map(|(_, position)| *position).chain(most_varied).collect();
+    columns.sort_unstable();
+    columns.dedup();
+    columns
+}
+
+fn cut(
+    tree: &mut Tree,
+    wanted: &mut impl Iterator<Item = Vec<usize>>,
+    columns: &mut Columns,
+    cuts: &mut Vec<Cut>,
+) {
+    let node = Rc::make_mut(tree);
+    let mut next = || wanted.next().expect("there is one for each leaf");
+    let by = match &mut node.op {
+        Op::Scan(scan) => next().into_iter().map(|position| read(scan, position, columns)).collect(),
+        Op::Exchange { .. } => next(),
+        _ => return node.inputs.iter_mut().for_each(|input| cut(input, wanted, columns, cuts)),
+    };
+    cuts.push(if by.is_empty() { Cut::Repeat } else { Cut::By(by) });
+}
+
+/// Where the table's column at `position` is among those that the scan reads.
+fn read(scan: &mut Scan, position: usize, columns: &mut Columns) -> usize {
+    scan.columns.iter().position(|(_, other)| *other == position).unwrap_or_else(|| {
+        let column = &scan.state.table.columns[position];
+        scan.columns.push((columns.add(&column.name, &column.kind.arrow()), position));
+        scan.columns.len() - 1
+    })
+}
