@@ -1,0 +1,124 @@
+"""Replicas repair and tidy themselves on a real cluster, while commits go on."""
+
+import random
+import threading
+
+import pytest
+
+from cluster import wait_until
+
+BUCKETS = 64
+LOADED = 100_000
+BATCH = 50
+
+
+class Trickle:
+    """Commits the next `BATCH` ids again and again, so that any version's rows are known from their count."""
+
+    def __init__(self, cluster):
+        self.cluster, self.confirmed, self.failure = cluster, LOADED, None
+        self.stopping = threading.Event()
+        self.thread = threading.Thread(target=self.run)
+        self.thread.start()
+
+    def run(self):
+        try:
+            with self.cluster.connect() as connection:
+                while not self.stopping.wait(0.02):
+                    ids = range(self.confirmed, self.confirmed + BATCH)
+                    connection.execute("INSERT INTO t VALUES " + ",".join(f"({n}, 'row {n}')" for n in ids))
+                    self.confirmed += BATCH
+        except Exception as error:
+            self.failure = error
+
+    def stop(self):
+        self.stopping.set()
+        self.thread.join()
+        assert self.failure is None
+
+    def await_commits(self, count):
+        goal = self.confirmed + count * BATCH
+        wait_until(lambda: self.confirmed >= goal or self.failure, f"{count} commits")
+
+    def check(self):
+        least = self.confirmed
+        [(rows, total, whole)] = self.cluster.sql(
+            "SELECT count(*), sum(id), count(*) FILTER (WHERE note = 'row ' || id) FROM t"
+        )
+        assert rows >= least and rows % BATCH == 0
+        assert (total, whole) == (rows * (rows - 1) // 2, rows)
+
+
+@pytest.fixture
+def trickle(start_cluster):
+    cluster = start_cluster(workers=3)
+    cluster.sql(f"CREATE TABLE t (id BIGINT, note TEXT) WITH (bucket_by = 'id', buckets = {BUCKETS}, sort_by = 'id')")
+    cluster.sql(f"INSERT INTO t SELECT n, 'row ' || n FROM generate_series(0, {LOADED - 1}) AS s(n)")
+    trickle = Trickle(cluster)
+    yield trickle
+    trickle.stop()
+
+
+def packs(worker):
+    return list((worker.data_dir / "packs").iterdir())
+
+
+def wipe(worker, trickle, tmp_path):
+    worker.kill()
+    worker.wipe()
+
+
+def roll_back(worker, trickle, tmp_path):
+    worker.pause()
+    copy = worker.copy_disk(tmp_path / "old")
+    worker.resume()
+    trickle.await_commits(100)
+    worker.kill()
+    worker.restore_disk(copy)
+
+
+def stay_away(worker, trickle, tmp_path):
+    worker.kill()
+    merges = trickle.cluster.workers[1].metric("berth_segment_merges_total")
+    wait_until(lambda: trickle.cluster.workers[1].metric("berth_segment_merges_total") > merges, "compaction")
+
+
+def flip_bytes(worker, trickle, tmp_path):
+    worker.kill()
+    for path in filter(lambda path: path.is_file() and path.stat().st_size, worker.data_dir.rglob("*")):
+        data = bytearray(path.read_bytes())
+        for _ in range(1 + len(data) // 20_000):
+            data[random.randrange(len(data))] ^= 0x55
+        path.write_bytes(data)
+
+
+@pytest.mark.parametrize("harm", [wipe, roll_back, stay_away, flip_bytes])
+def test_a_harmed_worker_ends_up_able_to_answer_alone(trickle, tmp_path, harm):
+    worker, *others = trickle.cluster.workers
+    trickle.await_commits(20)
+    harm(worker, trickle, tmp_path)
+    worker.start()
+
+    def is_repaired():
+        trickle.check()
+        return worker.metric("berth_pulled_links_total") > 0 and worker.metric("berth_replicas_lagging") == 0
+
+    wait_until(is_repaired, "the repair")
+    # Without the third, every commit now needs all of the repaired worker's history.
+    others[0].kill()
+    trickle.await_commits(300)
+    trickle.stop()
+    others[1].kill()
+    trickle.check()
+
+
+def test_compaction_keeps_segments_few_and_a_dropped_table_leaves_nothing(trickle):
+    workers = trickle.cluster.workers
+    trickle.await_commits(400)
+    trickle.stop()
+    for worker in workers:
+        wait_until(lambda: worker.metric("berth_links") == BUCKETS, "the links to be folded")
+        wait_until(lambda: worker.metric("berth_segments") <= 6 * BUCKETS, "the segments to be merged")
+    trickle.check()
+    trickle.cluster.sql("DROP TABLE t")
+    wait_until(lambda: not any(map(packs, workers)), "the packs to be deleted")
