@@ -6,6 +6,7 @@ import os
 import select
 import shutil
 import signal
+import socket
 import subprocess
 import time
 import urllib.request
@@ -26,6 +27,45 @@ def berth(*arguments, check=True, timeout=600, **options):
     done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
     assert not check or done.returncode == 0, f"berth {arguments[0]} failed:\n{done.stdout}{done.stderr}"
     return done
+
+
+@contextlib.contextmanager
+def by_hand(*arguments, **options):
+    """Runs one node, outside any `cluster.json`, for as long as the block lasts."""
+    with subprocess.Popen([str(BERTH), *map(str, arguments)], **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def is_running(pid):
+    """A paused process is running; one that has ended, reaped or not, is not."""
+    try:
+        return bool(Path(f"/proc/{pid}/cmdline").read_bytes())
+    except OSError:
+        return False
+
+
+def fetch(url, timeout=10):
+    with _HTTP.open(url, timeout=timeout) as reply:
+        return reply.read().decode()
+
+
+def free_port():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+def fill(cluster):
+    """Makes a small table, `numbers`, with rows in every bucket, and returns its `total`."""
+    cluster.sql("CREATE TABLE numbers (n BIGINT) WITH (buckets = 32)")
+    cluster.sql("INSERT INTO numbers VALUES " + ", ".join(f"({n})" for n in range(1000)))
+    return 1000, sum(range(1000))
+
+
+def total(cluster, coordinator=0):
+    return cluster.sql("SELECT count(*), sum(n) FROM numbers", coordinator=coordinator)[0]
 
 
 def wait_until(condition, what, timeout=60):
@@ -60,11 +100,7 @@ class Node:
         return cls(**known | {"data_dir": Path(entry["data_dir"]), "log": Path(entry["log"]), "entry": entry})
 
     def is_running(self):
-        """A paused node is running; one that has ended, reaped or not, is not."""
-        try:
-            return bool(Path(f"/proc/{self.pid}/cmdline").read_bytes())
-        except OSError:
-            return False
+        return is_running(self.pid)
 
     def kill(self, how=signal.SIGKILL, timeout=120):
         """Sends the signal and waits for the process to end."""
@@ -92,7 +128,12 @@ class Node:
         """Runs `argv` with no environment and in another folder, which must be enough."""
         with self.log.open("ab") as log:
             process = subprocess.Popen(
-                self.argv, env={}, cwd="/", stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                self.argv,
+                env={},
+                cwd="/",
+                stdin=subprocess.DEVNULL,
+                stdout=log,
+                stderr=log,
                 start_new_session=True,
             )
         self.pid = process.pid
@@ -117,8 +158,7 @@ class Node:
         shutil.copytree(copy, self.data_dir)
 
     def get(self, path, timeout=10):
-        with _HTTP.open(self.http + path, timeout=timeout) as reply:
-            return reply.read().decode()
+        return fetch(self.http + path, timeout)
 
     def is_healthy(self):
         try:

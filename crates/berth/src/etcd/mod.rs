@@ -52,7 +52,7 @@ pub struct Args {
     /// A file outside the data folder, best on another disk, that records which disk the member last ran on
     #[arg(long)]
     witness: PathBuf,
-    /// Declare the data folder, empty or not, fit to start from once, and exit
+    /// Let the member start once without its checks, and exit
     #[arg(long)]
     vouch: Option<Trust>,
     /// How long members wait for a silent leader
@@ -68,10 +68,8 @@ pub struct Args {
 
 enum Start {
     FromDisk,
-    /// From its disk, as the only member.
-    Alone,
-    /// With an empty disk, as a learner among these members.
-    Learner(Vec<Member>),
+    /// With an empty disk, under the identity that these members have on record for it.
+    Joining(Vec<Member>),
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -90,7 +88,10 @@ pub async fn run(args: Args) -> Result<()> {
     let _only_copy = args.node.bind(args.metrics_port, "--metrics-port")?;
     drop((args.node.bind(args.port, "--port")?, args.node.bind(args.node_port, "--node-port")?));
     probe::spawn()?;
-    let start = choose_start(&members, &witness).await?;
+    let start = choose_start(&args, &members, &witness).await?;
+    if matches!(start, Start::Joining(_)) {
+        witness.set_disk_aside()?;
+    }
     witness.record_run()?;
     let error = command(&binary, &args, &members, start)?.exec();
     bail!("cannot run {}: {error}", binary.display())
@@ -112,14 +113,14 @@ pub fn data_dir_argument(data_dir: &Path) -> String {
     format!("--data-dir={}", data_dir.display())
 }
 
-async fn choose_start(members: &Members, witness: &Witness) -> Result<Start> {
+async fn choose_start(args: &Args, members: &Members, witness: &Witness) -> Result<Start> {
     let began = Instant::now();
     let mut reminder = began;
     loop {
         let disk = witness.examine()?;
         match disk {
             Disk::Vouched(Trust::Disk) => return Ok(Start::FromDisk),
-            Disk::Vouched(Trust::Alone) => return Ok(Start::Alone),
+            Disk::Vouched(Trust::Empty) => return Ok(Start::Joining(args.members.clone())),
             Disk::LastRunOn | Disk::InDoubt => {}
         }
         if let Some(mut quorum) = members.quorum_of_others().await {
@@ -127,7 +128,7 @@ async fn choose_start(members: &Members, witness: &Witness) -> Result<Start> {
             // From here on the old identity may be gone, so its disk must never start again.
             witness.forget()?;
             match members.replace_self_with_learner(&mut quorum).await {
-                Ok(joined) => return witness.set_disk_aside().map(|()| Start::Learner(joined)),
+                Ok(joined) => return Ok(Start::Joining(joined)),
                 Err(error) => tracing::warn!(error = format!("{error:#}"), "cannot join yet"),
             }
         } else if disk == Disk::LastRunOn {
@@ -150,8 +151,8 @@ fn command(binary: &Path, args: &Args, members: &Members, start: Start) -> Resul
     let (node, own) = (&args.node, members.own());
     let listen = |port| format!("{}://{}", members.scheme(), SocketAddr::new(node.listen, port));
     let (state, cluster) = match &start {
-        Start::FromDisk | Start::Alone => ("new", &args.members),
-        Start::Learner(joined) => ("existing", joined),
+        Start::FromDisk => ("new", &args.members),
+        Start::Joining(joined) => ("existing", joined),
     };
     let cluster: Vec<_> =
         cluster.iter().map(|member| format!("{}={}", member.name, members.peer_url(member))).collect();
@@ -166,7 +167,6 @@ fn command(binary: &Path, args: &Args, members: &Members, start: Start) -> Resul
         format!("--initial-advertise-peer-urls={}", members.peer_url(own)),
         format!("--initial-cluster={}", cluster.join(",")),
         format!("--initial-cluster-state={state}"),
-        format!("--force-new-cluster={}", matches!(start, Start::Alone)),
         format!("--election-timeout={}", args.election_timeout.as_millis()),
         format!("--heartbeat-interval={}", args.election_timeout.as_millis() / 10),
     ]);

@@ -17,9 +17,9 @@ use crate::files;
 pub enum Trust {
     /// For every member of a new cluster, or of one that was stopped and copied whole
     Disk,
-    /// For the one member left when the others' disks are lost. They then join it. Commits that it had
-    /// not received are gone
-    Alone,
+    /// For one lost member, when a majority's disks are gone for good. It votes with an empty disk, for
+    /// whoever is left. Commits that had not reached that member are lost
+    Empty,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -30,7 +30,7 @@ pub enum Disk {
 }
 
 const VOUCHED_DISK: &str = "vouched for\n";
-const VOUCHED_ALONE: &str = "vouched for, alone\n";
+const VOUCHED_EMPTY: &str = "vouched for, empty\n";
 
 pub struct Witness {
     record: PathBuf,
@@ -43,7 +43,7 @@ impl Witness {
     }
 
     pub fn vouch(&self, trust: Trust) -> Result<()> {
-        files::write_private(&self.record, if trust == Trust::Disk { VOUCHED_DISK } else { VOUCHED_ALONE })
+        files::write_private(&self.record, if trust == Trust::Disk { VOUCHED_DISK } else { VOUCHED_EMPTY })
     }
 
     pub fn examine(&self) -> Result<Disk> {
@@ -53,7 +53,7 @@ impl Witness {
         let has_log = fs::read_dir(self.member().join("wal")).is_ok_and(|mut log| log.next().is_some());
         Ok(match &*files::read(&self.record)? {
             VOUCHED_DISK => Disk::Vouched(Trust::Disk),
-            VOUCHED_ALONE => Disk::Vouched(Trust::Alone),
+            VOUCHED_EMPTY => Disk::Vouched(Trust::Empty),
             recorded if has_log && self.fingerprint().is_ok_and(|found| found == recorded) => Disk::LastRunOn,
             _ => Disk::InDoubt,
         })

@@ -1,0 +1,58 @@
+# Example Prometheus alerts. They expect every node's /metrics to be scraped in a job named `berth`.
+groups:
+  - name: berth
+    rules:
+      - alert: BerthNodeDown
+        expr: up{job="berth"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer."
+      - alert: BerthSeveralWorkersDown
+        expr: max(berth_workers_down) > 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} workers are down. If they are in different zones, some buckets take no commits."
+      - alert: BerthCatalogHasNoLeader
+        expr: max(etcd_server_has_leader{job="berth"}) == 0
+        for: 15s
+        labels: {severity: page}
+        annotations:
+          summary: etcd has no quorum, so no query can pin a version.
+      - alert: BerthQueriesSlow
+        expr: histogram_quantile(0.95, sum by (le) (rate(berth_query_seconds_bucket[5m]))) > 3
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The 95th percentile of queries is {{ $value | humanizeDuration }}."
+      - alert: BerthQueriesFailing
+        # Busy, out of memory, out of reach, or a bug: not the mistakes of users.
+        expr: sum(rate(berth_queries_total{sqlstate=~"53...|58000|XX000"}[5m])) / sum(rate(berth_queries_total[5m])) > 0.001
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of queries fail. system.queries says why."
+      - alert: BerthQueueNeverEmpty
+        expr: sum(berth_queries_waiting) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: Queries keep waiting for admission. The cluster needs more workers.
+      - alert: BerthReplicasLagging
+        expr: max(berth_replicas_lagging) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $value }} replicas have not caught up. system.replicas names them."
+      - alert: BerthDiskDamagesData
+        expr: increase(berth_segments_damaged_total[1h]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Checksums fail on {{ $labels.instance }}. Its replicas repair themselves, but its disk may be dying."
+      - alert: BerthWorkerSlow
+        expr: berth_slowdown > 3
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanize }} times slower than it should be."

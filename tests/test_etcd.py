@@ -1,0 +1,171 @@
+"""etcd members that die, and come back with their own disk, an old one or none."""
+
+import json
+import shutil
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from cluster import Cluster, berth, by_hand, fill, total, wait_until
+
+# Many election timeouts: a member that was going to vote would have by then.
+LONG_ENOUGH_TO_ELECT_S = 6
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    fill(cluster)
+    return cluster
+
+
+def settings(node):
+    return tomllib.loads(Path(node.argv[-1]).read_text())
+
+
+def etcdctl(member, *arguments, certificate=True):
+    folder, port = settings(member)["credentials"], settings(member)["port"]
+    command = ["etcdctl", f"--endpoints=https://{member.host}:{port}", f"--cacert={folder}/authority.pem"]
+    command += [f"--cert={folder}/node.pem", f"--key={folder}/node.key"] if certificate else []
+    return subprocess.run([*command, "--write-out=json", *arguments], capture_output=True, text=True)
+
+
+def identity(member):
+    return json.loads(etcdctl(member, "endpoint", "status").stdout)[0]["Status"]["header"]["member_id"]
+
+
+def leader(cluster):
+    leading = lambda: [member for member in cluster.catalogs if member.metric("etcd_server_is_leader")]
+    return wait_until(leading, "a leader")[0]
+
+
+def answer(cluster, coordinator=0):
+    """The table's total, or None if the catalog is out of reach."""
+    try:
+        return total(cluster, coordinator)
+    except psycopg.Error as error:
+        assert error.sqlstate == "58000", error
+
+
+def add_row(cluster):
+    rows, sum_so_far = total(cluster)
+    cluster.sql("INSERT INTO numbers VALUES (1)")
+    return rows + 1, sum_so_far + 1
+
+
+def spoil(member, disk, old):
+    if disk == "old":
+        member.restore_disk(old)
+    elif disk == "empty":
+        member.wipe()
+    else:
+        shutil.rmtree(member.data_dir)
+
+
+def test_the_pid_is_etcd_itself_and_it_wants_a_certificate(cluster):
+    member = cluster.catalogs[0]
+    assert Path(f"/proc/{member.pid}/comm").read_text() == "etcd\n"
+    assert etcdctl(member, "get", "key").returncode == 0
+    assert etcdctl(member, "get", "key", certificate=False).returncode != 0
+
+
+def test_a_second_copy_of_a_member_leaves_the_first_alone(cluster):
+    member = cluster.catalogs[0]
+    before = identity(member)
+    assert "already in use" in berth(*member.argv[1:], check=False).stderr
+    assert identity(member) == before
+
+
+def test_losing_the_leader_fails_no_query_or_commit(cluster):
+    for _ in range(3):
+        lost = leader(cluster)
+        lost.kill()
+        assert add_row(cluster) == total(cluster, coordinator=1)
+        lost.start()
+    paused = leader(cluster)
+    paused.pause()
+    assert add_row(cluster) == total(cluster, coordinator=1)
+    paused.resume()
+    assert add_row(cluster) == total(cluster, coordinator=1)
+
+
+def test_every_member_in_turn_returns_with_a_bad_disk_under_a_new_identity(cluster, tmp_path):
+    for member, disk in zip(cluster.catalogs, ["empty", "missing", "old"]):
+        before = identity(member)
+        member.pause()
+        old = member.copy_disk(tmp_path / disk)
+        member.resume()
+        expected = add_row(cluster)
+        member.kill()
+        spoil(member, disk, old)
+        member.start()
+        assert identity(member) != before
+    cluster.down()
+    assert total(cluster.up()) == expected
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_forgetful_member_does_not_help_a_lagging_one_to_lose_a_commit(cluster, tmp_path, disk):
+    knowing, forgetful, lagging = cluster.catalogs
+    forgetful.pause()
+    old = forgetful.copy_disk(tmp_path / "old")
+    forgetful.resume()
+    lagging.kill()
+    expected = add_row(cluster)
+    knowing.kill()
+    forgetful.kill()
+    spoil(forgetful, disk, old)
+
+    # These two are a majority, and neither has the commit.
+    forgetful.start(wait=False)
+    lagging.start(wait=False)
+    time.sleep(LONG_ENOUGH_TO_ELECT_S)
+    assert not lagging.is_healthy() and not forgetful.is_healthy()
+    assert answer(cluster) is None
+
+    knowing.start()
+    forgetful.wait_healthy()
+    assert wait_until(lambda: answer(cluster), "an answer") == expected
+
+
+def test_all_crash_just_after_a_promotion_and_one_loses_its_disk(cluster):
+    expected = add_row(cluster)
+    for coordinator in cluster.coordinators:
+        coordinator.kill()
+    cluster.node("e2").restart()
+    for member in cluster.catalogs:
+        member.kill()
+    cluster.node("e1").wipe()
+    assert total(cluster.up()) == expected
+
+
+def test_one_surviving_disk_is_enough_if_an_operator_says_so(cluster):
+    expected = add_row(cluster)
+    survivor = leader(cluster)
+    cluster.down()
+    lost = [member for member in cluster.catalogs if member is not survivor]
+    for member in lost:
+        member.wipe()
+    berth(*lost[0].argv[1:], "--vouch", "empty")
+    assert total(cluster.up()) == expected
+    assert add_row(cluster) == total(cluster, coordinator=1)
+
+
+def test_a_copy_of_a_stopped_cluster_starts_only_if_it_is_called_restored(cluster, tmp_path):
+    expected = add_row(cluster)
+    cluster.down()
+    copy = shutil.copytree(cluster.dir, tmp_path / "copy")
+    assert "may be old or empty" in berth("up", "--dir", copy, "--timeout", "3s", check=False).stderr
+    with Cluster(copy, workers=3, coordinators=2, flags=["--restored"]) as restored:
+        assert total(restored) == expected
+
+
+def test_a_worker_finds_the_coordinators_in_etcd(cluster, tmp_path):
+    given = settings(cluster.coordinators[0])
+    flags = ["--name", "guest", "--data-dir", tmp_path / "guest", "--node-port", 0, "--http-port", 0]
+    with by_hand("worker", *flags, "--etcd", ",".join(given["etcd"]), "--credentials", given["credentials"]):
+        wait_until(lambda: cluster.sql("SELECT 1 FROM system.workers WHERE name = 'guest'"), "the worker to join")
