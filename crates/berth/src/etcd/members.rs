@@ -7,8 +7,10 @@ use anyhow::{Context, Result};
 use etcd_client::{Certificate, Client, ConnectOptions, Identity, MemberAddOptions, TlsOptions};
 use futures::FutureExt;
 use futures::future::{join_all, select_ok};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
-use super::Args;
+use super::{Args, RETRY};
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -89,6 +91,16 @@ impl Members {
     pub async fn others_could_elect(&self) -> bool {
         let statuses = join_all(self.others.iter().map(|member| self.status(member))).await;
         2 * statuses.iter().flatten().count() > self.others.len() + 1
+    }
+
+    /// Until another member is running. One that has no quorum may not answer clients yet.
+    pub async fn wait_for_another(&self) {
+        let dial = |member: &Member| {
+            timeout(ANSWER_TIMEOUT, TcpStream::connect((member.host.clone(), self.peer_port)))
+        };
+        while !join_all(self.others.iter().map(dial)).await.iter().flatten().any(|dialled| dialled.is_ok()) {
+            tokio::time::sleep(RETRY).await;
+        }
     }
 
     pub async fn status(&self, member: &Member) -> Result<etcd_client::StatusResponse> {

@@ -28,6 +28,8 @@ use crate::node::Node;
 const RETRY: Duration = Duration::from_millis(200);
 /// Members that answer but have no leader elect one within this, if they can.
 const ELECTION_PATIENCE: Duration = Duration::from_secs(3);
+/// While a member replays its log it lists only some of the members, and etcd would refuse to join those.
+const REPLAY_PATIENCE: Duration = Duration::from_secs(3);
 const REMINDER: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -120,7 +122,11 @@ async fn choose_start(args: &Args, members: &Members, witness: &Witness) -> Resu
         let disk = witness.examine()?;
         match disk {
             Disk::Vouched(Trust::Disk) => return Ok(Start::FromDisk),
-            Disk::Vouched(Trust::Empty) => return Ok(Start::Joining(args.members.clone())),
+            Disk::Vouched(Trust::Empty) => {
+                members.wait_for_another().await;
+                tokio::time::sleep(REPLAY_PATIENCE).await;
+                return Ok(Start::Joining(args.members.clone()));
+            }
             Disk::LastRunOn | Disk::InDoubt => {}
         }
         if let Some(mut quorum) = members.quorum_of_others().await {

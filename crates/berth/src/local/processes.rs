@@ -39,6 +39,13 @@ impl Process {
     }
 }
 
+#[expect(unsafe_code)]
+fn watch(handle: OwnedFd) -> Result<AsyncFd<OwnedFd>> {
+    // SAFETY: an `OwnedFd` keeps its one descriptor open for as long as it lives.
+    Ok(unsafe { AsyncFd::register_with_interest(handle, Interest::READABLE) }
+        .map_err(std::io::Error::from)?)
+}
+
 pub fn find(nodes: &[Node]) -> Result<Vec<Process>> {
     let by_arguments: HashMap<_, _> = nodes.iter().map(|node| (node.arguments().to_vec(), node)).collect();
     let members = nodes.iter().filter(|node| node.role == Role::Catalog);
@@ -58,7 +65,7 @@ pub fn find(nodes: &[Node]) -> Result<Vec<Process>> {
         let handle =
             match process::pidfd_open(Pid::from_raw(pid as i32).context("pid 0")?, PidfdFlags::empty()) {
                 Err(Errno::SRCH) => continue,
-                opened => AsyncFd::with_interest(opened?, Interest::READABLE)?,
+                opened => watch(opened?)?,
             };
         // Again, now that the handle pins which process is meant.
         if let Some(node) = identify(pid) {
