@@ -85,9 +85,7 @@ impl Gather {
                     None => widen(out, views, rows, |view| view),
                 }
                 if !data.is_empty() {
-                    for view in out[start..].iter_mut().filter(|view| **view as u32 as usize > INLINE_BYTES) {
-                        *view = moved(*view, long_string(*view, data), out_data);
-                    }
+                    copy_strings(&mut out[start..], data, out_data);
                 }
             }
             _ => unreachable!("all segments of a table have the same column types"),
@@ -133,6 +131,26 @@ fn widen<T: Copy, U>(out: &mut Vec<U>, values: &[T], rows: &Rows, convert: impl 
     }
 }
 
+/// Copies the long strings of `views` from `data` to `out`, and points the views there.
+fn copy_strings(views: &mut [u128], data: &[u8], out: &mut Vec<u8>) {
+    let is_long = |view: u128| view as u32 as usize > INLINE_BYTES;
+    let (mut start, mut end, mut bytes) = (data.len(), 0, 0);
+    for &view in views.iter().filter(|view| is_long(**view)) {
+        let (offset, length) = ((view >> 96) as usize, view as u32 as usize);
+        (start, end, bytes) = (start.min(offset), end.max(offset + length), bytes + length);
+    }
+    let long_views = views.iter_mut().filter(|view| is_long(**view));
+    // A run of rows has its strings side by side, and a dictionary has few: one copy does for all.
+    if start < end && end - start <= 2 * bytes {
+        let shift = u128::from((out.len() as u32).wrapping_sub(start as u32)) << 96;
+        out.extend_from_slice(&data[start..end]);
+        assert!(u32::try_from(out.len()).is_ok(), "a row group's text is under 4 GiB");
+        long_views.for_each(|view| *view = view.wrapping_add(shift));
+    } else {
+        long_views.for_each(|view| *view = moved(*view, long_string(*view, data), out));
+    }
+}
+
 /// Operators are charged for a buffer's capacity, so a mostly empty one gives the rest back.
 fn buffer<T: ArrowNativeType>(values: &mut Vec<T>) -> Buffer {
     if values.len() < values.capacity() / 2 {
@@ -149,7 +167,7 @@ fn primitive<T: ArrowPrimitiveType>(kind: ColumnType, values: Buffer, nulls: Opt
 #[allow(unsafe_code)]
 fn text(views: Buffer, data: Buffer, nulls: Option<NullBuffer>) -> ArrayRef {
     let buffers = if data.is_empty() { Vec::new() } else { vec![data] };
-    // SAFETY: each view is a copy of one that the Parquet reader checked, or is zero, and `moved` has
-    // pointed every long one at a copy of its own string in `data`.
+    // SAFETY: each view is a copy of one that the Parquet reader checked, or is zero, and `copy_strings`
+    // has pointed every long one at a copy of its own string in `data`.
     Arc::new(unsafe { StringViewArray::new_unchecked(views.into(), buffers, nulls) })
 }

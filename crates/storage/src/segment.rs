@@ -13,14 +13,17 @@ use berth_plan::{ColumnType, Error, Result, Table};
 use bytes::Bytes;
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
-use parquet::basic::Compression;
+use parquet::basic::{Compression, Encoding};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use serde::{Deserialize, Serialize};
 
 use crate::zone::Zone;
 
-/// The most that is read, decoded and cached as one.
-const GROUP_ROWS: usize = 32_768;
+/// A row group is read, decoded and cached as one. Several let a scan skip most of a sorted segment, but
+/// each has a summary in memory.
+const GROUPS: usize = 8;
+const GROUP_ROWS_MIN: usize = 4096;
+const GROUP_ROWS_MAX: usize = 65_536;
 /// With fewer rows, setting up a dictionary and a compressor costs more than they save.
 const COMPRESS_ROWS_MIN: usize = 64;
 /// The summary's length and its checksum.
@@ -160,18 +163,24 @@ fn write_parquet(
     out: &mut Vec<u8>,
 ) -> parquet::errors::Result<parquet::file::metadata::ParquetMetaData> {
     let mut properties = WriterProperties::builder()
-        .set_max_row_group_row_count(Some(GROUP_ROWS))
+        .set_max_row_group_row_count(Some((rows.num_rows() / GROUPS).clamp(GROUP_ROWS_MIN, GROUP_ROWS_MAX)))
         .set_statistics_enabled(EnabledStatistics::None)
         .set_offset_index_disabled(true)
         .set_created_by("berth".into())
         .set_dictionary_enabled(false);
-    if rows.num_rows() >= COMPRESS_ROWS_MIN {
-        properties = properties.set_compression(Compression::SNAPPY);
-        for field in
-            rows.schema_ref().fields().iter().filter(|field| field.data_type() == &DataType::Utf8View)
-        {
-            properties = properties.set_column_dictionary_enabled(field.name().as_str().into(), true);
-        }
+    let fields = rows.schema_ref().fields().iter().filter(|_| rows.num_rows() >= COMPRESS_ROWS_MIN);
+    for field in fields {
+        let column = || field.name().as_str().into();
+        properties = match field.data_type() {
+            DataType::Boolean => properties,
+            DataType::Utf8View => properties
+                .set_column_dictionary_enabled(column(), true)
+                .set_column_compression(column(), Compression::SNAPPY),
+            DataType::Float32 | DataType::Float64 | DataType::Decimal128(19.., _) => {
+                properties.set_column_compression(column(), Compression::SNAPPY)
+            }
+            _ => properties.set_column_encoding(column(), Encoding::DELTA_BINARY_PACKED),
+        };
     }
     let options =
         ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);

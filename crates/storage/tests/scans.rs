@@ -13,7 +13,7 @@ use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-const KINDS: [ColumnType; 13] = [
+const KINDS: [ColumnType; 15] = [
     ColumnType::Boolean,
     ColumnType::SmallInt,
     ColumnType::Integer,
@@ -23,6 +23,8 @@ const KINDS: [ColumnType; 13] = [
     ColumnType::Decimal { precision: 5, scale: 2 },
     ColumnType::Decimal { precision: 18, scale: 0 },
     ColumnType::Decimal { precision: 38, scale: 10 },
+    ColumnType::Decimal { precision: 1, scale: 0 },
+    ColumnType::Decimal { precision: 19, scale: 19 },
     ColumnType::Text,
     ColumnType::Date,
     ColumnType::Timestamp,
@@ -222,9 +224,9 @@ proptest! {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(8))]
+    #![proptest_config(ProptestConfig::with_cases(24))]
     #[test]
     fn segments_of_several_row_groups(seed: u64) {
-        check(seed, 80_000);
+        check(seed, 30_000);
     }
 }
