@@ -61,7 +61,9 @@ fn by_rows(name: &str, inputs: &[Leaf]) -> Result<Wanted> {
         1 => {}
         0 => return Err(refusal(format!("its split names {name}, which is none of its partitioned inputs"))),
         _ => {
-            return Err(refusal(format!("its split names {name}, which it reads more than once: use \"by\"")));
+            return Err(refusal(format!(
+                "its split names {name}, which it reads more than once: use \"by\""
+            )));
         }
     }
     let of_input = |input: &Leaf| match input {

@@ -1,0 +1,167 @@
+//! What one run of each freight fragment's body costs a worker, apart from scanning and sending.
+//!
+//!     cargo run --release -p berth-planner --example bodies [QUERY]...
+//!
+//! Each query is planned for 600 workers and run over 200 shares of scale 1, on one thread. Among 600
+//! processes a body starts with cold caches, so they are swept before each run. Times are CPU times.
+
+mod data;
+
+use std::hint::black_box;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::compute::concat_batches;
+use berth_engine::{Body, Memory, RunContext};
+use berth_freight::Generator;
+use berth_plan::{Fragment, Input, Output, Partitioning, hash};
+use berth_planner::{Options, Tables};
+use futures::{StreamExt, TryStreamExt, stream};
+use rayon::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
+
+use self::data::{Loaded, SHARES};
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// Twice a core's own caches.
+const SWEEP_BYTES: usize = 4 << 20;
+
+/// The batches of each input.
+type Feed = Vec<Vec<RecordBatch>>;
+
+struct Bench {
+    context: RunContext,
+    sweep: Vec<u8>,
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() {
+    let wanted: Vec<String> = std::env::args().skip(1).collect();
+    let generator = Generator::new(1.0, 1);
+    let loaded = data::load(&generator);
+    let tables: Tables =
+        loaded.iter().map(|table| (table.state.table.name.clone(), table.state.clone())).collect();
+    let memory = Memory::new(usize::MAX, std::env::temp_dir().join("berth-bodies")).unwrap();
+    let context = RunContext { memory: memory.query(usize::MAX), cancel: Default::default() };
+    let mut bench = Bench { context, sweep: vec![0; SWEEP_BYTES] };
+
+    println!(
+        "{:26} {:>4} {:>8} {:>6} {:>9} {:>9} {:>9} {:>11}",
+        "", "runs", "rows in", "bytes", "decode us", "empty us", "run us", "bulk ns/row"
+    );
+    for query in berth_freight::queries() {
+        if !wanted.is_empty() && !wanted.iter().any(|name| name == query.name) {
+            continue;
+        }
+        let options = Options { workers: 600, ..Options::default() };
+        let plan = berth_planner::plan(&query.variants(&generator)[0], &[], &tables, &options).await.unwrap();
+        let mut outputs = Vec::new();
+        for fragment in &plan.graph.fragments {
+            let feeds = feeds(fragment, &loaded, &outputs);
+            print!("{:26} ", format!("{} {}", query.name, fragment.name));
+            let rows = bench.measure(fragment, &feeds).await;
+            outputs.push(route(&fragment.program.output, &rows));
+            if !wanted.is_empty() {
+                println!("{}\n", fragment.outline);
+            }
+        }
+    }
+}
+
+impl Bench {
+    /// Prints the figures, and returns the fragment's output.
+    async fn measure(&mut self, fragment: &Fragment, feeds: &[Feed]) -> RecordBatch {
+        let bytes = &fragment.program.body;
+        let body = Body::decode(bytes).unwrap();
+        let nothing = vec![Vec::new(); fragment.program.inputs.len()];
+        let (mut decoding, mut empty, mut running, mut output) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for turn in 0..SHARES {
+            let feed = &feeds[turn % feeds.len()];
+            decoding.push(self.cold(&nothing, async |_| drop(Body::decode(bytes))).await.0);
+            empty.push(self.cold(&nothing, async |context| run(&body, &nothing, context).await).await.0);
+            let (time, rows) = self.cold(feed, async |context| run(&body, feed, context).await).await;
+            running.push(time);
+            if turn < feeds.len() {
+                output.extend(rows);
+            }
+        }
+        let all = |(index, input): (usize, &Input)| {
+            let shares = if input.is_partitioned() { feeds } else { &feeds[..1] };
+            shares.iter().flat_map(|feed| feed[index].clone()).collect()
+        };
+        let bulk: Feed = fragment.program.inputs.iter().enumerate().map(all).collect();
+        let bulk_time = self.cold(&nothing, async |context| run(&body, &bulk, context).await).await.0;
+
+        let rows = |feed: &Feed| feed.iter().flatten().map(RecordBatch::num_rows).sum::<usize>();
+        println!(
+            "{:4} {:8} {:6} {:9} {:9} {:9} {:11.1}",
+            feeds.len(),
+            feeds.iter().map(rows).sum::<usize>() / feeds.len(),
+            bytes.len(),
+            median_us(decoding),
+            median_us(empty),
+            median_us(running),
+            bulk_time.as_nanos() as f64 / rows(&bulk).max(1) as f64,
+        );
+        concat_batches(&fragment.schema, &output).unwrap()
+    }
+
+    /// Only `feed` is in the caches, as if it had just been scanned.
+    async fn cold<T>(&mut self, feed: &Feed, work: impl AsyncFnOnce(&RunContext) -> T) -> (Duration, T) {
+        self.sweep.iter_mut().step_by(64).for_each(|byte| *byte = byte.wrapping_add(1));
+        for column in feed.iter().flatten().flat_map(RecordBatch::columns) {
+            black_box(column.to_data().buffers()[0].iter().step_by(64).fold(0, |all, byte| all ^ byte));
+        }
+        let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+        let start = now();
+        let outcome = work(&self.context).await;
+        (now() - start, outcome)
+    }
+}
+
+async fn run(body: &Body, feed: &Feed, context: &RunContext) -> Vec<RecordBatch> {
+    let inputs = feed.iter().map(|batches| stream::iter(batches.clone()).map(Ok).boxed());
+    body.run(inputs.collect(), context).unwrap().try_collect().await.unwrap()
+}
+
+/// One for each run.
+fn feeds(fragment: &Fragment, tables: &[Loaded], outputs: &[Vec<RecordBatch>]) -> Vec<Feed> {
+    let mut shares: Vec<usize> = match &fragment.partitioning {
+        Partitioning::Single => vec![0],
+        Partitioning::Buckets { buckets: berth_plan::BucketSet::Only(buckets), .. } => {
+            buckets.iter().map(|bucket| *bucket as usize % SHARES).collect()
+        }
+        _ => (0..SHARES).collect(),
+    };
+    shares.sort_unstable();
+    shares.dedup();
+    let input = |input: &Input, share: usize| match input {
+        Input::Scan(scan) => tables[scan.table.0 as usize].scan(scan, share),
+        Input::Exchange { from, partitioned } => {
+            data::in_batches(&outputs[from.index()][if *partitioned { share } else { 0 }])
+        }
+    };
+    shares
+        .into_par_iter()
+        .map(|share| fragment.program.inputs.iter().map(|each| input(each, share)).collect())
+        .collect()
+}
+
+fn route(output: &Output, rows: &RecordBatch) -> Vec<RecordBatch> {
+    let units: Vec<u32> = match output {
+        Output::Hash { by } => data::hashes(rows, by).into_iter().map(hash::partition).collect(),
+        Output::BucketsOf { by, buckets, .. } => {
+            data::hashes(rows, by).into_iter().map(|hash| hash::bucket(hash, *buckets)).collect()
+        }
+        Output::Gather | Output::Broadcast | Output::Result => return vec![rows.clone()],
+    };
+    data::deal(rows, &units)
+}
+
+fn median_us(mut times: Vec<Duration>) -> u128 {
+    times.sort_unstable();
+    times[times.len() / 2].as_micros()
+}
