@@ -15,6 +15,9 @@ const WAIT_FOR_WORKERS_MAX: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(400);
 const TRIES_OF_ONE_SHARE_MAX: usize = 12;
 const RACES_OF_ONE_ATTEMPT_MAX: u8 = 3;
+/// The other bounds multiply. This one ends a query whose failures never leave it a quiet spell.
+const FAILING_FOR_MAX: Duration = Duration::from_secs(30);
+const QUIET_SPELL: Duration = Duration::from_secs(5);
 const ATTEMPTS_MAX: usize = 200_000;
 
 #[derive(Default)]
@@ -23,16 +26,17 @@ pub(crate) struct Trouble {
     pub shunned: Vec<WorkerId>,
     /// Attempts that are out and could not be given stand-ins yet, each with the time of its next try.
     unplaced: Vec<(AttemptId, Duration)>,
-    stuck: Option<Stuck>,
+    /// While, at every tick, something has had nowhere to run.
+    stuck: Option<Spell>,
+    failing: Option<Spell>,
     /// Readers that could not read from a worker that has not been blamed for it yet.
     pub complaints: Vec<(AttemptId, WorkerId)>,
     pub losses: u32,
     last_error: Option<Error>,
 }
 
-/// A time during which, at every tick, something had nowhere to run.
 #[derive(Clone, Copy)]
-struct Stuck {
+struct Spell {
     since: Duration,
     last_seen: Duration,
 }
@@ -66,8 +70,14 @@ impl Supervisor {
         failure: Failure,
         cluster: &mut dyn Cluster,
     ) -> Result<()> {
+        self.trouble.failing.take_if(|failing| self.now - failing.last_seen > QUIET_SPELL);
+        let failing = self.trouble.failing.get_or_insert(Spell { since: self.now, last_seen: self.now });
+        failing.last_seen = self.now;
         match failure {
             Failure::Query(error) => Err(error),
+            _ if self.now - failing.since > FAILING_FOR_MAX => {
+                Err(self.give_up(self.attempts[id].task.fragment, "its attempts keep failing"))
+            }
             Failure::Worker(error) => {
                 self.trouble.last_error = Some(error);
                 self.replace(id, cluster)
@@ -167,7 +177,7 @@ impl Supervisor {
 
     /// An error once the wait has been too long.
     pub(crate) fn wait_for_workers(&mut self, fragment: FragmentId, unplaceable: Unplaceable) -> Result<()> {
-        let stuck = self.trouble.stuck.get_or_insert(Stuck { since: self.now, last_seen: self.now });
+        let stuck = self.trouble.stuck.get_or_insert(Spell { since: self.now, last_seen: self.now });
         stuck.last_seen = self.now;
         if self.now - stuck.since < WAIT_FOR_WORKERS_MAX {
             return Ok(());
