@@ -39,6 +39,7 @@ pub struct Config {
     pub memory_bytes: usize,
     pub limits: Limits,
     pub keeper: berth_keeper::Config,
+    pub writer: berth_writer::Config,
 }
 
 pub struct Coordinator {
@@ -68,7 +69,8 @@ impl Coordinator {
         server: Server,
         network: Network,
     ) -> Result<Arc<Coordinator>> {
-        let Config { name, data_dir, advertise, http, threads, memory_bytes, limits, keeper } = config;
+        let Config { name, data_dir, advertise, http, threads, memory_bytes, limits, keeper, writer } =
+            config;
         let incarnation = Incarnation(rand::random());
         let compute = compute_pool(threads)?;
         let (ledger, gate) = (Ledger::new(network.clone()), Gate::new(limits));
@@ -78,7 +80,7 @@ impl Coordinator {
         let coordinator = Arc::new(Coordinator {
             incarnation,
             address: advertise,
-            writer: Writer::new(catalog.clone(), network.clone(), berth_writer::Config::default()),
+            writer: Writer::new(catalog.clone(), network.clone(), writer),
             records: Records::new(name.clone(), incarnation, Metrics::new(&mut registry)),
             plans: Plans::new(compute.clone()),
             memory: Memory::new(memory_bytes, data_dir.join("spill"))?,

@@ -13,6 +13,8 @@ use super::{Node, StopSignals, discovery, limits};
 use crate::credentials::Role;
 use crate::{host, settings};
 
+const LOAD_MEMORY_DEFAULT_MAX: usize = 3 << 30;
+
 pub const NODE_PORT: u16 = 7401;
 /// Parsing recurses over a statement, whose depth is bounded.
 const STACK_BYTES: usize = 16 << 20;
@@ -42,6 +44,10 @@ pub struct Args {
     /// Memory for results and merges, such as 16GiB [default: 45% of the machine's]
     #[arg(long, value_parser = settings::bytes)]
     memory: Option<usize>,
+    /// Memory for the rows of all loads together. More makes larger segments [default: an eighth of the
+    /// machine's, up to 3GiB]
+    #[arg(long, value_parser = settings::bytes)]
+    load_memory: Option<usize>,
     /// How long to go on with running queries after SIGTERM
     #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
     drain_timeout: Duration,
@@ -78,6 +84,12 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
         memory_bytes: args.memory.unwrap_or(host::memory_bytes()? / 100 * 45),
         limits: args.limits.queries(),
         keeper: args.limits.keeper(),
+        writer: berth_writer::Config {
+            memory_bytes: args
+                .load_memory
+                .unwrap_or((host::memory_bytes()? / 8).min(LOAD_MEMORY_DEFAULT_MAX)),
+            threads,
+        },
     };
     let coordinator = Coordinator::start(config, open_catalog(&args).await?, server, network).await?;
     let frontend = Frontend::new(coordinator, frontend_config)?;
