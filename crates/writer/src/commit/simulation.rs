@@ -15,6 +15,7 @@ const WORKERS: u32 = 5;
 const BUCKETS: u32 = 4;
 const WRITERS: usize = 3;
 const COMMITS_EACH: u64 = 20;
+const FLOOR_LAG: u64 = 50;
 const GROUP: GroupId = GroupId(0);
 
 #[derive(Clone, Copy)]
@@ -141,6 +142,10 @@ impl World {
 
     fn begin(&mut self, writer: usize) {
         let id = CommitId { writer: WriterId(writer as u64), sequence: self.begun[writer] };
+        let version = self.catalog.version;
+        if version.0 > self.catalog.floor.0 + 2 * FLOOR_LAG {
+            self.append(version, &Change::Floor(Version(version.0 - FLOOR_LAG))).unwrap();
+        }
         self.begun[writer] += 1;
         let (mut tables, mut parts) = (Vec::new(), Vec::new());
         for table in [TableId(0), TableId(1)] {
