@@ -10,7 +10,9 @@ use berth_plan::{Code, Result};
 use bytes::Bytes;
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tokio_util::sync::CancellationToken;
@@ -32,9 +34,17 @@ pub struct RunContext {
 /// May be run any number of times, also at once.
 #[derive(Debug)]
 pub struct Body {
-    bytes: Bytes,
+    template: Template,
     schema: SchemaRef,
     leaves: Vec<Leaf>,
+}
+
+/// Operators hold the state of their run, so each run needs its own.
+#[derive(Debug)]
+enum Template {
+    /// Never run itself, only copied.
+    Decoded(Arc<dyn ExecutionPlan>),
+    Encoded(Bytes),
 }
 
 #[derive(Debug)]
@@ -49,8 +59,14 @@ impl Body {
         let plan = contain(|| codec::decode(bytes))?;
         let mut leaves = Vec::new();
         find_leaves(&plan, false, &mut leaves);
-        // Copied, or a cached body would keep alive the whole message that it came in.
-        Ok(Body { bytes: Bytes::copy_from_slice(bytes), schema: plan.schema(), leaves })
+        let schema = plan.schema();
+        // The bytes are copied, or a cached body would keep alive the whole message that it came in.
+        let template = if can_be_reset(&plan) {
+            Template::Decoded(plan)
+        } else {
+            Template::Encoded(Bytes::copy_from_slice(bytes))
+        };
+        Ok(Body { template, schema, leaves })
     }
 
     pub fn schema(&self) -> SchemaRef {
@@ -66,7 +82,7 @@ impl Body {
     /// its first error. Dropping it, or cancelling, frees all that the run holds.
     pub fn run(&self, inputs: Vec<Batches>, context: &RunContext) -> Result<Batches> {
         let task = self.task(inputs, context);
-        let output = contain(|| codec::decode(&self.bytes)?.execute(0, task).map_err(error))?;
+        let output = contain(|| self.template.fresh()?.execute(0, task).map_err(error))?;
         let mut output = Some(paced(output));
         let mut turn = Turn::default();
         let mut cancelled = Box::pin(context.cancel.clone().cancelled_owned());
@@ -97,6 +113,22 @@ impl Body {
         let inputs = Inputs::new(inputs.into_iter().enumerate().map(source).collect());
         task(CONFIG.clone().with_extension(Arc::new(inputs)), context.memory.runtime())
     }
+}
+
+impl Template {
+    fn fresh(&self) -> Result<Arc<dyn ExecutionPlan>> {
+        match self {
+            Template::Decoded(plan) => reset_plan_states(plan.clone()).map_err(error),
+            Template::Encoded(bytes) => codec::decode(bytes),
+        }
+    }
+}
+
+/// These share state with their descendants, which a reset would leave shared between runs.
+fn can_be_reset(plan: &Arc<dyn ExecutionPlan>) -> bool {
+    !plan.is::<RecursiveQueryExec>()
+        && !plan.is::<ScalarSubqueryExec>()
+        && plan.children().into_iter().all(can_be_reset)
 }
 
 fn find_leaves(plan: &Arc<dyn ExecutionPlan>, reread: bool, leaves: &mut Vec<Leaf>) {

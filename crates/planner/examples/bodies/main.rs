@@ -13,7 +13,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 use berth_engine::{Body, Memory, RunContext};
-use berth_freight::Generator;
+use berth_freight::{Class, Generator};
 use berth_plan::{Fragment, Input, Output, Partitioning, hash};
 use berth_planner::{Options, Tables};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -51,28 +51,38 @@ async fn main() {
         "{:26} {:>4} {:>8} {:>6} {:>9} {:>9} {:>9} {:>11}",
         "", "runs", "rows in", "bytes", "decode us", "empty us", "run us", "bulk ns/row"
     );
+    let (mut totals_us, mut weights) = ([0; 3], 0);
     for query in berth_freight::queries() {
         if !wanted.is_empty() && !wanted.iter().any(|name| name == query.name) {
             continue;
         }
+        weights += if query.class == Class::Network { query.weight as u128 } else { 0 };
         let options = Options { workers: 600, ..Options::default() };
         let plan = berth_planner::plan(&query.variants(&generator)[0], &[], &tables, &options).await.unwrap();
         let mut outputs = Vec::new();
         for fragment in &plan.graph.fragments {
             let feeds = feeds(fragment, &loaded, &outputs);
             print!("{:26} ", format!("{} {}", query.name, fragment.name));
-            let rows = bench.measure(fragment, &feeds).await;
+            let (times_us, rows) = bench.measure(fragment, &feeds).await;
+            for (total, time) in totals_us.iter_mut().zip(times_us).filter(|_| query.class == Class::Network)
+            {
+                *total += time * feeds.len() as u128 * query.weight as u128;
+            }
             outputs.push(route(&fragment.program.output, &rows));
             if !wanted.is_empty() {
                 println!("{}\n", fragment.outline);
             }
         }
     }
+    let [decode, empty, run] = totals_us.map(|total| total as f64 / 1e3 / weights.max(1) as f64);
+    println!(
+        "all runs of the mean network query: decode {decode:.1} ms, empty {empty:.1} ms, run {run:.1} ms"
+    );
 }
 
 impl Bench {
-    /// Prints the figures, and returns the fragment's output.
-    async fn measure(&mut self, fragment: &Fragment, feeds: &[Feed]) -> RecordBatch {
+    /// Prints a line. Returns the median times to decode, to run on nothing and to run, and the output.
+    async fn measure(&mut self, fragment: &Fragment, feeds: &[Feed]) -> ([u128; 3], RecordBatch) {
         let bytes = &fragment.program.body;
         let body = Body::decode(bytes).unwrap();
         let nothing = vec![Vec::new(); fragment.program.inputs.len()];
@@ -95,18 +105,19 @@ impl Bench {
         let bulk: Feed = fragment.program.inputs.iter().enumerate().map(all).collect();
         let bulk_time = self.cold(&nothing, async |context| run(&body, &bulk, context).await).await.0;
 
+        let times_us = [decoding, empty, running].map(median_us);
         let rows = |feed: &Feed| feed.iter().flatten().map(RecordBatch::num_rows).sum::<usize>();
         println!(
             "{:4} {:8} {:6} {:9} {:9} {:9} {:11.1}",
             feeds.len(),
             feeds.iter().map(rows).sum::<usize>() / feeds.len(),
             bytes.len(),
-            median_us(decoding),
-            median_us(empty),
-            median_us(running),
+            times_us[0],
+            times_us[1],
+            times_us[2],
             bulk_time.as_nanos() as f64 / rows(&bulk).max(1) as f64,
         );
-        concat_batches(&fragment.schema, &output).unwrap()
+        (times_us, concat_batches(&fragment.schema, &output).unwrap())
     }
 
     /// Only `feed` is in the caches, as if it had just been scanned.
