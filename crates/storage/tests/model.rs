@@ -101,6 +101,8 @@ struct World {
     /// The newest that upkeep has heard of.
     heard: Catalog,
     synced: BTreeMap<PathBuf, u64>,
+    /// From then on it may acknowledge a link on top of rot that it has not found yet.
+    is_damaged: bool,
 }
 
 impl World {
@@ -120,6 +122,7 @@ impl World {
                 dropped: false,
             },
             synced: BTreeMap::new(),
+            is_damaged: false,
         }
     }
 
@@ -180,7 +183,7 @@ impl World {
             assert!(linked || !(is_owed && parent_is_owed), "refused a link whose parts it had acknowledged");
             if self.random.random_bool(0.9) {
                 self.sync();
-                acknowledged = linked && is_owed && parent_is_owed;
+                acknowledged = linked && !self.is_damaged;
             }
         }
         match self.random.random_range(0..6) {
@@ -251,6 +254,7 @@ impl World {
             fs::remove_file(path).unwrap();
             self.restart();
         }
+        self.is_damaged = true;
         self.history.iter_mut().flatten().for_each(|(.., is_owed)| *is_owed = false);
         self.pending.iter_mut().for_each(|pending| pending.is_owed = false);
     }
@@ -275,7 +279,11 @@ impl World {
             15 => World::tidy(&self.peer.0, &self.catalog()),
             16 => self.pull(bucket),
             17 if self.random.random() => self.restart(),
-            17 => self.lose_power(),
+            17 => {
+                // A pull is not synced, so it leaves something to tear.
+                self.pull(bucket);
+                self.lose_power();
+            }
             18 if may_damage => self.damage(),
             _ => self.check(bucket),
         }
