@@ -12,12 +12,14 @@ from pathlib import Path
 import reference
 
 QUERIES_AT_ONCE = 8
+# DuckDB would cache tables until it had 80% of the host, which it may share with a cluster.
+MEMORY = "16GB"
 
 
 def main(data: Path, output: Path) -> None:
     workload = reference.workload(data)
     with tempfile.TemporaryDirectory(dir=data) as scratch, ThreadPoolExecutor(QUERIES_AT_ONCE) as pool:
-        connection = reference.load(data, Path(scratch) / "freight.duckdb")
+        connection = reference.load(data, Path(scratch) / "freight.duckdb", memory_limit=MEMORY)
 
         def variant(sql: str) -> dict:
             return {"sql": sql, "rows": reference.answer(connection.cursor(), sql)}

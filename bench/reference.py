@@ -6,9 +6,9 @@ from pathlib import Path
 import duckdb
 
 
-def load(data: Path, database: Path) -> duckdb.DuckDBPyConnection:
+def load(data: Path, database: Path, **config: str) -> duckdb.DuckDBPyConnection:
     """Makes a new database from the folder that `berth-bench generate` wrote."""
-    connection = duckdb.connect(database)
+    connection = duckdb.connect(database, config=config)
     for table in workload(data)["tables"]:
         files = str(data / table["name"] / "*.parquet")
         connection.execute(f"CREATE TABLE {table['name']} AS FROM read_parquet(?)", [files])

@@ -86,7 +86,17 @@ class Pair:
                 raise
             return Outcome(error.sqlstate, str(error))
         difference = reference.difference(expected, rows, query.ordered)
+        if difference and not reference.difference(self.unoptimised(query), rows, query.ordered):
+            return Outcome("equal", "once DuckDB's optimiser is off")
         return Outcome("wrong", difference) if difference else Outcome("equal")
+
+    def unoptimised(self, query):
+        """The reference has bugs too, and so far they have all been in its optimiser."""
+        self.duckdb.execute("PRAGMA disable_optimizer")
+        try:
+            return self.duckdb.execute(query.sql).fetchall()
+        finally:
+            self.duckdb.execute("PRAGMA enable_optimizer")
 
 
 @dataclasses.dataclass

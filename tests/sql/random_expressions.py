@@ -79,11 +79,13 @@ def predicate(parent, scope, subquery=None, depth=2):
     """`subquery(tape, scope)`, where given, makes a predicate on another query."""
     tape = parent.child("predicate")
     form = tape.pick(
-        ["compare", "in", "null", "between", "columns", "logic", "subquery"], [5, 5, 2, 1, 1, 4, 5]
+        ["compare", "in", "null", "between", "columns", "logic", "subquery"], [5, 5, 2, 1, 1, 6, 5]
     )
     if form == "subquery" and subquery:
         return subquery(tape, scope)
     if form == "logic" and depth:
+        # Conditions on one column are what simplifiers merge.
+        scope = [column(tape, scope)] if tape.chance(0.4) else scope
         left, right = (predicate(tape, scope, subquery, depth - 1) for _ in range(2))
         return tape.pick(["({} AND {})", "({} OR {})", "({} OR {})", "(NOT ({} AND {}))"]).format(left, right)
     value = expression(tape, scope)

@@ -34,8 +34,8 @@ SELECT count(*) FROM sparse WHERE v * 0.1 + 0.2 = 0.3;
 -- rows: [(True,)]
 SELECT abs(avg(CAST(k AS DECIMAL(10, 0))) * 3 - 7) < 0.00001 FROM sparse WHERE k < 77;
 
--- The logarithm of a negative number is an error.
--- error: 2201E
+-- The logarithm of a negative number is an error: not PostgreSQL's 2201E, but of its class.
+-- error: 22003
 SELECT ln(-v) FROM sparse;
 
 -- The caret is a power.
@@ -48,3 +48,28 @@ SELECT -v / 2, -v % 2, v / 2 FROM sparse WHERE v = 5;
 -- NULLs are the largest values.
 -- rows: [(None,), (77,), (3,), (3,), (1,)]
 SELECT k FROM sparse ORDER BY k DESC;
+
+-- A condition on no column stays above an aggregate of all rows.
+SELECT n FROM (SELECT count(*) AS n FROM sparse {|GROUP BY ROLLUP (k)}) a
+WHERE {n NOT IN (23, NULL)|EXISTS (SELECT 1 FROM nothing)|(SELECT count(*) FROM lines) = 0};
+
+-- Two IN lists are not sets.
+SELECT k, {|NOT} (k {IN|NOT IN} (1, 3, 5, 7) {AND|OR} {k IN (2, 4, 6, 8)|k NOT IN (2, 4, 6, NULL)|(k = 2 OR k = 4)|k IN (v, 2, 4, 6)}) FROM sparse;
+
+-- NULL keys match in one join and not in the next.
+SELECT count(*) FROM sparse a JOIN lines b ON a.k {=|IS NOT DISTINCT FROM} b.k JOIN visits c ON b.k {=|IS NOT DISTINCT FROM} c.k;
+
+-- A value and its cast are two things.
+SELECT k, CAST(k AS VARCHAR), min(k * 5), min(CAST(k * 5 AS VARCHAR)) FROM sparse GROUP BY {k, CAST(k AS VARCHAR)|ROLLUP (k, CAST(k AS VARCHAR))};
+
+-- A sum beside a distinct aggregate keeps its type.
+SELECT v, count(DISTINCT k) FROM lines GROUP BY v HAVING sum(k) > 500;
+
+-- Ranks are signed.
+SELECT k, -rank() OVER (ORDER BY k) FROM sparse;
+
+-- A subtotal by a computed key.
+SELECT k, DATE '2026-01-01' + v, count(*) FROM sparse GROUP BY ROLLUP (k, DATE '2026-01-01' + v);
+
+-- DISTINCT ON takes all its columns from one row.
+SELECT DISTINCT ON (v) k, k + v, v FROM orders ORDER BY v, k DESC;

@@ -12,6 +12,7 @@ mod decimal;
 mod floats;
 mod functions;
 mod operators;
+mod optimiser;
 mod peers;
 mod sum;
 mod time;
@@ -27,7 +28,7 @@ use datafusion::execution::{SessionStateBuilder, SessionStateDefaults};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::optimizer::{Analyzer, Optimizer};
+use datafusion::optimizer::Analyzer;
 
 pub(crate) use floats::with_one_nan;
 pub use types::{respell_numbers, type_planner};
@@ -44,11 +45,9 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     let windows = SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible);
 
     let mut analyser = Analyzer::new().rules;
-    analyser.insert(0, Arc::new(peers::Peers));
+    let coercion = analyser.iter().position(|rule| rule.name() == "type_coercion");
+    analyser.insert(coercion.unwrap_or(0), Arc::new(peers::Peers));
     analyser.push(Arc::new(checks::Checks));
-    let mut optimiser = Optimizer::new().rules;
-    let pushdown = optimiser.iter().position(|rule| rule.name() == "push_down_filter");
-    optimiser.insert(pushdown.unwrap_or(optimiser.len()), Arc::new(time::CompareAsDates));
 
     builder
         .with_type_planner(type_planner())
@@ -57,7 +56,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
         .with_aggregate_functions(aggregates)
         .with_window_functions(windows.collect())
         .with_analyzer_rules(analyser)
-        .with_optimizer_rules(optimiser)
+        .with_optimizer_rules(optimiser::rules())
 }
 
 /// Rewrites the expressions of one node from their leaves up, and keeps the names of its columns.

@@ -4,6 +4,7 @@ use arrow::datatypes::DataType;
 use berth_plan::ColumnType;
 use datafusion::common::DFSchema;
 use datafusion::error::Result;
+use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr,
 };
@@ -55,6 +56,13 @@ impl ExprPlanner for Operators {
         {
             *function = SQL_SUM.clone();
         }
+        // Ranks are unsigned in DataFusion, and could not be negated or subtracted from each other.
+        if ["row_number", "rank", "dense_rank", "ntile"].contains(&raw.func_def.name()) {
+            let RawWindowExpr { func_def, args, partition_by, order_by, window_frame, .. } = raw;
+            let mut rank = WindowFunction::new(func_def, args);
+            rank.params = WindowFunctionParams { partition_by, order_by, window_frame, ..rank.params };
+            return Ok(PlannerResult::Planned(cast(rank.into(), DataType::Int64)));
+        }
         Ok(PlannerResult::Original(raw))
     }
 }
@@ -75,7 +83,7 @@ fn operand(expr: Expr, kind: DataType, other: &DataType, operation: Arithmetic) 
             DataType::Decimal128(10, 0)
         }
         (_, DataType::Int32, _) if is_extract && operation == Arithmetic::Multiply => DataType::Int64,
-        // Ranks are unsigned here, and could not be subtracted from each other.
+        // PostgreSQL has no unsigned numbers, whose differences could not be negative.
         (_, DataType::UInt64, _) => DataType::Int64,
         (_, DataType::Date32, DataType::Interval(_) | DataType::Duration(_)) => ColumnType::Timestamp.arrow(),
         (_, DataType::Date32, DataType::Timestamp(..)) => other.clone(),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::DFSchema;
-use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, cast};
@@ -49,6 +49,13 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 return Ok(Transformed::no(expr));
             }
             return Ok(Transformed::yes(expr));
+        }
+        // Coercion names a whole grouping set after its keys if it changes one, so each gets a fixed name.
+        Expr::GroupingSet(_) => {
+            return expr.map_children(|key| match key {
+                Expr::Column(_) | Expr::Alias(_) => Ok(Transformed::no(key)),
+                _ => Ok(Transformed::yes(key.clone().alias(key.schema_name().to_string()))),
+            });
         }
         Expr::BinaryExpr(binary) if compares(binary.op) => vec![&mut binary.left, &mut binary.right],
         Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],

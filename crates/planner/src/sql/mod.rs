@@ -1,5 +1,7 @@
 //! From SQL text to DataFusion's optimised logical plan.
 
+mod casts;
+mod distinct_on;
 mod membership;
 mod multiset;
 mod nesting;
@@ -90,6 +92,7 @@ fn resolve(mut statement: Statement, provider: &Provider) -> Result<(LogicalPlan
         other => return not_impl_err!("{}", other.to_string().split_whitespace().next().unwrap_or_default()),
     }
     let options = ParserOptions::from(&SESSION.config_options().sql_parser);
+    casts::name_all(&mut statement);
     let plan = SqlToRel::new_with_options(provider, options).statement_to_plan(statement)?;
     nesting::check_size(&plan)?;
     match plan {
@@ -109,6 +112,7 @@ fn analyse(mut plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalP
         plan = plan.with_param_values(parameters.to_vec())?;
     }
     let plan = multiset::count_copies(membership::spell_out_nulls(plan)?)?;
+    let plan = distinct_on::number_rows(plan)?;
     SESSION.analyzer().execute_and_check(plan, SESSION.config_options(), |_, _| {})
 }
 

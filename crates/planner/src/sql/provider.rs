@@ -16,6 +16,7 @@ use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
+use super::casts::NAMED_CAST;
 use super::{SESSION, is_stable, nesting};
 use crate::Tables;
 
@@ -115,7 +116,8 @@ impl ContextProvider for Provider<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        SESSION.scalar_functions().get(name).cloned()
+        let named_cast = Some(&*NAMED_CAST).filter(|function| function.name() == name);
+        named_cast.or_else(|| SESSION.scalar_functions().get(name)).cloned()
     }
 
     fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {

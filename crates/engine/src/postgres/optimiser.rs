@@ -1,0 +1,143 @@
+//! DataFusion's optimiser, with its rules kept from the plans on which they would change an answer.
+
+use std::sync::Arc;
+
+use datafusion::common::NullEquality;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::error::Result;
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projection, binary_expr, cast};
+use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+
+use super::rewrite_node;
+use super::time::CompareAsDates;
+
+type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+type Rewrite<'a> = &'a dyn Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>>;
+/// Gets one node, and the rule to call on it if it sees fit.
+type Guard = fn(LogicalPlan, Rewrite) -> Result<Transformed<LogicalPlan>>;
+
+pub(super) fn rules() -> Vec<Rule> {
+    let mut rules: Vec<Rule> = Vec::new();
+    for rule in Optimizer::new().rules {
+        let guard: Guard = match rule.name() {
+            "simplify_expressions" => keep_lists_apart,
+            "extract_equijoin_predicate" => keep_null_safe_keys_out,
+            "single_distinct_aggregation_to_group_by" => keep_types,
+            "push_down_filter" => {
+                rules.push(Arc::new(CompareAsDates));
+                stay_above_totals
+            }
+            _ => {
+                rules.push(rule);
+                continue;
+            }
+        };
+        rules.push(Arc::new(Guarded { rule, guard }));
+    }
+    rules
+}
+
+#[derive(Debug)]
+struct Guarded {
+    rule: Rule,
+    guard: Guard,
+}
+
+impl OptimizerRule for Guarded {
+    fn name(&self) -> &str {
+        self.rule.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.rule.apply_order()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        (self.guard)(plan, &|plan| self.rule.rewrite(plan, config))
+    }
+}
+
+/// A condition that names no column would move below an aggregate that gives a row even for no input.
+fn stay_above_totals(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    fn filters_totals(plan: &LogicalPlan) -> bool {
+        let LogicalPlan::Filter(filter) = plan else { return false };
+        match filter.input.as_ref() {
+            LogicalPlan::Aggregate(totals) => matches!(totals.group_expr[..], [] | [Expr::GroupingSet(_)]),
+            other => filters_totals(other),
+        }
+    }
+    if filters_totals(&plan) { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
+/// Whether NULLs match is one flag for all the keys of a join, and later rules add keys and merge joins
+/// without a look at it. So `IS NOT DISTINCT FROM` stays a condition, and our planner makes the key.
+fn keep_null_safe_keys_out(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Join(join) = &plan else { return Ok(Transformed::no(plan)) };
+    let mut conditions = join.filter.iter().flat_map(split_conjunction);
+    let is_null_safe = join.null_equality == NullEquality::NullEqualsNull
+        || conditions
+            .any(|c| matches!(c, Expr::BinaryExpr(BinaryExpr { op: Operator::IsNotDistinctFrom, .. })));
+    if is_null_safe { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
+/// The rule puts one sum on top of another, which widens a decimal a second time.
+fn keep_types(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let schema = plan.schema().clone();
+    let rewritten = rewrite(plan)?;
+    if !rewritten.transformed {
+        return Ok(rewritten);
+    }
+    rewritten.map_data(|plan| {
+        let LogicalPlan::Projection(projection) = plan else { return Ok(plan) };
+        let columns = projection.expr.into_iter().zip(projection.schema.fields()).zip(schema.iter());
+        let columns = columns.map(|((expr, now), (table, before))| match before.data_type() {
+            kind if kind == now.data_type() => expr,
+            kind => cast(expr.unalias(), kind.clone()).alias_qualified(table.cloned(), before.name()),
+        });
+        Ok(LogicalPlan::Projection(Projection::try_new(columns.collect(), projection.input)?))
+    })
+}
+
+/// The simplifier intersects and subtracts two IN lists on one value as if they were sets: `x IN (1, 2)
+/// AND x IN (3, 4)` becomes false even where `x` is NULL. It does not see a list through an alias.
+fn keep_lists_apart(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    const SCREEN: &str = "\0list";
+    let found = plan.apply_expressions(|expr| {
+        Ok(if expr.exists(|part| Ok(may_join_lists(part)))? {
+            TreeNodeRecursion::Stop
+        } else {
+            TreeNodeRecursion::Continue
+        })
+    })?;
+    if found != TreeNodeRecursion::Stop {
+        return rewrite(plan);
+    }
+    let screened = rewrite_node(plan, |expr, _| match (may_join_lists(&expr), expr) {
+        (true, Expr::BinaryExpr(BinaryExpr { left, op, right })) => {
+            Ok(Transformed::yes(binary_expr(*left, op, right.alias(SCREEN))))
+        }
+        (_, other) => Ok(Transformed::no(other)),
+    })?;
+    let unscreen = |expr| match expr {
+        Expr::Alias(alias) if alias.name == SCREEN => Ok(Transformed::yes(*alias.expr)),
+        other => Ok(Transformed::no(other)),
+    };
+    rewrite(screened.data)?.map_data(|plan| plan.map_expressions(|expr| expr.transform_up(unscreen)).data())
+}
+
+fn may_join_lists(expr: &Expr) -> bool {
+    matches!(expr, Expr::BinaryExpr(BinaryExpr { left, op: Operator::And | Operator::Or, right })
+        if may_become_list(right) && left.column_refs() == right.column_refs())
+}
+
+fn may_become_list(expr: &Expr) -> bool {
+    match expr {
+        Expr::InList(_) => true,
+        Expr::Not(inner) => may_become_list(inner),
+        Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }) => {
+            expr.column_refs().len() == 1
+        }
+        _ => false,
+    }
+}

@@ -1,0 +1,82 @@
+//! Casts with names of their own.
+//!
+//! DataFusion finds groups and aggregates by their names, and names `CAST(x AS t)` just as it names `x`.
+//! So each cast is bound inside a call that spells out its type, and that the optimiser takes away again.
+
+use std::mem::replace;
+use std::ops::ControlFlow;
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::{Result, internal_err};
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Value};
+
+pub static NAMED_CAST: LazyLock<Arc<ScalarUDF>> =
+    LazyLock::new(|| Arc::new(NamedCast(Signature::any(2, Volatility::Immutable)).into()));
+
+pub fn name_all(statement: &mut Statement) {
+    let Statement::Statement(statement) = statement else { return };
+    let _ = ast::visit_expressions_mut(statement, |expr| {
+        name(expr);
+        ControlFlow::<()>::Continue(())
+    });
+}
+
+/// Casts of literals and parameters stay as they are, since the binder reads types from them.
+fn name(expr: &mut ast::Expr) {
+    let ast::Expr::Cast { expr: operand, data_type, .. } = expr else { return };
+    if matches!(**operand, ast::Expr::Value(_)) {
+        return;
+    }
+    let kind = ast::Expr::value(Value::SingleQuotedString(data_type.to_string()));
+    let args = [replace(expr, ast::Expr::value(Value::Null)), kind];
+    let args = args.map(|arg| FunctionArg::Unnamed(FunctionArgExpr::Expr(arg))).into();
+    *expr = ast::Expr::Function(ast::Function {
+        name: vec![ast::Ident::new(NAMED_CAST.name())].into(),
+        args: FunctionArguments::List(ast::FunctionArgumentList {
+            args,
+            duplicate_treatment: None,
+            clauses: vec![],
+        }),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: vec![],
+    });
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct NamedCast(Signature);
+
+impl ScalarUDFImpl for NamedCast {
+    fn name(&self) -> &str {
+        "cast"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        internal_err!("a cast's type comes with its field")
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        Ok(call.arg_fields[0].clone())
+    }
+
+    fn simplify(&self, mut args: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        Ok(ExprSimplifyResult::Simplified(args.swap_remove(0)))
+    }
+
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        Ok(call.args.swap_remove(0))
+    }
+}
