@@ -64,9 +64,9 @@ pub enum Swap {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Trust {
     Confirmed,
-    /// Pins and changes wait for a while.
+    /// Reads and changes wait for a while.
     Unconfirmed,
-    /// Pins and changes fail.
+    /// Reads and changes fail.
     Refused(Error),
 }
 
@@ -112,6 +112,7 @@ impl Catalog {
 
     /// A version with every change that was appended before the call. Concurrent callers share one read.
     pub async fn latest(&self) -> Result<Arc<Snapshot>> {
+        self.confirmed().await?;
         if !self.is_embedded() {
             let (reader, outcome) = oneshot::channel();
             let read = async {
@@ -132,7 +133,6 @@ impl Catalog {
 
     /// Like [`Catalog::latest`], and the floor stays at or below it for as long as it is held.
     pub async fn pin(&self) -> Result<Pinned> {
-        self.confirmed().await?;
         self.latest().await?;
         let (snapshot, _hold) = self.shared.pins.take(&self.shared.log);
         Ok(Pinned { snapshot, _hold })
@@ -159,7 +159,6 @@ impl Catalog {
         &self,
         mut decide: impl FnMut(&Snapshot) -> Result<Option<Change>>,
     ) -> Result<Option<Version>> {
-        self.confirmed().await?;
         let mut snapshot = self.latest().await?;
         for tries in 0..CHANGE_TRIES {
             let Some(change) = decide(&snapshot)? else { return Ok(None) };

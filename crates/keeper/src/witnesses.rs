@@ -33,7 +33,7 @@ impl Witnesses {
             if cluster != snapshot.cluster {
                 return Err(self.other_cluster(&snapshot, worker));
             }
-            if version > snapshot.version {
+            if version > snapshot.version && !self.catalog.is_embedded() {
                 snapshot = self.catalog.latest().await?;
             }
             if version > snapshot.version {
