@@ -1,4 +1,4 @@
-//! Puts each group's next batch of moves on record, and sees it through before it plans another.
+//! Keeps each group's next moves on record, and hands over the buckets that have arrived.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Config;
 
-/// The moves that should be under way: those that still make sense, or else the next batch.
+/// The moves that should be under way: those that still make sense, and as many more as may be.
 /// `shunned` workers have failed as newcomers lately, so they keep what they hold but get no more.
 pub(crate) fn wanted(
     snapshot: &Snapshot,
@@ -22,26 +22,62 @@ pub(crate) fn wanted(
         snapshot.workers[worker.index()].state == MemberState::Active && !shunned.contains(&worker)
     };
     let kept: Vec<Incoming> = group.incoming.iter().copied().filter(|incoming| is_fit(incoming.to)).collect();
-    let is_broken_widening = kept.len() < group.incoming.len() && group.incoming[0].from.is_none();
-    if !kept.is_empty() && !is_broken_widening {
-        return kept;
+    let is_widening = group.incoming.first().is_some_and(|incoming| incoming.from.is_none());
+    if is_widening {
+        return if kept.len() == group.incoming.len() { kept } else { Vec::new() };
     }
     let since = Version(snapshot.version.0 + 1);
     let fit: Vec<Member> = members.iter().copied().filter(|member| is_fit(member.id)).collect();
     if group.map.replicas() < group.replicas_wanted.min(fit.len()) {
         return widening(snapshot, group, &fit, since);
     }
-    let mut bytes_to: FxHashMap<WorkerId, u64> = FxHashMap::default();
-    let mut batch = Vec::new();
-    for Move { bucket, from, to } in layout::moves(&group.map, &members, config.moving_buckets_max) {
-        let bytes = bytes_to.entry(to).or_default();
-        if is_fit(to) && *bytes < config.moving_bytes_per_worker {
-            *bytes += snapshot.tables_in(id).map(|state| state.buckets[bucket as usize].bytes).sum::<u64>();
-            batch.push(Incoming { bucket, from: Some(from), to, since });
-        }
+    let mut map = group.map.clone();
+    let mut allowance =
+        Allowance { snapshot, group: id, config, counts: [0; 2], bytes: FxHashMap::default() };
+    for incoming in &kept {
+        let holders = map.holders_mut(incoming.bucket).iter_mut();
+        holders.filter(|holder| Some(**holder) == incoming.from).for_each(|holder| *holder = incoming.to);
+        allowance.take(incoming);
     }
-    batch.sort_unstable_by_key(|incoming| incoming.bucket);
-    batch
+    let is_moving = |bucket| kept.binary_search_by_key(&bucket, |incoming| incoming.bucket).is_ok();
+    let more = layout::moves(&map, &members, config.moving_buckets_max + kept.len()).into_iter();
+    let more = more.map(|Move { bucket, from, to }| Incoming { bucket, from: Some(from), to, since });
+    let mut all: Vec<Incoming> =
+        more.filter(|it| is_fit(it.to) && !is_moving(it.bucket) && allowance.take(it)).collect();
+    all.extend(kept);
+    all.sort_unstable_by_key(|incoming| incoming.bucket);
+    all
+}
+
+/// Bounds the moves that are under way. Those that replace a lost worker are counted apart, so that they
+/// never wait for others that a long load holds up.
+struct Allowance<'a> {
+    snapshot: &'a Snapshot,
+    group: GroupId,
+    config: &'a Config,
+    counts: [usize; 2],
+    bytes: FxHashMap<(bool, WorkerId), u64>,
+}
+
+impl Allowance<'_> {
+    fn take(&mut self, incoming: &Incoming) -> bool {
+        let is_repair = is_repair(self.snapshot, incoming);
+        let count = &mut self.counts[usize::from(is_repair)];
+        let bytes = self.bytes.entry((is_repair, incoming.to)).or_default();
+        let has_room =
+            *count < self.config.moving_buckets_max && *bytes < self.config.moving_bytes_per_worker;
+        if has_room {
+            let tables = self.snapshot.tables_in(self.group);
+            *bytes += tables.map(|state| state.buckets[incoming.bucket as usize].bytes).sum::<u64>();
+            *count += 1;
+        }
+        has_room
+    }
+}
+
+fn is_repair(snapshot: &Snapshot, incoming: &Incoming) -> bool {
+    let from = incoming.from.map(|worker| &snapshot.workers[worker.index()]);
+    from.is_some_and(|member| member.state != MemberState::Active && !member.dismissed)
 }
 
 /// One more replica for every bucket, in a zone that it lacks if there is one, on the emptiest worker.
@@ -65,12 +101,8 @@ fn widening(snapshot: &Snapshot, group: &Group, members: &[Member], since: Versi
 /// The moves that no load stands in the way of. One that began before a move was planned has staged nothing
 /// on the newcomer, and would lose a voter; but a worker that is lost is no voter anyway.
 pub(crate) fn unhindered(snapshot: &Snapshot, id: GroupId, oldest_load: Version) -> Vec<Incoming> {
-    let is_lost = |worker: WorkerId| {
-        let member = &snapshot.workers[worker.index()];
-        member.state != MemberState::Active && !member.dismissed
-    };
     let incoming = snapshot.groups.get(&id).into_iter().flat_map(|group| &group.incoming);
-    incoming.filter(|it| it.since <= oldest_load || it.from.is_some_and(is_lost)).copied().collect()
+    incoming.filter(|it| it.since <= oldest_load || is_repair(snapshot, it)).copied().collect()
 }
 
 #[cfg(test)]
@@ -120,6 +152,16 @@ mod tests {
     fn a_newcomer_is_sent_only_so_many_bytes_at_once() {
         let config = Config { moving_bytes_per_worker: 2500, ..Config::default() };
         assert_eq!(next(&join(&cluster(3), 4), &config).len(), 3);
+    }
+
+    #[test]
+    fn repair_does_not_wait_for_moves_that_are_held_up() {
+        let config = Config { moving_buckets_max: 3, ..Config::default() };
+        let grown = join(&cluster(5), 6);
+        let moving = planned(&grown, next(&grown, &config));
+        assert_eq!(next(&moving, &config), moving.groups[&GROUP].incoming);
+        let all = next(&give_up(&moving, 1), &config);
+        assert_eq!((all.len(), all.iter().filter(|it| it.from == Some(WorkerId(1))).count()), (6, 3));
     }
 
     #[test]
