@@ -1,0 +1,177 @@
+"""A commit is whole or absent, and its answer is true, whatever happens to replicas and to the catalog."""
+
+import concurrent.futures
+import contextlib
+
+import psycopg
+import pytest
+
+from batches import Batches
+from cluster import wait_until
+
+# Loads flush every few megabytes.
+SMALL_BUFFERS = ["--coordinator-set", "load-memory=12MiB"]
+
+
+def numbers(first, count):
+    return "".join(f"{number}\t{number:032x}\n" for number in range(first, first + count))
+
+
+def segments(cluster):
+    return sum(worker.metric("berth_segments") for worker in cluster.workers)
+
+
+def sqlstate_of(action):
+    with pytest.raises(psycopg.Error) as raised:
+        action()
+    return raised.value.sqlstate
+
+
+@pytest.mark.parametrize("options, sqlstate, words", [
+    ("colocate_with = 'g', bucket_by = 'body'", "42P16", "type (BIGINT), not (TEXT)"),
+    ("colocate_with = 'g', buckets = 9", "42P16", "8 buckets, not 9"),
+    ("colocate_with = 'g', replicas = 2", "42P16", "3 replicas, not 2"),
+    ("replicated = true, buckets = 4", "42P16", "leave out buckets"),
+    ("buckets = 1000000", "42P16", "from 1 to 65536"),
+    ("sort_by = 'nothing'", "42703", "no column"),
+])
+def test_a_bad_definition_says_what_is_wrong(db, options, sqlstate, words):
+    db.execute("CREATE TABLE IF NOT EXISTS first (id BIGINT) WITH (buckets = 8, colocate_with = 'g')")
+    with pytest.raises(psycopg.Error) as raised:
+        db.execute(f"CREATE TABLE second (id BIGINT, body TEXT) WITH ({options})")
+    assert raised.value.sqlstate == sqlstate and words in str(raised.value)
+
+
+def test_a_table_that_is_dropped_under_a_transaction_fails_all_of_it(cluster, db):
+    db.execute("CREATE TABLE kept (id BIGINT); CREATE TABLE doomed (id BIGINT)")
+    with cluster.connect(autocommit=False) as writer:
+        writer.execute("INSERT INTO kept VALUES (1); INSERT INTO doomed VALUES (1)")
+        db.execute("DROP TABLE doomed; CREATE TABLE doomed (id BIGINT)")
+        assert sqlstate_of(writer.commit) == "42P01"
+    assert db.execute("SELECT id FROM kept UNION ALL SELECT id FROM doomed").fetchall() == []
+
+
+def test_all_coordinators_commit_to_the_same_buckets_with_one_replica_down(start_cluster):
+    cluster = start_cluster(coordinators=3)
+    batches = Batches(cluster)
+    with batches.running(writers_each=3):
+        batches.wait_for_commits(20)
+        cluster.workers[0].pause()
+        batches.wait_for_commits(20)
+        cluster.workers[0].resume()
+        cluster.workers[1].kill()
+        batches.wait_for_commits(20)
+        cluster.workers[1].start()
+        batches.wait_for_commits(20)
+    assert batches.errors == []
+
+
+def test_without_a_majority_nothing_is_committed(start_cluster):
+    cluster = start_cluster(workers=3)
+    batches = Batches(cluster)
+    with cluster.connect() as connection:
+        batches.commit(connection)
+        for worker in cluster.workers[:2]:
+            worker.kill()
+        assert sqlstate_of(lambda: batches.commit(connection)) == "58000"
+        cluster.workers[0].start()
+        batches.commit(connection)
+        batches.check(connection)
+
+
+def test_loads_on_all_coordinators_outlive_a_paused_replica(start_cluster):
+    cluster = start_cluster(coordinators=3, flags=SMALL_BUFFERS)
+    cluster.sql("CREATE TABLE big (id BIGINT, body TEXT) WITH (buckets = 32)")
+
+    def load(index):
+        with cluster.connect(index % 3) as connection, connection.cursor().copy("COPY big FROM STDIN") as copy:
+            for part in range(8):
+                copy.write(numbers((index * 8 + part) * 50_000, 50_000))
+                if (index, part) == (0, 3):
+                    cluster.workers[1].pause()
+
+    with concurrent.futures.ThreadPoolExecutor(6) as pool:
+        list(pool.map(load, range(6)))
+    count = 6 * 8 * 50_000
+    expected = [(count, count * (count - 1) // 2)]
+    assert cluster.sql("SELECT count(*), sum(id) FROM big") == expected
+    cluster.workers[1].resume()
+    cluster.workers[2].kill()
+    assert cluster.sql("SELECT count(*), sum(id) FROM big") == expected
+
+
+@pytest.mark.parametrize("ending", ["rollback", "kill", "pause"])
+def test_what_a_failed_load_staged_is_collected(start_cluster, ending):
+    cluster = start_cluster(coordinators=2, flags=SMALL_BUFFERS)
+    cluster.sql("CREATE TABLE big (id BIGINT, body TEXT) WITH (buckets = 32)")
+    coordinator = cluster.coordinators[0]
+    with contextlib.closing(coordinator.connect(autocommit=False)) as connection:
+        with connection.cursor().copy("COPY big FROM STDIN") as copy:
+            copy.write(numbers(0, 400_000))
+        wait_until(lambda: segments(cluster) > 0, "segments to be staged")
+        getattr(connection if ending == "rollback" else coordinator, ending)()
+        wait_until(lambda: segments(cluster) == 0, "the staged segments to be collected")
+        if ending == "pause":
+            coordinator.resume()
+            assert sqlstate_of(connection.commit) == "40001"
+            assert cluster.sql("INSERT INTO big VALUES (1, 'again')") is None
+    assert cluster.sql("SELECT count(*) FROM big", coordinator=1) == [(int(ending == "pause"),)]
+
+
+def test_any_one_etcd_member_may_be_killed_or_paused(start_cluster):
+    cluster = start_cluster(coordinators=3)
+    batches = Batches(cluster)
+    with batches.running():
+        # One of them leads.
+        for member in cluster.catalogs:
+            member.pause()
+            batches.wait_for_commits()
+            member.resume()
+            batches.wait_for_commits()
+        for member in cluster.catalogs:
+            member.kill()
+            batches.wait_for_commits()
+            member.start()
+    assert batches.errors == []
+
+
+def test_without_a_quorum_statements_fail_and_nothing_old_is_read(start_cluster):
+    cluster = start_cluster(coordinators=2)
+    batches = Batches(cluster)
+    with batches.running(), cluster.connect() as connection:
+        for member in cluster.catalogs[:2]:
+            member.pause()
+        assert sqlstate_of(lambda: batches.check(connection)) == "58000"
+        assert sqlstate_of(lambda: batches.commit(connection)) == "58000"
+        for member in cluster.catalogs[:2]:
+            member.resume()
+        batches.wait_for_commits()
+    assert {sqlstate for sqlstate, _ in batches.errors} <= {"58000", "40003"}
+
+
+@pytest.mark.parametrize("disk, words", [("old", "behind its workers"), ("empty", "catalog is empty")])
+def test_an_embedded_catalog_that_went_back_refuses_to_serve(start_cluster, tmp_path, disk, words):
+    cluster = start_cluster()
+    batches, coordinator = Batches(cluster), cluster.coordinators[0]
+    coordinator.kill()
+    old = coordinator.copy_disk(tmp_path / "old")
+    coordinator.start()
+    with batches.running():
+        # The workers learn of versions when they check in, which a restarted one has done.
+        for worker in cluster.workers:
+            worker.restart()
+    coordinator.kill()
+    newest = coordinator.copy_disk(tmp_path / "newest")
+
+    coordinator.restore_disk(old) if disk == "old" else coordinator.wipe()
+    coordinator.start(wait=False)
+    wait_until(lambda: words in coordinator.log.read_text(), "the coordinator to say what is wrong")
+    assert not coordinator.is_healthy()
+    for statement in ["SELECT * FROM days", "CREATE TABLE more (id BIGINT)"]:
+        with pytest.raises(psycopg.Error, match=words):
+            cluster.sql(statement)
+
+    coordinator.kill()
+    coordinator.restore_disk(newest)
+    coordinator.start()
+    batches.check_everywhere()

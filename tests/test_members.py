@@ -1,0 +1,113 @@
+"""Workers are added, drained and replaced while commits and queries go on."""
+
+import collections
+import time
+
+import psycopg
+import pytest
+
+from batches import Batches
+from cluster import wait_until
+
+REPLACE_SOON = ["--coordinator-set", "replace-after=4s"]
+
+
+def holders(cluster, table):
+    rows = cluster.sql("SELECT bucket, worker FROM system.replicas WHERE table_name = %s", [table])
+    return set(rows)
+
+
+def shares(cluster, table="orders"):
+    return collections.Counter(worker for _, worker in holders(cluster, table))
+
+
+def state_of(cluster, name):
+    return cluster.sql("SELECT state FROM system.workers WHERE name = %s", [name])[0][0]
+
+
+def test_buckets_spread_to_new_workers_and_leave_drained_ones(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=3)
+    batches = Batches(cluster)
+    with pytest.raises(psycopg.Error, match="add one first"):
+        cluster.sql("DRAIN WORKER 'w0'")
+    with batches.running():
+        cluster.up("--workers", 6)
+        wait_until(lambda: set(shares(cluster).values()) == {12}, "the buckets to be even")
+        assert holders(cluster, "orders") == holders(cluster, "lines")
+        # In the end no first holder of any bucket is left, so every row has survived its moves.
+        for name in ["w0", "w1", "w2"]:
+            cluster.sql(f"DRAIN WORKER '{name}'")
+        for name in ["w0", "w1", "w2"]:
+            wait_until(lambda: state_of(cluster, name) == "removed", f"{name} to be drained")
+        for name in ["w0", "w1", "w2"]:
+            cluster.node(name).kill()
+        batches.wait_for_commits()
+    assert batches.errors == []
+    assert set(shares(cluster, "days")) == {"w3", "w4", "w5"}
+
+
+def test_a_worker_that_stays_away_is_replaced_and_may_come_back(start_cluster):
+    cluster = start_cluster(workers=4, coordinators=2, flags=REPLACE_SOON)
+    batches = Batches(cluster)
+    with batches.running():
+        cluster.node("w1").kill()
+        wait_until(lambda: state_of(cluster, "w1") == "removed", "w1 to be replaced")
+        # Some buckets would have no majority now, had w1 not been replaced.
+        cluster.node("w2").pause()
+        batches.wait_for_commits()
+        cluster.node("w2").resume()
+        cluster.node("w1").start()
+        wait_until(lambda: shares(cluster)["w1"] == 24, "w1 to get its zone's buckets back")
+    assert batches.errors == []
+
+
+def test_nobody_is_replaced_when_many_are_away_at_once(start_cluster):
+    cluster = start_cluster(workers=6, flags=REPLACE_SOON)
+    Batches(cluster)
+    before = holders(cluster, "orders")
+    for worker in cluster.workers[:2]:
+        worker.kill()
+    time.sleep(12)
+    assert holders(cluster, "orders") == before
+
+
+def test_tables_gain_their_replicas_as_workers_arrive(start_cluster):
+    cluster = start_cluster(workers=1)
+    with cluster.connect() as connection:
+        notices = []
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        connection.execute("CREATE TABLE notes (id BIGINT)")
+        assert "only 1 of its 3 replicas" in notices[0]
+    batches = Batches(cluster)
+    with batches.running():
+        cluster.up("--workers", 3)
+        wait_until(lambda: len(holders(cluster, "orders")) == 72, "three replicas of every bucket")
+        wait_until(lambda: len(holders(cluster, "days")) == 3, "three replicas of the replicated table")
+        cluster.node("w0").kill()
+        batches.wait_for_commits()
+    assert batches.errors == []
+
+
+def test_a_load_outlives_the_drain_of_all_its_holders(start_cluster):
+    cluster = start_cluster(workers=3, flags=["--coordinator-set", "load-memory=12MiB"])
+    cluster.sql("CREATE TABLE big (id BIGINT) WITH (buckets = 12)")
+    with cluster.connect(autocommit=False) as connection:
+        connection.execute("INSERT INTO big SELECT * FROM generate_series(1, 2000000)")
+        cluster.up("--workers", 6)
+        for name in ["w0", "w1", "w2"]:
+            cluster.sql(f"DRAIN WORKER '{name}'")
+        time.sleep(6)
+        connection.execute("INSERT INTO big SELECT * FROM generate_series(2000001, 4000000)")
+    wait_until(lambda: set(shares(cluster, "big")) == {"w3", "w4", "w5"}, "the buckets to move")
+    for worker in cluster.workers[:3]:
+        worker.kill()
+    assert cluster.sql("SELECT count(*), count(DISTINCT id) FROM big") == [(4_000_000, 4_000_000)]
+
+
+def test_another_coordinator_takes_over_the_upkeep(start_cluster):
+    cluster = start_cluster(workers=4, coordinators=2)
+    Batches(cluster)
+    cluster.node("c0").kill()
+    cluster.nodes.remove(cluster.node("c0"))
+    cluster.sql("DRAIN WORKER 'w3'")
+    wait_until(lambda: state_of(cluster, "w3") == "removed", "w3 to be drained")
