@@ -1,0 +1,61 @@
+# The catalog is a log, and a pin is one shared write
+
+## The problem
+
+Every query reads the catalog linearizably, every commit changes up to 8,192 buckets of a table at once, and
+commits, moves and fences must not slip past each other. etcd takes 128 operations and 1.5 MiB in a request, so
+a key for each bucket cannot be swapped atomically. That follows from its limits; we did not build it.
+
+## What we built
+
+One log of changes, and one compare-and-swap on its tip. A change is checked against the snapshot at exactly the
+version that it is appended to. That one rule replaced three planned mechanisms: the bucket map's epoch, the
+parents in a commit's record, and a lock for whoever does the upkeep. The price is that unrelated changes collide,
+but such a loser only swaps again, and sends nothing to workers.
+
+A backend supplies one guarded transaction, so redb and etcd share all other code. Changes and checkpoints over
+512 KiB are stored in chunks first. The test commits to 200,000 buckets through real etcd.
+
+## Pins
+
+etcd 3.4 can serve a stale read after a pause, so every read goes through the Raft log, fsync included. We feared
+that this would cap the query rate. It does not, because callers who arrive together share one read.
+`examples/pins.rs`, three members on one disk, on a 32-core host that other work kept at a load of about 115:
+
+| | pins a second | p50 | p99 | longest |
+|---|---|---|---|---|
+| 1 caller | 307 | 2.4 ms | 10 ms | 18 ms |
+| 150 callers | 26,650 | 4.7 ms | 19 ms | 29 ms |
+
+A paused member raises no error. Waiting out a timeout would stall every query for that long, so a request that
+has no answer after 100 ms is repeated to the next member, and the first answer counts. Four processes of ten
+callers each, with one member paused for the last 5 s of 6; no pin failed:
+
+| Paused | longest wait in each process |
+|---|---|
+| a follower | 127, 42, 41, 39 ms |
+| the leader (etcd's default 1 s election timeout) | 1.19, 1.20, 1.24, 1.50 s |
+
+Repeating means that a swap can meet its own twin and be told that it lost. So the answer is never taken from the
+guard: each proposal has a nonce, and the same transaction reads whose nonce is in the log. That also resolves a
+swap whose reply was lost. 40003 is left for a quorum that stays away for 12 s.
+
+## Leases without etcd's
+
+Coordinators rewrite a record twice a second with their oldest pin, and each counts how many of its own successful
+beats another has missed. etcd's leases would have needed keep-alive streams with a failover of their own, and a
+second implementation for redb. A lapse cannot give a wrong answer: a worker refuses a head that it has compacted
+away, and a retired writer's swap fails.
+
+## What we got wrong
+
+- Check-ins were first answered from the cached snapshot, since an assignment is true as of its version. But workers
+  delete what they are not assigned, and a coordinator without etcd would repeat an old assignment for ever. Now it
+  answers only if the store vouched for its snapshot within a second.
+- A catalog that was behind its workers first refused only pins and changes. The test with an emptied catalog got
+  "table does not exist" from the planner's plain read. Now every read is refused.
+
+## A limit
+
+Workers learn versions when they check in. An embedded catalog that is put back to a copy only a few seconds older
+than its last commit may therefore go unnoticed.
