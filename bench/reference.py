@@ -6,13 +6,22 @@ from pathlib import Path
 import duckdb
 
 
-def load(data: Path, database: Path, **config: str) -> duckdb.DuckDBPyConnection:
+def load(data: Path, database: Path) -> duckdb.DuckDBPyConnection:
     """Makes a new database from the folder that `berth-bench generate` wrote."""
-    connection = duckdb.connect(database, config=config)
+    connection = duckdb.connect(database)
     for table in workload(data)["tables"]:
         files = str(data / table["name"] / "*.parquet")
         connection.execute(f"CREATE TABLE {table['name']} AS FROM read_parquet(?)", [files])
     connection.execute("CHECKPOINT")
+    return connection
+
+
+def over_files(data: Path) -> duckdb.DuckDBPyConnection:
+    """Reads that folder in place, which needs little memory or disk at any scale."""
+    connection = duckdb.connect(config={"memory_limit": "16GB", "temp_directory": str(data / "spill")})
+    connection.execute("SET GLOBAL parquet_metadata_cache = true")
+    for table in workload(data)["tables"]:
+        connection.read_parquet(str(data / table["name"] / "*.parquet")).create_view(table["name"])
     return connection
 
 
