@@ -1,5 +1,6 @@
 //! The `berth` command: nodes, clusters on one host, and clients.
 
+mod allocator;
 mod client;
 mod credentials;
 mod demo;
@@ -19,9 +20,6 @@ use clap::Parser;
 
 /// Equal only for builds of the same sources.
 const BUILD: &str = env!("BERTH_BUILD");
-
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// A distributed SQL scheduler and executor for bucketed analytical tables.
 #[derive(Parser)]
