@@ -124,6 +124,19 @@ class Node:
     def resume(self):
         os.kill(self.pid, signal.SIGCONT)
 
+    @contextlib.contextmanager
+    def cut_off(self):
+        """Drops every packet to or from the node, for as long as the block lasts. Needs root."""
+        table = "berth_" + self.host.replace(".", "_")
+        drop = f"ip saddr {self.host} drop; ip daddr {self.host} drop;"
+        subprocess.run(
+            ["nft", f"table ip {table} {{ chain in {{ type filter hook input priority 0; {drop} }}; }}"], check=True
+        )
+        try:
+            yield
+        finally:
+            subprocess.run(["nft", f"delete table ip {table}"], check=True)
+
     def start(self, wait=True):
         """Runs `argv` with no environment and in another folder, which must be enough."""
         with self.log.open("ab") as log:

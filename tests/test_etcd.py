@@ -1,6 +1,7 @@
 """etcd members that die, and come back with their own disk, an old one or none."""
 
 import json
+import os
 import shutil
 import subprocess
 import time
@@ -91,6 +92,21 @@ def test_losing_the_leader_fails_no_query_or_commit(cluster):
     assert add_row(cluster) == total(cluster, coordinator=1)
     paused.resume()
     assert add_row(cluster) == total(cluster, coordinator=1)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="nftables needs root")
+def test_members_can_be_cut_off_by_their_addresses(cluster):
+    first = leader(cluster)
+    second, third = (member for member in cluster.catalogs if member is not first)
+    with first.cut_off():
+        wait_until(lambda: any(member.metric("etcd_server_is_leader") for member in (second, third)), "another leader")
+        first.restart(wait=False)
+        expected = add_row(cluster)
+        with second.cut_off():
+            assert answer(cluster) is None
+    for member in cluster.catalogs:
+        member.wait_healthy()
+    assert total(cluster, coordinator=1) == expected
 
 
 def test_every_member_in_turn_returns_with_a_bad_disk_under_a_new_identity(cluster, tmp_path):

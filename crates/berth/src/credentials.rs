@@ -52,6 +52,12 @@ pub struct Identity {
     pub key: Vec<u8>,
 }
 
+impl From<Identity> for berth_catalog::Tls {
+    fn from(Identity { authority, certificate, key }: Identity) -> Self {
+        berth_catalog::Tls { authority, certificate, key }
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Users {

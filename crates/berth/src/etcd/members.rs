@@ -1,18 +1,20 @@
 //! The members of the etcd cluster, and what one of them asks of the others.
 
+use std::net::SocketAddr;
 use std::str::FromStr;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use etcd_client::{Certificate, Client, ConnectOptions, Identity, MemberAddOptions, TlsOptions};
+use berth_catalog::EtcdConfig;
+use etcd_client::{Client, MemberAddOptions};
 use futures::FutureExt;
 use futures::future::{join_all, select_ok};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::{Args, RETRY};
+use super::{Args, RETRY, relay};
 
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone)]
 pub struct Member {
@@ -34,7 +36,8 @@ pub struct Members {
     others: Vec<Member>,
     client_port: u16,
     peer_port: u16,
-    tls: Option<TlsOptions>,
+    dialling: EtcdConfig,
+    is_relayed: bool,
 }
 
 impl Members {
@@ -44,12 +47,16 @@ impl Members {
         let own = others.iter().position(|member| member.name == *name);
         let own = others.remove(own.with_context(|| format!("--members must include this one, {name}"))?);
         let identity = args.node.node_credentials().map(|credentials| credentials.identity()).transpose()?;
-        let tls = identity.map(|own| {
-            TlsOptions::new()
-                .ca_certificate(Certificate::from_pem(own.authority))
-                .identity(Identity::from_pem(own.certificate, own.key))
-        });
-        Ok(Members { own, others, client_port: args.port, peer_port: args.node_port, tls })
+        let dialling =
+            EtcdConfig { endpoints: Vec::new(), tls: identity.map(Into::into), from: args.node.source() };
+        Ok(Members {
+            own,
+            others,
+            client_port: args.port,
+            peer_port: args.node_port,
+            dialling,
+            is_relayed: args.relay,
+        })
     }
 
     pub fn own(&self) -> &Member {
@@ -57,7 +64,7 @@ impl Members {
     }
 
     pub fn scheme(&self) -> &'static str {
-        if self.tls.is_some() { "https" } else { "http" }
+        if self.dialling.tls.is_some() { "https" } else { "http" }
     }
 
     pub fn client_url(&self, member: &Member) -> String {
@@ -65,7 +72,20 @@ impl Members {
     }
 
     pub fn peer_url(&self, member: &Member) -> String {
-        format!("{}://{}:{}", self.scheme(), member.host, self.peer_port)
+        format!("{}://{}", self.scheme(), self.peer_authority(member))
+    }
+
+    fn peer_authority(&self, member: &Member) -> String {
+        match self.is_relayed {
+            true => format!("{}.{}:{}", member.name, relay::DOMAIN, self.peer_port),
+            false => format!("{}:{}", member.host, self.peer_port),
+        }
+    }
+
+    /// Where the member is that etcd knows by a made-up `HOST:PORT`.
+    pub fn relayed_address(&self, authority: &str) -> Result<SocketAddr> {
+        let member = self.others.iter().find(|member| self.peer_authority(member) == authority);
+        Ok(SocketAddr::new(member.context("no such member")?.host.parse()?, self.peer_port))
     }
 
     /// A client of `member` that has just put an empty change through the log, which a learner refuses to.
@@ -74,7 +94,7 @@ impl Members {
     /// if they all crash before that, they come back without the new voter.
     pub async fn in_quorum(&self, member: &Member) -> Result<Client> {
         let mut client = self.connect(member).await?;
-        client.delete("berth-absent", None).await?;
+        in_time(client.delete("berth-absent", None)).await?;
         Ok(client)
     }
 
@@ -104,18 +124,19 @@ impl Members {
     }
 
     pub async fn status(&self, member: &Member) -> Result<etcd_client::StatusResponse> {
-        Ok(self.connect(member).await?.status().await?)
+        in_time(self.connect(member).await?.status()).await
     }
 
     /// Returns the members that there are afterwards. Safe to repeat after a failure at any point.
     pub async fn replace_self_with_learner(&self, quorum: &mut Client) -> Result<Vec<Member>> {
         let own_url = self.peer_url(&self.own);
-        for listed in quorum.member_list().await?.members() {
+        for listed in in_time(quorum.member_list()).await?.members() {
             if listed.peer_urls().contains(&own_url) {
-                quorum.member_remove(listed.id()).await?;
+                in_time(quorum.member_remove(listed.id())).await?;
             }
         }
-        let added = quorum.member_add([own_url], Some(MemberAddOptions::new().with_is_learner())).await?;
+        let added =
+            in_time(quorum.member_add([own_url], Some(MemberAddOptions::new().with_is_learner()))).await?;
         let named = |listed: &etcd_client::Member| {
             let mut known = self.others.iter().chain([&self.own]);
             let found = known.find(|member| listed.peer_urls().contains(&self.peer_url(member)));
@@ -125,12 +146,10 @@ impl Members {
     }
 
     async fn connect(&self, member: &Member) -> Result<Client> {
-        let mut options =
-            ConnectOptions::new().with_connect_timeout(ANSWER_TIMEOUT).with_timeout(ANSWER_TIMEOUT);
-        if let Some(tls) = &self.tls {
-            // A paused member's kernel accepts the connection, and then nothing answers the handshake.
-            options = options.with_tls(tls.clone().timeout(ANSWER_TIMEOUT));
-        }
-        Ok(Client::connect([self.client_url(member)], Some(options)).await?)
+        Ok(self.dialling.client(&self.client_url(member)).await?)
     }
+}
+
+pub async fn in_time<T>(call: impl Future<Output = Result<T, etcd_client::Error>>) -> Result<T> {
+    Ok(timeout(ANSWER_TIMEOUT, call).await.context("no answer in time")??)
 }

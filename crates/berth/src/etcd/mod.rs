@@ -10,6 +10,7 @@
 
 mod members;
 mod probe;
+pub mod relay;
 pub mod witness;
 
 use std::net::SocketAddr;
@@ -63,6 +64,9 @@ pub struct Args {
     /// [default: etcd on the PATH]
     #[arg(long)]
     etcd_binary: Option<PathBuf>,
+    /// Reach the other members, which are on this host's loopback and use TLS, from --listen
+    #[arg(long, hide = true)]
+    relay: bool,
     /// Be the member's probe instead
     #[arg(long, hide = true)]
     probe: bool,
@@ -89,13 +93,14 @@ pub async fn run(args: Args) -> Result<()> {
     // A second copy must fail here, before it can remove the first from the cluster.
     let _only_copy = args.node.bind(args.metrics_port, "--metrics-port")?;
     drop((args.node.bind(args.port, "--port")?, args.node.bind(args.node_port, "--node-port")?));
-    probe::spawn()?;
+    let relay = probe::spawn(args.relay)?;
     let start = choose_start(&args, &members, &witness).await?;
     if matches!(start, Start::Joining(_)) {
         witness.set_disk_aside()?;
     }
     witness.record_run()?;
-    let error = command(&binary, &args, &members, start)?.exec();
+    let proxy = relay.map(|address| ("HTTPS_PROXY", format!("http://{address}")));
+    let error = command(&binary, &args, &members, start)?.envs(proxy).exec();
     bail!("cannot run {}: {error}", binary.display())
 }
 

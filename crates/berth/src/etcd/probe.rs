@@ -1,7 +1,8 @@
 //! A small child of an etcd member, which lives exactly as long. It does what the wrapper cannot once that
 //! has become etcd: it has the learner promoted, and serves `/healthz` and `/metrics` as other nodes do.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -11,27 +12,35 @@ use anyhow::{Context, Result};
 use axum::http::StatusCode;
 use axum::routing::get;
 
-use super::members::Members;
-use super::{Args, RETRY};
+use super::members::{Members, in_time};
+use super::{Args, RETRY, relay};
 use crate::http;
 
 /// The probe of the member's last run may hold the port for a moment yet.
 const BIND_TRIES: u32 = 25;
 
-pub fn spawn() -> Result<()> {
+/// Returns the address of its relay, if it is to have one. The listener is handed over as standard input.
+pub fn spawn(with_relay: bool) -> Result<Option<SocketAddr>> {
+    let relay = with_relay.then(|| TcpListener::bind((Ipv4Addr::LOCALHOST, 0))).transpose()?;
+    let address = relay.as_ref().map(TcpListener::local_addr).transpose()?;
     let mut argv = std::env::args_os();
     Command::new("/proc/self/exe")
         .arg0(argv.next().unwrap_or_default())
         .args(argv)
         .args(["--probe", "--exit-with", &std::process::id().to_string()])
-        .stdin(Stdio::null())
+        .stdin(relay.map_or(Stdio::null(), |listener| OwnedFd::from(listener).into()))
         .spawn()
         .context("cannot start the member's probe")?;
-    Ok(())
+    Ok(address)
 }
 
 pub async fn run(args: &Args, members: Members) -> Result<()> {
     let members = Arc::new(members);
+    if args.relay {
+        let listener = TcpListener::from(std::io::stdin().as_fd().try_clone_to_owned()?);
+        listener.set_nonblocking(true)?;
+        tokio::spawn(relay::serve(listener.try_into()?, args.node.listen, members.clone()));
+    }
     tokio::join!(promote(&members), serve(args, members.clone())).1
 }
 
@@ -69,7 +78,7 @@ async fn promote(members: &Members) {
                 return;
             }
         } else if let (Some(header), Some(mut quorum)) = (status.header(), members.quorum_of_others().await)
-            && let Err(error) = quorum.member_promote(header.member_id()).await
+            && let Err(error) = in_time(quorum.member_promote(header.member_id())).await
         {
             tracing::debug!(%error, "not promoted yet");
         }

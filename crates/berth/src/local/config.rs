@@ -59,6 +59,7 @@ fn catalog(layout: &Layout, node: &Node, settings: &mut Settings) -> Result<()> 
     );
     settings.set("port", layout.addresses.client_port);
     settings.set("metrics-port", layout.addresses.metrics_port);
+    settings.set("relay", layout.node_tls);
     settings.set("witness", node.witness().display());
     settings.set("etcd-binary", etcd::find_binary()?.display());
     Ok(())

@@ -9,7 +9,9 @@ use anyhow::{Context, Result, ensure};
 use super::addresses::{Addresses, COORDINATORS_MAX, Claim, WORKERS_MAX};
 use super::config;
 use super::launch::Launch;
-use super::layout::{self, CATALOG_MEMBERS, CatalogKind, Layout, Role};
+use super::layout::{self, CATALOG_MEMBERS, CatalogKind, Layout, Node, Role};
+use crate::client::output;
+use crate::etcd::relay;
 use crate::etcd::witness::{Trust, Witness};
 
 /// What is not given stays as it was. Changed settings reach a node when it next starts.
@@ -41,7 +43,8 @@ pub struct Args {
     /// Give each worker of a new cluster one core and one thread
     #[arg(long)]
     pin_workers: bool,
-    /// Let the nodes of a new cluster talk without TLS, to measure what it costs
+    /// Let the nodes of a new cluster talk without TLS, to measure what it costs. Its etcd members then send
+    /// from 127.0.0.1, so a firewall cannot part them
     #[arg(long)]
     no_node_tls: bool,
     /// The folder is a whole copy of a stopped cluster, so its etcd members may trust their disks
@@ -83,22 +86,18 @@ impl Args {
 pub async fn run(args: Args) -> Result<()> {
     let began = Instant::now();
     let layout = start(args).await?;
-    let manifest = layout.dir.join("cluster.json");
-    println!(
-        "{} nodes are up after {:.1?}, with {} workers.",
-        layout.nodes().len(),
+    let (nodes, dir, port) = (layout.nodes().len(), layout.dir.display(), layout.addresses.sql_port);
+    let describe = |node: Node| {
+        format!("  {}  SQL on {}:{port}, console at http://{}\n", node.name, node.host, node.http)
+    };
+    output::print(&format!(
+        "{nodes} nodes are up after {:.1?}.
+{}Connect with:  psql \"$(jq -r '.nodes[0].url' {dir}/cluster.json)\"
+Stop with:     berth down --dir {dir}
+",
         began.elapsed(),
-        layout.workers
-    );
-    for node in layout.nodes_of(Role::Coordinator) {
-        println!(
-            "  {}  SQL on {}:{}, console at http://{}",
-            node.name, node.host, layout.addresses.sql_port, node.http
-        );
-    }
-    println!("Connect with:  psql \"$(jq -r '.nodes[0].url' {})\"", manifest.display());
-    println!("Stop with:     berth down --dir {}", layout.dir.display());
-    Ok(())
+        layout.nodes_of(Role::Coordinator).map(describe).collect::<String>()
+    ))
 }
 
 pub async fn start(args: Args) -> Result<Layout> {
@@ -188,5 +187,5 @@ fn amend(layout: &mut Layout, args: &Args, launch: &Launch) -> Result<()> {
 fn certified_hosts(addresses: &Addresses) -> Vec<String> {
     let coordinators = (0..COORDINATORS_MAX).map(|index| addresses.host(Role::Coordinator, index));
     let members = (0..CATALOG_MEMBERS).map(|index| addresses.host(Role::Catalog, index));
-    coordinators.chain(members).map(|host| host.to_string()).collect()
+    coordinators.chain(members).map(|host| host.to_string()).chain([format!("*.{}", relay::DOMAIN)]).collect()
 }

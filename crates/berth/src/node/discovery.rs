@@ -40,11 +40,11 @@ impl Etcd {
             let own = credentials
                 .context("an https address for etcd needs --credentials or --etcd-credentials")?
                 .identity()?;
-            Some(berth_catalog::Tls { authority: own.authority, certificate: own.certificate, key: own.key })
+            Some(own.into())
         } else {
             None
         };
-        Ok(Some(EtcdConfig { endpoints, tls, from: Some(node.listen).filter(|from| !from.is_unspecified()) }))
+        Ok(Some(EtcdConfig { endpoints, tls, from: node.source() }))
     }
 }
 

@@ -6,8 +6,10 @@ mod limits;
 mod logging;
 pub mod worker;
 
+use std::fs::DirBuilder;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -62,7 +64,7 @@ impl Node {
              makes, or --insecure if the network is trusted",
             self.listen
         );
-        std::fs::create_dir_all(&self.data_dir)
+        (DirBuilder::new().recursive(true).mode(0o700).create(&self.data_dir))
             .with_context(|| format!("cannot make the data folder {}", self.data_dir.display()))?;
         self.logging.start()?;
         tracing::info!(role, name = self.name, build = BUILD, listen = %self.listen, "starting");
@@ -76,6 +78,11 @@ impl Node {
     /// The credentials for talking to other nodes, if that is done over TLS.
     pub fn node_credentials(&self) -> Option<Credentials> {
         self.credentials().filter(|_| !self.no_node_tls)
+    }
+
+    /// The address to send from, unless that is left to the kernel.
+    pub fn source(&self) -> Option<IpAddr> {
+        Some(self.listen).filter(|address| !address.is_unspecified())
     }
 
     pub fn bind(&self, port: u16, flag: &str) -> Result<TcpListener> {

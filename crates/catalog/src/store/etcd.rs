@@ -160,27 +160,33 @@ impl Store for Etcd {
 }
 
 async fn connect(endpoint: &str, config: &EtcdConfig) -> Result<KvClient, etcd_client::Error> {
-    let scheme = if config.tls.is_some() { "https" } else { "http" };
-    let host = endpoint.split_once("://").map_or(endpoint, |(_, host)| host);
-    if endpoint.starts_with("https://") && config.tls.is_none() {
-        return Err(etcd_client::Error::InvalidArgs(
-            "https needs a certificate, a key and an authority".into(),
-        ));
+    Ok(config.client(endpoint).await?.kv_client().max_decoding_message_size(REPLY_BYTES_MAX))
+}
+
+impl EtcdConfig {
+    /// A client of one member, which dials when it is first used.
+    pub async fn client(&self, endpoint: &str) -> Result<Client, etcd_client::Error> {
+        let scheme = if self.tls.is_some() { "https" } else { "http" };
+        let host = endpoint.split_once("://").map_or(endpoint, |(_, host)| host);
+        if endpoint.starts_with("https://") && self.tls.is_none() {
+            return Err(etcd_client::Error::InvalidArgs(
+                "https needs a certificate, a key and an authority".into(),
+            ));
+        }
+        let mut endpoint = Endpoint::from_shared(format!("{scheme}://{host}"))?
+            .local_address(self.from)
+            .connect_timeout(SILENCE_MAX)
+            .http2_keep_alive_interval(PING_EVERY)
+            .keep_alive_timeout(SILENCE_MAX);
+        if let Some(Tls { authority, certificate, key }) = &self.tls {
+            let tls = ClientTlsConfig::new()
+                .ca_certificate(Certificate::from_pem(authority))
+                .identity(Identity::from_pem(certificate, key))
+                .timeout(SILENCE_MAX);
+            endpoint = endpoint.tls_config(tls)?;
+        }
+        Client::from_channel(etcd_client::Channel::Tonic(endpoint.connect_lazy()), None).await
     }
-    let mut endpoint = Endpoint::from_shared(format!("{scheme}://{host}"))?
-        .local_address(config.from)
-        .connect_timeout(SILENCE_MAX)
-        .http2_keep_alive_interval(PING_EVERY)
-        .keep_alive_timeout(SILENCE_MAX);
-    if let Some(Tls { authority, certificate, key }) = &config.tls {
-        let tls = ClientTlsConfig::new()
-            .ca_certificate(Certificate::from_pem(authority))
-            .identity(Identity::from_pem(certificate, key))
-            .timeout(SILENCE_MAX);
-        endpoint = endpoint.tls_config(tls)?;
-    }
-    let client = Client::from_channel(etcd_client::Channel::Tonic(endpoint.connect_lazy()), None).await?;
-    Ok(client.kv_client().max_decoding_message_size(REPLY_BYTES_MAX))
 }
 
 fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {

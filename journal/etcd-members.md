@@ -1,0 +1,37 @@
+# etcd members that come back
+
+**The problem.** Raft is safe only while members remember what they acknowledged. If A and B hold a commit, and B
+returns with an old or empty disk, B and C can elect a leader that lacks it. etcd notices only if a leader remembers
+more of B than B does. `tests/test_etcd.py` builds this case.
+
+## Telling an old disk from a good one
+
+| Option | Why not, or why |
+|---|---|
+| Compare the member's log with the leader's record of it | Not built. The record is reset by every election, and we would have to read etcd's log files. |
+| Always leave, and join again as a learner | Needs no judgement of the disk, but needs a quorum of the others, so a whole cluster could not restart. |
+| A witness file outside the disk | Works without a quorum, but is fooled by a snapshot that rolls back both. |
+
+We use the second whenever the others have a quorum, and the third only when they have none. On loopback a member that
+was killed voted again after 1.1, 0.3 and 1.2 s (three restarts in a row, on a busy host). While it is a learner there
+are two voters, which tolerate no failure, just as two of three do.
+
+`berth catalog` replaces itself with etcd, so that signals to its pid reach etcd. A child process does what is left:
+it has the learner promoted, and serves `/healthz`, which etcd 3.4 lacks.
+
+## What went wrong
+
+- **A promotion was forgotten.** We restarted a member, killed all three as soon as it was healthy, and wiped another.
+  The two with good disks never elected a leader. Members save their commit index only along with the next entry, and
+  the promotion had been the last entry. The health check was a read then. It now sends an empty delete through the log,
+  and the case passes.
+- **`--force-new-cluster` lost a confirmed commit,** though the surviving member had been the leader: the test found
+  1,000 rows of 1,001. It cuts the log at that same saved index. Recovery from one disk now lets one lost member vote
+  under its old identity with an empty disk (`--vouch empty`), which keeps the survivor's whole log.
+- That member first failed with "member count is unequal": it had asked the survivor while that was still replaying its log.
+
+## Cutting a member off
+
+etcd 3.4 cannot bind its outgoing connections, so on one host all members sent from 127.0.0.1, and dropping a member's
+address could not stop the connections that it dials. Go's proxy settings skip loopback addresses but not names. So `up`
+gives members made-up names, and the child process is their proxy. Real machines do not use it.
