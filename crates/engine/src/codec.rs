@@ -8,6 +8,7 @@ use bytes::Bytes;
 use datafusion::common::{internal_datafusion_err, internal_err, not_impl_err};
 use datafusion::error::Result;
 use datafusion::execution::TaskContext;
+use datafusion::logical_expr::AggregateUDF;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::limit::GlobalLimitExec;
@@ -42,9 +43,29 @@ pub fn encode(plan: Arc<dyn ExecutionPlan>) -> berth_plan::Result<Bytes> {
     Ok(node.encode_to_vec().into())
 }
 
-pub(crate) fn decode(bytes: &[u8]) -> berth_plan::Result<Arc<dyn ExecutionPlan>> {
-    let node = PhysicalPlanNode::decode(bytes).map_err(Error::internal)?;
-    Decoder.proto_to_execution_plan(&node, &PhysicalPlanDecodeContext::new(&FUNCTIONS, &Codec)).map_err(error)
+pub(crate) fn parse(bytes: &[u8]) -> berth_plan::Result<PhysicalPlanNode> {
+    PhysicalPlanNode::decode(bytes).map_err(Error::internal)
+}
+
+pub(crate) fn decode(node: &PhysicalPlanNode) -> berth_plan::Result<Arc<dyn ExecutionPlan>> {
+    Decoder.proto_to_execution_plan(node, &PhysicalPlanDecodeContext::new(&FUNCTIONS, &Codec)).map_err(error)
+}
+
+pub(crate) fn decode_expr(
+    node: &protobuf::PhysicalExprNode,
+    schema: &Schema,
+) -> Result<Arc<dyn PhysicalExpr>> {
+    Decoder.proto_to_physical_expr(node, schema, &PhysicalPlanDecodeContext::new(&FUNCTIONS, &Codec))
+}
+
+/// The index and schema of an operator of ours, if it is an input.
+pub(crate) fn decode_input(bytes: &[u8]) -> Option<(usize, SchemaRef)> {
+    let Operator::Input { index, schema } = postcard::from_bytes(bytes).ok()? else { return None };
+    Some((index, decode_schema(&schema).ok()?))
+}
+
+pub(crate) fn aggregate(name: &str) -> Option<Arc<AggregateUDF>> {
+    FUNCTIONS.aggregate_functions().get(name).cloned()
 }
 
 /// Fits each operator for running in one paced task. It is done as they are decoded, because changing a

@@ -163,7 +163,8 @@ impl ExecutionPlan for InputExec {
     }
 }
 
-fn adopt(batch: RecordBatch, schema: &SchemaRef) -> berth_plan::Result<RecordBatch> {
+/// Puts the leaf's names on a batch, and makes its NaNs alike.
+pub(crate) fn adopt(batch: RecordBatch, schema: &SchemaRef) -> berth_plan::Result<RecordBatch> {
     let (_, columns, rows) = batch.into_parts();
     let columns = columns.into_iter().map(with_one_nan).collect();
     let options = RecordBatchOptions::new().with_row_count(Some(rows)).with_match_field_names(false);

@@ -6,11 +6,13 @@
 mod body;
 mod codec;
 mod concat;
+mod direct;
 mod error;
 mod input;
 mod memory;
 mod meter;
 mod only_row;
+mod operators;
 mod pace;
 mod physical;
 mod postgres;

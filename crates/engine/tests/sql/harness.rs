@@ -17,7 +17,10 @@ use tokio_util::sync::CancellationToken;
 
 pub struct Query {
     pub body: Body,
-    inputs: Vec<RecordBatch>,
+    /// The columns that each input reads.
+    inputs: Vec<Vec<usize>>,
+    /// The rows for each input, if not those of [`table`].
+    pub tables: Vec<RecordBatch>,
 }
 
 /// (1, 10, 'a'), (2, 20, 'b'), (2, NULL, 'b'), (NULL, 40, NULL)
@@ -44,25 +47,42 @@ impl Query {
         let mut inputs = Vec::new();
         let plan = session.optimize(&plan).map_err(error)?.transform_up_with_subqueries(|node| match node {
             LogicalPlan::TableScan(scan) if scan.table_name.table() == "t" => {
-                inputs.push(scan.projection.map_or(table(), |columns| table().project(&columns).unwrap()));
+                inputs.push(scan.projection.unwrap_or(vec![0, 1, 2]));
                 Ok(Transformed::yes(InputNode::plan(inputs.len() - 1, scan.projected_schema, Some(4))))
             }
             other => Ok(Transformed::no(other)),
         });
         let body = Body::decode(&encode(physical(&plan.data().map_err(error)?).await?)?)?;
-        Ok(Query { body, inputs })
+        Ok(Query { body, inputs, tables: Vec::new() })
     }
 
-    pub fn start(&self, context: &RunContext) -> Result<Batches> {
-        let inputs = self.inputs.iter().map(|batch| stream::iter([Ok(batch.clone())]).boxed());
-        self.body.run(inputs.collect(), context)
+    /// Inputs that first make the body wait keep it from being run directly.
+    pub fn start(&self, context: &RunContext, waits: bool) -> Result<Batches> {
+        let input = |(index, columns): (usize, &Vec<usize>)| {
+            let rows = self.tables.get(index).cloned().unwrap_or_else(table).project(columns).unwrap();
+            let half = rows.num_rows() / 2;
+            let halves = stream::iter([rows.slice(0, half), rows.slice(half, rows.num_rows() - half)]);
+            halves
+                .then(move |batch| async move {
+                    if waits {
+                        tokio::task::yield_now().await;
+                    }
+                    Ok(batch)
+                })
+                .boxed()
+        };
+        self.body.run(self.inputs.iter().enumerate().map(input).collect(), context)
     }
 
     /// Rows are joined by `; `, and their values by `,`.
     pub async fn answer(&self, context: &RunContext) -> Result<String> {
+        Ok(self.rows(context, false).await?.join("; "))
+    }
+
+    pub async fn rows(&self, context: &RunContext, waits: bool) -> Result<Vec<String>> {
         let options = FormatOptions::new().with_null("NULL");
         let mut rows = Vec::new();
-        for batch in self.start(context)?.try_collect::<Vec<_>>().await? {
+        for batch in self.start(context, waits)?.try_collect::<Vec<_>>().await? {
             let columns =
                 batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap());
             let columns: Vec<_> = columns.collect();
@@ -71,7 +91,7 @@ impl Query {
                 rows.push(values.join(","));
             }
         }
-        Ok(rows.join("; "))
+        Ok(rows)
     }
 }
 
@@ -81,12 +101,14 @@ pub fn limited(query_limit_bytes: usize) -> (RunContext, tempfile::TempDir) {
     (RunContext { memory, cancel: CancellationToken::new() }, dir)
 }
 
-/// Runs it twice, since a body must keep nothing from one run to the next.
+/// Runs it also twice on DataFusion's operators, which must keep nothing from one run to the next.
 pub async fn answer(sql: &str) -> Result<String> {
     let (context, _dir) = limited(1 << 30);
     let query = Query::plan(sql).await?;
     let first = query.answer(&context).await;
-    assert_eq!(query.answer(&context).await, first, "{sql}");
+    for _ in 0..2 {
+        assert_eq!(query.rows(&context, true).await.map(|rows| rows.join("; ")), first, "{sql}");
+    }
     first
 }
 

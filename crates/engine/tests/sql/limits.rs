@@ -87,7 +87,7 @@ async fn endless_work_yields_and_can_be_cancelled() {
         "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT max(n) FROM r".into(),
     ] {
         let (context, _dir) = limited(1024 * MIB);
-        let mut output = Query::plan(&sql).await.unwrap().start(&context).unwrap();
+        let mut output = Query::plan(&sql).await.unwrap().start(&context, false).unwrap();
         for _ in 0..200 {
             assert!(poll!(output.next()).is_pending(), "{sql}");
             tokio::task::yield_now().await;
@@ -107,7 +107,9 @@ async fn errors_and_panics_of_inputs_end_the_run() {
     let output: Vec<_> = query.body.run(vec![failing(), failing()], &context).unwrap().collect().await;
     assert_eq!(output, [Err(lost)]);
 
-    let panicking = || stream::poll_fn(|_| panic!("a bug")).boxed();
+    let panicking = || stream::once(tokio::task::yield_now()).map(|()| panic!("a bug")).boxed();
     let output: Vec<_> = query.body.run(vec![panicking(), panicking()], &context).unwrap().collect().await;
     assert!(matches!(&output[..], [Err(cause)] if cause.code == Code::Internal));
+    let at_once = || stream::poll_fn(|_| panic!("a bug")).boxed();
+    assert_eq!(query.body.run(vec![at_once(), at_once()], &context).err().unwrap().code, Code::Internal);
 }

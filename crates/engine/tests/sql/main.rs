@@ -1,5 +1,6 @@
 //! SQL through the whole engine: planned, encoded, decoded and run.
 
+mod direct;
 mod harness;
 mod limits;
 mod meaning;

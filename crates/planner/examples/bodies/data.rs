@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::ops::Bound;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{cast, concat_batches, filter_record_batch, max, min};
@@ -15,7 +15,8 @@ use berth_plan::{
 use rayon::prelude::*;
 
 pub const BUCKETS: u32 = 8192;
-pub const SHARES: usize = 200;
+pub static SHARES: LazyLock<usize> =
+    LazyLock::new(|| std::env::var("SHARES").map_or(200, |count| count.parse().unwrap()));
 const BATCH_ROWS: usize = 8192;
 
 pub struct Loaded {
@@ -101,10 +102,10 @@ impl Loaded {
 /// Each share's rows, by their units.
 pub fn deal(rows: &RecordBatch, units: &[u32]) -> Vec<RecordBatch> {
     let share = |share| {
-        let mine = BooleanArray::from_iter(units.iter().map(|unit| *unit as usize % SHARES == share));
+        let mine = BooleanArray::from_iter(units.iter().map(|unit| *unit as usize % *SHARES == share));
         filter_record_batch(rows, &mine).unwrap()
     };
-    (0..SHARES).into_par_iter().map(share).collect()
+    (0..*SHARES).into_par_iter().map(share).collect()
 }
 
 /// Copies, since a slice would be charged for all the memory that it points into.

@@ -4,6 +4,7 @@
 //!
 //! Each query is planned for 600 workers and run over 200 shares of scale 1, on one thread. Among 600
 //! processes a body starts with cold caches, so they are swept before each run. Times are CPU times.
+//! `SHARES=10` in the environment makes each share as large as it is at scale 20.
 
 mod data;
 
@@ -25,6 +26,7 @@ use self::data::{Loaded, SHARES};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+const TURNS: usize = 200;
 /// Twice a core's own caches.
 const SWEEP_BYTES: usize = 4 << 20;
 
@@ -88,7 +90,7 @@ impl Bench {
         let nothing = vec![Vec::new(); fragment.program.inputs.len()];
         let (mut decoding, mut empty, mut running, mut output) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-        for turn in 0..SHARES {
+        for turn in 0..TURNS {
             let feed = &feeds[turn % feeds.len()];
             decoding.push(self.cold(&nothing, async |_| drop(Body::decode(bytes))).await.0);
             empty.push(self.cold(&nothing, async |context| run(&body, &nothing, context).await).await.0);
@@ -143,9 +145,9 @@ fn feeds(fragment: &Fragment, tables: &[Loaded], outputs: &[Vec<RecordBatch>]) -
     let mut shares: Vec<usize> = match &fragment.partitioning {
         Partitioning::Single => vec![0],
         Partitioning::Buckets { buckets: berth_plan::BucketSet::Only(buckets), .. } => {
-            buckets.iter().map(|bucket| *bucket as usize % SHARES).collect()
+            buckets.iter().map(|bucket| *bucket as usize % *SHARES).collect()
         }
-        _ => (0..SHARES).collect(),
+        _ => (0..*SHARES).collect(),
     };
     shares.sort_unstable();
     shares.dedup();

@@ -1,0 +1,73 @@
+//! A body as DataFusion's operators. They hold the state of their run, so each run gets its own.
+
+use std::sync::Arc;
+
+use berth_plan::Result;
+use datafusion::execution::SendableRecordBatchStream;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::execution_plan::reset_plan_states;
+use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
+use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
+use datafusion_proto::protobuf::PhysicalPlanNode;
+
+use crate::input::{Inputs, Source};
+use crate::session::{CONFIG, task};
+use crate::{Batches, InputExec, QueryMemory, codec, error};
+
+pub(crate) struct Operators {
+    template: Template,
+    /// The inputs that a recursive query reads again in every round.
+    reread: Vec<usize>,
+}
+
+enum Template {
+    /// Never run itself, only copied.
+    Decoded(Arc<dyn ExecutionPlan>),
+    Encoded(Box<PhysicalPlanNode>),
+}
+
+impl Operators {
+    pub(crate) fn new(node: &PhysicalPlanNode) -> Result<Operators> {
+        let plan = codec::decode(node)?;
+        let mut reread = Vec::new();
+        find_reread(&plan, false, &mut reread);
+        let template = if can_be_reset(&plan) {
+            Template::Decoded(plan)
+        } else {
+            Template::Encoded(node.clone().into())
+        };
+        Ok(Operators { template, reread })
+    }
+
+    pub(crate) fn start(
+        &self,
+        inputs: Vec<Batches>,
+        memory: &QueryMemory,
+    ) -> Result<SendableRecordBatchStream> {
+        let plan = match &self.template {
+            Template::Decoded(plan) => reset_plan_states(plan.clone()).map_err(error)?,
+            Template::Encoded(node) => codec::decode(node)?,
+        };
+        let source = |(index, batches)| match self.reread.contains(&index) {
+            true => Source::kept(batches, memory.reserve()),
+            false => Source::Once(Some(batches)),
+        };
+        let inputs = Inputs::new(inputs.into_iter().enumerate().map(source).collect());
+        plan.execute(0, task(CONFIG.clone().with_extension(Arc::new(inputs)), memory.runtime()))
+            .map_err(error)
+    }
+}
+
+/// These share state with their descendants, which a reset would leave shared between runs.
+fn can_be_reset(plan: &Arc<dyn ExecutionPlan>) -> bool {
+    !plan.is::<RecursiveQueryExec>()
+        && !plan.is::<ScalarSubqueryExec>()
+        && plan.children().into_iter().all(can_be_reset)
+}
+
+fn find_reread(plan: &Arc<dyn ExecutionPlan>, in_rounds: bool, found: &mut Vec<usize>) {
+    found.extend(plan.downcast_ref::<InputExec>().filter(|_| in_rounds).map(InputExec::index));
+    for (position, child) in plan.children().into_iter().enumerate() {
+        find_reread(child, in_rounds || (position == 1 && plan.is::<RecursiveQueryExec>()), found);
+    }
+}
