@@ -1,0 +1,42 @@
+"""The freight data, which does not change during a run, and DuckDB's answers to its queries."""
+
+import json
+import re
+import subprocess
+import tempfile
+from pathlib import Path
+
+import duckdb
+
+from cluster import BERTH, ROOT
+
+VARIANTS = 24
+
+
+def _bench(*arguments):
+    command = [BERTH.with_name("berth-bench"), *map(str, arguments)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=1200)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+def load(cluster, scale, seed, buckets):
+    _bench("create", "--cluster", cluster.dir, "--buckets", buckets)
+    _bench("load", "--cluster", cluster.dir, "--scale", scale, "--seed", seed)
+
+
+def reference(scale, seed):
+    """For each query its `weight`, and its `variants`, each with its `sql` and `rows`."""
+    text = (ROOT / "crates/freight/queries.sql").read_text()
+    weights = dict(re.findall(r"-- name: (\w+).*?-- weight: (\d+)", text, re.S))
+    with tempfile.TemporaryDirectory() as folder, duckdb.connect(config={"threads": 2}) as db:
+        _bench("generate", "--scale", scale, "--seed", seed, "--dir", folder)
+        workload = json.loads((Path(folder) / "workload.json").read_text())
+        for name in (table["name"] for table in workload["tables"]):
+            db.execute(f"CREATE TABLE {name} AS FROM read_parquet(?)", [f"{folder}/{name}/*.parquet"])
+        return {
+            name: {
+                "weight": int(weights[name]),
+                "variants": [{"sql": sql, "rows": db.execute(sql).fetchall()} for sql in texts[:VARIANTS]],
+            }
+            for name, texts in workload["queries"].items()
+        }

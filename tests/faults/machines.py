@@ -1,0 +1,81 @@
+"""The network and the disks under a cluster. Both need root."""
+
+import contextlib
+import errno
+import itertools
+import os
+import shutil
+import subprocess
+
+ROOMY = "4g"
+
+
+def _run(*command, text=None):
+    done = subprocess.run(list(map(str, command)), input=text, capture_output=True, text=True)
+    assert done.returncode == 0, f"{command}: {done.stderr}"
+
+
+_tables = itertools.count()
+
+
+@contextlib.contextmanager
+def cut(senders, receivers, both_ways=True):
+    """Drops packets as they arrive, so the sender is told nothing. Clients and probes still get through."""
+    sides = ["{" + ", ".join(node.host for node in side) + "}" for side in (senders, receivers)]
+    directions = [sides, sides[::-1]] if both_ways else [sides]
+    rules = "".join(f"ip saddr {source} ip daddr {target} drop; " for source, target in directions)
+    table = f"berth_faults_{os.getpid()}_{next(_tables)}"
+    _run("nft", "-f", "-", text=f"table ip {table} {{ chain cut {{ type filter hook input priority 0; {rules}}}; }}")
+    try:
+        yield
+    finally:
+        _run("nft", "delete", "table", "ip", table)
+
+
+@contextlib.contextmanager
+def own_disk(folder):
+    """Makes a folder a file system of its own, which `full_disk` can fill."""
+    folder.mkdir(parents=True, exist_ok=True)
+    _run("mount", "-t", "tmpfs", "-o", f"size={ROOMY},mode=700", "berth-faults", folder)
+    try:
+        yield
+    finally:
+        _run("umount", "--lazy", folder)
+
+
+@contextlib.contextmanager
+def full_disk(folder):
+    assert os.path.ismount(folder), f"{folder} shares its disk"
+    _run("mount", "-o", f"remount,size={shutil.disk_usage(folder).used + (80 << 20)}", folder)
+    ballast = os.open(folder, os.O_TMPFILE | os.O_WRONLY)
+    try:
+        try:
+            while True:
+                os.write(ballast, bytes(1 << 20))
+        except OSError as error:
+            assert error.errno == errno.ENOSPC, error
+        yield
+    finally:
+        os.close(ballast)
+        _run("mount", "-o", f"remount,size={ROOMY}", folder)
+
+
+def empty(folder):
+    for path in folder.iterdir():
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+def copy(source, target):
+    target.mkdir(parents=True, exist_ok=True)
+    empty(target)
+    _run("cp", "-a", "--sparse=always", f"{source}/.", target)
+
+
+def flip_bytes(folder, rng, count):
+    """Flips a bit at `count` places, in files drawn evenly, so that the small ones are hit as well."""
+    files = sorted(path for path in folder.rglob("*") if path.is_file() and path.stat().st_size)
+    for path in rng.choices(files, k=count) if files else []:
+        with path.open("r+b") as file:
+            at = rng.randrange(path.stat().st_size)
+            byte = os.pread(file.fileno(), 1, at)[0]
+            os.pwrite(file.fileno(), bytes([byte ^ (1 << rng.randrange(8))]), at)

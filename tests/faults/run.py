@@ -1,0 +1,148 @@
+"""Runs a cluster of real processes under load and faults, records it all, and checks the record.
+
+    scripts/faults run --dir /dev/shm/faults --seed 1 --faults 500 --clients 32
+"""
+
+import argparse
+import contextlib
+import json
+import shutil
+import signal
+import sys
+import time
+from dataclasses import asdict, dataclass, fields
+from pathlib import Path
+
+import abandon
+import books
+import check
+import clients
+import dashboards
+import machines
+import schedule
+from cluster import Cluster, wait_until
+from history import Recorder, now
+from nemesis import RECOVERY_MAX_S, REPLACE_AFTER_S, Nemesis, attempt
+
+
+@dataclass
+class Options:
+    seed: int = 1
+    workers: int = 12
+    coordinators: int = 3
+    buckets: int = 192
+    scale: float = 0.01
+    clients: int = 16
+    writers: int = 6
+    # The faults end when there have been this many, or after so many seconds.
+    faults: int = 500
+    seconds: float = 3600
+    pattern: str = "worker,storm,worker,coordinator,storm,worker,catalog,storm"
+    storm_size: int = 6
+    # Ways to abandon a query afterwards, on the idle cluster.
+    abandon: str = ",".join(abandon.WAYS)
+
+
+@contextlib.contextmanager
+def _cluster(folder, options):
+    names = [f"c{index}" for index in range(options.coordinators)] + ["e0", "e1", "e2"]
+    names += [f"w{index}" for index in range(schedule.OWN_DISKS)]
+    flags = ["--catalog", "etcd", "--coordinator-set", f"replace-after={REPLACE_AFTER_S}s"]
+    flags += ["--coordinator-set", "threads=4", "--worker-set", f"threads={2 if options.workers < 100 else 1}"]
+    with contextlib.ExitStack() as stack:
+        for name in names:
+            stack.enter_context(machines.own_disk(folder / "data" / name))
+        cluster = Cluster(folder, options.workers, options.coordinators, flags)
+        stack.callback(cluster.down)
+        yield cluster.up(*cluster.flags)
+
+
+def _inflict_faults(cluster, recorder, options):
+    nemesis, count, deadline = Nemesis(cluster, recorder), 0, now() + options.seconds
+    pattern = options.pattern.split(",")
+    for faults in schedule.rounds(options.seed, options.workers, options.coordinators, pattern, options.storm_size):
+        if count >= options.faults or now() > deadline:
+            return
+        time.sleep(0.5)
+        print(f"{count:4}", ", ".join(f"{fault.kind} {fault.node}" for fault in faults), flush=True)
+        nemesis.play(faults)
+        count += len(faults)
+
+
+def _await_service(cluster):
+    for index, node in enumerate(cluster.coordinators):
+        probe = books.query("all_tables")
+        wait_until(lambda: attempt(cluster.sql, probe, coordinator=index) is not None, node.name, RECOVERY_MAX_S)
+
+
+def _take_census(cluster, recorder, name):
+    """Every query of the books, through every coordinator. These settle the commits of unknown outcome."""
+    _await_service(cluster)
+    for node in cluster.coordinators:
+        session = clients.Session(recorder, f"{name}-{node.name}", node)
+        wait_until(session.connect, f"a connection to {node.name}")
+        for query in books.BODIES:
+            session.read_books(query, census=True)
+        session.close()
+
+
+def _exercise(cluster, folder, recorder, options):
+    reference = dashboards.reference(options.scale, options.seed)
+    (folder / "dashboards.json").write_text(json.dumps(reference, default=str))
+    dashboards.load(cluster, options.scale, options.seed, options.buckets)
+    for statement in books.create_statements(options.buckets):
+        cluster.sql(statement)
+    abandon.create(cluster)
+
+    with clients.running(folder, cluster.coordinators, reference, options.clients, options.writers, options.seed):
+        time.sleep(2)
+        _inflict_faults(cluster, recorder, options)
+    seconds, left = abandon.seconds_until_free(cluster.workers, now())
+    recorder.write("idle", seconds=seconds, left=left)
+    _take_census(cluster, recorder, "healed")
+
+    for way in filter(None, options.abandon.split(",")):
+        for join in abandon.ENDLESS:
+            outcome = abandon.trial(cluster, way, join)
+            recorder.write("abandoned", **outcome)
+            if outcome["left"]:
+                return
+            _await_service(cluster)
+
+    for node in cluster.nodes:
+        node.kill()
+    cluster.up()
+    _take_census(cluster, recorder, "restarted")
+
+
+def record(folder, options):
+    """Leaves the record in `folder`, and the nodes' logs."""
+    folder.mkdir(parents=True)
+    recorder = Recorder(folder, "harness")
+    recorder.write("began", **asdict(options))
+    with _cluster(folder / "cluster", options) as cluster:
+        try:
+            _exercise(cluster, folder, recorder, options)
+        except AssertionError as error:
+            recorder.write("trouble", promise="recovery", what=str(error))
+    for line in cluster.panics():
+        recorder.write("trouble", promise="no crash", what=line)
+    (cluster.dir / "logs").rename(folder / "logs")
+    shutil.rmtree(cluster.dir)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--dir", type=Path, required=True, help="a new folder, for the cluster and the record")
+    for field in fields(Options):
+        flag = "--" + field.name.replace("_", "-")
+        parser.add_argument(flag, type=field.type, default=field.default, help="default: %(default)s")
+    arguments = vars(parser.parse_args())
+    folder = arguments.pop("dir").resolve()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    record(folder, Options(**arguments))
+    sys.exit(check.main(folder))
+
+
+if __name__ == "__main__":
+    main()
