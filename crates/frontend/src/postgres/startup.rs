@@ -54,6 +54,7 @@ pub async fn greet(
             Ok(Received::Startup(startup)) => start(&frontend, &mut wire, &startup, encrypted).await,
             Ok(Received::CancelRequest(request)) => {
                 frontend.cancellers.cancel((request.pid, request.secret_key.as_i32()?));
+                wire.close().await;
                 return None;
             }
             Ok(_) => return None,

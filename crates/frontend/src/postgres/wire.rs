@@ -180,6 +180,11 @@ impl Wire {
         Ok(())
     }
 
+    /// Over TLS, libpq takes a connection that merely drops for one that failed.
+    pub async fn close(mut self) {
+        let _ = self.socket.shutdown().await;
+    }
+
     /// Gives back what a large statement or result made the buffers grow to.
     pub fn shrink(&mut self) {
         self.output.shrink_to(IDLE_BYTES);
