@@ -11,12 +11,15 @@ use std::time::{Duration, Instant};
 use berth_telemetry::thread_cpu_time;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use rustix::process::{getpid, getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle};
 use tokio_util::task::AbortOnDropHandle;
 
 const FOREGROUND_FOR_EACH_THREAD: Duration = Duration::from_millis(150);
+/// Below the I/O thread, and below a coordinator or etcd on the same host, whose waits hold up everyone.
+const FOREGROUND_NICENESS: i32 = 3;
 /// About a fifth of a core that it has to share with the foreground.
-const BACKGROUND_NICENESS: i32 = 7;
+const BACKGROUND_NICENESS: i32 = 10;
 /// Plans are trees, and DataFusion recurses over them.
 const STACK_BYTES: usize = 16 << 20;
 const SLOWDOWN_HALF_LIFE: Duration = Duration::from_secs(2);
@@ -56,7 +59,7 @@ impl Cpu {
         let meter = Mutex::new(Meter { runnable: 0, updated: Instant::now(), busy_s: 0.0, cpu_s: 0.0 });
         Arc::new(Cpu {
             threads,
-            foreground: pool("foreground", threads, 0),
+            foreground: pool("foreground", threads, FOREGROUND_NICENESS),
             background: OnceLock::new(),
             meter,
         })
@@ -177,12 +180,13 @@ impl Drop for Runnable {
 
 /// The pool lasts as long as the process.
 fn pool(name: &str, threads: usize, niceness: i32) -> Handle {
+    let process_niceness = getpriority_process(Some(getpid())).unwrap_or(0);
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)
         .thread_stack_size(STACK_BYTES)
         // On Linux this is the calling thread's priority alone.
-        .on_thread_start(move || _ = rustix::process::nice(niceness))
+        .on_thread_start(move || _ = setpriority_process(None, process_niceness + niceness))
         .enable_time()
         .build();
     Box::leak(Box::new(runtime.expect("threads can be started"))).handle().clone()
