@@ -44,7 +44,7 @@ pub(crate) struct Pace {
     pub count: usize,
     pub uncovered: usize,
     pub mean_cost_us: u64,
-    /// How long it took until three quarters were covered.
+    /// How long it took until three quarters, or all but one, were covered.
     pub most_took: Option<Duration>,
 }
 
@@ -69,15 +69,20 @@ impl Pace {
     /// True for the last.
     pub fn cover_one(&mut self, now: Duration) -> bool {
         self.uncovered -= 1;
-        if self.uncovered * 4 <= self.count {
+        if self.uncovered <= (self.count / 4).max(1) {
             self.most_took.get_or_insert(now - self.started);
         }
         self.uncovered == 0
     }
 
-    /// Judged against its siblings and not by the clock, so that nothing lags when all are slow.
+    /// Judged against its siblings and not by the clock, so that nothing lags when all are slow. One without
+    /// siblings can only be judged against its estimate, and generously.
     pub fn is_lagging(&self, running_for: Duration, cost_us: u64) -> bool {
         const GRACE: Duration = Duration::from_millis(200);
+        const GRACE_ALONE: Duration = Duration::from_secs(1);
+        if self.count == 1 {
+            return running_for > GRACE_ALONE + Duration::from_micros(cost_us.saturating_mul(20));
+        }
         let size = (cost_us as f32 / self.mean_cost_us.max(1) as f32).clamp(1.0, 1000.0);
         self.most_took.is_some_and(|took| running_for > GRACE + took.mul_f32(2.0 * size))
     }
