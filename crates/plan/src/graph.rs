@@ -89,7 +89,7 @@ pub struct Scan {
     /// The table's columns to read, in this order. May be empty, as for `count(*)`.
     pub columns: Vec<usize>,
     pub buckets: BucketSet,
-    /// Rows outside any of these may be skipped, NULLs too. The body still applies its whole filter.
+    /// Rows outside any of these are skipped, NULLs too. Only text outside its range may slip through.
     pub ranges: Vec<ColumnRange>,
 }
 

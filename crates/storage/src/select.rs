@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use arrow::util::bit_util::get_bit;
+
 use crate::decoded::{Decoded, INLINE_BYTES, Values, each_width, long_string};
 use crate::zone::Zone;
 
@@ -75,7 +77,7 @@ impl Decoded {
         })
     }
 
-    /// Keeps those of `picked` that may lie in `wanted`. A NULL may go either way.
+    /// Keeps those of `picked` that lie in `wanted`, or for text, that may.
     pub fn sift(&self, wanted: &Zone, picked: &mut Vec<u32>) {
         let mut kept = 0;
         with_keys!(self, wanted, |items, key, bounds| {
@@ -88,6 +90,9 @@ impl Decoded {
             }
         });
         picked.truncate(kept);
+        if let Some(nulls) = &self.nulls {
+            picked.retain(|row| get_bit(&nulls.valid, *row as usize));
+        }
     }
 }
 

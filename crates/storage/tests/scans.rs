@@ -191,13 +191,10 @@ fn check(seed: u64, most_rows: usize) {
                 rows.iter().filter(|row| ranges.iter().all(|range| within(row, range))).collect();
             comparable([batch(table, &rows).project(&columns).unwrap()].into_iter())
         };
-        let is_searched = |range: &&ColumnRange| {
-            table.sort_by.first() == Some(&range.column)
-                && table.columns[range.column].kind != ColumnType::Text
-        };
+        let is_exact = |range: &&ColumnRange| table.columns[range.column].kind != ColumnType::Text;
         let (least, most) = (
             select(&ranges.iter().collect::<Vec<_>>()),
-            select(&ranges.iter().filter(is_searched).collect::<Vec<_>>()),
+            select(&ranges.iter().filter(is_exact).collect::<Vec<_>>()),
         );
 
         let scan = Scan {
