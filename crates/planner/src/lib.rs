@@ -51,7 +51,8 @@ pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, option
         let Relation { tree, columns: result } =
             tree::import(&bound, &mut columns, &|_, _| None).map_err(error)?;
         let root = distribute::distribute(&tree, &result, &mut columns, options);
-        let names = bound.plan.schema().fields().iter().map(|field| field.name().clone());
+        let names =
+            bound.plan.schema().fields().iter().map(|field| sql::column_name(field.name()).to_owned());
         let graph = fragment::graph(&root, &result.into_iter().zip(names).collect::<Vec<_>>(), &columns)?;
         Ok(Plan { graph, tables: bound.tables, insert_into: bound.insert_into, reusable: bound.reusable })
     })

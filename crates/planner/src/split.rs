@@ -37,6 +37,12 @@ fn best_of(ways: Vec<Way>) -> Option<Way> {
 }
 
 fn ways(node: &Node, columns: &Columns) -> Vec<Way> {
+    let mut ways = of_operator(node, columns);
+    ways.iter_mut().for_each(|way| way.follows.retain(|column| node.output.contains(column)));
+    ways
+}
+
+fn of_operator(node: &Node, columns: &Columns) -> Vec<Way> {
     let input = || ways(&node.inputs[0], columns);
     let within = |keys: &[Col]| {
         let mut ways = input();

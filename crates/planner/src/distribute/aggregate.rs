@@ -74,7 +74,7 @@ impl Distributor<'_> {
             let node = Rc::make_mut(&mut tree);
             node.estimate = node.estimate.clone().with_rows(rows);
         }
-        Placed { tree, spread: spread.without_key() }
+        Placed { tree, spread: spread.within(&[]) }
     }
 
     /// Whether finishing the groups in place would keep a large bucket from being cut well.

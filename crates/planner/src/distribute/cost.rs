@@ -1,6 +1,7 @@
 //! What moving and joining rows costs, in nanoseconds of CPU over the whole cluster. Only ratios matter.
 
 use super::{Route, Space, Spread};
+use crate::tree::{Node, Op};
 
 /// One more instance: its messages, and setting up its operators.
 const INSTANCE_NS: f64 = 150_000.0;
@@ -75,6 +76,30 @@ impl Costs {
         build * BUILD_ROW_NS
             + probe * PROBE_ROW_NS
             + output.rows * (PROBE_ROW_NS + output.row_bytes * OUTPUT_BYTE_NS)
+    }
+
+    /// Of a semi join of `load` with some broadcast keys.
+    pub fn filter(&self, keys: f64, load: Load) -> f64 {
+        self.runs(load.spread) * keys * BUILD_ROW_NS + load.rows * PROBE_ROW_NS
+    }
+
+    /// Of `op` taking the rows of `input`.
+    pub fn taking(&self, op: &Op, input: &Node) -> f64 {
+        input.rows()
+            * match op {
+                Op::Exchange { .. } => SEND_ROW_NS + input.row_bytes() * SEND_BYTE_NS,
+                Op::Aggregate(_) | Op::Window(_) => BUILD_ROW_NS,
+                Op::Join(_) => PROBE_ROW_NS,
+                _ => input.row_bytes() * OUTPUT_BYTE_NS,
+            }
+    }
+
+    /// Of running the top fragment of `tree` once more.
+    pub fn again(&self, tree: &Node) -> f64 {
+        match tree.op {
+            Op::Scan(_) | Op::Exchange { .. } => tree.rows() * tree.row_bytes() * OUTPUT_BYTE_NS,
+            _ => tree.inputs.iter().map(|input| self.taking(&tree.op, input) + self.again(input)).sum(),
+        }
     }
 
     /// How many rows are left if each run groups its own part of `rows` into at most `groups`.

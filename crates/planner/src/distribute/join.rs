@@ -1,6 +1,5 @@
 //! One join: the cheapest way to make its sides meet, and which side is held in memory.
 
-use datafusion::common::JoinType;
 use datafusion::logical_expr::Expr;
 
 use super::cost::Load;
@@ -32,13 +31,18 @@ impl Distributor<'_> {
         let lightened = [0, 1].map(|side| self.lightened(&join, side, inputs[side].clone()));
         let meeting = self.meet(pairing, [lightened[0].load(), lightened[1].load()]);
         join.strategy = Some(meeting.strategy);
-        let [left, right] = [0, 1].map(|side| match &meeting.routes[side] {
+        let mut arrived = [0, 1].map(|side| match &meeting.routes[side] {
             Some(route) => self.send(lightened[side].clone(), route),
             None if join.keys.is_empty() && inputs[side].spread.as_single().is_some() => {
                 Placed { spread: inputs[side].spread.clone(), ..lightened[side].clone() }
             }
             None => inputs[side].clone(),
         });
+        let (small, large) = if inputs[0].tree.rows() < inputs[1].tree.rows() { (0, 1) } else { (1, 0) };
+        let keys_from =
+            if arrived[small].spread == Spread::Everywhere { &arrived[small] } else { &inputs[small] };
+        arrived[large] = self.filtered(&join, large, arrived[large].clone(), keys_from);
+        let [left, right] = arrived;
         let mut joined = left.each(|left| {
             right.clone().each(|right| {
                 let spread = pairing.joined([&left.spread, &right.spread]).expect("the sides have met");
@@ -93,9 +97,7 @@ impl Distributor<'_> {
         if !join.nulls_match && !role.keeps_unmatched && !present.is_empty() {
             input = input.each(|arm| arm.then(Op::Filter(present.clone())));
         }
-        let gives_columns =
-            matches!(join.kind, JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full);
-        if gives_columns || role.preserved || !join.conditions.is_empty() {
+        if join.gives_side(side) || !join.conditions.is_empty() {
             return input;
         }
         // Only whether a key is there matters, not how often.

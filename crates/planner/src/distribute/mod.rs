@@ -4,6 +4,7 @@
 mod aggregate;
 mod cost;
 mod join;
+mod join_filter;
 mod join_graph;
 mod join_order;
 mod scan;
@@ -82,7 +83,8 @@ impl Placed {
     }
 
     fn keep(self, needed: &ColSet) -> Placed {
-        Placed { tree: self.tree.keep(needed), spread: self.spread }
+        let tree = self.tree.keep(needed);
+        Placed { spread: self.spread.within(&tree.output), tree }
     }
 
     /// Moves no rows: arms that cannot share a fragment stay apart until an exchange brings them together.
@@ -114,9 +116,13 @@ impl Distributor<'_> {
     /// Gives only the columns that are `needed`. If it must hash rows anyway, it prefers to do so by some
     /// of `wanted`, which spares the caller an exchange.
     fn place(&mut self, tree: &Tree, needed: &ColSet, wanted: &[Col]) -> Placed {
+        let needed = &tree.output.iter().copied().filter(|column| needed.contains(column)).collect();
         let with = |more: ColSet| needed | &more;
         let placed = match &tree.op {
             Op::Scan(scan) => self.scan(scan, needed),
+            Op::Filter(conditions) if let Op::Scan(scan) = &tree.inputs[0].op => {
+                self.filtered_scan(scan, conditions, needed)
+            }
             Op::Join(_) | Op::Filter(_) if join_graph::starts_at(tree) => self.joins(tree, needed),
             Op::Join(join) => {
                 let [left, right] =
@@ -158,7 +164,11 @@ impl Distributor<'_> {
             }
             Op::Opaque { .. } => self.opaque(tree),
             Op::Shared(pairs) => {
-                let copies: Vec<_> = pairs.iter().map(|(here, there)| (*here, there.expr())).collect();
+                let copies: Vec<_> = pairs
+                    .iter()
+                    .filter(|(here, there)| here != there)
+                    .map(|(here, there)| (*here, there.expr()))
+                    .collect();
                 let shared = self.shared(&tree.inputs[0], pairs.iter().map(|(_, there)| *there).collect());
                 self.compute(shared, &copies).keep(&pairs.iter().map(|(here, _)| *here).collect())
             }
@@ -198,8 +208,7 @@ impl Distributor<'_> {
             return self.place(input, needed, wanted);
         }
         let by = preferred(&window.partition, wanted, input);
-        let used = Col::used_by(window.calls.iter().map(|(_, call)| call));
-        let input = self.place(input, &(needed | &used), &by);
+        let input = self.place(input, &(needed | &window.uses()), &by);
         let input = match input.spread.groups_by(&window.partition) {
             true => input,
             false => self.bring_together(input, by),

@@ -1,9 +1,13 @@
 //! Where a table's rows are, and which of its buckets are too large for one core.
 
+use std::rc::Rc;
+
 use berth_plan::{BucketSet, Layout};
+use datafusion::logical_expr::Expr;
 
 use super::spread::{KeyPart, NONE, Units};
 use super::{Distributor, Placed, Space, Spread};
+use crate::prune;
 use crate::tree::{Col, ColSet, Node, Op, Scan};
 
 /// Fewer rows take one core only milliseconds, which is what cutting them up and merging would cost.
@@ -12,6 +16,15 @@ const LARGE_BUCKET_ROWS: f64 = 250_000.0;
 const VALUES_TO_CUT_BY: u64 = 64;
 
 impl Distributor<'_> {
+    /// What the scan's ranges enforce needs no filter, and its columns need not be read.
+    pub(super) fn filtered_scan(&mut self, scan: &Scan, conditions: &[Expr], needed: &ColSet) -> Placed {
+        let (scan, rest) = prune::enforce(scan, conditions, self.columns);
+        let whole = Node::new(Op::Scan(scan.clone()), vec![]);
+        let mut placed = self.scan(&scan, &(needed | &Col::used_by(&rest)));
+        Rc::make_mut(&mut placed.tree).estimate = whole.estimate.clone().filtered(&scan.enforced);
+        if rest.is_empty() { placed } else { self.once_if_unrepeatable(placed.then(Op::Filter(rest))) }
+    }
+
     pub(super) fn scan(&mut self, scan: &Scan, needed: &ColSet) -> Placed {
         let mut scan = scan.clone();
         scan.columns.retain(|(column, _)| needed.contains(column));

@@ -133,9 +133,15 @@ impl Spread {
         }
     }
 
-    pub fn without_key(mut self) -> Spread {
-        if let Spread::Units(units) = &mut self {
-            units.key.fill(KeyPart::default());
+    /// Forgets all other columns. A tree may be read twice, so elsewhere they may have other values.
+    pub fn within(mut self, columns: &[Col]) -> Spread {
+        match &mut self {
+            Spread::Units(units) => {
+                let classes = units.key.iter_mut().flat_map(|part| [&mut part.exact, &mut part.or_null]);
+                classes.for_each(|class| class.retain(|column| columns.contains(column)));
+            }
+            Spread::Arms(arms) => *arms = arms.drain(..).map(|arm| arm.within(columns)).collect(),
+            Spread::Everywhere | Spread::Single(_) => {}
         }
         self
     }

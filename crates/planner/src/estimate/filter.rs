@@ -47,7 +47,7 @@ pub fn selectivity(condition: &Expr, input: &Estimate) -> f64 {
 }
 
 impl Estimate {
-    pub(super) fn filtered(mut self, conditions: &[Expr]) -> Estimate {
+    pub fn filtered(mut self, conditions: &[Expr]) -> Estimate {
         let fraction: f64 = conditions.iter().map(|condition| self.narrow(condition)).product();
         let rows = self.rows * fraction;
         self.with_rows(rows)

@@ -217,7 +217,7 @@ impl<'a> Lowering<'a> {
             let (name, call) = (self.name(*column), self.renamed(call));
             create_window_expr_with_name(&call, name, &schema, SESSION.execution_props(), &self.context)
         };
-        let calls = window.calls.iter().map(call).collect::<Result<Vec<_>>>()?;
+        let calls = window.whole_calls().iter().map(call).collect::<Result<Vec<_>>>()?;
         let exec: Exec = match calls.iter().all(|call| call.uses_bounded_memory()) {
             true => Arc::new(BoundedWindowAggExec::try_new(calls, exec, InputOrderMode::Sorted, false)?),
             false => Arc::new(WindowAggExec::try_new(calls, exec, false)?),
@@ -255,8 +255,10 @@ impl<'a> Lowering<'a> {
             }
             _ => Ok(Transformed::no(part)),
         });
-        // With no files to look at, planning never waits.
-        let exec = futures::executor::block_on(berth_engine::physical(&numbered.data()?));
+        // With no files to look at, planning never waits, unless the calling task's budget makes it yield.
+        let exec = futures::executor::block_on(tokio::task::coop::unconstrained(berth_engine::physical(
+            &numbered.data()?,
+        )));
         let exec = exec.map_err(|cause| DataFusionError::External(Box::new(cause)))?;
         self.named(exec, columns, columns)
     }

@@ -47,7 +47,7 @@ impl Outline<'_> {
             Op::Compute(values) => format!("compute {}", self.values(values)),
             Op::Join(join) => self.join(join),
             Op::Aggregate(aggregate) => self.aggregate(aggregate),
-            Op::Window(window) => format!("window {}", self.values(&window.calls)),
+            Op::Window(window) => format!("window {}", self.values(&window.whole_calls())),
             Op::Sort { order, fetch: Some(fetch), .. } => format!("top {fetch} by {}", self.order(order)),
             Op::Sort { order, .. } => format!("sort by {}", self.order(order)),
             Op::Limit { skip: 0, fetch: Some(fetch), .. } => format!("limit {fetch}"),
@@ -79,7 +79,9 @@ impl Outline<'_> {
         };
         let mut line =
             format!("scan {} ({}), {buckets}", table.name, names(&mut input.columns.iter().copied()));
-        if !input.ranges.is_empty() {
+        if !scan.enforced.is_empty() {
+            line += &format!(", where {}", self.conditions(&scan.enforced));
+        } else if !input.ranges.is_empty() {
             line += &format!(", skipping by {}", names(&mut input.ranges.iter().map(|range| range.column)));
         }
         line

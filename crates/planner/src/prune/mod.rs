@@ -7,7 +7,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator};
 
 pub use buckets::{intersect, unite};
-pub use ranges::nanoseconds;
+pub use ranges::{enforce, nanoseconds};
 
 use crate::tree::{Col, Columns, Node, Op, Tree};
 

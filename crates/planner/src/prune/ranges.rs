@@ -24,6 +24,27 @@ pub fn matching(scan: &Scan, conditions: &[Expr], columns: &Columns) -> Vec<Colu
     scan.columns.iter().filter_map(range).collect()
 }
 
+/// The scan with the ranges of `conditions`, and those of them that a filter must still check.
+pub fn enforce(scan: &Scan, conditions: &[Expr], columns: &Columns) -> (Scan, Vec<Expr>) {
+    let finder = |(column, position): &(Col, usize)| Finder {
+        column: *column,
+        kind: scan.state.table.columns[*position].kind,
+        columns,
+    };
+    let is_exact = |condition: &Expr| scan.columns.iter().any(|column| finder(column).is_exact(condition));
+    let (enforced, rest) = conditions.iter().cloned().partition(is_exact);
+    (Scan { ranges: matching(scan, conditions, columns), enforced, ..scan.clone() }, rest)
+}
+
+/// A comparison with a constant, or a boolean column as one.
+fn with_constant(condition: &Expr) -> Option<(&Expr, Operator, &ScalarValue)> {
+    match condition {
+        Expr::Column(_) => Some((condition, Operator::Eq, &ScalarValue::Boolean(Some(true)))),
+        Expr::Not(inner) => Some((inner, Operator::Eq, &ScalarValue::Boolean(Some(false)))),
+        _ => comparison(condition),
+    }
+}
+
 struct Finder<'a> {
     column: Col,
     kind: ColumnType,
@@ -45,12 +66,16 @@ impl Finder<'_> {
             let points = values.into_iter().map(|value| self.compared(subject, Operator::Eq, value));
             return points.reduce(|a, b| Some(hull(a?, b?)))?;
         }
-        let (subject, op, value) = match condition {
-            Expr::Column(_) => (condition, Operator::Eq, &ScalarValue::Boolean(Some(true))),
-            Expr::Not(inner) => (inner.as_ref(), Operator::Eq, &ScalarValue::Boolean(Some(false))),
-            _ => comparison(condition)?,
-        };
+        let (subject, op, value) = with_constant(condition)?;
         self.compared(subject, op, value)
+    }
+
+    /// Whether `condition` is true for exactly the values in its range, which storage can test exactly.
+    fn is_exact(&self, condition: &Expr) -> bool {
+        let Some((subject, op, value)) = with_constant(condition) else { return false };
+        self.kind != ColumnType::Text
+            && self.compared(subject, op, value).is_some()
+            && (op != Operator::Eq || stored(value, self.kind).is_some_and(|(_, is_exact)| is_exact))
     }
 
     fn compared(&self, subject: &Expr, op: Operator, value: &ScalarValue) -> Option<Range> {

@@ -7,17 +7,21 @@ mod multiset;
 mod nesting;
 mod provider;
 mod shared;
+mod subquery;
+mod syntax;
+mod using;
 
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, Schema};
 use berth_plan::Table;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::dml::InsertOp;
 use datafusion::logical_expr::{Expr, LogicalPlan, Volatility, WriteOp};
-use datafusion::optimizer::OptimizerContext;
+use datafusion::optimizer::rewrite_set_comparison::RewriteSetComparison;
+use datafusion::optimizer::{OptimizerContext, OptimizerRule};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, SqlToRel};
 use datafusion::sql::sqlparser::ast;
@@ -25,6 +29,9 @@ use datafusion::sql::sqlparser::ast;
 pub use nesting::{check_size, with_statement};
 pub use provider::{Provider, Source};
 pub use shared::SharedRef;
+use subquery::Hider;
+pub use subquery::{SubqueryCall, has_call};
+pub use syntax::column_name;
 
 use crate::{Description, Tables};
 
@@ -56,11 +63,10 @@ pub fn optimise(
 ) -> Result<Bound> {
     let reusable = !provider.folded_time() && !is_folded_too_early(&plan)?;
     let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone());
-    let optimise = |plan| {
-        let plan = analyse(plan, parameters)?;
-        SESSION.optimizer().optimize(plan, &context, |_, _| {})
-    };
-    let (plan, shared) = shared::extract(plan, &optimise)?;
+    let finish = |plan| SESSION.optimizer().optimize(analyse(plan)?, &context, |_, _| {});
+    let hider = Hider::new(&finish);
+    let optimise = |plan| finish(hider.hide(prepare(plan, parameters)?)?.data);
+    let (plan, shared) = shared::extract(plan, &provider.with_names.take(), &optimise)?;
     Ok(Bound { plan: optimise(plan)?, shared, tables: provider.into_tables(), insert_into, reusable })
 }
 
@@ -77,9 +83,10 @@ pub fn describe(statement: Statement, tables: &Tables) -> Result<Description> {
         parameters[number - 1] = kind;
     }
     let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
-    let plan = analyse(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?;
+    let plan = prepare(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?;
+    let plan = analyse(Hider::new(&analyse).hide(plan)?.data)?;
     let fields = plan.schema().fields().iter();
-    let fields = fields.map(|field| Field::new(field.name(), field.data_type().clone(), true));
+    let fields = fields.map(|field| Field::new(column_name(field.name()), field.data_type().clone(), true));
     Ok(Description { parameters, schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())) })
 }
 
@@ -88,7 +95,9 @@ fn resolve(mut statement: Statement, provider: &Provider) -> Result<(LogicalPlan
     let is_ours =
         |inner: &ast::Statement| matches!(inner, ast::Statement::Query(_) | ast::Statement::Insert(_));
     match &mut statement {
-        Statement::Statement(inner) if is_ours(inner) => berth_engine::respell_numbers(inner),
+        Statement::Statement(inner) if is_ours(inner) => {
+            *provider.with_names.borrow_mut() = syntax::repair(inner)
+        }
         other => return not_impl_err!("{}", other.to_string().split_whitespace().next().unwrap_or_default()),
     }
     let options = ParserOptions::from(&SESSION.config_options().sql_parser);
@@ -107,12 +116,21 @@ fn resolve(mut statement: Statement, provider: &Provider) -> Result<(LogicalPlan
     }
 }
 
-fn analyse(mut plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan> {
+/// Fills in the parameters, and rewrites what DataFusion would get wrong.
+fn prepare(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan> {
+    let mut plan = using::remove_markers(plan)?;
     if !parameters.is_empty() || !plan.get_parameter_names()?.is_empty() {
         plan = plan.with_param_values(parameters.to_vec())?;
     }
     let plan = multiset::count_copies(membership::spell_out_nulls(plan)?)?;
     let plan = distinct_on::number_rows(plan)?;
+    // What is left of ANY and ALL becomes EXISTS.
+    RewriteSetComparison::new()
+        .rewrite(plan, &OptimizerContext::new_with_config_options(SESSION.config_options().clone()))
+        .data()
+}
+
+fn analyse(plan: LogicalPlan) -> Result<LogicalPlan> {
     SESSION.analyzer().execute_and_check(plan, SESSION.config_options(), |_, _| {})
 }
 

@@ -17,7 +17,7 @@ use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, Ta
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
 use super::casts::NAMED_CAST;
-use super::{SESSION, is_stable, nesting};
+use super::{SESSION, is_stable, nesting, using};
 use crate::Tables;
 
 /// A list in FROM is flat in the text and deep in the plan, so the count of tokens misses it.
@@ -41,11 +41,21 @@ pub struct Provider<'a> {
     fragments: Option<Fragments<'a>>,
     used: RefCell<Vec<Arc<Table>>>,
     folded_time: Cell<bool>,
+    /// The names of the statement's WITH queries.
+    pub(super) with_names: RefCell<Vec<String>>,
+    relation_planners: [Arc<dyn RelationPlanner>; 1],
 }
 
 impl<'a> Provider<'a> {
     pub fn new(tables: &'a Tables) -> Provider<'a> {
-        Provider { tables, fragments: None, used: RefCell::default(), folded_time: Cell::new(false) }
+        Provider {
+            tables,
+            fragments: None,
+            used: RefCell::default(),
+            folded_time: Cell::new(false),
+            with_names: RefCell::default(),
+            relation_planners: [Arc::new(using::Merger)],
+        }
     }
 
     pub fn with_fragments(self, fragments: Fragments<'a>) -> Provider<'a> {
@@ -108,7 +118,7 @@ impl ContextProvider for Provider<'_> {
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
-        SESSION.relation_planners()
+        &self.relation_planners
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {

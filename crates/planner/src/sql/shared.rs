@@ -14,6 +14,7 @@ use datafusion::logical_expr::{
     Distinct, Expr, Extension, LogicalPlan, SubqueryAlias, UserDefinedLogicalNodeCore,
 };
 
+use super::subquery::is_correlated;
 use crate::tree::{ignores_order, recurses};
 
 /// A leaf that stands for one of [`Bound::shared`](super::Bound::shared).
@@ -23,25 +24,27 @@ pub struct SharedRef {
     schema: DFSchemaRef,
 }
 
-/// The uses of one WITH query point to the same plan, until something rewrites them.
-type Identity = *const LogicalPlan;
-
 /// The plan with a [`SharedRef`] for each use of such a query, and those queries, optimised.
+/// `names` are those of the statement's WITH queries.
 pub fn extract(
     plan: LogicalPlan,
+    names: &[String],
     optimise: &dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
 ) -> Result<(LogicalPlan, Vec<LogicalPlan>)> {
-    let mut uses = HashMap::<Identity, (Arc<LogicalPlan>, usize)>::new();
-    plan.apply_with_subqueries(|part| {
-        let LogicalPlan::SubqueryAlias(alias) = part else { return Ok(TreeNodeRecursion::Continue) };
-        let (_, count) = uses.entry(Arc::as_ptr(&alias.input)).or_insert((alias.input.clone(), 0));
-        *count += 1;
-        Ok(if *count == 1 { TreeNodeRecursion::Continue } else { TreeNodeRecursion::Jump })
+    let mut uses = HashMap::<SubqueryAlias, usize>::new();
+    plan.apply_with_subqueries(|part| match part {
+        LogicalPlan::SubqueryAlias(alias) if names.iter().any(|name| name == alias.alias.table()) => {
+            let count = uses.entry(alias.clone()).or_default();
+            *count += 1;
+            Ok(if *count == 1 { TreeNodeRecursion::Continue } else { TreeNodeRecursion::Jump })
+        }
+        _ => Ok(TreeNodeRecursion::Continue),
     })?;
     let mut extractor = Extractor { wanted: HashMap::new(), plans: Vec::new(), optimise };
-    for (identity, (query, count)) in &uses {
-        if *count > 1 && may_differ(query)? && query.all_out_ref_exprs().is_empty() && !recurses(query)? {
-            extractor.wanted.insert(*identity, None);
+    for (alias, count) in uses {
+        let query = &alias.input;
+        if count > 1 && may_differ(query)? && !is_correlated(query)? && !recurses(query)? {
+            extractor.wanted.insert(alias, None);
         }
     }
     let plan = if extractor.wanted.is_empty() { plan } else { extractor.replace(plan)? };
@@ -50,7 +53,7 @@ pub fn extract(
 
 struct Extractor<'a> {
     /// With the index in `plans`, once it is there.
-    wanted: HashMap<Identity, Option<usize>>,
+    wanted: HashMap<SubqueryAlias, Option<usize>>,
     plans: Vec<LogicalPlan>,
     optimise: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
 }
@@ -59,14 +62,13 @@ impl Extractor<'_> {
     fn replace(&mut self, plan: LogicalPlan) -> Result<LogicalPlan> {
         let replaced = plan.transform_down_with_subqueries(|part| {
             let LogicalPlan::SubqueryAlias(alias) = &part else { return Ok(Transformed::no(part)) };
-            let identity = Arc::as_ptr(&alias.input);
-            let index = match self.wanted.get(&identity) {
+            let index = match self.wanted.get(alias) {
                 None => return Ok(Transformed::no(part)),
                 Some(Some(index)) => *index,
                 Some(None) => {
                     let query = self.replace(alias.input.as_ref().clone())?;
                     self.plans.push((self.optimise)(query)?);
-                    self.wanted.insert(identity, Some(self.plans.len() - 1));
+                    self.wanted.insert(alias.clone(), Some(self.plans.len() - 1));
                     self.plans.len() - 1
                 }
             };

@@ -58,6 +58,11 @@ impl Columns {
         Col(self.0.len() as u32 - 1)
     }
 
+    pub fn add_copy(&mut self, column: Col) -> Col {
+        self.0.push(self.0[column.0 as usize].clone());
+        Col(self.0.len() as u32 - 1)
+    }
+
     /// A new column to hold the value of `expr`.
     pub fn add_for(&mut self, expr: &Expr) -> Result<Col> {
         let label = match self.unchanged(expr) {

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use arrow::compute::SortOptions;
 use berth_engine::InputNode;
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinType, NullEquality, Result, internal_err, not_impl_err};
 use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
 
 use super::{Aggregate, Col, Columns, GroupingSets, Join, Node, Op, Phase, Scan, SortKey, Tree, Window};
 use crate::prune;
-use crate::sql::{Bound, SharedRef, Source};
+use crate::sql::{Bound, SharedRef, Source, SubqueryCall, has_call};
 
 /// A tree, and its columns in the order of the plan's schema.
 #[derive(Debug, Clone)]
@@ -28,7 +28,7 @@ pub struct Relation {
 type OtherLeaf<'a> = &'a dyn Fn(&logical::TableScan, &mut Columns) -> Option<Relation>;
 
 pub fn import(bound: &Bound, columns: &mut Columns, other_leaf: OtherLeaf) -> Result<Relation> {
-    let mut importer = Importer { columns, other_leaf, shared: Vec::new(), outer: Vec::new() };
+    let mut importer = Importer { columns, other_leaf, shared: Vec::new(), arguments: Vec::new() };
     for plan in &bound.shared {
         let relation = importer.relation(plan)?;
         importer.shared.push(relation);
@@ -40,8 +40,8 @@ pub(super) struct Importer<'a> {
     pub columns: &'a mut Columns,
     other_leaf: OtherLeaf<'a>,
     shared: Vec<Relation>,
-    /// The scopes of the queries around the subquery that is being imported, innermost last.
-    pub outer: Vec<(DFSchema, Vec<Col>)>,
+    /// The outer columns that the placeholders stand for, while a subquery is imported.
+    pub arguments: Vec<Col>,
 }
 
 /// An operator's input while its expressions are imported, which may add to it.
@@ -97,7 +97,15 @@ impl Importer<'_> {
                 Ok(Relation { tree: Node::new(Op::Union, arms.collect::<Result<_>>()?), columns })
             }
             LogicalPlan::Unnest(unnest) => {
-                let (from, to) = (self.number(unnest.input.schema()), self.number(&unnest.schema));
+                let (from, mut to) = (self.number(unnest.input.schema()), self.number(&unnest.schema));
+                // DataFusion finds the columns that it only repeats by their names.
+                for (column, source) in to.iter_mut().zip(&unnest.dependency_indices) {
+                    if !unnest.list_type_columns.iter().any(|list| list.0 == *source)
+                        && !unnest.struct_type_columns.contains(source)
+                    {
+                        *column = from[*source];
+                    }
+                }
                 let input = self.renamed(&unnest.input, &from)?;
                 let op = Op::Unnest { plan: unnest.clone(), from, to: to.clone() };
                 Ok(Relation { tree: Node::new(op, vec![input]), columns: to })
@@ -175,19 +183,17 @@ impl Importer<'_> {
             columns: columns.iter().copied().zip(positions).collect(),
             buckets: berth_plan::BucketSet::All,
             ranges: Vec::new(),
+            enforced: Vec::new(),
         };
         Ok(Relation { tree: Node::new(Op::Scan(scan), vec![]), columns })
     }
 
     /// Conditions without subqueries go first, so that they stay next to the scan that they prune.
     fn filter(&mut self, conditions: Vec<&Expr>, scope: &mut Scope) -> Result<()> {
-        let (late, early): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|c| Self::has_subquery(c));
-        for conditions in [early, late] {
-            let conditions = conditions.into_iter().map(|condition| self.expr(condition, scope));
-            let conditions = conditions.collect::<Result<_>>()?;
-            scope.tree = prune::filter(scope.tree.clone(), conditions, self.columns);
-        }
-        Ok(())
+        let (late, early): (Vec<_>, Vec<_>) = conditions.into_iter().partition(|c| has_call(c));
+        let early = early.into_iter().map(|condition| self.expr(condition, scope)).collect::<Result<_>>()?;
+        scope.tree = prune::filter(scope.tree.clone(), early, self.columns);
+        late.into_iter().try_for_each(|condition| self.filter_by_subquery(condition, scope))
     }
 
     /// A null-aware anti join is taken as a plain one: `sql::membership` has added what it lacks.
@@ -201,25 +207,32 @@ impl Importer<'_> {
         for (a, b) in &join.on {
             conditions.push(binary_expr(self.expr(a, &mut left)?, equality, self.expr(b, &mut right)?));
         }
-        let both = [left.columns.clone(), right.columns.clone()].concat();
-        if let Some(filter) = &join.filter {
-            // The sides of a semi join may share names, which a checked schema refuses.
-            let fields = join.left.schema().iter().chain(join.right.schema().iter());
-            let fields = fields.map(|(table, field)| (table.cloned(), field.clone())).collect();
-            let schema = DFSchema::new_with_metadata(fields, HashMap::new())?;
-            // A subquery's value is joined to the left side, where the condition can then read it.
-            let mut scope = Scope::new(Relation { tree: left.tree, columns: both }, &schema);
-            for condition in split_conjunction(filter) {
+        let schema = beside(join.left.schema(), join.right.schema())?;
+        let both =
+            Relation { tree: left.tree.clone(), columns: [&left.columns[..], &right.columns].concat() };
+        let mut scope = Scope::new(both, &schema);
+        let mut above = Vec::new();
+        for condition in join.filter.iter().flat_map(split_conjunction) {
+            if !has_call(condition) {
                 conditions.push(self.expr(condition, &mut scope)?);
+            } else if join.join_type == JoinType::Inner {
+                above.push(condition);
+            } else {
+                // A subquery's value is joined to the side that it refers to, where the condition can read it.
+                let side = if refers_to(condition, join.right.schema())? { &mut right } else { &mut left };
+                scope.tree = side.tree.clone();
+                scope.subqueries.clear();
+                conditions.push(self.expr(condition, &mut scope)?);
+                side.tree = scope.tree.clone();
             }
-            left.tree = scope.tree;
         }
         let mark = matches!(join.join_type, JoinType::LeftMark | JoinType::RightMark)
             .then(|| self.columns.add("matched", &arrow::datatypes::DataType::Boolean));
         let join = Join::new(join.join_type, mark, conditions, &left.tree, &right.tree);
         let columns = join.columns(&left.columns, &right.columns);
-        let op = Op::Join(join);
-        Ok(Relation { tree: Node::new(op, vec![left.tree, right.tree]), columns })
+        scope.tree = Node::new(Op::Join(join), vec![left.tree, right.tree]);
+        self.filter(above, &mut scope)?;
+        Ok(Relation { tree: scope.tree, columns })
     }
 
     fn aggregate(&mut self, plan: &logical::Aggregate) -> Result<Relation> {
@@ -267,13 +280,7 @@ impl Importer<'_> {
             let partition = partition.iter().map(|expr| self.column(expr, &mut scope));
             let partition = partition.collect::<Result<Vec<_>>>()?;
             let order = self.order(&std::mem::take(&mut call.params.order_by), &mut scope)?;
-            let mut call = self.expr(&Expr::WindowFunction(call), &mut scope)?;
-            if let Expr::WindowFunction(call) = &mut call {
-                call.params.partition_by = partition.iter().map(|column| column.expr()).collect();
-                let sort =
-                    |key: &SortKey| key.column.expr().sort(!key.options.descending, key.options.nulls_first);
-                call.params.order_by = order.iter().map(sort).collect();
-            }
+            let call = self.expr(&Expr::WindowFunction(call), &mut scope)?;
             let column = self.columns.add_for(&call)?;
             columns.push(column);
             match windows.iter_mut().find(|other| other.partition == partition && other.order == order) {
@@ -313,6 +320,19 @@ impl Importer<'_> {
         let op = Op::Opaque { plan: cut.data, columns: columns.clone() };
         Ok(Relation { tree: Node::new(op, inputs), columns })
     }
+}
+
+/// The sides of a semi join may share names, which `DFSchema::join` refuses.
+fn beside(left: &DFSchema, right: &DFSchema) -> Result<DFSchema> {
+    let fields = left.iter().chain(right.iter()).map(|(table, field)| (table.cloned(), field.clone()));
+    DFSchema::new_with_metadata(fields.collect(), HashMap::new())
+}
+
+/// Whether a subquery in `condition` uses a column of `side`.
+fn refers_to(condition: &Expr, side: &DFSchema) -> Result<bool> {
+    let is_call = |part: &Expr| SubqueryCall::of(part).is_some();
+    condition
+        .exists(|part| Ok(is_call(part) && part.column_refs().iter().any(|column| side.has_column(column))))
 }
 
 /// Whether it reads the previous round of a recursive query.

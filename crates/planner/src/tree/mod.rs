@@ -4,6 +4,7 @@
 //! only columns that an operator adds and the list of those that it passes on.
 
 mod columns;
+mod decorrelate;
 mod import;
 mod subquery;
 
@@ -83,6 +84,8 @@ pub struct Scan {
     pub columns: Vec<(Col, usize)>,
     pub buckets: BucketSet,
     pub ranges: Vec<ColumnRange>,
+    /// Conditions that the ranges enforce exactly, so that no filter has to.
+    pub enforced: Vec<Expr>,
 }
 
 /// Once it is placed, its left input is the one that is held in memory.
@@ -125,6 +128,7 @@ pub enum Phase {
 pub struct Window {
     pub partition: Vec<Col>,
     pub order: Vec<SortKey>,
+    /// Without their own PARTITION BY and ORDER BY.
     pub calls: Vec<(Col, Expr)>,
 }
 
@@ -176,7 +180,7 @@ impl Node {
 
     /// Whether two runs over the same rows, in whatever order, give the same rows.
     pub fn is_repeatable(&self, columns: &Columns) -> bool {
-        matches!(self.op, Op::Exchange { .. })
+        matches!(self.op, Op::Exchange { .. } | Op::Shared(_))
             || self.op.is_repeatable(columns) && self.inputs.iter().all(|input| input.is_repeatable(columns))
     }
 }
@@ -272,17 +276,19 @@ impl Join {
         Join { kind: self.kind.swap(), keys, ..self.clone() }
     }
 
+    /// Whether its output has the columns of side number `side`.
+    pub fn gives_side(&self, side: usize) -> bool {
+        match self.kind {
+            JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => side == 0,
+            JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => side == 1,
+            _ => true,
+        }
+    }
+
     /// What it gives from inputs with these columns.
     pub fn columns(&self, left: &[Col], right: &[Col]) -> Vec<Col> {
-        match self.kind {
-            JoinType::LeftSemi | JoinType::LeftAnti | JoinType::LeftMark => {
-                [left, self.mark.as_slice()].concat()
-            }
-            JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => {
-                [right, self.mark.as_slice()].concat()
-            }
-            _ => [left, right].concat(),
-        }
+        let given = [left, right].into_iter().enumerate().filter(|(side, _)| self.gives_side(*side));
+        given.flat_map(|(_, columns)| columns).copied().chain(self.mark).collect()
     }
 
     pub fn uses(&self) -> ColSet {
@@ -320,6 +326,26 @@ impl Side {
                 [right, left]
             }
         }
+    }
+}
+
+impl Window {
+    pub fn uses(&self) -> ColSet {
+        let keys = self.partition.iter().copied().chain(self.order.iter().map(|key| key.column));
+        keys.chain(Col::used_by(self.calls.iter().map(|(_, call)| call))).collect()
+    }
+
+    /// The calls, with the window's keys.
+    pub fn whole_calls(&self) -> Vec<(Col, Expr)> {
+        let sort = |key: &SortKey| key.column.expr().sort(!key.options.descending, key.options.nulls_first);
+        let mut calls = self.calls.clone();
+        for (_, call) in &mut calls {
+            if let Expr::WindowFunction(call) = call {
+                call.params.partition_by = self.partition.iter().map(|column| column.expr()).collect();
+                call.params.order_by = self.order.iter().map(sort).collect();
+            }
+        }
+        calls
     }
 }
 

@@ -1,106 +1,162 @@
-//! Expressions, and the subqueries that DataFusion has left in them. Each becomes a join.
+//! Expressions, and the subqueries that are left in them. Each becomes a join.
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{JoinType, Result, not_impl_err};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
-use datafusion::logical_expr::{Expr, Subquery, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
+use super::decorrelate::{self, Decorrelated};
 use super::import::{Importer, Relation, Scope};
-use super::{Aggregate, Col, ColSet, Join, Node, Op, Tree};
+use super::{Aggregate, Col, Join, Node, Op, Tree};
+use crate::sql::SubqueryCall;
 
 impl Importer<'_> {
-    pub(super) fn has_subquery(expr: &Expr) -> bool {
-        let is_one =
-            |part: &Expr| matches!(part, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_));
-        expr.exists(|part| Ok(is_one(part))).unwrap_or(true)
-    }
-
     pub(super) fn expr(&mut self, expr: &Expr, scope: &mut Scope) -> Result<Expr> {
         let imported = expr.clone().transform_up(|part| {
             Ok(Transformed::yes(match part {
                 Expr::Alias(alias) => *alias.expr,
                 Expr::Column(name) => scope.columns[scope.schema.index_of_column(&name)?].expr(),
+                Expr::Placeholder(placeholder) => {
+                    let number: Option<usize> = placeholder.id[1..].parse().ok();
+                    match number.and_then(|number| self.arguments.get(number - 1)) {
+                        Some(argument) => argument.expr(),
+                        None => return not_impl_err!("a reference to an outer query in this place"),
+                    }
+                }
                 Expr::OuterReferenceColumn(_, name) => {
-                    let mut scopes = self.outer.iter().rev();
-                    match scopes
-                        .find_map(|(schema, columns)| Some(columns[schema.maybe_index_of_column(&name)?]))
-                    {
-                        Some(column) => column.expr(),
-                        None => {
-                            return not_impl_err!(
-                                "a subquery that refers to {name} from here; write it as a join"
-                            );
-                        }
-                    }
+                    return not_impl_err!("a subquery that refers to {name} from here; write it as a join");
                 }
-                Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_) => {
-                    match scope.subqueries.get(&part) {
-                        Some(value) => value.clone(),
-                        None => {
-                            let value = self.subquery(&part, scope)?;
-                            scope.subqueries.insert(part, value.clone());
-                            value
-                        }
-                    }
-                }
-                Expr::SetComparison(_) => return not_impl_err!("ANY or ALL over a subquery in this place"),
-                other => return Ok(Transformed::no(other)),
+                _ if scope.subqueries.contains_key(&part) => scope.subqueries[&part].clone(),
+                _ => match self.subquery(&part, scope)? {
+                    Some(value) => scope.subqueries.entry(part).or_insert(value).clone(),
+                    None => return Ok(Transformed::no(part)),
+                },
             }))
         });
         imported.data()
     }
 
-    /// `IN` here is only ever true or false: `sql::membership` has dealt with NULLs.
-    fn subquery(&mut self, expr: &Expr, scope: &mut Scope) -> Result<Expr> {
-        let (subquery, tested, negated) = match expr {
-            Expr::Exists(exists) => (&exists.subquery, None, exists.negated),
-            Expr::InSubquery(among) => (&among.subquery, Some(among.expr.as_ref().clone()), among.negated),
-            Expr::ScalarSubquery(subquery) => return self.scalar(subquery, scope),
-            _ => unreachable!("{expr} is no subquery"),
+    /// Filters the scope by a condition that holds a subquery.
+    pub(super) fn filter_by_subquery(&mut self, condition: &Expr, scope: &mut Scope) -> Result<()> {
+        let (test, kind) = match condition {
+            Expr::Not(test) => (test.as_ref(), JoinType::LeftAnti),
+            test => (test, JoinType::LeftSemi),
         };
-        let (Relation { tree, columns }, mut conditions) = self.inner(subquery, scope)?;
-        conditions.extend(tested.map(|tested| tested.eq(columns[0].expr())));
-        let mark = self.columns.add("matched", &DataType::Boolean);
-        let join = Join::new(JoinType::LeftMark, Some(mark), conditions, &scope.tree, &tree);
-        if !join.uses().iter().all(|used| scope.tree.output.contains(used) || tree.output.contains(used)) {
-            return not_impl_err!("this subquery in an ON clause, or nested in another that it refers past");
+        if let Some((call, arguments)) = SubqueryCall::of(test).filter(|(call, _)| call.is_exists) {
+            let arguments =
+                arguments.iter().map(|argument| self.expr(argument, scope)).collect::<Result<Vec<_>>>()?;
+            let inner = self.witnesses(&call.plan, &arguments, scope)?;
+            join(scope, kind, None, inner);
+        } else {
+            let condition = self.expr(condition, scope)?;
+            scope.tree = Node::new(Op::Filter(vec![condition]), vec![scope.tree.clone()]);
         }
-        scope.tree = Node::new(Op::Join(join), vec![scope.tree.clone(), tree]);
-        Ok(if negated { !mark.expr() } else { mark.expr() })
+        Ok(())
     }
 
-    fn scalar(&mut self, subquery: &Subquery, scope: &mut Scope) -> Result<Expr> {
-        let (Relation { mut tree, columns }, correlations) = self.inner(subquery, scope)?;
-        if !correlations.is_empty() {
-            return not_impl_err!("this correlated scalar subquery; write it as a join");
+    /// What stands for `expr` once it has been joined to the scope, if it is a subquery.
+    fn subquery(&mut self, expr: &Expr, scope: &mut Scope) -> Result<Option<Expr>> {
+        Ok(Some(match (SubqueryCall::of(expr), expr) {
+            (Some((call, arguments)), _) if call.is_exists => {
+                let inner = self.witnesses(&call.plan, arguments, scope)?;
+                let mark = self.columns.add("matched", &DataType::Boolean);
+                join(scope, JoinType::LeftMark, Some(mark), inner);
+                mark.expr()
+            }
+            (Some((call, arguments)), _) => self.scalar(&call.plan, arguments, scope)?,
+            (_, Expr::ScalarSubquery(subquery)) => self.scalar(&subquery.subquery, &[], scope)?,
+            (_, Expr::Exists(_) | Expr::InSubquery(_) | Expr::SetComparison(_)) => {
+                return not_impl_err!("this subquery; write it as a join");
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    /// The rows whose existence is asked about.
+    fn witnesses(
+        &mut self,
+        plan: &LogicalPlan,
+        arguments: &[Expr],
+        scope: &mut Scope,
+    ) -> Result<Decorrelated> {
+        let (Relation { tree, .. }, arguments) = self.inner(plan, arguments, scope)?;
+        match decorrelate::pull_up(&tree) {
+            Some(pulled) => Ok(pulled),
+            None => self.for_each_value(&tree, &arguments, scope),
         }
+    }
+
+    fn scalar(&mut self, plan: &LogicalPlan, arguments: &[Expr], scope: &mut Scope) -> Result<Expr> {
+        let (Relation { mut tree, columns }, arguments) = self.inner(plan, arguments, scope)?;
         let mut value = columns[0].expr();
         if !has_one_row(&tree) {
-            let two = Node::new(Op::Limit { skip: 0, fetch: Some(2), early: false }, vec![tree]);
+            if arguments.is_empty() {
+                tree = Node::new(Op::Limit { skip: 0, fetch: Some(2), early: false }, vec![tree]);
+            }
             let calls = [count_udaf().call(vec![lit(1i64)]), first_value_udaf().call(vec![value])];
             let [count, first] = [self.columns.add_for(&calls[0])?, self.columns.add_for(&calls[1])?];
             let aggregate = Aggregate::new(vec![], [count, first].into_iter().zip(calls).collect());
-            tree = Node::new(Op::Aggregate(aggregate), vec![two]);
+            tree = Node::new(Op::Aggregate(aggregate), vec![tree]);
             // Checked row by row above the join, as a subquery that no row needs is no error.
             value = berth_engine::only_row().call(vec![count.expr(), first.expr()]);
         }
-        let join = Join::new(JoinType::Inner, None, vec![], &scope.tree, &tree);
-        scope.tree = Node::new(Op::Join(join), vec![scope.tree.clone(), tree]);
+        if !decorrelate::is_correlated(&tree) {
+            join(scope, JoinType::Inner, None, Decorrelated { tree, conditions: vec![] });
+        } else if let Some((grouped, above)) = decorrelate::group_by_keys(&tree, self.columns)? {
+            join(scope, JoinType::Left, None, grouped);
+            value = above.iter().rev().fold(value, |value, step| decorrelate::inline(&value, step));
+        } else {
+            let inner = self.for_each_value(&tree, &arguments, scope)?;
+            join(scope, JoinType::Left, None, inner);
+        }
         Ok(value)
     }
 
-    /// The subquery without its correlated conditions, and those.
-    fn inner(&mut self, subquery: &Subquery, scope: &Scope) -> Result<(Relation, Vec<Expr>)> {
-        self.outer.push((scope.schema.clone(), scope.columns.clone()));
-        let relation = self.relation(&subquery.subquery);
-        self.outer.pop();
-        let Relation { tree, columns } = relation?;
-        let mut conditions = Vec::new();
-        let tree = pull_up(&tree, &mut conditions)?;
-        Ok((Relation { tree, columns }, conditions))
+    /// The subquery, in which the returned columns of the scope stand for its arguments.
+    fn inner(
+        &mut self,
+        plan: &LogicalPlan,
+        arguments: &[Expr],
+        scope: &mut Scope,
+    ) -> Result<(Relation, Vec<Col>)> {
+        let mut columns = Vec::new();
+        for argument in arguments {
+            if !Col::used_by([argument])
+                .iter()
+                .all(|used| scope.tree.output.contains(used) || self.arguments.contains(used))
+            {
+                return not_impl_err!("a subquery in an outer join's ON that refers to both of its sides");
+            }
+            columns.push(match Col::of(argument).filter(|column| scope.tree.output.contains(column)) {
+                Some(column) => column,
+                None => {
+                    let column = self.columns.add_for(argument)?;
+                    scope.tree = Node::compute(scope.tree.clone(), vec![(column, argument.clone())]);
+                    column
+                }
+            });
+        }
+        let outer = std::mem::replace(&mut self.arguments, columns);
+        let relation = self.relation(plan);
+        let columns = std::mem::replace(&mut self.arguments, outer);
+        Ok((relation?, columns))
     }
+
+    fn for_each_value(&mut self, tree: &Tree, arguments: &[Col], scope: &mut Scope) -> Result<Decorrelated> {
+        // The scope is read twice, and must have the same rows both times.
+        if !scope.tree.is_repeatable(self.columns) && !decorrelate::is_correlated(&scope.tree) {
+            let same = scope.tree.output.iter().map(|column| (*column, *column)).collect();
+            scope.tree = Node::new(Op::Shared(same), vec![scope.tree.clone()]);
+        }
+        decorrelate::for_each_value(tree, &scope.tree, arguments, self.columns)
+    }
+}
+
+fn join(scope: &mut Scope, kind: JoinType, mark: Option<Col>, inner: Decorrelated) {
+    let join = Join::new(kind, mark, inner.conditions, &scope.tree, &inner.tree);
+    scope.tree = Node::new(Op::Join(join), vec![scope.tree.clone(), inner.tree]);
 }
 
 fn has_one_row(tree: &Node) -> bool {
@@ -108,52 +164,5 @@ fn has_one_row(tree: &Node) -> bool {
         Op::Aggregate(aggregate) => aggregate.keys().is_empty(),
         Op::Compute(_) => has_one_row(&tree.inputs[0]),
         _ => false,
-    }
-}
-
-/// Takes out the conditions that name columns from outside, where that changes nothing.
-fn pull_up(tree: &Tree, pulled: &mut Vec<Expr>) -> Result<Tree> {
-    if !is_correlated(tree) {
-        return Ok(tree.clone());
-    }
-    let inputs = tree.inputs.iter().map(|input| pull_up(input, pulled)).collect::<Result<Vec<_>>>()?;
-    let own = provided(&inputs);
-    let mut keep_own = |conditions: Vec<Expr>| {
-        let (kept, outer): (Vec<_>, Vec<_>) =
-            conditions.into_iter().partition(|condition| Col::used_by([condition]).is_subset(&own));
-        pulled.extend(outer);
-        kept
-    };
-    match &tree.op {
-        Op::Filter(conditions) => match keep_own(conditions.clone()) {
-            kept if kept.is_empty() => Ok(inputs[0].clone()),
-            kept => Ok(Node::new(Op::Filter(kept), inputs)),
-        },
-        Op::Join(join) if join.kind == JoinType::Inner => {
-            let join = Join::new(join.kind, None, keep_own(join.all_conditions()), &inputs[0], &inputs[1]);
-            Ok(Node::new(Op::Join(join), inputs))
-        }
-        Op::Compute(_) if uses(&tree.op).is_subset(&own) => Ok(Node::new(tree.op.clone(), inputs)),
-        _ => not_impl_err!("this correlated subquery; write it as a join"),
-    }
-}
-
-fn is_correlated(tree: &Node) -> bool {
-    !uses(&tree.op).is_subset(&provided(&tree.inputs)) || tree.inputs.iter().any(|input| is_correlated(input))
-}
-
-fn provided(inputs: &[Tree]) -> ColSet {
-    inputs.iter().flat_map(|input| input.output.iter().copied()).collect()
-}
-
-/// The columns in an operator's expressions, which are the only place where an outer one can be.
-fn uses(op: &Op) -> ColSet {
-    match op {
-        Op::Filter(conditions) => Col::used_by(conditions),
-        Op::Join(join) => join.uses(),
-        Op::Compute(calls)
-        | Op::Aggregate(Aggregate { calls, .. })
-        | Op::Window(super::Window { calls, .. }) => Col::used_by(calls.iter().map(|(_, call)| call)),
-        _ => ColSet::new(),
     }
 }

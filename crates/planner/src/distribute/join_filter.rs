@@ -1,0 +1,138 @@
+//! Drops the rows of a join's large side that the small side cannot match, before they are grouped or sent.
+//!
+//! The filter is a semi join with the small side's keys, broadcast. That moves no row of the large side, so
+//! it can go anywhere below where the keys have the same values.
+
+use std::rc::Rc;
+
+use datafusion::common::JoinType;
+
+use super::cost::Load;
+use super::{Distributor, Placed, Route, Spread};
+use crate::JoinStrategy;
+use crate::tree::{Aggregate, Col, Join, Node, Op, Side, Tree};
+
+/// A filter adds a stage that the large side must wait for, and its estimate may be wrong.
+const LEAST_RETURN: f64 = 2.0;
+
+struct Filter {
+    /// The small side's keys, everywhere.
+    allowed: Tree,
+    /// Each of those, and the large side's column that must equal it.
+    keys: Vec<(Col, Col)>,
+}
+
+/// A tree with the filter somewhere in it.
+struct Filtered {
+    tree: Tree,
+    /// The fraction of its rows that are left.
+    kept: f64,
+    gain: f64,
+}
+
+impl Distributor<'_> {
+    /// `large` is side number `side` as it arrives at the join. `small` is the other before it is sent, or
+    /// after if it is broadcast.
+    pub(super) fn filtered(&mut self, join: &Join, side: usize, large: Placed, small: &Placed) -> Placed {
+        let is_forced = self.options.join_filters == Some(true);
+        if self.options.join_filters == Some(false)
+            || Side::of(join.kind)[side].keeps_unmatched
+            || join.nulls_match
+            || join.keys.is_empty()
+            || !is_forced && small.tree.rows() * LEAST_RETURN > large.tree.rows()
+            || !self.is_same_each_time(&small.tree)
+        {
+            return large;
+        }
+        let pairs = join.key_columns().into_iter().map(|(a, b)| if side == 0 { (a, b) } else { (b, a) });
+        let (own, other): (Vec<Col>, Vec<Col>) = pairs.unzip();
+        let copies: Vec<_> = other.iter().map(|key| (self.columns.add_copy(*key), key.expr())).collect();
+        let names: Vec<Col> = copies.iter().map(|(copy, _)| *copy).collect();
+        let mut allowed = self.compute(small.clone(), &copies).keep(&names.iter().copied().collect());
+        let mut cost = 0.0;
+        if allowed.spread != Spread::Everywhere {
+            let distinct = allowed.each(|arm| self.partial(arm, &Aggregate::new(names.clone(), vec![])));
+            cost = self.costs.again(&small.tree)
+                + self.costs.bring(distinct.load(), Some(&Route::Broadcast), &large.spread);
+            allowed = self.send(distinct, &Route::Broadcast);
+        }
+        let filter = Filter { allowed: allowed.tree, keys: names.into_iter().zip(own).collect() };
+        match self.below(&large.tree, &filter, None) {
+            Some(Filtered { tree, gain, .. }) if is_forced || gain > LEAST_RETURN * cost => {
+                Placed { tree, ..large }
+            }
+            _ => large,
+        }
+    }
+
+    /// The best place at or below `tree`. Once past an exchange, `fragment` is the spread of the one it is in.
+    fn below(&self, tree: &Tree, filter: &Filter, fragment: Option<&Spread>) -> Option<Filtered> {
+        let here = fragment.filter(|_| !tree.has_states()).map(|spread| self.on_top(tree, filter, spread));
+        let deeper = self.in_inputs(tree, filter, fragment);
+        here.into_iter().chain(deeper).max_by(|a, b| a.gain.total_cmp(&b.gain))
+    }
+
+    fn on_top(&self, tree: &Tree, filter: &Filter, spread: &Spread) -> Filtered {
+        let join = Join {
+            kind: JoinType::RightSemi,
+            mark: None,
+            keys: filter.keys.iter().map(|(allowed, own)| (allowed.expr(), own.expr())).collect(),
+            nulls_match: false,
+            conditions: vec![],
+            strategy: Some(JoinStrategy::Broadcast),
+        };
+        let semi = Node::new(Op::Join(join), vec![filter.allowed.clone(), tree.clone()]);
+        let cost =
+            self.costs.filter(filter.allowed.rows(), Load { spread, rows: tree.rows(), row_bytes: 0.0 });
+        Filtered { kept: semi.rows() / tree.rows(), tree: semi, gain: -cost }
+    }
+
+    fn in_inputs(&self, tree: &Tree, filter: &Filter, fragment: Option<&Spread>) -> Option<Filtered> {
+        let keys = filter.keys.iter().map(|(_, own)| *own).collect();
+        let are_among = |columns: &[Col]| filter.keys.iter().all(|(_, own)| columns.contains(own));
+        let (inputs, fragment) = match &tree.op {
+            Op::Exchange { from, .. } if !self.is_shared(tree) => (0..1, Some(from)),
+            Op::Filter(_) | Op::Compute(_) if tree.inputs[0].has(&keys) => (0..1, fragment),
+            Op::Aggregate(aggregate) if aggregate.sets.is_none() && are_among(&aggregate.groups) => {
+                (0..1, fragment)
+            }
+            Op::Window(window) if are_among(&window.partition) => (0..1, fragment),
+            Op::Union => (0..tree.inputs.len(), fragment),
+            Op::Join(join) => {
+                let sides = Side::of(join.kind);
+                let is_passed_on = |side: usize| join.gives_side(side) && !sides[side].null_extended;
+                let side = (0..2).find(|side| is_passed_on(*side) && tree.inputs[*side].has(&keys))?;
+                (side..side + 1, fragment)
+            }
+            _ => return None,
+        };
+        let mut node = Node::clone(tree);
+        let (mut kept, mut gain) = (0.0, 0.0);
+        for input in &mut node.inputs[inputs.clone()] {
+            let filtered = self.below(input, filter, fragment)?;
+            kept += filtered.kept / inputs.len() as f64;
+            gain += filtered.gain + (1.0 - filtered.kept) * self.costs.taking(&tree.op, input);
+            *input = filtered.tree;
+        }
+        node.estimate = node.estimate.with_rows(tree.rows() * kept);
+        Some(Filtered { tree: Rc::new(node), kept, gain })
+    }
+
+    /// Whether a second evaluation gives the same rows, even if a later filter makes its exchanges anew.
+    fn is_same_each_time(&self, tree: &Node) -> bool {
+        self.is_shared(tree)
+            || tree.op.is_repeatable(self.columns)
+                && tree.inputs.iter().all(|input| self.is_same_each_time(input))
+    }
+
+    fn is_shared(&self, tree: &Node) -> bool {
+        fn reads(shared: &Node, source: &Tree) -> bool {
+            match shared.op {
+                Op::Union => shared.inputs.iter().any(|arm| reads(arm, source)),
+                _ => Rc::ptr_eq(&shared.inputs[0], source),
+            }
+        }
+        matches!(tree.op, Op::Exchange { .. })
+            && self.shared.values().any(|shared| reads(&shared.tree, &tree.inputs[0]))
+    }
+}

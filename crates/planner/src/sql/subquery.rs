@@ -1,0 +1,224 @@
+//! Keeps subqueries from DataFusion's optimiser, except the simple ones that it turns into joins well.
+//!
+//! It refuses many of the others, and loses the columns of some. So each becomes a call of a function whose
+//! arguments are the outer values that it uses, and is optimised by itself with placeholders for them.
+//! `tree::subquery` then makes a join of the call.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, Result, not_impl_err, plan_err};
+use datafusion::logical_expr::expr::Placeholder;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::{merge_schema, split_conjunction};
+use datafusion::logical_expr::{
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator,
+    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct SubqueryCall {
+    /// Optimised. Placeholder `$n` is the call's argument number `n`, from one.
+    pub plan: LogicalPlan,
+    /// Whether it asks if there is a row, or for the value of the only one.
+    pub is_exists: bool,
+    name: String,
+    signature: Signature,
+}
+
+pub struct Hider<'a> {
+    optimise: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
+    calls: Cell<usize>,
+}
+
+impl SubqueryCall {
+    pub fn of(expr: &Expr) -> Option<(&SubqueryCall, &[Expr])> {
+        let Expr::ScalarFunction(call) = expr else { return None };
+        Some((call.func.inner().downcast_ref()?, &call.args))
+    }
+}
+
+impl<'a> Hider<'a> {
+    pub fn new(optimise: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>) -> Hider<'a> {
+        Hider { optimise, calls: Cell::new(0) }
+    }
+
+    /// Works from the inside out, so that a reference past a subquery has become an argument within it.
+    pub fn hide(&self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+        // DataFusion runs these whole, with their subqueries.
+        if matches!(plan, LogicalPlan::RecursiveQuery(_) | LogicalPlan::Values(_)) {
+            return Ok(Transformed::no(plan));
+        }
+        let plan = plan.map_children(|input| self.hide(input))?.data;
+        if !has_subquery(&plan)? {
+            return Ok(Transformed::yes(plan));
+        }
+        let plan = plan.map_subqueries(|subquery| self.hide(subquery))?.data;
+        let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
+        let place = plan.clone();
+        let hidden = plan.map_expressions(|expr| {
+            let name = names.save(&expr);
+            let hidden = expr.transform_up(|part| self.call(part, &place, &schema))?;
+            Ok(hidden.update_data(|expr| name.restore(expr)))
+        })?;
+        Ok(Transformed::yes(hidden.data))
+    }
+
+    fn call(&self, expr: Expr, place: &LogicalPlan, schema: &DFSchema) -> Result<Transformed<Expr>> {
+        let (subquery, tested, negated) = match &expr {
+            Expr::ScalarSubquery(subquery) => (subquery, None, false),
+            Expr::Exists(exists) => (&exists.subquery, None, exists.negated),
+            Expr::InSubquery(among) => (&among.subquery, Some(among.expr.as_ref()), among.negated),
+            _ => return Ok(Transformed::no(expr)),
+        };
+        let is_exists = !matches!(expr, Expr::ScalarSubquery(_));
+        if (!is_exists || tested.is_some()) && subquery.subquery.schema().fields().len() != 1 {
+            return plan_err!("a subquery that is used as a value must give exactly one column");
+        }
+        let is_simple = match (is_exists, place) {
+            (true, LogicalPlan::Filter(_)) if tested.is_some() => !is_correlated(&subquery.subquery)?,
+            (true, LogicalPlan::Filter(_)) => is_simple_test(&subquery.subquery, schema)?,
+            (false, LogicalPlan::Filter(_)) => is_simple_aggregate(&subquery.subquery, schema)?,
+            _ => false,
+        };
+        if is_simple
+            && !tested.is_some_and(|tested| tested.contains_outer() || tested.column_refs().is_empty())
+        {
+            return Ok(Transformed::no(expr));
+        }
+        let mut arguments = Vec::new();
+        let mut plan = with_placeholders(subquery.subquery.as_ref().clone(), schema, &mut arguments)?;
+        if let Some(tested) = tested {
+            // Only true or false: `membership` has dealt with NULLs.
+            let member = Expr::from(plan.schema().qualified_field(0));
+            let is_tested = member.eq(placeholder(tested.clone(), schema, &mut arguments)?);
+            plan = LogicalPlanBuilder::from(plan).filter(is_tested)?.build()?;
+        }
+        let kinds = arguments.iter().map(|argument| argument.get_type(schema)).collect::<Result<_>>()?;
+        let call = SubqueryCall {
+            plan: (self.optimise)(plan)?,
+            is_exists,
+            name: format!("subquery_{}", self.calls.replace(self.calls.get() + 1)),
+            signature: match arguments.is_empty() {
+                true => Signature::nullary(Volatility::Stable),
+                false => Signature::exact(kinds, Volatility::Stable),
+            },
+        };
+        let call = ScalarUDF::from(call).call(arguments);
+        Ok(Transformed::yes(if negated { !call } else { call }))
+    }
+}
+
+fn has_subquery(plan: &LogicalPlan) -> Result<bool> {
+    Ok(plan.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop))? == TreeNodeRecursion::Stop)
+}
+
+fn with_placeholders(plan: LogicalPlan, outer: &DFSchema, arguments: &mut Vec<Expr>) -> Result<LogicalPlan> {
+    let replaced = plan.transform_down(|part| {
+        // The references in a LATERAL subquery are to what stands beside it.
+        if matches!(part, LogicalPlan::Subquery(_)) {
+            return Ok(Transformed::new(part, false, TreeNodeRecursion::Jump));
+        }
+        let names = NamePreserver::new(&part);
+        part.map_expressions(|expr| {
+            let name = names.save(&expr);
+            let replaced = expr.transform_up(|part| match part {
+                Expr::OuterReferenceColumn(_, name) if outer.has_column(&name) => {
+                    placeholder(Expr::Column(name), outer, arguments).map(Transformed::yes)
+                }
+                Expr::OuterReferenceColumn(..) => placeholder(part, outer, arguments).map(Transformed::yes),
+                other => Ok(Transformed::no(other)),
+            })?;
+            Ok(replaced.update_data(|expr| name.restore(expr)))
+        })
+    });
+    replaced.data()
+}
+
+fn placeholder(argument: Expr, outer: &DFSchema, arguments: &mut Vec<Expr>) -> Result<Expr> {
+    let field = Arc::new(Field::new("", argument.get_type(outer)?, true));
+    let position = arguments.iter().position(|other| *other == argument).unwrap_or_else(|| {
+        arguments.push(argument);
+        arguments.len() - 1
+    });
+    Ok(Expr::Placeholder(Placeholder::new_with_field(format!("${}", position + 1), Some(field))))
+}
+
+/// Whether it is uncorrelated but for the WHERE of its outermost SELECT.
+fn is_simple_test(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
+    match plan {
+        LogicalPlan::Projection(projection) if !plan.contains_outer_reference() => {
+            is_simple_filter(&projection.input, |condition| refers_only_to(condition, outer))
+        }
+        _ => Ok(!is_correlated(plan)?),
+    }
+}
+
+/// Whether it is `SELECT f(aggregates) FROM ... WHERE column = outer column AND ...`, and is NULL over no rows.
+fn is_simple_aggregate(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
+    let LogicalPlan::Projection(projection) = plan else { return Ok(false) };
+    let LogicalPlan::Aggregate(aggregate) = projection.input.as_ref() else { return Ok(false) };
+    let is_null_if_empty = |call: &Expr| matches!(call, Expr::AggregateFunction(call) if matches!(call.func.name(), "min" | "max" | "sum" | "avg"));
+    let is_key = |condition: &Expr| {
+        let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return false };
+        let sides = [(left.as_ref(), right.as_ref()), (right, left)];
+        sides.iter().any(|pair| matches!(pair, (Expr::Column(_), Expr::OuterReferenceColumn(..))))
+            && refers_only_to(condition, outer)
+    };
+    Ok(aggregate.group_expr.is_empty()
+        && aggregate.aggr_expr.iter().all(is_null_if_empty)
+        && !plan.contains_outer_reference()
+        && !projection.input.contains_outer_reference()
+        && !projection.expr.iter().any(has_call)
+        && is_correlated(&aggregate.input)?
+        && is_simple_filter(&aggregate.input, is_key)?)
+}
+
+fn is_simple_filter(plan: &LogicalPlan, is_simple: impl Fn(&Expr) -> bool) -> Result<bool> {
+    let LogicalPlan::Filter(filter) = plan else { return Ok(!is_correlated(plan)?) };
+    let mut correlated =
+        split_conjunction(&filter.predicate).into_iter().filter(|part| part.contains_outer());
+    Ok(correlated.all(is_simple) && !is_correlated(&filter.input)?)
+}
+
+fn refers_only_to(condition: &Expr, outer: &DFSchema) -> bool {
+    let is_other =
+        |part: &Expr| matches!(part, Expr::OuterReferenceColumn(_, name) if !outer.has_column(name));
+    !has_call(condition)
+        && !condition.is_volatile()
+        && condition.exists(|part| Ok(is_other(part))).is_ok_and(|found| !found)
+}
+
+/// Whether it holds a subquery, hidden or not.
+pub fn has_call(expr: &Expr) -> bool {
+    let is_one = |part: &Expr| {
+        matches!(part, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_))
+            || SubqueryCall::of(part).is_some()
+    };
+    expr.exists(|part| Ok(is_one(part))).unwrap_or(true)
+}
+
+pub fn is_correlated(plan: &LogicalPlan) -> Result<bool> {
+    plan.exists(|part| Ok(part.contains_outer_reference()))
+}
+
+impl ScalarUDFImpl for SubqueryCall {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(if self.is_exists { DataType::Boolean } else { self.plan.schema().field(0).data_type().clone() })
+    }
+
+    /// Constant folding tries this, and leaves the call alone when it fails.
+    fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        not_impl_err!("a subquery in this place")
+    }
+}

@@ -1,0 +1,265 @@
+//! Turns a subquery that names outer columns into one that does not, and the conditions to join it on.
+//!
+//! Two cheap ways cover most subqueries. The general one is from Neumann and Kemper, "Unnesting Arbitrary
+//! Queries": run the subquery for all distinct outer values at once, carrying them through each operator.
+
+use std::rc::Rc;
+
+use datafusion::common::{JoinType, Result, ScalarValue, not_impl_err};
+use datafusion::functions_window::expr_fn::row_number;
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr, lit, when};
+
+use super::{Aggregate, Col, ColSet, Columns, Join, Node, Op, SortKey, Tree, Window, substitute};
+
+pub struct Decorrelated {
+    pub tree: Tree,
+    pub conditions: Vec<Expr>,
+}
+
+type Values = Vec<(Col, Expr)>;
+
+pub fn is_correlated(tree: &Node) -> bool {
+    !uses(&tree.op).is_subset(&provided(&tree.inputs)) || tree.inputs.iter().any(|input| is_correlated(input))
+}
+
+/// If outer columns are only in filters and inner joins at its top, those conditions can simply move.
+pub fn pull_up(tree: &Tree) -> Option<Decorrelated> {
+    fn without(tree: &Tree, pulled: &mut Vec<Expr>) -> Option<Tree> {
+        if !is_correlated(tree) {
+            return Some(tree.clone());
+        }
+        let inputs = tree.inputs.iter().map(|input| without(input, pulled)).collect::<Option<Vec<_>>>()?;
+        let own = provided(&inputs);
+        let mut keep_own = |mut conditions: Vec<Expr>| {
+            pulled
+                .extend(conditions.extract_if(.., |condition| !Col::used_by([&*condition]).is_subset(&own)));
+            conditions
+        };
+        let op = match &tree.op {
+            Op::Filter(conditions) => match keep_own(conditions.clone()) {
+                kept if kept.is_empty() => return Some(inputs[0].clone()),
+                kept => Op::Filter(kept),
+            },
+            Op::Join(join) if join.kind == JoinType::Inner => {
+                Op::Join(Join::new(join.kind, None, keep_own(join.all_conditions()), &inputs[0], &inputs[1]))
+            }
+            Op::Compute(_) if uses(&tree.op).is_subset(&own) => tree.op.clone(),
+            _ => return None,
+        };
+        Some(Node::new(op, inputs))
+    }
+    let mut conditions = Vec::new();
+    Some(Decorrelated { tree: without(tree, &mut conditions)?, conditions })
+}
+
+/// For an aggregate over `inner = outer` conditions: the same grouped by the inner sides, to be left joined.
+/// With it come the values to compute after that join, innermost first.
+pub fn group_by_keys(tree: &Tree, columns: &mut Columns) -> Result<Option<(Decorrelated, Vec<Values>)>> {
+    let aggregate = match &tree.op {
+        Op::Compute(values) => {
+            let mut found = group_by_keys(&tree.inputs[0], columns)?;
+            found.iter_mut().for_each(|(_, above)| above.push(values.clone()));
+            return Ok(found);
+        }
+        Op::Aggregate(aggregate) if aggregate.keys().is_empty() => aggregate,
+        _ => return Ok(None),
+    };
+    let Some(Decorrelated { tree: input, conditions }) = pull_up(&tree.inputs[0]) else { return Ok(None) };
+    let (mut keys, mut equalities) = (Vec::new(), Vec::new());
+    for condition in &conditions {
+        let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else {
+            return Ok(None);
+        };
+        let is_outer = |side: &Expr| Col::used_by([side]).iter().all(|used| !input.output.contains(used));
+        let mut sides = [(left, right), (right, left)].into_iter();
+        let Some((inner, outer)) = sides.find(|(a, b)| input.has(&Col::used_by([&***a])) && is_outer(b))
+        else {
+            return Ok(None);
+        };
+        let key = columns.add_for(inner)?;
+        keys.push((key, inner.as_ref().clone()));
+        equalities.push(outer.as_ref().clone().eq(key.expr()));
+    }
+    if keys.is_empty() || !input.has(&uses(&tree.op)) {
+        return Ok(None);
+    }
+    let (calls, defaults) = with_defaults(&aggregate.calls, columns)?;
+    let grouped = Aggregate::new(keys.iter().map(|(key, _)| *key).collect(), calls);
+    let tree = Node::new(Op::Aggregate(grouped), vec![Node::compute(input, keys)]);
+    Ok(Some((Decorrelated { tree, conditions: equalities }, vec![defaults])))
+}
+
+/// `expr` with the columns of `values` written out.
+pub fn inline(expr: &Expr, values: &[(Col, Expr)]) -> Expr {
+    substitute(expr, |column| {
+        values.iter().find(|value| value.0 == column).map_or(column.expr(), |value| value.1.clone())
+    })
+}
+
+/// The general way. `arguments` are columns of `outer`.
+pub fn for_each_value(
+    tree: &Tree,
+    outer: &Tree,
+    arguments: &[Col],
+    columns: &mut Columns,
+) -> Result<Decorrelated> {
+    let arguments = Vec::from_iter(ColSet::from_iter(arguments.iter().copied()));
+    let values = Node::new(Op::Aggregate(Aggregate::new(arguments.clone(), vec![])), vec![outer.clone()]);
+    let mut carrier = Carrier { values, arguments, columns };
+    let carried = carrier.carry(tree)?;
+    Ok(carrier.apart(carried))
+}
+
+struct Carrier<'a> {
+    /// One row for each combination of the arguments.
+    values: Tree,
+    arguments: Vec<Col>,
+    columns: &'a mut Columns,
+}
+
+impl Carrier<'_> {
+    /// The rows of `tree` for every combination of the arguments, with those as further columns.
+    fn carry(&mut self, tree: &Tree) -> Result<Tree> {
+        if !is_correlated(tree) {
+            return Ok(joined(JoinType::Inner, None, vec![], tree.clone(), self.values.clone()));
+        }
+        let carried = match &tree.op {
+            Op::Filter(_) | Op::Compute(_) => Node::new(tree.op.clone(), vec![self.carry(&tree.inputs[0])?]),
+            Op::Union => {
+                Node::new(Op::Union, tree.inputs.iter().map(|arm| self.carry(arm)).collect::<Result<_>>()?)
+            }
+            Op::Join(join) => self.join(join, &tree.inputs)?,
+            Op::Aggregate(aggregate) if aggregate.sets.is_none() => {
+                self.aggregate(aggregate, &tree.inputs[0])?
+            }
+            Op::Window(window) => {
+                let partition = [self.arguments.clone(), window.partition.clone()].concat();
+                Node::new(
+                    Op::Window(Window { partition, ..window.clone() }),
+                    vec![self.carry(&tree.inputs[0])?],
+                )
+            }
+            Op::Sort { fetch, .. } => self.limit(tree, 0, *fetch)?,
+            Op::Limit { skip, fetch, .. } => self.limit(&tree.inputs[0], *skip, *fetch)?,
+            _ => return not_impl_err!("grouping sets, unnest or recursion in a correlated subquery"),
+        };
+        Ok(carried.keep(&tree.output.iter().chain(&self.arguments).copied().collect()))
+    }
+
+    /// Renames the arguments, so that the tree can be joined to another that has them.
+    fn apart(&mut self, tree: Tree) -> Decorrelated {
+        let copy = |argument: &Col| (self.columns.add_copy(*argument), argument.expr());
+        let copies: Values = self.arguments.iter().map(copy).collect();
+        let same = |(copy, argument): &(Col, Expr)| {
+            binary_expr(argument.clone(), Operator::IsNotDistinctFrom, copy.expr())
+        };
+        let conditions = copies.iter().map(same).collect();
+        let mut renamed = Node::compute(tree, copies);
+        Rc::make_mut(&mut renamed).output.retain(|column| !self.arguments.contains(column));
+        Decorrelated { tree: renamed, conditions }
+    }
+
+    fn join(&mut self, join: &Join, inputs: &[Tree]) -> Result<Tree> {
+        let is_mirrored = match join.kind {
+            JoinType::Right | JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => true,
+            JoinType::Inner => !is_correlated(&inputs[0]) && is_correlated(&inputs[1]),
+            JoinType::Full => return self.full_join(join, inputs),
+            _ => false,
+        };
+        let (kind, main, other) = if is_mirrored { (join.kind.swap(), 1, 0) } else { (join.kind, 0, 1) };
+        let main = self.carry(&inputs[main])?;
+        let mut other = Decorrelated { tree: inputs[other].clone(), conditions: vec![] };
+        if is_correlated(&other.tree) {
+            let carried = self.carry(&other.tree)?;
+            other = self.apart(carried);
+        }
+        Ok(joined(kind, join.mark, [other.conditions, join.all_conditions()].concat(), main, other.tree))
+    }
+
+    /// The left join, and then the right side's unmatched rows.
+    fn full_join(&mut self, join: &Join, inputs: &[Tree]) -> Result<Tree> {
+        let kept = inputs.iter().flat_map(|input| &input.output).chain(&self.arguments).copied().collect();
+        let matched = self.join(&Join { kind: JoinType::Left, ..join.clone() }, inputs)?.keep(&kept);
+        let unmatched = self.join(&Join { kind: JoinType::RightAnti, ..join.clone() }, inputs)?;
+        let null = |column: &Col| Ok((*column, lit(ScalarValue::try_from(self.columns.kind(*column))?)));
+        let nulls = inputs[0].output.iter().map(null).collect::<Result<_>>()?;
+        Ok(Node::new(Op::Union, vec![matched, Node::compute(unmatched, nulls).keep(&kept)]))
+    }
+
+    fn aggregate(&mut self, aggregate: &Aggregate, input: &Tree) -> Result<Tree> {
+        let input = self.carry(input)?;
+        let groups = [self.arguments.clone(), aggregate.groups.clone()].concat();
+        if !aggregate.groups.is_empty() {
+            return Ok(Node::new(Op::Aggregate(Aggregate { groups, ..aggregate.clone() }), vec![input]));
+        }
+        // Without GROUP BY there is a row even for arguments that no input row has.
+        let (calls, defaults) = with_defaults(&aggregate.calls, self.columns)?;
+        let found = self.apart(Node::new(Op::Aggregate(Aggregate::new(groups, calls)), vec![input]));
+        Ok(Node::compute(
+            joined(JoinType::Left, None, found.conditions, self.values.clone(), found.tree),
+            defaults,
+        ))
+    }
+
+    /// Numbers the rows of `input` for each combination of the arguments, and keeps some by that.
+    fn limit(&mut self, input: &Tree, skip: usize, fetch: Option<usize>) -> Result<Tree> {
+        let (order, rows) = match &input.op {
+            Op::Sort { order, .. } => (order.clone(), &input.inputs[0]),
+            _ => (order_of(input), input),
+        };
+        let rows = self.carry(rows)?;
+        let number = self.columns.add_for(&row_number())?;
+        let window = Window { partition: self.arguments.clone(), order, calls: vec![(number, row_number())] };
+        let bound = |count: usize| {
+            Result::<_>::Ok(lit(ScalarValue::from(count as u64).cast_to(self.columns.kind(number))?))
+        };
+        let mut conditions = vec![number.expr().gt(bound(skip)?)];
+        if let Some(fetch) = fetch {
+            conditions.push(number.expr().lt_eq(bound(skip.saturating_add(fetch))?));
+        }
+        Ok(Node::new(Op::Filter(conditions), vec![Node::new(Op::Window(window), vec![rows])]))
+    }
+}
+
+fn order_of(tree: &Node) -> Vec<SortKey> {
+    match &tree.op {
+        Op::Sort { order, .. } => order.clone(),
+        Op::Compute(_) | Op::Limit { .. } => order_of(&tree.inputs[0]),
+        _ => vec![],
+    }
+}
+
+fn joined(kind: JoinType, mark: Option<Col>, conditions: Vec<Expr>, left: Tree, right: Tree) -> Tree {
+    Node::new(Op::Join(Join::new(kind, mark, conditions, &left, &right)), vec![left, right])
+}
+
+/// The calls, and what must be computed from them after a left join, where a count of no rows has become NULL.
+fn with_defaults(calls: &[(Col, Expr)], columns: &mut Columns) -> Result<(Values, Values)> {
+    let (mut renamed, mut defaults) = (calls.to_vec(), Vec::new());
+    for (column, call) in &mut renamed {
+        let Expr::AggregateFunction(call) = call else { continue };
+        let default = call.func.default_value(columns.kind(*column))?;
+        if !default.is_null() {
+            let found = columns.add_copy(*column);
+            defaults.push((*column, when(found.expr().is_null(), lit(default)).otherwise(found.expr())?));
+            *column = found;
+        }
+    }
+    Ok((renamed, defaults))
+}
+
+fn provided(inputs: &[Tree]) -> ColSet {
+    inputs.iter().flat_map(|input| input.output.iter().copied()).collect()
+}
+
+/// The columns in an operator's expressions, which are the only place where an outer one can be.
+fn uses(op: &Op) -> ColSet {
+    match op {
+        Op::Filter(conditions) => Col::used_by(conditions),
+        Op::Join(join) => join.uses(),
+        Op::Compute(calls) | Op::Aggregate(Aggregate { calls, .. }) | Op::Window(Window { calls, .. }) => {
+            Col::used_by(calls.iter().map(|(_, call)| call))
+        }
+        _ => ColSet::new(),
+    }
+}
