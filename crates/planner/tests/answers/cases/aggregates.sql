@@ -1,0 +1,26 @@
+SELECT count(*), count(k), sum(v), min(s), max(k), avg(k) FROM {orders|nothing|everywhere|lone|prices} {|WHERE k = 3|WHERE k = 1000|WHERE false}
+
+SELECT {k|v|s|k, v|v, s|k + v|CAST(k AS DECIMAL(30, 1))}, count(*), sum(v), avg(v), count(*) FILTER (WHERE v > 2)
+FROM {orders|pairs|words|everywhere|nothing} GROUP BY ALL
+
+SELECT {|k,|v,} {count(DISTINCT v)|count(DISTINCT k), count(*)|count(DISTINCT k), count(DISTINCT s), sum(DISTINCT v), avg(v)|count(DISTINCT s) FILTER (WHERE v > 1), min(s), count(v)}
+FROM {orders|words|nothing} GROUP BY ALL
+
+SELECT {|s,} median(v), round(stddev(v), 6), round(corr(k, v), 6), bool_and(v > 0), bit_xor(k), approx_distinct(k) FROM {orders|nothing} GROUP BY ALL
+
+SELECT {|k,|v,} {array_agg(s ORDER BY s)|string_agg(s, ',' ORDER BY s DESC)|first_value(s ORDER BY s), last_value(s ORDER BY s)|array_agg(DISTINCT v ORDER BY v)|percentile_cont(0.5) WITHIN GROUP (ORDER BY v)|nth_value(s, 2 ORDER BY s)}
+FROM {orders|everywhere} GROUP BY ALL
+
+SELECT k, v, grouping(k, v), count(*), {sum(v)|count(DISTINCT s)} FROM {orders|nothing|everywhere|pairs} {|WHERE k = 3}
+GROUP BY {ROLLUP (k, v)|CUBE (k, v)|k, ROLLUP (v)|GROUPING SETS ((k), (v), (k))}
+
+-- Subtotals are NULL in the key, wherever they were made.
+SELECT k, sum(n) FROM (SELECT k, count(*) AS n FROM orders GROUP BY ROLLUP (k, v)) GROUP BY k
+
+SELECT DISTINCT {k|v|k, s|k, k + 1} FROM {orders|words}
+
+SELECT n, count(*) FROM (SELECT {k|v|s}, count(*) AS n FROM orders GROUP BY 1 HAVING count(*) > 1) GROUP BY n
+
+SELECT 1 FROM (SELECT count(*) FROM {orders|nothing})
+
+SELECT a.k, a.n, b.v FROM (SELECT {k|v} AS k, count(*) AS n FROM orders GROUP BY 1) a {JOIN|FULL JOIN} {lines|visits} b ON a.k = b.k
