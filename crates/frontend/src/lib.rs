@@ -4,12 +4,14 @@
 //! `values` and `copy` are the formats of data.
 
 mod copy;
+mod flight;
 mod http;
 mod interrupt;
 mod local;
 mod postgres;
 mod rows;
 mod session;
+mod socket;
 mod sql;
 mod tls;
 mod users;
@@ -18,7 +20,7 @@ mod values;
 use std::sync::Arc;
 
 use berth_coordinator::Coordinator;
-use berth_plan::{Code, Result};
+use berth_plan::{Code, Error, Result};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
@@ -45,9 +47,11 @@ pub struct Frontend {
     users: users::Users,
     security: postgres::Security,
     cancellers: postgres::Cancellers,
+    http_tls: Option<tokio_rustls::TlsAcceptor>,
     local: local::Local,
-    draining: CancellationToken,
-    connections: TaskTracker,
+    stopping: CancellationToken,
+    /// And their connections and commits, which can outlast them.
+    sessions: TaskTracker,
 }
 
 impl Frontend {
@@ -60,8 +64,9 @@ impl Frontend {
             local: local::Local::new(coordinator.clone(), users.all().cloned().collect()),
             security: postgres::Security::new(config.tls.as_ref())?,
             cancellers: postgres::Cancellers::new(config.most_connections),
-            draining: CancellationToken::new(),
-            connections: TaskTracker::new(),
+            http_tls: config.tls.map(|tls| tls.acceptor(&[b"h2", b"http/1.1"])).transpose()?,
+            stopping: CancellationToken::new(),
+            sessions: TaskTracker::new(),
             coordinator,
             users,
         }))
@@ -70,8 +75,16 @@ impl Frontend {
     /// Takes no more clients, and sends each of those that it has away once it is between transactions.
     /// Returns when all have left and no query runs.
     pub async fn drain(&self) {
-        self.draining.cancel();
-        self.connections.close();
-        tokio::join!(self.coordinator.drain(), self.connections.wait());
+        self.stopping.cancel();
+        self.sessions.close();
+        tokio::join!(self.coordinator.drain(), self.sessions.wait());
     }
+
+    fn check_open(&self) -> Result<()> {
+        if self.stopping.is_cancelled() { Err(stopping()) } else { Ok(()) }
+    }
+}
+
+fn stopping() -> Error {
+    Code::Stopping.error("this coordinator is stopping, and has not begun your next statement: connect to another")
 }

@@ -2,10 +2,14 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use aws_lc_rs::hmac;
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use berth_plan::{Code, Error, Result};
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
+
+const TOKEN_LIFE: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone)]
 pub struct User {
@@ -39,22 +43,25 @@ impl Login {
 pub struct Users {
     accounts: HashMap<String, Account>,
     key: hmac::Key,
+    started: Instant,
 }
 
 struct Account {
     login: Login,
     salted_password: Vec<u8>,
+    password_tag: hmac::Tag,
 }
 
 impl Users {
     pub fn new(users: &[User]) -> Result<Users> {
         let key = hmac::Key::new(hmac::HMAC_SHA256, &rand::random::<[u8; 32]>());
-        let mut all = Users { accounts: HashMap::new(), key };
+        let mut all = Users { accounts: HashMap::new(), key, started: Instant::now() };
         for User { name, password, role } in users {
             let salted_password = gen_salted_password(password, &all.salt(name), SCRAM_ITERATIONS);
             let account = Account {
                 login: Login { name: name.as_str().into(), role: *role },
                 salted_password: salted_password.map_err(Error::internal)?,
+password_tag: hmac::sign(&all.key, format!("password\0{password}").as_bytes()),
             };
             if password.is_empty() || all.accounts.insert(name.clone(), account).is_some() {
                 return Err(
@@ -81,6 +88,30 @@ impl Users {
             .map_or_else(|| rand::random::<[u8; 32]>().to_vec(), |known| known.salted_password.clone());
         let secret = ScramSecret::verifier_from_salted_password(self.salt(name), salted, SCRAM_ITERATIONS);
         (secret, account.map(|account| account.login.clone()))
+    }
+
+    pub fn check_password(&self, name: &str, password: &str) -> Result<Login> {
+        let account = self.accounts.get(name);
+        let tag = account.map_or(&[][..], |account| account.password_tag.as_ref());
+        let matches = hmac::verify(&self.key, format!("password\0{password}").as_bytes(), tag).is_ok();
+        account.filter(|_| matches).map(|account| account.login.clone()).ok_or_else(|| refused(name))
+    }
+
+    /// Stands in for the password, on this coordinator, until it expires.
+    pub fn token(&self, login: &Login) -> String {
+        let claim = format!("{}.{}", (self.started.elapsed() + TOKEN_LIFE).as_secs(), BASE64.encode(&*login.name));
+        format!("{claim}.{}", BASE64.encode(hmac::sign(&self.key, format!("token\0{claim}").as_bytes())))
+    }
+
+    pub fn check_token(&self, token: &str) -> Result<Login> {
+        let login = || {
+            let (claim, tag) = token.rsplit_once('.')?;
+            hmac::verify(&self.key, format!("token\0{claim}").as_bytes(), &BASE64.decode(tag).ok()?).ok()?;
+            let (expires_s, name) = claim.split_once('.')?;
+            let account = self.accounts.get(&String::from_utf8(BASE64.decode(name).ok()?).ok()?)?;
+            (self.started.elapsed().as_secs() < expires_s.parse().ok()?).then(|| account.login.clone())
+        };
+        login().ok_or_else(|| Code::BadLogin.error("the token has expired or is another coordinator's: log in again"))
     }
 
     fn salt(&self, name: &str) -> Vec<u8> {

@@ -32,7 +32,7 @@ pub struct Args {
     /// For other nodes
     #[arg(long, default_value_t = NODE_PORT)]
     node_port: u16,
-    /// For /healthz, /metrics and the console
+    /// For /healthz, /metrics, the console, the HTTP API and Flight SQL
     #[arg(long, default_value_t = 7400)]
     http_port: u16,
     // Without it the catalog is a file in the data folder, and this must be the only coordinator.
@@ -97,7 +97,7 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     tracing::info!(postgres = %postgres.local_addr()?, http = %http.local_addr()?, "serving");
     tokio::spawn(frontend.clone().serve_postgres(postgres));
     tokio::select! {
-        ended = axum::serve(http, frontend.http()) => Ok(ended?),
+        () = frontend.clone().serve_http(http, frontend.http()) => Ok(()),
         () = signals.until_stopped(frontend.drain(), args.drain_timeout) => Ok(()),
     }
 }

@@ -1,45 +1,24 @@
-//! An Arrow IPC stream from a client. Arrow's reader allocates what a message declares and panics on some
-//! that are malformed, so sizes are checked first, and its panics are caught.
+//! An Arrow IPC stream, to batches of a table's types.
 
-use std::collections::HashMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
+use arrow::array::{AsArray, RecordBatch};
+use arrow::datatypes::Schema;
+use berth_plan::{Code, Result};
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
-use arrow::buffer::Buffer;
-use arrow::datatypes::SchemaRef;
-use arrow::ipc::{self, Message, reader};
-use berth_plan::{Code, Error, Result};
-
+use super::messages::{Messages, invalid};
 use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Target, convert, malformed};
 
-const CONTINUATION: [u8; 4] = [0xff; 4];
 const MOST_HEADER_BYTES: usize = 1 << 20;
-const MOST_BODY_BYTES: usize = 256 << 20;
-/// A column of type Null has any number of rows in no bytes.
-const MOST_ROWS: i64 = 1 << 24;
 
 pub struct Ipc {
     target: Target,
     input: Vec<u8>,
     start: usize,
     ended: bool,
-    stream: Stream,
+    messages: Messages,
+    saw_end_marker: bool,
     /// Rows of the last message that are not converted yet.
     unconverted: Option<RecordBatch>,
     rows_done: usize,
-}
-
-#[derive(Default)]
-struct Stream {
-    schema: Option<SchemaRef>,
-    dictionaries: HashMap<i64, ArrayRef>,
-    saw_end_marker: bool,
-}
-
-enum Frame<'a> {
-    Message { header: Message<'a>, body: &'a [u8] },
-    End,
 }
 
 impl Decoder for Ipc {
@@ -75,32 +54,26 @@ impl Decoder for Ipc {
 
 impl Ipc {
     pub fn new(target: Target) -> Ipc {
-        let stream = Stream::default();
-        Ipc { target, input: Vec::new(), start: 0, ended: false, stream, unconverted: None, rows_done: 0 }
+        let (input, messages) = Default::default();
+        Ipc { target, input, start: 0, ended: false, messages, saw_end_marker: false, unconverted: None, rows_done: 0 }
     }
 
     /// False if there is no whole one to read.
     fn read_frame(&mut self) -> Result<bool> {
         let input = &self.input[self.start..];
-        if self.stream.saw_end_marker {
-            return if input.is_empty() {
-                Ok(false)
-            } else {
-                Err(malformed("there is data after the stream's end"))
-            };
+        if self.saw_end_marker {
+            return if input.is_empty() { Ok(false) } else { Err(malformed("there is data after the stream's end")) };
         }
-        let Some((frame, len)) = frame(input)? else {
+        let Some((header, body)) = frame(input)? else {
             return if self.ended { Err(malformed("the Arrow stream was cut short")) } else { Ok(false) };
         };
-        self.start += len;
-        match frame {
-            Frame::End if self.stream.schema.is_none() => return Err(invalid("it has no schema")),
-            Frame::End => self.stream.saw_end_marker = true,
-            Frame::Message { header, body } => {
-                let read = AssertUnwindSafe(|| self.stream.read(header, body, &self.target));
-                self.unconverted =
-                    catch_unwind(read).map_err(|_| invalid("a message contradicts itself"))??;
-            }
+        self.start += 8 + header.len() + body.len();
+        self.saw_end_marker = header.is_empty();
+        if !self.saw_end_marker {
+            self.unconverted = self.messages.read(header, body)?;
+        }
+        if self.unconverted.is_none() {
+            check_columns(self.messages.schema().ok_or_else(|| invalid("it has no schema"))?, &self.target)?;
         }
         Ok(true)
     }
@@ -128,67 +101,19 @@ impl Ipc {
     }
 }
 
-impl Stream {
-    fn read(&mut self, header: Message, body: &[u8], target: &Target) -> Result<Option<RecordBatch>> {
-        let Some(schema) = &self.schema else {
-            let schema =
-                header.header_as_schema().ok_or_else(|| invalid("it does not start with a schema"))?;
-            self.schema = Some(checked_schema(schema, target)?);
-            return Ok(None);
-        };
-        let (body, version) = (Buffer::from_slice_ref(body), header.version());
-        if let Some(dictionary) = header.header_as_dictionary_batch() {
-            check_sizes(dictionary.data().ok_or_else(|| invalid("a dictionary has no values"))?, body.len())?;
-            reader::read_dictionary(&body, dictionary, schema, &mut self.dictionaries, &version)
-                .map_err(invalid)?;
-            if self.dictionaries.values().map(|values| values.get_buffer_memory_size()).sum::<usize>()
-                > MOST_BODY_BYTES
-            {
-                return Err(invalid("its dictionaries take more than 256 MiB"));
-            }
-            return Ok(None);
-        }
-        let batch = header.header_as_record_batch().ok_or_else(|| invalid("a message is not a batch"))?;
-        check_sizes(batch, body.len())?;
-        let batch =
-            reader::read_record_batch(&body, batch, schema.clone(), &self.dictionaries, None, &version);
-        batch.map(Some).map_err(invalid)
-    }
-}
-
-fn invalid(why: impl std::fmt::Display) -> Error {
-    malformed(format!("cannot read the Arrow stream: {why}"))
-}
-
-/// The first frame and its length, once all of it is there.
-fn frame(input: &[u8]) -> Result<Option<(Frame<'_>, usize)>> {
+/// The first message's header and body, once all of it is there. The stream's end has an empty header.
+fn frame(input: &[u8]) -> Result<Option<(&[u8], &[u8])>> {
     let Some((prefix, rest)) = input.split_first_chunk::<8>() else { return Ok(None) };
-    let header_len = u32::from_le_bytes([prefix[4], prefix[5], prefix[6], prefix[7]]) as usize;
-    if !prefix.starts_with(&CONTINUATION) || header_len > MOST_HEADER_BYTES {
+    let header_len = (u64::from_le_bytes(*prefix) >> 32) as usize;
+    if *prefix != Messages::prefix(header_len) || header_len > MOST_HEADER_BYTES {
         return Err(invalid("this is not the IPC streaming format"));
     }
-    if header_len == 0 {
-        return Ok(Some((Frame::End, 8)));
-    }
     let Some((header, rest)) = rest.split_at_checked(header_len) else { return Ok(None) };
-    let header = ipc::root_as_message(header).map_err(|_| invalid("a message's header is damaged"))?;
-    let body_len = usize::try_from(header.bodyLength()).ok().filter(|len| *len <= MOST_BODY_BYTES);
-    let body_len = body_len.ok_or_else(|| invalid("a batch is larger than 256 MiB: send smaller ones"))?;
-    Ok(rest.get(..body_len).map(|body| (Frame::Message { header, body }, 8 + header_len + body_len)))
+    let body_len = if header.is_empty() { 0 } else { Messages::body_len(header)? };
+    Ok(rest.get(..body_len).map(|body| (header, body)))
 }
 
-fn checked_schema(schema: ipc::Schema, target: &Target) -> Result<SchemaRef> {
-    if !schema.endianness().equals_to_target_endianness() {
-        return Err(invalid("it is big-endian"));
-    }
-    let mut fields = schema.fields().ok_or_else(|| invalid("it has no columns"))?.iter();
-    if let Some(nested) = fields.find(|field| field.children().is_some_and(|children| !children.is_empty())) {
-        let name = nested.name().unwrap_or_default();
-        return Err(
-            Code::InvalidData.error(format!("column {name} is nested, which no table's column can be"))
-        );
-    }
-    let schema = ipc::convert::fb_to_schema(schema);
+fn check_columns(schema: &Schema, target: &Target) -> Result<()> {
     if let Some(missing) = target.columns().find(|column| schema.column_with_name(&column.name).is_none()) {
         return Err(Code::UndefinedColumn.error(format!("the input has no column {}", missing.name)));
     }
@@ -199,27 +124,5 @@ fn checked_schema(schema: ipc::Schema, target: &Target) -> Result<SchemaRef> {
             None => invalid("two columns have one name"),
         });
     }
-    Ok(Arc::new(schema))
-}
-
-fn check_sizes(batch: ipc::RecordBatch, body_len: usize) -> Result<()> {
-    if batch.compression().is_some() {
-        return Err(Code::Unsupported.error("a compressed Arrow stream is not supported"));
-    }
-    let rows = batch.nodes().into_iter().flatten().map(|node| node.length());
-    if rows.chain([batch.length()]).any(|rows| !(0..=MOST_ROWS).contains(&rows)) {
-        return Err(invalid(format!("a batch may have {MOST_ROWS} rows at most")));
-    }
-    // Buffers that overlap would each be copied to align them.
-    let mut buffers = batch.buffers().into_iter().flatten();
-    let fits = buffers.try_fold(0, |end, buffer| match buffer.length() {
-        0 if (0..=body_len as i64).contains(&buffer.offset()) => Some(end),
-        len if len > 0 && buffer.offset() >= end => buffer.offset().checked_add(len),
-        _ => None,
-    });
-    if fits.is_some_and(|end| end <= body_len as i64) {
-        Ok(())
-    } else {
-        Err(invalid("a buffer is out of place"))
-    }
+    Ok(())
 }

@@ -4,6 +4,7 @@ mod builder;
 mod convert;
 mod delimited;
 mod ipc;
+mod messages;
 mod output;
 
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use berth_plan::{Code, Column, Error, Result, Table};
 
 pub use convert::convert;
+pub use messages::Messages;
 pub use output::Output;
 
 /// A decoded batch ends at whichever comes first.

@@ -1,30 +1,37 @@
 //! Queries that read only `system`, `pg_catalog` and `information_schema`. They run here, in DataFusion, and
 //! skip admission: an operator must be able to look at a cluster that is overloaded.
 
+mod emptiness;
+mod facts;
+mod functions;
+mod rewrite;
+mod tables;
+
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
-use berth_coordinator::{Coordinator, system_schema};
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use berth_coordinator::Coordinator;
+use berth_engine::error;
 use berth_plan::{Code, Error, Result};
 use berth_planner::Description;
-use datafusion::catalog::{
-    CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider, MemoryCatalogProviderList,
-    MemorySchemaProvider, SchemaProvider,
-};
 use datafusion::common::TableReference;
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::execution::{SessionState, SessionStateBuilder};
+use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::execute_stream;
+use datafusion::prelude::SQLOptions;
 use datafusion::scalar::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use crate::rows::Rows;
 use crate::session::Settings;
-use crate::sql::relations;
+use crate::sql::skim;
 use crate::users::Login;
+
+pub use facts::{Relation, relations};
+pub use tables::DATABASE;
 
 const MOST_AT_ONCE: usize = 4;
 /// For a query's operators, and again for its result.
@@ -32,51 +39,49 @@ const MOST_BYTES: usize = 256 << 20;
 
 pub struct Local {
     coordinator: Arc<Coordinator>,
+    users: Vec<Login>,
     turns: Arc<Semaphore>,
 }
 
 /// Whether a query with this word in it may be one for here.
 pub fn knows_word(word: &str) -> bool {
-    word.eq_ignore_ascii_case("system")
+    word.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("pg_"))
+        || ["system", "information_schema", "regclass", "regtype"].iter().any(|own| own.eq_ignore_ascii_case(word))
+        || functions::exists(word)
 }
 
 pub fn has_table(table: &TableReference) -> bool {
-    table.schema() == Some("system")
+    match table.schema() {
+        Some(schema) => ["system", "pg_catalog", "information_schema"].contains(&schema),
+        None => tables::in_pg_catalog(table.table()),
+    }
 }
 
 pub fn is_table_function(table: &TableReference) -> bool {
-    table.schema().is_none() && ["generate_series", "range", "unnest"].contains(&table.table())
+    ["generate_series", "range", "unnest", "pg_get_keywords"].contains(&table.table())
 }
 
 impl Local {
-    pub fn new(coordinator: Arc<Coordinator>, _: Vec<Login>) -> Local {
-        Local { coordinator, turns: Arc::new(Semaphore::new(MOST_AT_ONCE)) }
+    pub fn new(coordinator: Arc<Coordinator>, mut users: Vec<Login>) -> Local {
+        users.sort_by(|left, right| left.name.cmp(&right.name));
+        Local { coordinator, users, turns: Arc::new(Semaphore::new(MOST_AT_ONCE)) }
     }
 
-    pub async fn describe(&self, sql: &str, login: &Login, _: &Settings) -> Result<Description> {
-        self.with_plan(sql, login, false, async |_, plan| {
-            let types = plan.get_parameter_types().map_err(berth_engine::error)?;
-            let count = types.keys().filter_map(|name| name[1..].parse().ok()).max().unwrap_or(0);
-            let parameters =
-                (1..=count).map(|number| types.get(&format!("${number}")).cloned().flatten()).collect();
-            Ok(Description { parameters, schema: plan.schema().inner().clone() })
-        })
-        .await
-    }
-
-    pub async fn query(
-        &self,
-        sql: &str,
-        parameters: &[ScalarValue],
-        login: &Login,
-        _: &Settings,
-    ) -> Result<Rows> {
-        let parameters = parameters.to_vec();
-        let run = async |state: SessionState, plan: LogicalPlan| {
-            collect(&state, &plan.with_param_values(parameters).map_err(berth_engine::error)?).await
+    pub async fn describe(&self, sql: &str, login: &Login, settings: &Settings) -> Result<Description> {
+        let count = skim::parameter_count(sql).min(u16::MAX.into());
+        let describe = async move |state: SessionState, plan: LogicalPlan| {
+            let types = plan.get_parameter_types().unwrap_or_default();
+            let parameters = (1..=count).map(|number| types.get(&format!("${number}")).cloned().flatten()).collect();
+            let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
+            Ok(Description { parameters, schema: with_plain_names(coerced.unwrap_or(plan).schema().inner()) })
         };
-        let (schema, batches) = self.with_plan(sql, login, true, run).await?;
-        Ok(Rows::new(schema, stream::iter(batches).map(Ok).boxed()))
+        self.with_plan(sql, login, settings, describe).await
+    }
+
+    pub async fn query(&self, sql: &str, parameters: &[ScalarValue], login: &Login, settings: &Settings) -> Result<Rows> {
+        let parameters = parameters.to_vec();
+        let run = async |state, plan: LogicalPlan| collect(&state, &plan.with_param_values(parameters).map_err(error)?).await;
+        self.with_plan(sql, login, settings, run).await
     }
 
     /// Plans the query, and gives it to `then` on a blocking thread.
@@ -84,66 +89,59 @@ impl Local {
         &self,
         sql: &str,
         login: &Login,
-        with_rows: bool,
+        settings: &Settings,
         then: impl AsyncFnOnce(SessionState, LogicalPlan) -> Result<T> + Send + 'static,
     ) -> Result<T> {
+        // A table that was just made through another coordinator must be listed.
+        let lists_tables = skim::lexemes(sql).filter_map(|(lexeme, _)| lexeme.name()).any(|name| tables::lists_tables(&name));
+        let catalog = self.coordinator.catalog();
+        let snapshot = if lists_tables { catalog.latest().await? } else { catalog.cached() };
+        let (users, login, settings) = (self.users.clone(), login.clone(), settings.clone());
+        let (sql, coordinator) = (sql.to_owned(), self.coordinator.clone());
+        let work = async move |mut statement| {
+            let facts = Arc::new(facts::Facts { relations: relations(&snapshot), users, login, settings });
+            let state = tables::state(&facts).map_err(Error::internal)?;
+            rewrite::rewrite(&mut statement, &state);
+            for table in state.resolve_table_references(&statement).map_err(error)? {
+                tables::provide(&state, &table, &facts, &coordinator).await?;
+            }
+            let plan = state.statement_to_plan(statement).await.map_err(error)?;
+            berth_planner::check_size(&plan).map_err(error)?;
+            let only_queries = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+            only_queries.verify_plan(&plan).map_err(error)?;
+            then(state, plan).await
+        };
+
         let turn = self.turns.clone().acquire_owned().await.map_err(Error::internal)?;
-        let (sql, login, coordinator) = (sql.to_owned(), login.clone(), self.coordinator.clone());
         let cancel = CancellationToken::new();
         let _stop_when_dropped = cancel.clone().drop_guard();
-        let work = move || {
+        let blocking = tokio::task::spawn_blocking(move || {
             let _turn = turn;
-            tokio::runtime::Handle::current().block_on(cancel.run_until_cancelled(async {
-                let system = MemorySchemaProvider::new();
-                for table in relations::read_by(&sql)?.iter().filter(|table| has_table(table)) {
-                    let rows = match system_schema(table.table()).filter(|_| !with_rows) {
-                        Some(schema) => RecordBatch::new_empty(schema),
-                        None => coordinator.system_table(table.table(), login.viewer()).await?,
-                    };
-                    let rows = MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(Error::internal)?;
-                    system
-                        .register_table(table.table().to_owned(), Arc::new(rows))
-                        .map_err(Error::internal)?;
-                }
-                let state = state(system).map_err(Error::internal)?;
-                let plan = state.create_logical_plan(&sql).await.map_err(berth_engine::error)?;
-                then(state, plan).await
-            }))
-        };
-        let outcome = tokio::task::spawn_blocking(work).await.map_err(Error::internal)?;
-        outcome.expect("only dropping this future cancels the work")
+            berth_planner::with_statement(&rewrite::with_plain_operators(&sql), |statement| {
+                let outcome = Handle::current().block_on(cancel.run_until_cancelled(work(statement)));
+                outcome.unwrap_or_else(|| Err(Code::Cancelled.error("nobody waits for the answer")))
+            })
+        });
+        blocking.await.map_err(Error::internal)?
     }
 }
 
-fn state(system: MemorySchemaProvider) -> datafusion::error::Result<SessionState> {
-    let (catalogs, catalog) = (MemoryCatalogProviderList::new(), MemoryCatalogProvider::new());
-    catalog.register_schema("system", Arc::new(system))?;
-    catalogs.register_catalog("berth".to_owned(), Arc::new(catalog));
-    let base = berth_engine::session();
-    let runtime = RuntimeEnvBuilder::from_runtime_env(base.runtime_env())
-        .with_memory_limit(MOST_BYTES, 1.0)
-        .build_arc()?;
-    Ok(SessionStateBuilder::new_from_existing(base)
-        .with_runtime_env(runtime)
-        .with_catalog_list(Arc::new(catalogs))
-        .build())
+fn with_plain_names(schema: &Schema) -> SchemaRef {
+    let plain = |field: &Arc<Field>| Field::new(field.name().trim_end_matches(rewrite::REPEATED), field.data_type().clone(), true);
+    Arc::new(Schema::new(schema.fields().iter().map(plain).collect::<Vec<_>>()))
 }
 
-async fn collect(state: &SessionState, plan: &LogicalPlan) -> Result<(SchemaRef, Vec<RecordBatch>)> {
-    let read_only = datafusion::prelude::SQLOptions::new().with_allow_ddl(false).with_allow_dml(false);
-    read_only.with_allow_statements(false).verify_plan(plan).map_err(berth_engine::error)?;
-    let plan = state.create_physical_plan(plan).await.map_err(berth_engine::error)?;
-    let mut stream =
-        datafusion::physical_plan::execute_stream(plan, state.task_ctx()).map_err(berth_engine::error)?;
+/// All of it, so that a slow client does not keep a turn.
+async fn collect(state: &SessionState, plan: &LogicalPlan) -> Result<Rows> {
+    let plan = state.create_physical_plan(plan).await.map_err(error)?;
+    let mut stream = execute_stream(plan, state.task_ctx()).map_err(error)?;
     let (mut batches, mut bytes) = (Vec::new(), 0);
-    while let Some(batch) = stream.try_next().await.map_err(berth_engine::error)? {
-        let columns =
-            batch.columns().iter().map(|column| column.to_data().get_slice_memory_size().unwrap_or(0));
-        bytes += 1024 + columns.sum::<usize>();
+    while let Some(batch) = stream.try_next().await.map_err(error)? {
+        bytes += size_of_val(&batch) + batch.get_array_memory_size();
         if bytes > MOST_BYTES {
             return Err(Code::OutOfMemory.error("a result from system tables may take 256 MiB at most"));
         }
         batches.push(batch);
     }
-    Ok((stream.schema(), batches))
+    Ok(Rows::new(with_plain_names(&stream.schema()), stream::iter(batches).map(Ok).boxed()))
 }

@@ -12,7 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::cancel::Registration;
 use super::extended::Portals;
-use super::prepared::PreparedStatements;
+use super::statements::Statements;
 use super::results::{Formats, row_tag};
 use super::wire::Wire;
 use crate::interrupt::Interrupt;
@@ -27,7 +27,7 @@ pub struct Connection {
     pub wire: Wire,
     pub session: Session,
     registration: Registration,
-    pub statements: PreparedStatements,
+    pub statements: Statements,
     pub portals: Portals,
     /// The last statement's tag waits here, in case a commit follows that fails: some drivers take the tag
     /// for the confirmation.
@@ -56,16 +56,15 @@ impl Connection {
             statements,
             portals,
             unconfirmed: None,
-            skipping: false,
-            at_rest: false,
+            skipping: false, at_rest: false,
             reported: Vec::new(),
         }
     }
 
-    pub async fn serve(mut self, draining: CancellationToken) {
+    pub async fn serve(mut self, stopping: &CancellationToken) {
         let mut result = self.ready().await;
         while !self.wire.broken {
-            result = match self.receive(&draining).await {
+            result = match self.receive(stopping).await {
                 Ok(Received::Terminate(_)) => return,
                 // Boxed, so that an idle connection does not hold a running statement's memory.
                 Ok(message) => Box::pin(self.handle(message)).await,
@@ -80,11 +79,12 @@ impl Connection {
         }
     }
 
-    async fn receive(&mut self, draining: &CancellationToken) -> Result<Received> {
+    /// A coordinator that is stopping ends a session only between transactions.
+    async fn receive(&mut self, stopping: &CancellationToken) -> Result<Received> {
         if std::mem::take(&mut self.at_rest) {
-            draining.run_until_cancelled(self.wire.receive()).await.unwrap_or_else(|| {
-                Err(self.wire.fatal(Code::Stopping, "this coordinator is stopping: connect to another"))
-            })
+            let received = stopping.run_until_cancelled(self.wire.receive()).await;
+            self.wire.broken |= received.is_none();
+            received.unwrap_or_else(|| Err(crate::stopping()))
         } else if self.session.holds_resources() || self.portals.any_running() {
             self.receive_in_time().await
         } else {
@@ -180,8 +180,7 @@ impl Connection {
         parameters: &[ScalarValue],
         interrupt: &Interrupt,
     ) -> Result<Started> {
-        let run = interrupt.guard(Box::pin(self.session.run(statement, parameters, &interrupt.cancel)));
-        let outcome = self.wire.watch(run).await?;
+        let outcome = self.wire.watch(self.session.run(statement, parameters, interrupt)).await?;
         self.send_notices();
         match statement {
             Statement::Deallocate(Some(name)) => {
@@ -199,7 +198,6 @@ impl Connection {
             (Outcome::Load(load), _) => {
                 format!("COPY {}", interrupt.guard(Box::pin(self.copy_in(load))).await?)
             }
-            (Outcome::Commit, _) => self.session.commit().await.map(|()| "COMMIT".to_owned())?,
             (Outcome::Done { tag, rows: Some(rows) }, _) => format!("{tag} {rows}"),
             (Outcome::Done { tag, rows: None }, _) => tag.to_owned(),
         }))
@@ -237,7 +235,7 @@ impl Connection {
 
     async fn ready(&mut self) -> Result<()> {
         self.skipping = false;
-        self.at_rest = self.session.block() == Block::Implicit && !self.session.holds_resources();
+self.at_rest = self.session.block() == Block::Implicit;
         for (index, (name, value)) in self.session.settings.reported().enumerate() {
             match self.reported.get_mut(index) {
                 Some(known) if known == value => continue,

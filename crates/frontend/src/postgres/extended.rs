@@ -14,10 +14,11 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::connection::{Connection, Started};
-use super::prepared::Prepared;
+use super::statements::Kept;
 use super::results::{Formats, row_tag};
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
+use crate::session::Prepared;
 use crate::sql::Statement;
 use crate::values::parameter;
 
@@ -26,7 +27,7 @@ const MOST_RUNNING_PORTALS: usize = 32;
 const MOST_PARAMETER_BYTES: usize = 256 << 20;
 
 struct Portal {
-    prepared: Arc<Prepared>,
+    kept: Arc<Kept>,
     formats: Formats,
     state: State,
 }
@@ -86,7 +87,7 @@ impl Connection {
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
         let prepared = Prepared::new(&parse.query, &parse.type_oids).await?;
         self.check_allowed(&prepared)?;
-        self.statements.insert(parse.name.unwrap_or_default(), prepared)?;
+        self.statements.insert(parse.name.unwrap_or_default(), prepared, parse.query.len())?;
         self.wire.send(ParseComplete::new());
         Ok(())
     }
@@ -96,8 +97,9 @@ impl Connection {
         if !name.is_empty() && self.portals.0.contains_key(&name) {
             return Err(Code::DuplicateCursor.error(format!("portal \"{name}\" already exists")));
         }
-        let prepared = self.statements.get(&bind.statement_name.unwrap_or_default())?;
-        self.check_allowed(&prepared)?;
+        let kept = self.statements.get(&bind.statement_name.unwrap_or_default())?;
+let prepared = &kept.prepared;
+        self.check_allowed(prepared)?;
         let types = self.interrupt().guard(prepared.parameter_types(&self.session)).await?;
         if bind.parameters.len() != types.len() {
             let (given, needed) = (bind.parameters.len(), types.len());
@@ -112,7 +114,7 @@ impl Connection {
         });
         let state = State::Bound(parameters.collect::<Result<_>>()?);
         self.portals
-            .put(name, Portal { prepared, formats: Formats(bind.result_column_format_codes), state })?;
+            .put(name, Portal { kept, formats: Formats(bind.result_column_format_codes), state })?;
         self.wire.send(BindComplete::new());
         Ok(())
     }
@@ -127,13 +129,14 @@ impl Connection {
     }
 
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
-        let prepared = self.statements.get(name)?;
-        self.check_allowed(&prepared)?;
+        let kept = self.statements.get(name)?;
+let prepared = &kept.prepared;
+        self.check_allowed(prepared)?;
         let interrupt = self.interrupt();
         let types = interrupt.guard(prepared.parameter_types(&self.session)).await?;
         let columns = interrupt.guard(prepared.columns(&self.session)).await?;
         self.wire.send(ParameterDescription::new(types.iter().map(|pg| pg.oid()).collect()));
-        self.tell_columns(&prepared, columns, &Formats::default())
+        self.tell_columns(&kept, columns, &Formats::default())
     }
 
     /// An Execute nearly always follows, so a query is started here instead of being planned twice.
@@ -144,22 +147,22 @@ impl Connection {
         let mut portal = self.portals.take(&name)?;
         let interrupt = self.interrupt();
         if let (State::Bound(parameters), Some(query @ Statement::Query(_))) =
-            (&portal.state, &portal.prepared.statement)
+            (&portal.state, &portal.kept.prepared.statement)
             && let Started::Rows(rows) = self.start(query, parameters, &interrupt).await?
         {
             portal.state = State::Described(rows, interrupt.clone());
         }
         let columns = match &portal.state {
             State::Described(rows, _) | State::Suspended(rows) => Some(rows.schema.clone()),
-            _ => interrupt.guard(portal.prepared.columns(&self.session)).await?,
+            _ => interrupt.guard(portal.kept.prepared.columns(&self.session)).await?,
         };
-        self.tell_columns(&portal.prepared, columns, &portal.formats)?;
+        self.tell_columns(&portal.kept, columns, &portal.formats)?;
         self.portals.put(name, portal)
     }
 
     fn tell_columns(
         &mut self,
-        prepared: &Prepared,
+        kept: &Kept,
         columns: Option<SchemaRef>,
         formats: &Formats,
     ) -> Result<()> {
@@ -167,14 +170,14 @@ impl Connection {
             self.wire.send(NoData::new());
             return Ok(());
         };
-        prepared.tell(&schema);
+        kept.tell(&schema);
         self.send_columns(&schema, formats)
     }
 
     pub async fn execute(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
-        let Portal { prepared, formats, state } = self.portals.take(&name)?;
-        let Some(statement) = &prepared.statement else {
+        let Portal { kept, formats, state } = self.portals.take(&name)?;
+        let Some(statement) = &kept.prepared.statement else {
             self.wire.send(EmptyQueryResponse::new());
             return Ok(());
         };
@@ -195,7 +198,7 @@ impl Connection {
         match started {
             Started::Done(tag) => self.unconfirmed = Some(tag),
             Started::Rows(mut rows) => {
-                prepared.check_as_told(&rows.schema)?;
+                kept.check_as_told(&rows.schema)?;
                 let most = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
                 let sent = self.send_rows(&mut rows, &formats, most, &interrupt).await?;
                 if sent < most {
@@ -206,7 +209,7 @@ impl Connection {
                 }
             }
         }
-        self.portals.put(name, Portal { prepared, formats, state })
+        self.portals.put(name, Portal { kept, formats, state })
     }
 
     pub fn close(&mut self, close: Close) -> Result<()> {

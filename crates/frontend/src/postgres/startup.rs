@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use berth_plan::{Code, Result};
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
@@ -15,12 +14,11 @@ use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use super::connection::Connection;
-use super::wire::{Socket, Wire};
+use super::wire::Wire;
+use crate::socket::{GREETING_TIMEOUT, Socket};
 use crate::session::{Session, Settings};
 use crate::users::{Login, refused};
 use crate::{Frontend, Tls};
-
-const LOGIN_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub struct Security {
     /// Where there is one, sessions from other machines must use it.
@@ -69,12 +67,12 @@ pub async fn greet(
             Err(error) => {
                 wire.broken = true;
                 wire.send_error(&error);
-                let _ = wire.flush(LOGIN_TIMEOUT).await;
+                let _ = wire.flush(GREETING_TIMEOUT).await;
                 None
             }
         }
     };
-    timeout(LOGIN_TIMEOUT, greeting).await.ok()?
+    timeout(GREETING_TIMEOUT, greeting).await.ok()?
 }
 
 /// Returns the wire before its first real message, and whether it is encrypted.
@@ -92,7 +90,7 @@ async fn negotiate(security: &Security, socket: Box<dyn Socket>) -> Option<(Wire
             _ => None,
         };
         wire.output.push(if tls.is_some() { b'S' } else { b'N' });
-        wire.flush(LOGIN_TIMEOUT).await.ok()?;
+        wire.flush(GREETING_TIMEOUT).await.ok()?;
         if let Some(tls) = tls {
             (wire, encrypted) = (Wire::new(Box::new(tls.accept(wire.into_socket()?).await.ok()?)), true);
         }
@@ -115,7 +113,7 @@ async fn start(
     let user = startup.parameters.get("user").map_or("", String::as_str);
     let login = log_in(frontend, wire, user, encrypted).await?;
     wire.context.authentication_in_progress = false;
-    let mut session = Session::new(frontend.clone(), login);
+    let mut session = Session::new(frontend.clone(), login)?;
     apply(&startup.parameters, &mut session.settings)?;
     Ok(session)
 }
@@ -149,7 +147,7 @@ async fn log_in(frontend: &Frontend, wire: &mut Wire, user: &str, encrypted: boo
 
 async fn ask(wire: &mut Wire, question: Authentication) -> Result<PasswordMessageFamily> {
     wire.send(question);
-    wire.flush(LOGIN_TIMEOUT).await?;
+    wire.flush(GREETING_TIMEOUT).await?;
     match wire.receive().await? {
         Received::PasswordMessageFamily(answer) => Ok(answer),
         _ => Err(Code::ProtocolViolation.error("expected a SCRAM-SHA-256 message")),

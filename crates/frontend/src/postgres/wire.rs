@@ -7,11 +7,13 @@ use bytes::{Buf, BytesMut};
 use pgwire::messages::copy::CopyData;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 
+use crate::socket::Socket;
+
 /// COPY data has no such limit, since it is passed on as it arrives.
-const MOST_MESSAGE_BYTES: usize = 64 << 20;
+const MOST_MESSAGE_BYTES: usize = 16 << 20;
 const MOST_BYTES_BEFORE_LOGIN: usize = 10_000;
 /// How far ahead we read while a statement runs, to learn that the client has gone.
 const READ_AHEAD_BYTES: usize = 256 << 10;
@@ -20,9 +22,6 @@ const FLUSH_BYTES: usize = 64 << 10;
 /// What each buffer of an idle connection keeps.
 const IDLE_BYTES: usize = 2048;
 const MOST_ERROR_CHARS: usize = 16 << 10;
-
-pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
-impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for T {}
 
 pub struct Wire {
     socket: Box<dyn Socket>,

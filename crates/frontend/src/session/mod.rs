@@ -5,6 +5,7 @@
 
 mod cursors;
 mod load;
+mod prepared;
 mod settings;
 mod tables;
 mod transaction;
@@ -18,6 +19,7 @@ use berth_plan::{Code, Error, Result};
 use berth_planner::Description;
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::Frontend;
 use crate::interrupt::Interrupt;
@@ -26,7 +28,9 @@ use crate::sql::{Control, Query, Reads, Statement, relations};
 use crate::users::{Login, Role};
 
 pub use load::Load;
-pub use settings::Settings;
+pub use prepared::Prepared;
+pub use settings::{LONGEST_IDLE, Settings};
+pub use tables::columns_for;
 pub use transaction::Block;
 
 pub struct Session {
@@ -36,6 +40,7 @@ pub struct Session {
     transaction: transaction::Transaction,
     /// For the client to be told, before the statement's outcome.
     pub notices: Vec<String>,
+    _awaited_by_drain: TaskTrackerToken,
 }
 
 pub enum Outcome {
@@ -47,8 +52,6 @@ pub enum Outcome {
     },
     /// The client is to send the data.
     Load(Load),
-    /// The protocol is to call [`Session::commit`], and to let it finish whatever the client does.
-    Commit,
 }
 
 fn done(tag: &'static str) -> Outcome {
@@ -56,16 +59,26 @@ fn done(tag: &'static str) -> Outcome {
 }
 
 impl Session {
-    pub fn new(frontend: Arc<Frontend>, login: Login) -> Session {
-        let settings = Settings::new(&login);
-        Session { frontend, login, settings, transaction: Default::default(), notices: Vec::new() }
+    pub fn new(frontend: Arc<Frontend>, login: Login) -> Result<Session> {
+        frontend.check_open()?;
+        let (settings, _awaited_by_drain) = (Settings::new(&login), frontend.sessions.token());
+        Ok(Session { frontend, login, settings, transaction: Default::default(), notices: Vec::new(), _awaited_by_drain })
     }
 
     pub fn interrupt(&self) -> Interrupt {
         Interrupt::new(self.settings.query.statement_timeout.filter(|timeout| !timeout.is_zero()))
     }
 
-    pub async fn run(
+    pub async fn run(&mut self, statement: &Statement, parameters: &[ScalarValue], interrupt: &Interrupt) -> Result<Outcome> {
+        let running = Box::pin(self.dispatch(statement, parameters, &interrupt.cancel));
+        match statement {
+            // An error says that nothing was committed, which an interrupted change could not promise.
+            Statement::Control(_) | Statement::CreateTable { rows_from: None, .. } | Statement::DrainWorker(_) => running.await,
+            _ => interrupt.guard(running).await,
+        }
+    }
+
+    async fn dispatch(
         &mut self,
         statement: &Statement,
         parameters: &[ScalarValue],
@@ -97,7 +110,7 @@ impl Session {
             Statement::CopyFrom { table, columns, format } => {
                 Outcome::Load(Load::new(self.table_to_write(table).await?, columns, format)?)
             }
-            Statement::Control(control) => self.control(control)?,
+            Statement::Control(control) => self.control(control).await?,
             Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,
             Statement::ResetAll => {
                 self.reset_settings();

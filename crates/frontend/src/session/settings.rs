@@ -14,7 +14,7 @@ use crate::values::text;
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
 const READ_ONLY: &str = "default_transaction_read_only";
 /// A session may lower it, but nobody can keep staged rows or a query alive for longer by doing nothing.
-const LONGEST_IDLE: Duration = Duration::from_secs(600);
+pub const LONGEST_IDLE: Duration = Duration::from_secs(600);
 const MOST_VALUE_BYTES: usize = 1024;
 
 enum Accepts {
@@ -47,6 +47,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("client_encoding", "UTF8", Accepts::Only(&["utf8", "unicode", "sqlascii"]), true),
     setting("client_min_messages", "notice", Accepts::Anything, false),
     setting("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "isomdy", "isodmy", "isoymd"]), true),
+    setting("default_table_access_method", "heap", Accepts::Nothing, false),
     setting("default_transaction_isolation", "read committed", Accepts::Only(ISOLATION), false),
     setting(READ_ONLY, "off", Accepts::Boolean, true),
     setting("extra_float_digits", "1", Accepts::Anything, false),
@@ -58,6 +59,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("lc_collate", "C", Accepts::Nothing, false),
     setting("lock_timeout", "0", Accepts::Anything, false),
     setting("max_identifier_length", "63", Accepts::Nothing, false),
+    setting("max_index_keys", "32", Accepts::Nothing, false),
     setting(
         "search_path",
         "public",

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::{FieldRef, Schema};
 use berth_plan::{Code, Column, Error, Result, Table};
 use berth_writer::TableSpec;
 
@@ -13,6 +14,16 @@ use crate::values::column_type;
 
 pub fn missing(name: &str) -> Error {
     Code::UndefinedTable.error(format!("table \"{name}\" does not exist"))
+}
+
+/// The columns of a table that can hold such rows.
+pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
+    let column = |field: &FieldRef| {
+        let (name, data_type) = (field.name().clone(), field.data_type());
+        let unfit = || Code::Unsupported.error(format!("column {name} of type {data_type} cannot be stored: cast it"));
+        Ok(Column { kind: column_type(data_type).ok_or_else(unfit)?, name, nullable: true })
+    };
+    schema.fields().iter().map(column).collect()
 }
 
 impl Session {
@@ -59,18 +70,7 @@ impl Session {
         if_not_exists: bool,
         rows: Rows,
     ) -> Result<Outcome> {
-        for field in rows.schema.fields() {
-            let (name, data_type) = (field.name().clone(), field.data_type());
-            let unfit = || {
-                Code::Unsupported
-                    .error(format!("column {name} of type {data_type} cannot be stored: cast it"))
-            };
-            spec.columns.push(Column {
-                kind: column_type(data_type).ok_or_else(unfit)?,
-                name,
-                nullable: true,
-            });
-        }
+        spec.columns = columns_for(&rows.schema)?;
         let name = spec.name.clone();
         if !self.create_table(spec, if_not_exists).await? {
             return Ok(done("CREATE TABLE AS"));

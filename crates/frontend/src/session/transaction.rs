@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use berth_plan::{Code, Error, Result, Table};
+use berth_writer::Writer;
 
 use super::cursors::Cursors;
 use super::{Outcome, Session, Settings, done};
@@ -47,7 +48,7 @@ pub struct Transaction {
 }
 
 #[derive(Default)]
-pub struct Unfilled(pub Vec<(berth_writer::Writer, String)>);
+pub struct Unfilled(pub Vec<(Writer, String)>);
 
 impl Drop for Unfilled {
     fn drop(&mut self) {
@@ -95,32 +96,17 @@ impl Session {
         }
     }
 
-    pub async fn commit(&mut self) -> Result<()> {
+    async fn commit(&mut self) -> Result<()> {
         let mut ended = std::mem::take(&mut self.transaction);
         if let Some(settings) = ended.settings_after.take() {
             self.settings = settings;
         }
-        let mut committed_any = false;
-        if let Some(writes) = ended.writes.take() {
-            let committed = Box::pin(writes.commit()).await;
-            if committed.as_ref().is_err_and(|error| error.code == Code::OutcomeUnknown) {
-                ended.unfilled.0.clear();
-            }
-            committed?;
-            committed_any = true;
+        if ended.changes == 0 {
+            return Ok(());
         }
-        ended.unfilled.0.clear();
-        for name in &ended.drops {
-            match Box::pin(self.frontend.coordinator.writer().drop_table(name)).await {
-                Err(error) if error.code == Code::UndefinedTable => {}
-                Err(error) if committed_any => {
-                    let message = format!("the transaction was committed up to DROP TABLE {name}: {error}");
-                    return Err(Code::OutcomeUnknown.error(message));
-                }
-                dropped => committed_any = dropped.map(|()| true)?,
-            }
-        }
-        Ok(())
+        // In a task of its own, so that it ends properly even if the client has gone.
+        let committing = self.frontend.sessions.spawn(ended.commit(self.frontend.coordinator.writer().clone()));
+        committing.await.map_err(|error| Code::OutcomeUnknown.error(Error::internal(error).message))?
     }
 
     fn roll_back(&mut self) {
@@ -140,7 +126,7 @@ impl Session {
         writes.append(table, batch).await
     }
 
-    pub(super) fn control(&mut self, control: &Control) -> Result<Outcome> {
+    pub(super) async fn control(&mut self, control: &Control) -> Result<Outcome> {
         let implicit = self.block() == Block::Implicit;
         match control {
             Control::Begin { .. } if !implicit => {
@@ -165,7 +151,7 @@ impl Session {
                 transaction.read_only = read_only.or(transaction.read_only);
                 done("SET")
             }
-            Control::Commit if transaction.block != Block::Failed => Outcome::Commit,
+            Control::Commit if transaction.block != Block::Failed => self.commit().await.map(|()| done("COMMIT"))?,
             Control::Commit | Control::Rollback => {
                 self.roll_back();
                 done("ROLLBACK")
@@ -189,6 +175,29 @@ impl Session {
 }
 
 impl Transaction {
+    async fn commit(mut self, writer: Writer) -> Result<()> {
+        let mut committed_any = self.writes.is_some();
+        let written = match self.writes.take() {
+            Some(writes) => writes.commit().await.map(drop),
+            None => Ok(()),
+        };
+        if written.as_ref().err().is_none_or(|error| error.code == Code::OutcomeUnknown) {
+            self.unfilled.0.clear();
+        }
+        written?;
+        for name in &self.drops {
+            match writer.drop_table(name).await {
+                Err(error) if error.code == Code::UndefinedTable => {}
+                Err(error) if committed_any => {
+                    let message = format!("the transaction was committed up to DROP TABLE {name}: {error}");
+                    return Err(Code::OutcomeUnknown.error(message));
+                }
+                dropped => committed_any = dropped.map(|()| true)?,
+            }
+        }
+        Ok(())
+    }
+
     fn savepoint(&self, name: &str) -> Result<usize> {
         let position = self.savepoints.iter().rposition(|(own, _)| own == name);
         position.ok_or_else(|| Code::UndefinedObject.error(format!("savepoint \"{name}\" does not exist")))

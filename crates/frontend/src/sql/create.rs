@@ -11,21 +11,18 @@ use super::{Statement, parse};
 /// What DECIMAL means without a precision. PostgreSQL's own keeps any number of digits.
 const PLAIN_DECIMAL: ColumnType = ColumnType::Decimal { precision: 38, scale: 10 };
 
+/// With no columns yet, and no options.
+pub fn plain_table(name: String) -> TableSpec {
+    TableSpec { name, columns: Vec::new(), bucket_by: Vec::new(), buckets: None, replicas: None, colocate_with: None, sort_by: Vec::new(), replicated: false }
+}
+
 pub fn table(reader: &mut Reader) -> Result<Statement> {
     if !reader.eat("table") {
         return Err(unsupported(format!("CREATE {}", reader.name()?.to_uppercase())));
     }
     let if_not_exists = reader.eat("if not exists");
-    let mut spec = TableSpec {
-        name: reader.table_name()?,
-        columns: reader.optional_list(column)?,
-        bucket_by: Vec::new(),
-        buckets: None,
-        replicas: None,
-        colocate_with: None,
-        sort_by: Vec::new(),
-        replicated: false,
-    };
+    let mut spec = plain_table(reader.table_name()?);
+    spec.columns = reader.optional_list(column)?;
     if reader.eat("with") {
         reader.optional_list(|reader| option(reader, &mut spec))?;
     }

@@ -13,7 +13,9 @@ use berth_writer::TableSpec;
 
 use crate::copy::Format;
 
+pub use create::plain_table;
 pub use parse::parse;
+pub use reader::fold;
 
 #[derive(Debug, Clone)]
 pub enum Statement {

@@ -13,7 +13,7 @@ pub struct Reader<'a> {
     parser: Parser<'static>,
 }
 
-pub fn syntax(error: ParserError) -> Error {
+fn syntax(error: ParserError) -> Error {
     match error {
         ParserError::RecursionLimitExceeded => Code::TooComplex.error("the statement is nested too deeply"),
         ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
@@ -115,7 +115,13 @@ impl<'a> Reader<'a> {
         Ok(value)
     }
 
+    /// Types can nest without end, and none of ours does.
     pub fn data_type(&mut self) -> Result<DataType> {
+        let ends = |ahead| matches!(self.parser.peek_nth_token_ref(ahead).token, Token::Comma | Token::RParen | Token::EOF);
+        let nests = |ahead| matches!(self.parser.peek_nth_token_ref(ahead).token, Token::LBracket | Token::Lt);
+        if !(0..8).any(ends) || (0..8).any(nests) || self.sees("table") || self.sees("nested") {
+            return Err(unsupported("a column with a nested type, a default or a constraint"));
+        }
         self.parser.parse_data_type().map_err(syntax)
     }
 

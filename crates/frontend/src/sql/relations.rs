@@ -7,11 +7,8 @@ use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::Statement;
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 
 use super::Reads;
-use super::reader::syntax;
 use super::skim::{self, Lexeme};
 use crate::local;
 
@@ -43,18 +40,16 @@ pub fn any_read(sql: &str, tables: &BTreeSet<String>) -> Result<Option<String>> 
     Ok(read.find(|table| tables.contains(table)))
 }
 
-pub fn read_by(sql: &str) -> Result<Vec<TableReference>> {
-    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql).map_err(syntax)?;
-    let statement = match parser.parse_statement().map_err(syntax)? {
-        Statement::Insert(insert) => match insert.source {
-            Some(source) => Statement::Query(source),
-            None => return Ok(Vec::new()),
-        },
-        other => other,
-    };
-    let (tables, _) = resolve_table_references(&Parsed::Statement(Box::new(statement)), true)
-        .map_err(berth_engine::error)?;
-    Ok(tables)
+fn read_by(sql: &str) -> Result<Vec<TableReference>> {
+    berth_planner::with_statement(sql, |mut statement| {
+        if let Parsed::Statement(inner) = &mut statement
+            && let Statement::Insert(insert) = &mut **inner
+            && let Some(source) = insert.source.take()
+        {
+            **inner = Statement::Query(source);
+        }
+        Ok(resolve_table_references(&statement, true).map_err(berth_engine::error)?.0)
+    })
 }
 
 #[cfg(test)]

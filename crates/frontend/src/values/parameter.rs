@@ -136,7 +136,7 @@ fn binary_items(mut bytes: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {
     (0..count).map(|_| item()).collect()
 }
 
-fn text_items(text: &str) -> Option<Vec<Option<Vec<u8>>>> {
+pub fn text_items(text: &str) -> Option<Vec<Option<Vec<u8>>>> {
     let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
     let (mut items, mut item) = (Vec::new(), Vec::new());
     let (mut in_quotes, mut was_quoted) = (false, false);

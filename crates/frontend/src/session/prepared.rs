@@ -1,21 +1,15 @@
 //! Prepared statements. One is planned ahead only if the client asks about it or leaves a type open.
 
-use std::collections::HashMap;
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use berth_plan::{Code, Result};
-use parking_lot::Mutex;
 use pgwire::api::Type;
 
-use crate::session::Session;
+use super::Session;
 use crate::sql::skim::{self, Lexeme};
 use crate::sql::{self, Reads, Statement};
 use crate::values::{arrow_type, pg_type, sql_name};
-
-const MOST_BYTES: usize = 128 << 20;
-/// What a statement is taken to cost beyond its text, which also bounds their number.
-const OVERHEAD_BYTES: usize = 8 << 10;
 
 pub struct Prepared {
     /// None if the text is empty.
@@ -23,9 +17,6 @@ pub struct Prepared {
     /// None where the client left the type to us.
     declared: Vec<Option<Type>>,
     types: OnceLock<Vec<Type>>,
-    /// The columns that the client was last told, by which it reads rows that come without a description.
-    told: Mutex<Option<Vec<Type>>>,
-    bytes: usize,
 }
 
 impl Prepared {
@@ -46,8 +37,11 @@ impl Prepared {
             }
         };
         let declared = (0..count).map(declared).collect::<Result<_>>()?;
-        let bytes = OVERHEAD_BYTES + text.len() + 64 * count;
-        Ok(Prepared { statement, declared, types: OnceLock::new(), told: Mutex::default(), bytes })
+        Ok(Prepared { statement, declared, types: OnceLock::new() })
+    }
+
+    pub fn parameter_count(&self) -> usize {
+        self.declared.len()
     }
 
     /// What nothing in the query decides is text, as in PostgreSQL.
@@ -76,24 +70,6 @@ impl Prepared {
             .columns(statement, &with_casts(statement.query().map_or("", |query| &query.text), &types))
             .await
     }
-
-    pub fn tell(&self, schema: &Schema) {
-        *self.told.lock() = Some(pg_types(schema));
-    }
-
-    /// Drivers know this message, and prepare the statement again.
-    pub fn check_as_told(&self, schema: &Schema) -> Result<()> {
-        match &*self.told.lock() {
-            Some(told) if *told != pg_types(schema) => {
-                Err(Code::Unsupported.error("cached plan must not change result type"))
-            }
-            _ => Ok(()),
-        }
-    }
-}
-
-fn pg_types(schema: &Schema) -> Vec<Type> {
-    schema.fields().iter().map(|field| pg_type(field.data_type())).collect()
 }
 
 /// The planner describes text alone, so the types that are known are written into it.
@@ -108,40 +84,4 @@ fn with_casts(sql: &str, types: &[Option<Type>]) -> String {
         }
     }
     out + &sql[copied..]
-}
-
-#[derive(Default)]
-pub struct PreparedStatements {
-    by_name: HashMap<String, Arc<Prepared>>,
-    bytes: usize,
-}
-
-impl PreparedStatements {
-    pub fn insert(&mut self, name: String, mut prepared: Prepared) -> Result<()> {
-        if name.is_empty() {
-            self.remove("");
-        }
-        prepared.bytes += name.len();
-        if self.by_name.contains_key(&name) {
-            return Err(
-                Code::DuplicateStatement.error(format!("prepared statement \"{name}\" already exists"))
-            );
-        }
-        if self.bytes + prepared.bytes > MOST_BYTES {
-            return Err(Code::OutOfMemory.error("this session has too many prepared statements: close some"));
-        }
-        self.bytes += prepared.bytes;
-        self.by_name.insert(name, Arc::new(prepared));
-        Ok(())
-    }
-
-    pub fn get(&self, name: &str) -> Result<Arc<Prepared>> {
-        let missing =
-            || Code::UndefinedStatement.error(format!("prepared statement \"{name}\" does not exist"));
-        self.by_name.get(name).cloned().ok_or_else(missing)
-    }
-
-    pub fn remove(&mut self, name: &str) {
-        self.bytes -= self.by_name.remove(name).map_or(0, |prepared| prepared.bytes);
-    }
 }

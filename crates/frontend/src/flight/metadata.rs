@@ -1,0 +1,61 @@
+//! What Flight SQL clients browse: catalogs, schemas, tables, and what the server can do.
+
+use arrow::array::RecordBatch;
+use arrow_flight::error::FlightError;
+use arrow_flight::sql::metadata::SqlInfoDataBuilder;
+use arrow_flight::sql::{Command, SqlInfo, SqlSupportedTransaction};
+use berth_catalog::Catalog;
+use berth_plan::{Code, Result};
+
+use crate::local::{DATABASE, Relation, relations};
+use crate::values::portable_schema;
+
+pub async fn list(command: Command, catalog: &Catalog) -> Result<RecordBatch> {
+    let relations = match command {
+        Command::CommandGetTables(_) => relations(&*catalog.latest().await?),
+        _ => Vec::new(),
+    };
+    build(command, &relations).map_err(|error| Code::InvalidStatement.error(error.to_string()))
+}
+
+fn build(command: Command, relations: &[Relation]) -> Result<RecordBatch, FlightError> {
+    match command {
+        Command::CommandGetCatalogs(command) => {
+            let mut rows = command.into_builder();
+            rows.append(DATABASE);
+            rows.build()
+        }
+        Command::CommandGetDbSchemas(command) => {
+            let mut rows = command.into_builder();
+            ["public", "system"].into_iter().for_each(|schema| rows.append(DATABASE, schema));
+            rows.build()
+        }
+        Command::CommandGetTableTypes(command) => {
+            let mut rows = command.into_builder();
+            ["TABLE", "VIEW"].into_iter().for_each(|kind| rows.append(kind));
+            rows.build()
+        }
+        Command::CommandGetTables(command) => {
+            let mut rows = command.into_builder();
+            for Relation { schema, name, columns, options, .. } in relations {
+                let kind = if options.is_some() { "TABLE" } else { "VIEW" };
+                rows.append(DATABASE, schema, name, kind, &portable_schema(columns))?;
+            }
+            rows.build()
+        }
+        Command::CommandGetSqlInfo(command) => {
+            let mut info = SqlInfoDataBuilder::new();
+            info.append(SqlInfo::FlightSqlServerName, "Berth");
+            info.append(SqlInfo::FlightSqlServerVersion, env!("CARGO_PKG_VERSION"));
+            info.append(SqlInfo::FlightSqlServerArrowVersion, arrow::ARROW_VERSION);
+            info.append(SqlInfo::FlightSqlServerReadOnly, false);
+            info.append(SqlInfo::FlightSqlServerSql, true);
+            info.append(SqlInfo::FlightSqlServerSubstrait, false);
+            info.append(SqlInfo::FlightSqlServerTransaction, SqlSupportedTransaction::None as i32);
+            info.append(SqlInfo::FlightSqlServerBulkIngestion, true);
+            info.append(SqlInfo::SqlIdentifierQuoteChar, "\"");
+            command.into_builder(&info.build()?).build()
+        }
+        other => Err(FlightError::NotYetImplemented(other.type_url().to_owned())),
+    }
+}

@@ -1,0 +1,196 @@
+//! Flight SQL's statements, their parameters, and bulk ingestion.
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow_flight::FlightData;
+use arrow_flight::sql::server::PeekableFlightDataStream as Upload;
+use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
+use berth_plan::{Code, Error, Result};
+use berth_writer::TableSpec;
+use bytes::Bytes;
+use datafusion::scalar::ScalarValue;
+use futures::TryStreamExt;
+use pgwire::api::Type;
+use serde::{Deserialize, Serialize};
+
+use crate::copy::{Format, Messages};
+use crate::rows::Rows;
+use crate::session::{Outcome, Prepared, Session, columns_for};
+use crate::sql::{self, Statement};
+use crate::values::{Encoder, arrow_type, parameter, pg_type};
+
+#[derive(Serialize, Deserialize)]
+pub struct Handle {
+    sql: String,
+    /// As the PostgreSQL protocol would carry them: a type's id, and the value as text.
+    parameters: Vec<(u32, Option<String>)>,
+}
+
+fn malformed(why: impl std::fmt::Display) -> Error {
+    Code::ProtocolViolation.error(format!("malformed Flight SQL request: {why}"))
+}
+
+impl Handle {
+    pub fn new(sql: String) -> Handle {
+        Handle { sql, parameters: Vec::new() }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        serde_json::to_vec(self).expect("it holds only strings and numbers").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Handle> {
+        serde_json::from_slice(bytes).map_err(malformed)
+    }
+
+    async fn statement(&self) -> Result<Statement> {
+        match sql::parse_one(&self.sql).await? {
+            Some(
+                statement @ (Statement::Query(_)
+                | Statement::Show(_)
+                | Statement::Insert(_)
+                | Statement::CreateTable { .. }
+                | Statement::DropTables { .. }
+                | Statement::DrainWorker(_)
+                | Statement::CancelQuery(_)),
+            ) => Ok(statement),
+            _ => Err(Code::Unsupported.error("Flight SQL has no session: transactions, SET, cursors and COPY need the PostgreSQL protocol")),
+        }
+    }
+
+    pub async fn returns_rows(&self) -> Result<bool> {
+        Ok(matches!(self.statement().await?, Statement::Query(_) | Statement::Show(_)))
+    }
+
+    /// The parameters, and the columns.
+    pub async fn describe(&self, session: &Session) -> Result<(Schema, SchemaRef)> {
+        let prepared = Prepared::new(&self.sql, &[]).await?;
+        let types = prepared.parameter_types(session).await?.iter().filter_map(arrow_type);
+        let fields: Vec<_> = (1..).zip(types).map(|(number, kind)| Field::new(format!("${number}"), kind, true)).collect();
+        Ok((Schema::new(fields), prepared.columns(session).await?.unwrap_or_else(|| Schema::empty().into())))
+    }
+
+    pub async fn bind(mut self, mut upload: Upload) -> Result<Handle> {
+        let (mut messages, mut rows) = (Messages::default(), 0);
+        while let Some(batch) = next_batch(&mut upload, &mut messages).await? {
+            rows += batch.num_rows();
+            match rows {
+                0 => {}
+                1 if batch.num_rows() == 1 => self.parameters = row_as_text(&batch, 0)?,
+                _ => return Err(Code::Unsupported.error("a query takes one row of parameters")),
+            }
+        }
+        Ok(self)
+    }
+
+    pub async fn query(self, mut session: Session) -> Result<Rows> {
+        let (statement, interrupt) = (self.statement().await?, session.interrupt());
+        if matches!(statement, Statement::Query(_) | Statement::Show(_))
+            && let Outcome::Rows(rows) = session.run(&statement, &values(&self.parameters)?, &interrupt).await?
+        {
+            return Ok(rows);
+        }
+        Err(malformed("the ticket is not for a query"))
+    }
+
+    /// Runs it once for each row of parameters, or just once, all as one transaction.
+    pub async fn update(self, mut session: Session, upload: Option<Upload>) -> Result<i64> {
+        let statement = self.statement().await?;
+        let (mut messages, mut count, mut has_parameters) = (Messages::default(), 0, false);
+        let mut upload = upload;
+        while let Some(upload) = &mut upload
+            && let Some(batch) = next_batch(upload, &mut messages).await?
+        {
+            has_parameters |= batch.num_columns() > 0;
+            for row in (0..batch.num_rows()).filter(|_| has_parameters) {
+                count += run(&mut session, &statement, &row_as_text(&batch, row)?).await?;
+            }
+        }
+        if !has_parameters {
+            count = run(&mut session, &statement, &self.parameters).await?;
+        }
+        session.sync().await.map(|()| count as i64)
+    }
+}
+
+async fn run(session: &mut Session, statement: &Statement, parameters: &[(u32, Option<String>)]) -> Result<u64> {
+    match session.run(statement, &values(parameters)?, &session.interrupt()).await? {
+        Outcome::Done { rows, .. } => Ok(rows.unwrap_or(0)),
+        _ => Ok(0),
+    }
+}
+
+fn values(parameters: &[(u32, Option<String>)]) -> Result<Vec<ScalarValue>> {
+    let value = |(oid, text): &(u32, Option<String>)| {
+        let pg = Type::from_oid(*oid).ok_or_else(|| malformed("a parameter's type is unknown"))?;
+        parameter(&pg, text.as_ref().map(String::as_bytes), false)
+    };
+    parameters.iter().map(value).collect()
+}
+
+fn row_as_text(batch: &RecordBatch, row: usize) -> Result<Vec<(u32, Option<String>)>> {
+    let mut values = Vec::new();
+    for column in batch.columns() {
+        let (encoder, mut text) = (Encoder::new(&column.slice(row, 1), false)?, Vec::new());
+        let value = (!encoder.is_null(0)).then(|| encoder.write(0, &mut text));
+        values.push((pg_type(column.data_type()).oid(), value.map(|()| String::from_utf8_lossy(&text).into_owned())));
+    }
+    Ok(values)
+}
+
+/// Skips messages that hold only a descriptor. A client that goes silent is given up.
+async fn next_data(upload: &mut Upload) -> Result<Option<FlightData>> {
+    loop {
+        let next = tokio::time::timeout(crate::session::LONGEST_IDLE, upload.try_next()).await;
+        match next.map_err(malformed)?.map_err(|status| malformed(status.message()))? {
+            Some(data) if data.data_header.is_empty() => {}
+            next => return Ok(next),
+        }
+    }
+}
+
+async fn next_batch(upload: &mut Upload, messages: &mut Messages) -> Result<Option<RecordBatch>> {
+    while let Some(data) = next_data(upload).await? {
+        if let Some(batch) = messages.read(&data.data_header, &data.data_body)? {
+            return Ok(Some(batch));
+        }
+    }
+    Ok(None)
+}
+
+/// The same as `COPY ... (FORMAT arrow)`, after making the table if the client asks for that.
+pub async fn ingest(command: CommandStatementIngest, mut session: Session, mut upload: Upload) -> Result<i64> {
+    let options = command.table_definition_options.unwrap_or_default();
+    let elsewhere = command.temporary || command.schema.as_deref().is_some_and(|schema| schema != "public");
+    if elsewhere || command.transaction_id.is_some() || options.if_exists() == TableExistsOption::Replace {
+        return Err(Code::Unsupported.error("ingestion can only create, or append to, a table in the schema public"));
+    }
+    let first = next_data(&mut upload).await?.ok_or_else(|| malformed("there is no schema"))?;
+    let mut messages = Messages::default();
+    messages.read(&first.data_header, &first.data_body)?;
+    let schema = messages.schema().ok_or_else(|| malformed("there is no schema"))?;
+    if options.if_not_exist() == TableNotExistOption::Create {
+        let spec = TableSpec { columns: columns_for(schema)?, ..sql::plain_table(command.table.clone()) };
+        let if_not_exists = options.if_exists() == TableExistsOption::Append;
+        run(&mut session, &Statement::CreateTable { spec, if_not_exists, rows_from: None }, &[]).await?;
+    }
+    let columns = schema.fields().iter().map(|field| field.name().clone()).collect();
+    let copy = Statement::CopyFrom { table: command.table, columns, format: Format::Arrow };
+    let Outcome::Load(mut load) = session.run(&copy, &[], &session.interrupt()).await? else {
+        return Err(Error::internal("COPY did not ask for data"));
+    };
+    let mut next = Some(first);
+    while let Some(FlightData { data_header, data_body, .. }) = next {
+        if Messages::body_len(&data_header)? > data_body.len() {
+            return Err(malformed("a batch was cut short"));
+        }
+        let body = &data_body[..Messages::body_len(&data_header)?];
+        for part in [&Messages::prefix(data_header.len()), &data_header[..], body] {
+            load.push(&mut session, part).await?;
+        }
+        next = next_data(&mut upload).await?;
+    }
+    load.push(&mut session, &Messages::prefix(0)).await?;
+    let rows = load.finish(&mut session).await?;
+    session.sync().await.map(|()| rows as i64)
+}

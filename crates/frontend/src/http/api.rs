@@ -1,0 +1,200 @@
+//! SQL and plans as JSON. A request is a session of its own, and its reply is whole or an error.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use axum::Json;
+use axum::extract::rejection::{JsonRejection, QueryRejection};
+use axum::extract::{self, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use berth_coordinator::Mode;
+use berth_plan::{Code, Error, Result};
+use datafusion::scalar::ScalarValue;
+use pgwire::api::Type;
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use serde_json::{Value, json};
+
+use super::Failure;
+use crate::Frontend;
+use crate::interrupt::Interrupt;
+use crate::rows::Rows;
+use crate::session::{Block, Outcome, Prepared, Session};
+use crate::sql::{self, Query, Reads, Statement, skim};
+use crate::users::Login;
+use crate::values::{Encoder, parameter, pg_type, sql_name};
+
+const MOST_REPLY_BYTES: usize = 64 << 20;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SqlRequest {
+    sql: String,
+    #[serde(default)]
+    parameters: Vec<Value>,
+    /// The most rows of each result to return.
+    limit: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PlanOptions {
+    explain: Option<Explain>,
+    limit: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Explain {
+    Plan,
+    Analyze,
+}
+
+pub async fn sql(
+    State(frontend): State<Arc<Frontend>>,
+    login: Login,
+    request: Result<Json<SqlRequest>, JsonRejection>,
+) -> Result<impl IntoResponse, Failure> {
+    let Json(request) = request.map_err(|rejection| malformed(rejection.body_text()))?;
+    let mut reply = Reply::new(Session::new(frontend, login)?, request.limit);
+    if request.parameters.is_empty() {
+        for text in skim::statements(&request.sql) {
+            reply.run(&sql::parse_off_thread(text).await?, &[]).await?;
+        }
+    } else {
+        let prepared = Prepared::new(&request.sql, &[]).await?;
+        let values = parameters(prepared.parameter_types(&reply.session).await?, &request.parameters)?;
+        reply.run(prepared.statement.as_ref().ok_or_else(|| malformed("sql is empty"))?, &values).await?;
+    }
+    Ok(reply.finish().await?)
+}
+
+pub async fn plan(
+    State(frontend): State<Arc<Frontend>>,
+    login: Login,
+    options: Result<extract::Query<PlanOptions>, QueryRejection>,
+    plan: Result<Json<Box<RawValue>>, JsonRejection>,
+) -> Result<impl IntoResponse, Failure> {
+    let PlanOptions { explain, limit } = options.map_err(|rejection| malformed(rejection.body_text()))?.0;
+    let text = plan.map_err(|rejection| malformed(rejection.body_text()))?.get().to_owned();
+    let mode = match explain {
+        None => Mode::Run,
+        Some(Explain::Plan) => Mode::Explain,
+        Some(Explain::Analyze) => Mode::Analyze,
+    };
+    let mut reply = Reply::new(Session::new(frontend, login)?, limit);
+    reply.run(&Statement::Query(Query { text, reads: Reads::Plan, mode }), &[]).await?;
+    Ok(reply.finish().await?)
+}
+
+fn malformed(why: impl Into<String>) -> Error {
+    Code::ProtocolViolation.error(why)
+}
+
+fn parameters(types: &[Type], values: &[Value]) -> Result<Vec<ScalarValue>> {
+    if types.len() != values.len() {
+        return Err(malformed(format!("the statement needs {} parameters, not {}", types.len(), values.len())));
+    }
+    let read = |(pg, value): (&Type, &Value)| match value {
+        Value::Null => parameter(pg, None, false),
+        Value::String(text) => parameter(pg, Some(text.as_bytes()), false),
+        Value::Bool(_) | Value::Number(_) => parameter(pg, Some(value.to_string().as_bytes()), false),
+        _ => Err(malformed("a parameter must be null, true, false, a number or a string")),
+    };
+    types.iter().zip(values).map(read).collect()
+}
+
+/// Written as it goes, because a tree of JSON values would take many times the memory.
+struct Reply {
+    session: Session,
+    limit: u64,
+    json: Vec<u8>,
+}
+
+impl Reply {
+    fn new(session: Session, limit: Option<u64>) -> Reply {
+        Reply { session, limit: limit.unwrap_or(u64::MAX), json: b"{\"results\":[".to_vec() }
+    }
+
+    async fn run(&mut self, statement: &Statement, parameters: &[ScalarValue]) -> Result<()> {
+        if matches!(statement, Statement::CopyFrom { .. } | Statement::CopyTo { .. }) {
+            return Err(Code::Unsupported.error("COPY needs the PostgreSQL protocol"));
+        }
+        self.comma();
+        let interrupt = self.session.interrupt();
+        match self.session.run(statement, parameters, &interrupt).await? {
+            Outcome::Rows(rows) => self.rows(rows, &interrupt).await?,
+            Outcome::Done { tag, rows } => self.write(&json!({"command": tag.trim_end_matches(" 0"), "count": rows})),
+            Outcome::Load(_) => unreachable!("COPY was refused"),
+        }
+        Ok(())
+    }
+
+    async fn rows(&mut self, mut rows: Rows, interrupt: &Interrupt) -> Result<()> {
+        self.json.extend(b"{\"columns\":");
+        self.write(&columns(&rows.schema));
+        self.json.extend(b",\"rows\":[");
+        let types: Vec<Type> = rows.schema.fields().iter().map(|field| pg_type(field.data_type())).collect();
+        let (mut left, mut text) = (self.limit, Vec::new());
+        while left > 0 {
+            let Some(batch) = interrupt.guard(rows.next(left.min(1024))).await? else { break };
+            left -= batch.num_rows() as u64;
+            let encoders = batch.columns().iter().map(|column| Encoder::new(column, false)).collect::<Result<Vec<_>>>()?;
+            for row in 0..batch.num_rows() {
+                self.comma();
+                self.json.push(b'[');
+                for (encoder, pg) in encoders.iter().zip(&types) {
+                    text.clear();
+                    self.value(pg, (!encoder.is_null(row)).then(|| encoder.write(row, &mut text)).map(|()| &text[..]));
+                }
+                self.json.push(b']');
+                if self.json.len() > MOST_REPLY_BYTES {
+                    return Err(Code::OutOfMemory.error("the reply is larger than 64 MiB: give a limit, or use a driver"));
+                }
+            }
+            tokio::task::yield_now().await;
+        }
+        let truncated = interrupt.guard(rows.next(1)).await?.is_some();
+        self.json.extend(format!("],\"truncated\":{truncated}}}").as_bytes());
+        Ok(())
+    }
+
+    /// What a JSON number cannot hold exactly, such as a decimal, is PostgreSQL's text for it.
+    fn value(&mut self, pg: &Type, text: Option<&[u8]>) {
+        self.comma();
+        match (pg, text) {
+            (_, None) => self.json.extend(b"null"),
+            (&Type::BOOL, Some(text)) => self.json.extend(if text == b"t" { "true" } else { "false" }.as_bytes()),
+            (&Type::INT2 | &Type::INT4 | &Type::INT8 | &Type::FLOAT4 | &Type::FLOAT8, Some(text @ [.., b'0'..=b'9'])) => {
+                self.json.extend(text)
+            }
+            (_, Some(text)) => self.write(&String::from_utf8_lossy(text)),
+        }
+    }
+
+    fn comma(&mut self) {
+        self.json.extend((self.json.last() != Some(&b'[')).then_some(b','));
+    }
+
+    fn write(&mut self, value: &impl serde::Serialize) {
+        serde_json::to_writer(&mut self.json, value).expect("a Vec takes all that is written");
+    }
+
+    async fn finish(mut self) -> Result<impl IntoResponse> {
+        if self.session.block() != Block::Implicit {
+            return Err(Code::InvalidStatement.error("the request ends inside BEGIN: nothing was committed"));
+        }
+        self.session.sync().await?;
+        self.json.extend(b"],\"notices\":");
+        let notices = std::mem::take(&mut self.session.notices);
+        self.write(&notices);
+        self.json.push(b'}');
+        Ok(([(CONTENT_TYPE, "application/json")], self.json))
+    }
+}
+
+fn columns(schema: &SchemaRef) -> Value {
+    let fields = schema.fields().iter();
+    fields.map(|field| json!({"name": field.name(), "type": sql_name(&pg_type(field.data_type()))})).collect()
+}

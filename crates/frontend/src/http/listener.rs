@@ -1,0 +1,61 @@
+//! One port for HTTP/1 and HTTP/2, each with or without TLS: probes and scrapers need no certificate, and
+//! logins need no port of their own.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::{Extension, Router};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+
+use crate::Frontend;
+use crate::socket::{GREETING_TIMEOUT, Socket, accept, is_on_this_machine};
+
+const MOST_CONNECTIONS: usize = 4096;
+const TLS_HANDSHAKE: u8 = 0x16;
+
+/// Marks a request that crossed the network in the clear, although there is a certificate.
+#[derive(Clone)]
+pub struct Exposed;
+
+impl Frontend {
+    pub async fn serve_http(self: Arc<Self>, listener: TcpListener, routes: Router) {
+        let exposed = routes.clone().layer(Extension(Exposed));
+        let places = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+        while let Ok(place) = places.clone().acquire_owned().await {
+            let socket = accept(&listener).await;
+            let (frontend, routes, exposed) = (self.clone(), routes.clone(), exposed.clone());
+            tokio::spawn(async move {
+                if let Ok(Ok((socket, is_exposed))) = timeout(GREETING_TIMEOUT, frontend.open(socket)).await {
+                    serve(socket, if is_exposed { exposed } else { routes }).await;
+                }
+                drop(place);
+            });
+        }
+    }
+
+    async fn open(&self, socket: TcpStream) -> std::io::Result<(Box<dyn Socket>, bool)> {
+        let mut first = [0];
+        socket.peek(&mut first).await?;
+        Ok(match &self.http_tls {
+            Some(tls) if first == [TLS_HANDSHAKE] => (Box::new(tls.accept(socket).await?), false),
+            tls => {
+                let is_exposed = tls.is_some() && !is_on_this_machine(&socket);
+                (Box::new(socket), is_exposed)
+            }
+        })
+    }
+}
+
+async fn serve(socket: Box<dyn Socket>, routes: Router) {
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().timer(TokioTimer::new()).header_read_timeout(GREETING_TIMEOUT);
+    builder.http2().timer(TokioTimer::new()).keep_alive_interval(Duration::from_secs(30));
+    if let Err(error) = builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).await {
+        tracing::debug!(%error, "an HTTP connection failed");
+    }
+}

@@ -1,0 +1,136 @@
+//! What the catalog tables and functions are made from. Object ids are the same on every coordinator.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, Int32Array, Int64Array, ListBuilder, RecordBatch, StringArray, StringBuilder};
+use arrow::datatypes::SchemaRef;
+use berth_catalog::Snapshot;
+use berth_coordinator::system_schema;
+use berth_plan::{Layout, Table};
+
+use crate::session::Settings;
+use crate::users::{Login, Role};
+use crate::values::{pg_type, type_modifier, type_size};
+
+const SYSTEM_TABLES: [&str; 4] = ["instances", "queries", "replicas", "workers"];
+pub const SCHEMAS: [(i32, &str); 4] = [(11, "pg_catalog"), (2200, "public"), (13_000, "information_schema"), (15_000, "system")];
+/// PostgreSQL keeps the ids below this for itself.
+pub const FIRST_USER_OID: i32 = 16_384;
+/// PostgreSQL's first superuser. It stands for the admins together, who own every table.
+pub const OWNER: (i32, &str) = (10, "admin");
+
+pub struct Facts {
+    pub relations: Vec<Relation>,
+    pub users: Vec<Login>,
+    pub login: Login,
+    pub settings: Settings,
+}
+
+pub struct Relation {
+    pub oid: i32,
+    pub schema: &'static str,
+    pub name: String,
+    pub columns: SchemaRef,
+    pub rows: u64,
+    pub bytes: u64,
+    /// As in CREATE TABLE's WITH. None for a system table.
+    pub options: Option<Vec<String>>,
+}
+
+pub fn relations(snapshot: &Snapshot) -> Vec<Relation> {
+    let users = snapshot.tables.values().map(|state| Relation {
+        oid: FIRST_USER_OID.wrapping_add(state.table.id.0 as i32),
+        schema: "public",
+        name: state.table.name.clone(),
+        columns: state.table.schema(),
+        rows: state.rows,
+        bytes: state.bytes,
+        options: Some(options(&state.table, snapshot)),
+    });
+    let system = (15_001..).zip(SYSTEM_TABLES).filter_map(|(oid, name)| {
+        let columns = system_schema(name)?;
+        Some(Relation { oid, schema: "system", name: name.to_owned(), columns, rows: 0, bytes: 0, options: None })
+    });
+    users.chain(system).collect()
+}
+
+fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
+    let names = |columns: &[usize]| columns.iter().map(|at| &*table.columns[*at].name).collect::<Vec<_>>().join(",");
+    let mut options = match &table.layout {
+        Layout::Replicated => vec!["replicated=true".to_owned()],
+        Layout::Bucketed { key, buckets } => {
+            let group = &snapshot.groups[&table.group];
+            let replicas = group.map.holders(0).len();
+            let layout = [format!("bucket_by={}", names(key)), format!("buckets={buckets}"), format!("replicas={replicas}")];
+            layout.into_iter().chain(group.name.iter().map(|name| format!("colocate_with={name}"))).collect()
+        }
+    };
+    options.extend((!table.sort_by.is_empty()).then(|| format!("sort_by={}", names(&table.sort_by))));
+    options
+}
+
+impl Facts {
+    /// The tables of the schema `facts`, which `catalog.sql` reads.
+    pub fn table(&self, name: &str) -> Option<RecordBatch> {
+        let columns = match name {
+            "schemas" => vec![("oid", integers(&SCHEMAS, |row| row.0)), ("name", texts(&SCHEMAS, |row| row.1))],
+            "relations" => self.relation_columns(),
+            "attributes" => self.attribute_columns(),
+            "users" => {
+                let users: Vec<_> = (FIRST_USER_OID..).zip(&self.users).collect();
+                let admins = users.iter().map(|(_, user)| Some(user.role == Role::Admin));
+                vec![
+                    ("oid", integers(&users, |(oid, _)| *oid)),
+                    ("name", texts(&users, |(_, user)| user.name.clone())),
+                    ("is_admin", Arc::new(admins.collect::<BooleanArray>()) as ArrayRef),
+                ]
+            }
+            "settings" => {
+                let settings: Vec<_> = self.settings.all().collect();
+                vec![("name", texts(&settings, |row| row.0)), ("value", texts(&settings, |row| row.1.clone()))]
+            }
+            _ => return None,
+        };
+        let columns = columns.into_iter().map(|(name, values)| (name, values, true));
+        Some(RecordBatch::try_from_iter_with_nullable(columns).expect("every column has a value for every row"))
+    }
+
+    fn relation_columns(&self) -> Vec<(&'static str, ArrayRef)> {
+        let rows = &self.relations;
+        let mut options = ListBuilder::new(StringBuilder::new());
+        options.extend(rows.iter().map(|row| Some(row.options.as_ref()?.iter().map(Some))));
+        vec![
+            ("oid", integers(rows, |row| row.oid)),
+            ("schema_name", texts(rows, |row| row.schema)),
+            ("name", texts(rows, |row| row.name.clone())),
+            ("is_table", Arc::new(rows.iter().map(|row| Some(row.options.is_some())).collect::<BooleanArray>())),
+            ("column_count", integers(rows, |row| row.columns.fields().len() as i32)),
+            ("row_count", Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.rows as i64)))),
+            ("options", Arc::new(options.finish())),
+        ]
+    }
+
+    fn attribute_columns(&self) -> Vec<(&'static str, ArrayRef)> {
+        let columns = self.relations.iter().flat_map(|relation| {
+            (1..).zip(relation.columns.fields()).map(|(number, field)| (relation.oid, number, field))
+        });
+        let rows: Vec<_> = columns.collect();
+        vec![
+            ("relation", integers(&rows, |row| row.0)),
+            ("number", integers(&rows, |row| row.1)),
+            ("name", texts(&rows, |row| row.2.name().clone())),
+            ("type_oid", integers(&rows, |row| pg_type(row.2.data_type()).oid() as i32)),
+            ("type_size", integers(&rows, |row| type_size(&pg_type(row.2.data_type())).into())),
+            ("modifier", integers(&rows, |row| type_modifier(row.2.data_type()))),
+            ("not_null", Arc::new(rows.iter().map(|row| Some(!row.2.is_nullable())).collect::<BooleanArray>())),
+        ]
+    }
+}
+
+fn integers<R>(rows: &[R], value: impl Fn(&R) -> i32) -> ArrayRef {
+    Arc::new(Int32Array::from_iter_values(rows.iter().map(value)))
+}
+
+fn texts<R, T: AsRef<str>>(rows: &[R], value: impl Fn(&R) -> T) -> ArrayRef {
+    Arc::new(StringArray::from_iter_values(rows.iter().map(value)))
+}

@@ -1,0 +1,206 @@
+//! The functions that clients call on the catalog. They see few rows, so values pass as text.
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, StringArray};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int32Type};
+use berth_plan::Result;
+use datafusion::error::DataFusionError;
+use datafusion::logical_expr::{
+    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+};
+use datafusion_pg_catalog::pg_catalog::{array_bounds_udf, create_current_schemas_udf, quote_ident_udf};
+use pgwire::api::Type;
+
+use super::facts::{FIRST_USER_OID, Facts, OWNER, Relation, SCHEMAS};
+use super::tables::{DATABASE, POSTGRES};
+use crate::sql::skim;
+use crate::users::Role;
+use crate::values::sql_name;
+
+/// Gets no call if the first argument is NULL. A later NULL is the empty string.
+type Body = fn(&Facts, &[&str]) -> Result<Option<String>>;
+
+const TEXT: DataType = DataType::Utf8;
+const OID: DataType = DataType::Int32;
+const BOOLEAN: DataType = DataType::Boolean;
+
+/// Names apart by spaces, what they return, how many arguments they need, and the body.
+const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
+    ("version", TEXT, 0, |facts, _| some(format!("PostgreSQL {}", facts.settings.get("server_version")?))),
+    ("current_database current_catalog", TEXT, 0, |_, _| some(DATABASE)),
+    ("current_schema", TEXT, 0, |_, _| some("public")),
+    ("current_user session_user current_role user", TEXT, 0, |facts, _| some(&facts.login.name)),
+    ("current_setting", TEXT, 1, |facts, arguments| match facts.settings.get(&arguments[0].to_lowercase()) {
+        Err(_) if arguments.get(1) == Some(&"true") => Ok(None),
+        value => value.map(Some),
+    }),
+    ("pg_encoding_to_char", TEXT, 1, |_, _| some("UTF8")),
+    ("pg_is_in_recovery", BOOLEAN, 0, |_, _| some(false)),
+    ("pg_get_userbyid", TEXT, 1, |facts, arguments| {
+        let user = arguments[0].parse::<usize>().ok().and_then(|oid| oid.checked_sub(FIRST_USER_OID as usize));
+        some(user.and_then(|index| facts.users.get(index)).map_or(OWNER.1, |user| &user.name))
+    }),
+    ("has_table_privilege has_any_column_privilege has_column_privilege has_schema_privilege has_database_privilege", BOOLEAN, 2, |facts, arguments| {
+        let asked = arguments[arguments.len() - 1].to_lowercase();
+        some(facts.login.role == Role::Admin || ["select", "usage", "connect"].iter().any(|word| asked.contains(word)))
+    }),
+    ("pg_table_is_visible", BOOLEAN, 1, |facts, arguments| {
+        Ok(relation(facts, arguments[0]).map(|found| (found.schema == "public").to_string()))
+    }),
+    ("pg_type_is_visible pg_function_is_visible pg_collation_is_visible", BOOLEAN, 1, |_, _| some(true)),
+    ("pg_table_size pg_relation_size pg_total_relation_size", DataType::Int64, 1, |facts, arguments| {
+        Ok(relation(facts, arguments[0]).map(|found| found.bytes.to_string()))
+    }),
+    ("pg_size_pretty", TEXT, 1, |_, arguments| Ok(arguments[0].parse().ok().map(pretty_size))),
+    ("obj_description col_description shobj_description pg_get_expr pg_get_viewdef pg_get_constraintdef pg_get_indexdef pg_get_partkeydef pg_get_serial_sequence", TEXT, 1, |_, _| Ok(None)),
+    ("to_regclass", OID, 1, |facts, arguments| Ok(relation(facts, arguments[0]).map(|found| found.oid.to_string()))),
+    ("regclassout", TEXT, 1, |facts, arguments| some(relation(facts, arguments[0]).map_or(arguments[0], |found| &found.name))),
+    ("to_regnamespace", OID, 1, |_, arguments| Ok(schema(arguments[0]).map(|(oid, _)| oid.to_string()))),
+    ("regnamespaceout", TEXT, 1, |_, arguments| some(schema(arguments[0]).map_or(arguments[0], |(_, name)| name))),
+    ("to_regtype", OID, 1, |_, arguments| Ok(type_named(arguments[0]).map(|pg| pg.oid().to_string()))),
+    ("format_type regtypeout", TEXT, 1, |_, arguments| Ok(format_type(arguments))),
+    // The catalog holds the names of functions, where PostgreSQL has their ids.
+    ("to_regproc regprocout", TEXT, 1, |_, arguments| some(arguments[0].trim_start_matches("pg_catalog."))),
+    ("like_escape", TEXT, 2, |_, arguments| some(like_escape(arguments[0], arguments[1].chars().next()))),
+];
+
+pub fn exists(word: &str) -> bool {
+    static NAMES: std::sync::LazyLock<Vec<&str>> = std::sync::LazyLock::new(|| {
+        FUNCTIONS.iter().flat_map(|(names, ..)| names.split(' ')).chain(["current_schemas", "quote_ident"]).collect()
+    });
+    NAMES.iter().any(|name| name.eq_ignore_ascii_case(word))
+}
+
+pub fn all(facts: &Arc<Facts>) -> impl Iterator<Item = ScalarUDF> {
+    let own = FUNCTIONS.iter().flat_map(move |(names, returns, least, body)| {
+        names.split(' ').map(move |name| {
+            let arities = (*least..=4).map(|count| if count == 0 { TypeSignature::Nullary } else { TypeSignature::Any(count) });
+            let signature = Signature::one_of(arities.collect(), Volatility::Stable);
+            ScalarUDF::from(Function { name, signature, returns, body: *body, facts: facts.clone() })
+        })
+    });
+    own.chain([
+        create_current_schemas_udf(),
+        quote_ident_udf::create_quote_ident_udf(),
+        array_bounds_udf::create_array_lower_udf(),
+        array_bounds_udf::create_array_upper_udf(),
+    ])
+}
+
+fn some(value: impl ToString) -> Result<Option<String>> {
+    Ok(Some(value.to_string()))
+}
+
+/// By id, or by a name as it is written in SQL.
+fn relation<'a>(facts: &'a Facts, id_or_name: &str) -> Option<&'a Relation> {
+    if let Ok(oid) = id_or_name.parse::<i32>() {
+        return facts.relations.iter().find(|relation| relation.oid == oid);
+    }
+    let mut parts: Vec<_> = skim::lexemes(id_or_name).filter_map(|(lexeme, _)| lexeme.name()).collect();
+    let (name, schema) = (parts.pop()?, parts.pop().unwrap_or("public".into()));
+    facts.relations.iter().find(|relation| relation.name == name && relation.schema == schema)
+}
+
+fn schema(id_or_name: &str) -> Option<(i32, &'static str)> {
+    SCHEMAS.into_iter().find(|(oid, name)| *name == id_or_name || id_or_name.parse() == Ok(*oid))
+}
+
+fn type_named(id_or_name: &str) -> Option<Type> {
+    let name = id_or_name.trim_start_matches("pg_catalog.").to_lowercase();
+    let oids = POSTGRES.pg_type.data().iter().flat_map(|rows| rows["oid"].as_primitive::<Int32Type>().values());
+    let mut types = oids.filter_map(|oid| Type::from_oid(*oid as u32));
+    types.find(|pg| pg.name() == name || name.parse() == Ok(pg.oid()) || type_name(pg) == name)
+}
+
+fn type_name(pg: &Type) -> String {
+    match sql_name(pg) {
+        _ if *pg == Type::VARCHAR => "character varying".to_owned(),
+        name if name == "text" || *pg == Type::OID => pg.name().to_owned(),
+        name => name,
+    }
+}
+
+fn format_type(arguments: &[&str]) -> Option<String> {
+    let pg = Type::from_oid(arguments[0].parse().ok()?)?;
+    Some(match arguments.get(1).and_then(|modifier| modifier.parse::<i32>().ok()) {
+        Some(modifier @ 4..) if pg == Type::NUMERIC => format!("numeric({},{})", (modifier - 4) >> 16, (modifier - 4) & 0xffff),
+        _ => type_name(&pg),
+    })
+}
+
+fn pretty_size(bytes: u64) -> String {
+    let units = (0..).step_by(10).zip(["bytes", "kB", "MB", "GB", "TB"]);
+    let (shift, unit) = units.into_iter().find(|(shift, _)| bytes >> shift < 10_240).unwrap_or((50, "PB"));
+    format!("{:.0} {unit}", bytes as f64 / (1u64 << shift) as f64)
+}
+
+/// The same pattern with the backslash for its escape, which is the only one that DataFusion knows.
+fn like_escape(pattern: &str, escape: Option<char>) -> String {
+    let (mut out, mut chars) = (String::new(), pattern.chars());
+    while let Some(next) = chars.next() {
+        match if Some(next) == escape { chars.next() } else { (next == '\\').then_some(next) } {
+            Some(plain) => out.extend(['\\', plain]),
+            None => out.push(next),
+        }
+    }
+    out
+}
+
+struct Function {
+    name: &'static str,
+    signature: Signature,
+    returns: &'static DataType,
+    body: Body,
+    facts: Arc<Facts>,
+}
+
+impl ScalarUDFImpl for Function {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn return_type(&self, _: &[DataType]) -> datafusion::error::Result<DataType> {
+        Ok(self.returns.clone())
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> datafusion::error::Result<ColumnarValue> {
+        let as_text = |argument: &ColumnarValue| Ok(cast(&argument.to_array(call.number_rows)?, &TEXT)?);
+        let columns = call.args.iter().map(as_text).collect::<datafusion::error::Result<Vec<ArrayRef>>>()?;
+        let values = (0..call.number_rows).map(|row| {
+            let text = |column| if Array::is_null(column, row) { "" } else { StringArray::value(column, row) };
+            let arguments: Vec<&str> = columns.iter().map(|column| text(column.as_string())).collect();
+            if columns.first().is_some_and(|first| first.is_null(row)) { Ok(None) } else { (self.body)(&self.facts, &arguments) }
+        });
+        let values = values.collect::<Result<StringArray>>().map_err(|error| DataFusionError::External(error.into()))?;
+        Ok(cast(&values, self.returns)?.into())
+    }
+}
+
+// Within one query, the name says which function it is.
+impl PartialEq for Function {
+    fn eq(&self, other: &Function) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Function {}
+
+impl Hash for Function {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        self.name.hash(hasher);
+    }
+}
+
+impl fmt::Debug for Function {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(self.name)
+    }
+}

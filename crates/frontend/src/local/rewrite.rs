@@ -1,0 +1,232 @@
+//! Turns the SQL that clients write for PostgreSQL's catalog into SQL that DataFusion plans.
+
+use std::collections::HashSet;
+use std::ops::ControlFlow;
+
+use datafusion::execution::SessionState;
+use datafusion::sql::parser::Statement;
+use datafusion::sql::sqlparser::ast::*;
+
+use super::emptiness::{Emptiness, last_name};
+use super::tables::in_pg_catalog;
+use crate::sql::skim::{self, Lexeme};
+use crate::sql::fold;
+use crate::values::text_items;
+
+/// Ends a column's name once for each earlier column of that name, since DataFusion wants them unique.
+pub const REPEATED: char = '\u{1}';
+
+pub fn rewrite(statement: &mut Statement, state: &SessionState) {
+    if let Statement::Statement(statement) = statement {
+        berth_engine::respell_numbers(statement);
+        let _ = VisitMut::visit(statement, &mut Rewriter { empty: Emptiness(state) });
+    }
+}
+
+/// `OPERATOR(pg_catalog.~)` becomes `~`.
+pub fn with_plain_operators(sql: &str) -> String {
+    let lexemes: Vec<_> = skim::lexemes(sql).collect();
+    let (mut out, mut copied) = (String::new(), 0);
+    for (index, window) in lexemes.windows(4).enumerate() {
+        if let [(operator, start), (Lexeme::Symbol(b'('), _), (schema, _), (Lexeme::Symbol(b'.'), dot)] = window
+            && operator.is_word("operator")
+            && schema.is_word("pg_catalog")
+            && start.start >= copied
+            && let Some((_, end)) = lexemes[index + 4..].iter().take(6).find(|(lexeme, _)| *lexeme == Lexeme::Symbol(b')'))
+        {
+            out += &format!("{} {} ", &sql[copied..start.start], &sql[dot.end..end.start]);
+            copied = end.end;
+        }
+    }
+    out + &sql[copied..]
+}
+
+struct Rewriter<'a> {
+    empty: Emptiness<'a>,
+}
+
+impl VisitorMut for Rewriter<'_> {
+    type Break = ();
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        name_columns(&mut select.projection);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        let names: Option<Vec<Ident>> = select.projection.iter().map(column_name).collect();
+        if let Some(names) = names.filter(|_| self.empty.of_select(select)) {
+            let null = |alias| SelectItem::ExprWithAlias { expr: Expr::value(Value::Null), alias };
+            select.projection = names.into_iter().map(null).collect();
+            select.selection = Some(Expr::value(Value::Boolean(false)));
+            select.group_by = GroupByExpr::Expressions(Vec::new(), Vec::new());
+            (select.from, select.distinct, select.having, select.named_window) = Default::default();
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        if self.empty.of_query(query) {
+            query.order_by = None;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::Table { name, args: Some(_), .. } = table {
+            *name = plain(name);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expression: &mut Expr) -> ControlFlow<()> {
+        *expression = self.expression(std::mem::replace(expression, Expr::value(Value::Null)));
+        ControlFlow::Continue(())
+    }
+}
+
+impl Rewriter<'_> {
+    fn expression(&self, expression: Expr) -> Expr {
+        match expression {
+            Expr::Collate { expr, .. } => *expr,
+            Expr::Identifier(name) if name.quote_style.is_none() && ["current_schema", "current_role"].contains(&&*fold(&name)) => {
+                call(&fold(&name), [])
+            }
+            Expr::Function(Function { name, args: FunctionArguments::None, .. }) if super::functions::exists(&last_name(&name)) => {
+                call(&last_name(&name), [])
+            }
+            Expr::Function(Function { args: FunctionArguments::Subquery(query), .. })
+                if self.empty.of_query(&query) || unnests_toast_options(&query) =>
+            {
+                Expr::Array(Array { elem: Vec::new(), named: true })
+            }
+            Expr::Function(function) => Expr::Function(Function { name: plain(&function.name), ..function }),
+            Expr::Subquery(query) if self.empty.of_query(&query) => Expr::value(Value::Null),
+            Expr::Subquery(mut query) => {
+                self.aggregate_lookup(&mut query);
+                Expr::Subquery(query)
+            }
+            Expr::Exists { subquery, negated } | Expr::InSubquery { subquery, negated, .. } if self.empty.of_query(&subquery) => {
+                Expr::value(Value::Boolean(negated))
+            }
+            Expr::Cast { expr, data_type, .. } if let Some(kind) = object_kind(&data_type) => match &*expr {
+                Expr::Value(_) => call(&format!("to_{kind}"), [*expr]),
+                _ => call(&format!("{kind}out"), [*expr]),
+            },
+            Expr::Like { negated, any, expr, pattern, escape_char: Some(escape) } => {
+                let pattern = Box::new(call("like_escape", [*pattern, Expr::Value(escape)]));
+                Expr::Like { negated, any, expr, pattern, escape_char: None }
+            }
+            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } if let Some(list) = items(&right) => {
+                Expr::InList { expr: left, list, negated: false }
+            }
+            Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } if let Some(list) = items(&right) => {
+                Expr::InList { expr: left, list, negated: true }
+            }
+            other => other,
+        }
+    }
+
+    /// Clients look one value up in a catalog table by its id. DataFusion plans a correlated subquery only
+    /// if it aggregates.
+    fn aggregate_lookup(&self, query: &mut Query) {
+        let SetExpr::Select(select) = &mut *query.body else { return };
+        let is_lookup = matches!(&select.from[..], [TableWithJoins { relation: TableFactor::Table { name, .. }, joins }]
+            if joins.is_empty() && in_pg_catalog(&last_name(name)));
+        let by_id = matches!(&select.selection, Some(Expr::BinaryOp { left, op: BinaryOperator::Eq, right })
+            if [left, right].iter().all(|side| matches!(***side, Expr::CompoundIdentifier(_) | Expr::Identifier(_)))
+                && [left, right].iter().any(|side| default_name(side).is_some_and(|name| fold(&name) == "oid")));
+        if is_lookup && by_id && query.order_by.is_none() && !self.empty.is_one_group(select)
+            && let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] = &mut select.projection[..]
+        {
+            *value = call("min", [value.clone()]);
+        }
+    }
+}
+
+/// psql's `\d+` adds the options of a table's TOAST table, `tc`, which no table of ours has.
+fn unnests_toast_options(query: &Query) -> bool {
+    matches!(&*query.body, SetExpr::Select(select)
+        if matches!(&select.from[..], [from] if from.to_string().to_lowercase().starts_with("unnest(tc.reloptions)")))
+}
+
+fn plain(name: &ObjectName) -> ObjectName {
+    match &name.0[..] {
+        [schema, last] if schema.to_string().eq_ignore_ascii_case("pg_catalog") => ObjectName(vec![last.clone()]),
+        _ => name.clone(),
+    }
+}
+
+/// Types such as `regclass`, which are written as a name and compared as an id.
+fn object_kind(data_type: &DataType) -> Option<&'static str> {
+    match data_type {
+        DataType::Regclass => Some("regclass"),
+        DataType::Custom(name, _) => {
+            ["regclass", "regtype", "regnamespace", "regproc"].into_iter().find(|kind| *kind == last_name(name))
+        }
+        _ => None,
+    }
+}
+
+/// The items of an array that is spelt out, if it has any.
+fn items(array: &Expr) -> Option<Vec<Expr>> {
+    let items: Vec<Expr> = match array {
+        Expr::Cast { expr, .. } | Expr::Nested(expr) => return items(expr),
+        Expr::Array(array) => array.elem.clone(),
+        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => {
+            let value = |item: Vec<u8>| Value::SingleQuotedString(String::from_utf8_lossy(&item).into_owned());
+            text_items(text)?.into_iter().map(|item| Expr::value(item.map_or(Value::Null, value))).collect()
+        }
+        _ => return None,
+    };
+    (!items.is_empty()).then_some(items)
+}
+
+fn call<const N: usize>(name: &str, arguments: [Expr; N]) -> Expr {
+    let args = arguments.map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).to_vec();
+    Expr::Function(Function {
+        name: Ident::new(name).into(),
+        args: FunctionArguments::List(FunctionArgumentList { duplicate_treatment: None, args, clauses: Vec::new() }),
+        uses_odbc_syntax: false,
+        parameters: FunctionArguments::None,
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: Vec::new(),
+    })
+}
+
+fn default_name(expression: &Expr) -> Option<Ident> {
+    match expression {
+        Expr::Identifier(name) => Some(name.clone()),
+        Expr::CompoundIdentifier(parts) => parts.last().cloned(),
+        Expr::Function(function) => function.name.0.last()?.as_ident().cloned(),
+        Expr::Cast { expr, .. } | Expr::Nested(expr) => default_name(expr),
+        _ => None,
+    }
+}
+
+fn column_name(item: &SelectItem) -> Option<Ident> {
+    match item {
+        SelectItem::ExprWithAlias { alias, .. } => Some(alias.clone()),
+        SelectItem::UnnamedExpr(expression) => Some(default_name(expression).unwrap_or(Ident::with_quote('"', "?column?"))),
+        _ => None,
+    }
+}
+
+/// As PostgreSQL names them.
+fn name_columns(projection: &mut [SelectItem]) {
+    let mut taken = HashSet::new();
+    for item in projection {
+        let Some(mut name) = column_name(item).as_ref().map(fold) else { continue };
+        while !taken.insert(name.clone()) {
+            name.push(REPEATED);
+        }
+        let is_column = matches!(item, SelectItem::UnnamedExpr(Expr::CompoundIdentifier(_)));
+        if let SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } = item
+            && (!is_column || name.ends_with(REPEATED))
+        {
+            *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+        }
+    }
+}

@@ -1,0 +1,131 @@
+//! The tables of a local query, each made only if the query names it.
+//!
+//! Those that describe Berth are views in `catalog.sql`. The rest of `pg_catalog` comes from
+//! datafusion-pg-catalog: types and keywords with their rows, and all others empty, because Berth has no
+//! indexes, constraints, triggers and so on.
+
+use std::collections::HashMap;
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::FieldRef;
+use datafusion::logical_expr::planner::TypePlanner;
+use datafusion::sql::sqlparser::ast;
+use berth_coordinator::Coordinator;
+use berth_plan::{Error, Result};
+use datafusion::catalog::view::ViewTable;
+use datafusion::catalog::{
+    CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider, MemoryCatalogProviderList,
+    MemorySchemaProvider, TableProvider,
+};
+use datafusion::common::TableReference;
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
+use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
+use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
+use datafusion_pg_catalog::pg_catalog::{PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables};
+
+use super::facts::{Facts, SCHEMAS};
+use super::{MOST_BYTES, functions};
+use crate::sql::skim;
+
+pub const DATABASE: &str = "berth";
+
+/// By schema and name.
+static VIEWS: LazyLock<HashMap<(&str, &str), &str>> = LazyLock::new(|| {
+    let view = |statement: &'static str| {
+        let (name, query) = statement.strip_prefix("CREATE VIEW ")?.split_once(" AS")?;
+        Some((name.split_once('.')?, query))
+    };
+    skim::statements(include_str!("catalog.sql")).map(|statement| view(statement).expect("it is a view")).collect()
+});
+
+pub static POSTGRES: LazyLock<Arc<PgCatalogStaticTables>> =
+    LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are compiled in")));
+
+pub fn in_pg_catalog(name: &str) -> bool {
+    VIEWS.contains_key(&("pg_catalog", name)) || PG_CATALOG_TABLES.contains(&name)
+}
+
+pub fn is_always_empty(name: &str) -> bool {
+    name != "pg_type" && !VIEWS.contains_key(&("pg_catalog", name)) && PG_CATALOG_TABLES.contains(&name)
+}
+
+/// Whether a query with this name in it depends on which tables there are.
+pub fn lists_tables(name: &str) -> bool {
+    let reads_them = |query: &&str| query.contains("facts.relations") || query.contains("facts.attributes");
+    name.ends_with("regclass") || VIEWS.iter().any(|((_, view), query)| *view == name && reads_them(query))
+}
+
+/// With functions, and schemas that are still empty.
+pub fn state(facts: &Arc<Facts>) -> datafusion::error::Result<SessionState> {
+    let (catalogs, catalog) = (MemoryCatalogProviderList::new(), MemoryCatalogProvider::new());
+    for schema in SCHEMAS.iter().map(|(_, name)| *name).chain(["facts"]) {
+        catalog.register_schema(schema, Arc::new(MemorySchemaProvider::new()))?;
+    }
+    catalogs.register_catalog(DATABASE.to_owned(), Arc::new(catalog));
+    let base = berth_engine::session();
+    let runtime = RuntimeEnvBuilder::from_runtime_env(base.runtime_env()).with_memory_limit(MOST_BYTES, 1.0);
+    let config = base.config().clone().with_default_catalog_and_schema(DATABASE, "pg_catalog");
+    let mut state = SessionStateBuilder::new_from_existing(base)
+        .with_config(config.with_create_default_catalog_and_schema(false))
+        .with_runtime_env(runtime.build_arc()?)
+        .with_catalog_list(Arc::new(catalogs))
+        .with_type_planner(Arc::new(CatalogTypes))
+        .build();
+    state.mark_start_execution();
+    state.register_udtf("pg_get_keywords", POSTGRES.pg_get_keywords.clone());
+    for function in functions::all(facts) {
+        state.register_udf(Arc::new(function))?;
+    }
+    Ok(state)
+}
+
+/// Ours, and those such as `oid` and `pg_catalog.text`.
+#[derive(Debug)]
+struct CatalogTypes;
+
+impl TypePlanner for CatalogTypes {
+    fn plan_type_field(&self, written: &ast::DataType) -> datafusion::error::Result<Option<FieldRef>> {
+        match berth_engine::type_planner().plan_type_field(written)? {
+            None => PgOidTypePlanner.plan_type_field(written),
+            ours => Ok(ours),
+        }
+    }
+}
+
+/// Registers the table, if there is one of that name. Planning reports those that there are not.
+pub async fn provide(state: &SessionState, name: &TableReference, facts: &Facts, coordinator: &Coordinator) -> Result<()> {
+    let Ok(schema) = state.schema_for_ref(name.clone()) else { return Ok(()) };
+    let (schema_name, table) = (name.schema().unwrap_or("pg_catalog"), name.table());
+    if schema.table_exist(table) {
+        return Ok(());
+    }
+    let provider = match (schema_name, VIEWS.get(&(schema_name, table))) {
+        (_, Some(query)) => {
+            let query = state.sql_to_statement(query, &state.config_options().sql_parser.dialect).map_err(Error::internal)?;
+            for source in state.resolve_table_references(&query).map_err(Error::internal)? {
+                Box::pin(provide(state, &source, facts, coordinator)).await?;
+            }
+            Some(Arc::new(ViewTable::new(state.statement_to_plan(query).await.map_err(Error::internal)?, None)) as _)
+        }
+        ("system", _) => Some(in_memory(coordinator.system_table(table, facts.login.viewer()).await?)?),
+        ("facts", _) => facts.table(table).map(in_memory).transpose()?,
+        ("pg_catalog", _) => from_postgres(table, state).map_err(Error::internal)?,
+        _ => None,
+    };
+    provider.map_or(Ok(None), |provider| schema.register_table(table.to_owned(), provider)).map(drop).map_err(Error::internal)
+}
+
+fn in_memory(rows: RecordBatch) -> Result<Arc<dyn TableProvider>> {
+    Ok(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(Error::internal)?))
+}
+
+fn from_postgres(name: &str, state: &SessionState) -> datafusion::error::Result<Option<Arc<dyn TableProvider>>> {
+    let all = PgCatalogSchemaProvider::try_new(state.catalog_list().clone(), POSTGRES.clone(), EmptyContextProvider)?;
+    let Some(table) = all.build_table_by_name(name)? else { return Ok(None) };
+    if is_always_empty(name) {
+        return Ok(Some(Arc::new(MemTable::try_new(table.schema(), vec![Vec::new()])?)));
+    }
+    table.try_into_table_provider().map(Some)
+}

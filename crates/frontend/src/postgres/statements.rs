@@ -1,0 +1,79 @@
+//! A connection's prepared statements, by name.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::datatypes::Schema;
+use berth_plan::{Code, Result};
+use parking_lot::Mutex;
+use pgwire::api::Type;
+
+use crate::session::Prepared;
+use crate::values::pg_type;
+
+const MOST_BYTES: usize = 128 << 20;
+/// What a statement is taken to cost beyond its text, which also bounds their number.
+const OVERHEAD_BYTES: usize = 8 << 10;
+
+pub struct Kept {
+    pub prepared: Prepared,
+    /// The columns that the client was last told, by which it reads rows that come without a description.
+    told: Mutex<Option<Vec<Type>>>,
+    bytes: usize,
+}
+
+impl Kept {
+    pub fn tell(&self, schema: &Schema) {
+        *self.told.lock() = Some(pg_types(schema));
+    }
+
+    /// Drivers know this message, and prepare the statement again.
+    pub fn check_as_told(&self, schema: &Schema) -> Result<()> {
+        match &*self.told.lock() {
+            Some(told) if *told != pg_types(schema) => {
+                Err(Code::Unsupported.error("cached plan must not change result type"))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+fn pg_types(schema: &Schema) -> Vec<Type> {
+    schema.fields().iter().map(|field| pg_type(field.data_type())).collect()
+}
+
+#[derive(Default)]
+pub struct Statements {
+    by_name: HashMap<String, Arc<Kept>>,
+    bytes: usize,
+}
+
+impl Statements {
+    pub fn insert(&mut self, name: String, prepared: Prepared, text_len: usize) -> Result<()> {
+        if name.is_empty() {
+            self.remove("");
+        }
+        let bytes = OVERHEAD_BYTES + name.len() + text_len + 64 * prepared.parameter_count();
+        if self.by_name.contains_key(&name) {
+            return Err(
+                Code::DuplicateStatement.error(format!("prepared statement \"{name}\" already exists"))
+            );
+        }
+        if self.bytes + bytes > MOST_BYTES {
+            return Err(Code::OutOfMemory.error("this session has too many prepared statements: close some"));
+        }
+        self.bytes += bytes;
+        self.by_name.insert(name, Arc::new(Kept { prepared, told: Mutex::default(), bytes }));
+        Ok(())
+    }
+
+    pub fn get(&self, name: &str) -> Result<Arc<Kept>> {
+        let missing =
+            || Code::UndefinedStatement.error(format!("prepared statement \"{name}\" does not exist"));
+        self.by_name.get(name).cloned().ok_or_else(missing)
+    }
+
+    pub fn remove(&mut self, name: &str) {
+        self.bytes -= self.by_name.remove(name).map_or(0, |kept| kept.bytes);
+    }
+}
