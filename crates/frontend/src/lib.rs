@@ -86,5 +86,6 @@ impl Frontend {
 }
 
 fn stopping() -> Error {
-    Code::Stopping.error("this coordinator is stopping, and has not begun your next statement: connect to another")
+    Code::Stopping
+        .error("this coordinator is stopping, and has not begun your next statement: connect to another")
 }

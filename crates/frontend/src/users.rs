@@ -61,7 +61,7 @@ impl Users {
             let account = Account {
                 login: Login { name: name.as_str().into(), role: *role },
                 salted_password: salted_password.map_err(Error::internal)?,
-password_tag: hmac::sign(&all.key, format!("password\0{password}").as_bytes()),
+                password_tag: hmac::sign(&all.key, format!("password\0{password}").as_bytes()),
             };
             if password.is_empty() || all.accounts.insert(name.clone(), account).is_some() {
                 return Err(
@@ -99,7 +99,8 @@ password_tag: hmac::sign(&all.key, format!("password\0{password}").as_bytes()),
 
     /// Stands in for the password, on this coordinator, until it expires.
     pub fn token(&self, login: &Login) -> String {
-        let claim = format!("{}.{}", (self.started.elapsed() + TOKEN_LIFE).as_secs(), BASE64.encode(&*login.name));
+        let claim =
+            format!("{}.{}", (self.started.elapsed() + TOKEN_LIFE).as_secs(), BASE64.encode(&*login.name));
         format!("{claim}.{}", BASE64.encode(hmac::sign(&self.key, format!("token\0{claim}").as_bytes())))
     }
 
@@ -111,7 +112,9 @@ password_tag: hmac::sign(&all.key, format!("password\0{password}").as_bytes()),
             let account = self.accounts.get(&String::from_utf8(BASE64.decode(name).ok()?).ok()?)?;
             (self.started.elapsed().as_secs() < expires_s.parse().ok()?).then(|| account.login.clone())
         };
-        login().ok_or_else(|| Code::BadLogin.error("the token has expired or is another coordinator's: log in again"))
+        login().ok_or_else(|| {
+            Code::BadLogin.error("the token has expired or is another coordinator's: log in again")
+        })
     }
 
     fn salt(&self, name: &str) -> Vec<u8> {

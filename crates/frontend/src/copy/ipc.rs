@@ -55,14 +55,27 @@ impl Decoder for Ipc {
 impl Ipc {
     pub fn new(target: Target) -> Ipc {
         let (input, messages) = Default::default();
-        Ipc { target, input, start: 0, ended: false, messages, saw_end_marker: false, unconverted: None, rows_done: 0 }
+        Ipc {
+            target,
+            input,
+            start: 0,
+            ended: false,
+            messages,
+            saw_end_marker: false,
+            unconverted: None,
+            rows_done: 0,
+        }
     }
 
     /// False if there is no whole one to read.
     fn read_frame(&mut self) -> Result<bool> {
         let input = &self.input[self.start..];
         if self.saw_end_marker {
-            return if input.is_empty() { Ok(false) } else { Err(malformed("there is data after the stream's end")) };
+            return if input.is_empty() {
+                Ok(false)
+            } else {
+                Err(malformed("there is data after the stream's end"))
+            };
         }
         let Some((header, body)) = frame(input)? else {
             return if self.ended { Err(malformed("the Arrow stream was cut short")) } else { Ok(false) };

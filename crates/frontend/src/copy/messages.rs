@@ -49,7 +49,8 @@ impl Messages {
     /// None for the schema and for a dictionary.
     pub fn read(&mut self, header: &[u8], body: &[u8]) -> Result<Option<RecordBatch>> {
         let header = parse(header)?;
-        catch_unwind(AssertUnwindSafe(|| self.read_parsed(header, body))).map_err(|_| invalid("a message contradicts itself"))?
+        catch_unwind(AssertUnwindSafe(|| self.read_parsed(header, body)))
+            .map_err(|_| invalid("a message contradicts itself"))?
     }
 
     fn read_parsed(&mut self, header: Message, body: &[u8]) -> Result<Option<RecordBatch>> {

@@ -59,7 +59,10 @@ fn status(Error { code, message }: Error) -> Status {
 impl Flight {
     fn session<T>(&self, request: &Request<T>) -> Result<Session, Status> {
         let header = request.metadata().get("authorization").map(|value| value.as_bytes());
-        self.0.log_in(header, request.extensions()).and_then(|login| Session::new(self.0.clone(), login)).map_err(status)
+        self.0
+            .log_in(header, request.extensions())
+            .and_then(|login| Session::new(self.0.clone(), login))
+            .map_err(status)
     }
 
     /// A query is left for DoGet, which a client may repeat. Anything else is run here, once.
@@ -69,10 +72,18 @@ impl Flight {
             return self.ticket_for(TicketStatementQuery { statement_handle: handle.encode() }, request);
         }
         handle.update(session, None).await.map_err(status)?;
-        Ok(Response::new(FlightInfo::new().try_with_schema(&Schema::empty()).map_err(|error| status(Error::internal(error)))?))
+        Ok(Response::new(
+            FlightInfo::new()
+                .try_with_schema(&Schema::empty())
+                .map_err(|error| status(Error::internal(error)))?,
+        ))
     }
 
-    fn ticket_for(&self, command: impl ProstMessageExt, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+    fn ticket_for(
+        &self,
+        command: impl ProstMessageExt,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
         self.session(&request)?;
         let endpoint = FlightEndpoint::new().with_ticket(Ticket::new(command.as_any().encode_to_vec()));
         Ok(Response::new(FlightInfo::new().with_endpoint(endpoint).with_descriptor(request.into_inner())))
@@ -81,7 +92,9 @@ impl Flight {
     async fn list(&self, command: Command, request: Request<Ticket>) -> Reply<Replies<FlightData>> {
         self.session(&request)?;
         let batch = metadata::list(command, self.0.coordinator.catalog()).await.map_err(status)?;
-        let encoded = FlightDataEncoderBuilder::new().with_schema(batch.schema()).with_dictionary_handling(DictionaryHandling::Resend);
+        let encoded = FlightDataEncoderBuilder::new()
+            .with_schema(batch.schema())
+            .with_dictionary_handling(DictionaryHandling::Resend);
         Ok(Response::new(encoded.build(stream::iter([Ok(batch)])).map_err(Status::from).boxed()))
     }
 }
@@ -89,15 +102,17 @@ impl Flight {
 fn send(rows: Rows) -> Replies<FlightData> {
     let schema = portable_schema(&rows.schema);
     let encoder = FlightDataEncoderBuilder::new().with_schema(schema.clone());
-    let batches = stream::try_unfold((rows, schema), async |(mut rows, schema)| match rows.next(u64::MAX).await? {
-        Some(batch) => Ok(Some((portable(&batch, &schema)?, (rows, schema)))),
-        None => Ok(None),
-    });
+    let batches =
+        stream::try_unfold((rows, schema), async |(mut rows, schema)| match rows.next(u64::MAX).await? {
+            Some(batch) => Ok(Some((portable(&batch, &schema)?, (rows, schema)))),
+            None => Ok(None),
+        });
     encoder.build(batches.map_err(|error| status(error).into())).map_err(Status::from).boxed()
 }
 
 fn schema_bytes(schema: &Schema) -> Result<Bytes> {
-    let message = IpcMessage::try_from(SchemaAsIpc::new(&portable_schema(schema), &IpcWriteOptions::default()));
+    let message =
+        IpcMessage::try_from(SchemaAsIpc::new(&portable_schema(schema), &IpcWriteOptions::default()));
     Ok(message.map_err(Error::internal)?.0)
 }
 
@@ -105,7 +120,10 @@ fn schema_bytes(schema: &Schema) -> Result<Bytes> {
 impl FlightSqlService for Flight {
     type FlightService = Flight;
 
-    async fn do_handshake(&self, request: Request<Streaming<HandshakeRequest>>) -> Reply<Replies<HandshakeResponse>> {
+    async fn do_handshake(
+        &self,
+        request: Request<Streaming<HandshakeRequest>>,
+    ) -> Reply<Replies<HandshakeResponse>> {
         let token = self.0.users.token(&self.session(&request)?.login);
         let header = format!("Bearer {token}").parse().map_err(|error| status(Error::internal(error)))?;
         let answer = HandshakeResponse { protocol_version: 0, payload: token.into() };
@@ -114,41 +132,76 @@ impl FlightSqlService for Flight {
         Ok(response)
     }
 
-    async fn get_flight_info_statement(&self, command: CommandStatementQuery, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+    async fn get_flight_info_statement(
+        &self,
+        command: CommandStatementQuery,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
         self.info(Handle::new(command.query), request).await
     }
 
-    async fn get_flight_info_prepared_statement(&self, command: CommandPreparedStatementQuery, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+    async fn get_flight_info_prepared_statement(
+        &self,
+        command: CommandPreparedStatementQuery,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
         self.info(Handle::decode(&command.prepared_statement_handle).map_err(status)?, request).await
     }
 
-    async fn do_get_statement(&self, ticket: TicketStatementQuery, request: Request<Ticket>) -> Reply<Replies<FlightData>> {
+    async fn do_get_statement(
+        &self,
+        ticket: TicketStatementQuery,
+        request: Request<Ticket>,
+    ) -> Reply<Replies<FlightData>> {
         let session = self.session(&request)?;
         let rows = async { Handle::decode(&ticket.statement_handle)?.query(session).await };
         Ok(Response::new(send(rows.await.map_err(status)?)))
     }
 
-    async fn do_put_statement_update(&self, command: CommandStatementUpdate, request: Upload) -> Result<i64, Status> {
+    async fn do_put_statement_update(
+        &self,
+        command: CommandStatementUpdate,
+        request: Upload,
+    ) -> Result<i64, Status> {
         Handle::new(command.query).update(self.session(&request)?, None).await.map_err(status)
     }
 
-    async fn do_put_prepared_statement_update(&self, command: CommandPreparedStatementUpdate, request: Upload) -> Result<i64, Status> {
+    async fn do_put_prepared_statement_update(
+        &self,
+        command: CommandPreparedStatementUpdate,
+        request: Upload,
+    ) -> Result<i64, Status> {
         let session = self.session(&request)?;
         let handle = Handle::decode(&command.prepared_statement_handle).map_err(status)?;
         handle.update(session, Some(request.into_inner())).await.map_err(status)
     }
 
-    async fn do_put_prepared_statement_query(&self, command: CommandPreparedStatementQuery, request: Upload) -> Result<DoPutPreparedStatementResult, Status> {
+    async fn do_put_prepared_statement_query(
+        &self,
+        command: CommandPreparedStatementQuery,
+        request: Upload,
+    ) -> Result<DoPutPreparedStatementResult, Status> {
         self.session(&request)?;
-        let bound = async { Handle::decode(&command.prepared_statement_handle)?.bind(request.into_inner()).await };
-        Ok(DoPutPreparedStatementResult { prepared_statement_handle: Some(bound.await.map_err(status)?.encode()) })
+        let bound =
+            async { Handle::decode(&command.prepared_statement_handle)?.bind(request.into_inner()).await };
+        Ok(DoPutPreparedStatementResult {
+            prepared_statement_handle: Some(bound.await.map_err(status)?.encode()),
+        })
     }
 
-    async fn do_put_statement_ingest(&self, command: CommandStatementIngest, request: Upload) -> Result<i64, Status> {
+    async fn do_put_statement_ingest(
+        &self,
+        command: CommandStatementIngest,
+        request: Upload,
+    ) -> Result<i64, Status> {
         statement::ingest(command, self.session(&request)?, request.into_inner()).await.map_err(status)
     }
 
-    async fn do_action_create_prepared_statement(&self, action: ActionCreatePreparedStatementRequest, request: Request<Action>) -> Result<ActionCreatePreparedStatementResult, Status> {
+    async fn do_action_create_prepared_statement(
+        &self,
+        action: ActionCreatePreparedStatementRequest,
+        request: Request<Action>,
+    ) -> Result<ActionCreatePreparedStatementResult, Status> {
         let (session, handle) = (self.session(&request)?, Handle::new(action.query));
         let (parameters, columns) = handle.describe(&session).await.map_err(status)?;
         Ok(ActionCreatePreparedStatementResult {
@@ -158,47 +211,91 @@ impl FlightSqlService for Flight {
         })
     }
 
-    async fn do_action_close_prepared_statement(&self, _: ActionClosePreparedStatementRequest, _: Request<Action>) -> Result<(), Status> {
+    async fn do_action_close_prepared_statement(
+        &self,
+        _: ActionClosePreparedStatementRequest,
+        _: Request<Action>,
+    ) -> Result<(), Status> {
         Ok(())
     }
 
-    async fn get_flight_info_catalogs(&self, command: CommandGetCatalogs, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+    async fn get_flight_info_catalogs(
+        &self,
+        command: CommandGetCatalogs,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
         self.ticket_for(command, request)
     }
 
-    async fn do_get_catalogs(&self, command: CommandGetCatalogs, request: Request<Ticket>) -> Reply<Replies<FlightData>> {
+    async fn do_get_catalogs(
+        &self,
+        command: CommandGetCatalogs,
+        request: Request<Ticket>,
+    ) -> Reply<Replies<FlightData>> {
         self.list(Command::CommandGetCatalogs(command), request).await
     }
 
-    async fn get_flight_info_schemas(&self, command: CommandGetDbSchemas, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+    async fn get_flight_info_schemas(
+        &self,
+        command: CommandGetDbSchemas,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
         self.ticket_for(command, request)
     }
 
-    async fn do_get_schemas(&self, command: CommandGetDbSchemas, request: Request<Ticket>) -> Reply<Replies<FlightData>> {
+    async fn do_get_schemas(
+        &self,
+        command: CommandGetDbSchemas,
+        request: Request<Ticket>,
+    ) -> Reply<Replies<FlightData>> {
         self.list(Command::CommandGetDbSchemas(command), request).await
     }
 
-    async fn get_flight_info_tables(&self, command: CommandGetTables, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+    async fn get_flight_info_tables(
+        &self,
+        command: CommandGetTables,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
         self.ticket_for(command, request)
     }
 
-    async fn do_get_tables(&self, command: CommandGetTables, request: Request<Ticket>) -> Reply<Replies<FlightData>> {
+    async fn do_get_tables(
+        &self,
+        command: CommandGetTables,
+        request: Request<Ticket>,
+    ) -> Reply<Replies<FlightData>> {
         self.list(Command::CommandGetTables(command), request).await
     }
 
-    async fn get_flight_info_table_types(&self, command: CommandGetTableTypes, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+    async fn get_flight_info_table_types(
+        &self,
+        command: CommandGetTableTypes,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
         self.ticket_for(command, request)
     }
 
-    async fn do_get_table_types(&self, command: CommandGetTableTypes, request: Request<Ticket>) -> Reply<Replies<FlightData>> {
+    async fn do_get_table_types(
+        &self,
+        command: CommandGetTableTypes,
+        request: Request<Ticket>,
+    ) -> Reply<Replies<FlightData>> {
         self.list(Command::CommandGetTableTypes(command), request).await
     }
 
-    async fn get_flight_info_sql_info(&self, command: CommandGetSqlInfo, request: Request<FlightDescriptor>) -> Reply<FlightInfo> {
+    async fn get_flight_info_sql_info(
+        &self,
+        command: CommandGetSqlInfo,
+        request: Request<FlightDescriptor>,
+    ) -> Reply<FlightInfo> {
         self.ticket_for(command, request)
     }
 
-    async fn do_get_sql_info(&self, command: CommandGetSqlInfo, request: Request<Ticket>) -> Reply<Replies<FlightData>> {
+    async fn do_get_sql_info(
+        &self,
+        command: CommandGetSqlInfo,
+        request: Request<Ticket>,
+    ) -> Reply<Replies<FlightData>> {
         self.list(Command::CommandGetSqlInfo(command), request).await
     }
 

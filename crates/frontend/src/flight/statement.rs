@@ -54,7 +54,9 @@ impl Handle {
                 | Statement::DrainWorker(_)
                 | Statement::CancelQuery(_)),
             ) => Ok(statement),
-            _ => Err(Code::Unsupported.error("Flight SQL has no session: transactions, SET, cursors and COPY need the PostgreSQL protocol")),
+            _ => Err(Code::Unsupported.error(
+                "Flight SQL has no session: transactions, SET, cursors and COPY need the PostgreSQL protocol",
+            )),
         }
     }
 
@@ -66,7 +68,8 @@ impl Handle {
     pub async fn describe(&self, session: &Session) -> Result<(Schema, SchemaRef)> {
         let prepared = Prepared::new(&self.sql, &[]).await?;
         let types = prepared.parameter_types(session).await?.iter().filter_map(arrow_type);
-        let fields: Vec<_> = (1..).zip(types).map(|(number, kind)| Field::new(format!("${number}"), kind, true)).collect();
+        let fields: Vec<_> =
+            (1..).zip(types).map(|(number, kind)| Field::new(format!("${number}"), kind, true)).collect();
         Ok((Schema::new(fields), prepared.columns(session).await?.unwrap_or_else(|| Schema::empty().into())))
     }
 
@@ -86,7 +89,8 @@ impl Handle {
     pub async fn query(self, mut session: Session) -> Result<Rows> {
         let (statement, interrupt) = (self.statement().await?, session.interrupt());
         if matches!(statement, Statement::Query(_) | Statement::Show(_))
-            && let Outcome::Rows(rows) = session.run(&statement, &values(&self.parameters)?, &interrupt).await?
+            && let Outcome::Rows(rows) =
+                session.run(&statement, &values(&self.parameters)?, &interrupt).await?
         {
             return Ok(rows);
         }
@@ -113,7 +117,11 @@ impl Handle {
     }
 }
 
-async fn run(session: &mut Session, statement: &Statement, parameters: &[(u32, Option<String>)]) -> Result<u64> {
+async fn run(
+    session: &mut Session,
+    statement: &Statement,
+    parameters: &[(u32, Option<String>)],
+) -> Result<u64> {
     match session.run(statement, &values(parameters)?, &session.interrupt()).await? {
         Outcome::Done { rows, .. } => Ok(rows.unwrap_or(0)),
         _ => Ok(0),
@@ -133,7 +141,10 @@ fn row_as_text(batch: &RecordBatch, row: usize) -> Result<Vec<(u32, Option<Strin
     for column in batch.columns() {
         let (encoder, mut text) = (Encoder::new(&column.slice(row, 1), false)?, Vec::new());
         let value = (!encoder.is_null(0)).then(|| encoder.write(0, &mut text));
-        values.push((pg_type(column.data_type()).oid(), value.map(|()| String::from_utf8_lossy(&text).into_owned())));
+        values.push((
+            pg_type(column.data_type()).oid(),
+            value.map(|()| String::from_utf8_lossy(&text).into_owned()),
+        ));
     }
     Ok(values)
 }
@@ -159,11 +170,17 @@ async fn next_batch(upload: &mut Upload, messages: &mut Messages) -> Result<Opti
 }
 
 /// The same as `COPY ... (FORMAT arrow)`, after making the table if the client asks for that.
-pub async fn ingest(command: CommandStatementIngest, mut session: Session, mut upload: Upload) -> Result<i64> {
+pub async fn ingest(
+    command: CommandStatementIngest,
+    mut session: Session,
+    mut upload: Upload,
+) -> Result<i64> {
     let options = command.table_definition_options.unwrap_or_default();
     let elsewhere = command.temporary || command.schema.as_deref().is_some_and(|schema| schema != "public");
     if elsewhere || command.transaction_id.is_some() || options.if_exists() == TableExistsOption::Replace {
-        return Err(Code::Unsupported.error("ingestion can only create, or append to, a table in the schema public"));
+        return Err(
+            Code::Unsupported.error("ingestion can only create, or append to, a table in the schema public")
+        );
     }
     let first = next_data(&mut upload).await?.ok_or_else(|| malformed("there is no schema"))?;
     let mut messages = Messages::default();

@@ -94,7 +94,11 @@ fn malformed(why: impl Into<String>) -> Error {
 
 fn parameters(types: &[Type], values: &[Value]) -> Result<Vec<ScalarValue>> {
     if types.len() != values.len() {
-        return Err(malformed(format!("the statement needs {} parameters, not {}", types.len(), values.len())));
+        return Err(malformed(format!(
+            "the statement needs {} parameters, not {}",
+            types.len(),
+            values.len()
+        )));
     }
     let read = |(pg, value): (&Type, &Value)| match value {
         Value::Null => parameter(pg, None, false),
@@ -125,7 +129,9 @@ impl Reply {
         let interrupt = self.session.interrupt();
         match self.session.run(statement, parameters, &interrupt).await? {
             Outcome::Rows(rows) => self.rows(rows, &interrupt).await?,
-            Outcome::Done { tag, rows } => self.write(&json!({"command": tag.trim_end_matches(" 0"), "count": rows})),
+            Outcome::Done { tag, rows } => {
+                self.write(&json!({"command": tag.trim_end_matches(" 0"), "count": rows}))
+            }
             Outcome::Load(_) => unreachable!("COPY was refused"),
         }
         Ok(())
@@ -140,17 +146,25 @@ impl Reply {
         while left > 0 {
             let Some(batch) = interrupt.guard(rows.next(left.min(1024))).await? else { break };
             left -= batch.num_rows() as u64;
-            let encoders = batch.columns().iter().map(|column| Encoder::new(column, false)).collect::<Result<Vec<_>>>()?;
+            let encoders = batch
+                .columns()
+                .iter()
+                .map(|column| Encoder::new(column, false))
+                .collect::<Result<Vec<_>>>()?;
             for row in 0..batch.num_rows() {
                 self.comma();
                 self.json.push(b'[');
                 for (encoder, pg) in encoders.iter().zip(&types) {
                     text.clear();
-                    self.value(pg, (!encoder.is_null(row)).then(|| encoder.write(row, &mut text)).map(|()| &text[..]));
+                    self.value(
+                        pg,
+                        (!encoder.is_null(row)).then(|| encoder.write(row, &mut text)).map(|()| &text[..]),
+                    );
                 }
                 self.json.push(b']');
                 if self.json.len() > MOST_REPLY_BYTES {
-                    return Err(Code::OutOfMemory.error("the reply is larger than 64 MiB: give a limit, or use a driver"));
+                    return Err(Code::OutOfMemory
+                        .error("the reply is larger than 64 MiB: give a limit, or use a driver"));
                 }
             }
             tokio::task::yield_now().await;
@@ -165,10 +179,13 @@ impl Reply {
         self.comma();
         match (pg, text) {
             (_, None) => self.json.extend(b"null"),
-            (&Type::BOOL, Some(text)) => self.json.extend(if text == b"t" { "true" } else { "false" }.as_bytes()),
-            (&Type::INT2 | &Type::INT4 | &Type::INT8 | &Type::FLOAT4 | &Type::FLOAT8, Some(text @ [.., b'0'..=b'9'])) => {
-                self.json.extend(text)
+            (&Type::BOOL, Some(text)) => {
+                self.json.extend(if text == b"t" { "true" } else { "false" }.as_bytes())
             }
+            (
+                &Type::INT2 | &Type::INT4 | &Type::INT8 | &Type::FLOAT4 | &Type::FLOAT8,
+                Some(text @ [.., b'0'..=b'9']),
+            ) => self.json.extend(text),
             (_, Some(text)) => self.write(&String::from_utf8_lossy(text)),
         }
     }

@@ -55,7 +55,8 @@ async fn serve(socket: Box<dyn Socket>, routes: Router) {
     let mut builder = Builder::new(TokioExecutor::new());
     builder.http1().timer(TokioTimer::new()).header_read_timeout(GREETING_TIMEOUT);
     builder.http2().timer(TokioTimer::new()).keep_alive_interval(Duration::from_secs(30));
-    if let Err(error) = builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).await {
+    if let Err(error) = builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).await
+    {
         tracing::debug!(%error, "an HTTP connection failed");
     }
 }

@@ -29,7 +29,10 @@ impl Frontend {
             .route("/metrics", get(metrics))
             .route("/v1/sql", post(api::sql))
             .route("/v1/plans", post(api::plan))
-            .route_service("/arrow.flight.protocol.FlightService/{method}", crate::flight::service(self.clone()))
+            .route_service(
+                "/arrow.flight.protocol.FlightService/{method}",
+                crate::flight::service(self.clone()),
+            )
             .layer(DefaultBodyLimit::max(MOST_REQUEST_BYTES))
             .with_state(self.clone())
     }
@@ -38,8 +41,14 @@ impl Frontend {
     pub(crate) fn log_in(&self, header: Option<&[u8]>, request: &Extensions) -> Result<Login> {
         let header = header.and_then(|value| std::str::from_utf8(value).ok()).unwrap_or_default();
         let (scheme, secret) = header.split_once(' ').unwrap_or_default();
-        let basic = BASE64_STANDARD_NO_PAD.decode(secret.trim_end_matches('=')).ok().and_then(|bytes| String::from_utf8(bytes).ok());
-        let basic = basic.as_ref().and_then(|text| text.split_once(':')).filter(|_| scheme.eq_ignore_ascii_case("basic"));
+        let basic = BASE64_STANDARD_NO_PAD
+            .decode(secret.trim_end_matches('='))
+            .ok()
+            .and_then(|bytes| String::from_utf8(bytes).ok());
+        let basic = basic
+            .as_ref()
+            .and_then(|text| text.split_once(':'))
+            .filter(|_| scheme.eq_ignore_ascii_case("basic"));
         if let Some(login) = self.users.trusted(basic.map_or("admin", |(name, _)| name)) {
             return Ok(login);
         }
@@ -58,7 +67,8 @@ impl FromRequestParts<Arc<Frontend>> for Login {
     type Rejection = Failure;
 
     async fn from_request_parts(parts: &mut Parts, frontend: &Arc<Frontend>) -> Result<Login, Failure> {
-        Ok(frontend.log_in(parts.headers.get(AUTHORIZATION).map(|value| value.as_bytes()), &parts.extensions)?)
+        Ok(frontend
+            .log_in(parts.headers.get(AUTHORIZATION).map(|value| value.as_bytes()), &parts.extensions)?)
     }
 }
 
@@ -84,7 +94,8 @@ impl IntoResponse for Failure {
             Code::Internal | Code::OutcomeUnknown => StatusCode::INTERNAL_SERVER_ERROR,
             _ => StatusCode::BAD_REQUEST,
         };
-        (status, axum::Json(json!({"error": {"sqlstate": code.sqlstate(), "message": message}}))).into_response()
+        (status, axum::Json(json!({"error": {"sqlstate": code.sqlstate(), "message": message}})))
+            .into_response()
     }
 }
 

@@ -5,8 +5,8 @@ use std::ops::ControlFlow;
 
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, JoinOperator, ObjectName, Query, Select, SetExpr, SetOperator, TableFactor, TableWithJoins,
-    Value, Visit, Visitor,
+    Expr, GroupByExpr, JoinOperator, ObjectName, Query, Select, SetExpr, SetOperator, TableFactor,
+    TableWithJoins, Value, Visit, Visitor,
 };
 
 use super::tables::is_always_empty;
@@ -27,19 +27,24 @@ impl Emptiness<'_> {
         match body {
             SetExpr::Select(select) => self.of_select(select),
             SetExpr::Query(query) => self.of_query(query),
-            SetExpr::SetOperation { op: SetOperator::Union, left, right, .. } => self.of_body(left) && self.of_body(right),
+            SetExpr::SetOperation { op: SetOperator::Union, left, right, .. } => {
+                self.of_body(left) && self.of_body(right)
+            }
             _ => false,
         }
     }
 
     pub fn of_select(&self, select: &Select) -> bool {
-        let never = matches!(&select.selection, Some(Expr::Value(value)) if value.value == Value::Boolean(false));
+        let never =
+            matches!(&select.selection, Some(Expr::Value(value)) if value.value == Value::Boolean(false));
         (never || select.from.iter().any(|joined| self.of_join(joined))) && !self.is_one_group(select)
     }
 
     /// An aggregate without keys gives a row even for no input.
     pub fn is_one_group(&self, select: &Select) -> bool {
-        let is_plain = |key: &Expr| !matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_) | Expr::Tuple(_));
+        let is_plain = |key: &Expr| {
+            !matches!(key, Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_) | Expr::Tuple(_))
+        };
         match &select.group_by {
             GroupByExpr::Expressions(keys, _) if !keys.is_empty() => !keys.iter().all(is_plain),
             _ => select.having.is_some() || self.aggregates(select),
@@ -53,7 +58,9 @@ impl Emptiness<'_> {
 
     fn of_join(&self, joined: &TableWithJoins) -> bool {
         joined.joins.iter().fold(self.of_table(&joined.relation), |left, join| match join.join_operator {
-            JoinOperator::Join(_) | JoinOperator::Inner(_) | JoinOperator::CrossJoin(_) => left || self.of_table(&join.relation),
+            JoinOperator::Join(_) | JoinOperator::Inner(_) | JoinOperator::CrossJoin(_) => {
+                left || self.of_table(&join.relation)
+            }
             JoinOperator::Left(_) | JoinOperator::LeftOuter(_) => left,
             _ => left && self.of_table(&join.relation),
         })
@@ -91,6 +98,10 @@ impl Visitor for FindAggregate<'_> {
         let Expr::Function(function) = expression else { return ControlFlow::Continue(()) };
         let name = last_name(&function.name);
         let is_aggregate = self.state.aggregate_functions().contains_key(&name) || name.ends_with("_agg");
-        if is_aggregate && self.subquery_depth == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        if is_aggregate && self.subquery_depth == 0 {
+            ControlFlow::Break(())
+        } else {
+            ControlFlow::Continue(())
+        }
     }
 }

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, Int32Array, Int64Array, ListBuilder, RecordBatch, StringArray, StringBuilder};
+use arrow::array::{
+    ArrayRef, BooleanArray, Int32Array, Int64Array, ListBuilder, RecordBatch, StringArray, StringBuilder,
+};
 use arrow::datatypes::SchemaRef;
 use berth_catalog::Snapshot;
 use berth_coordinator::system_schema;
@@ -13,7 +15,8 @@ use crate::users::{Login, Role};
 use crate::values::{pg_type, type_modifier, type_size};
 
 const SYSTEM_TABLES: [&str; 4] = ["instances", "queries", "replicas", "workers"];
-pub const SCHEMAS: [(i32, &str); 4] = [(11, "pg_catalog"), (2200, "public"), (13_000, "information_schema"), (15_000, "system")];
+pub const SCHEMAS: [(i32, &str); 4] =
+    [(11, "pg_catalog"), (2200, "public"), (13_000, "information_schema"), (15_000, "system")];
 /// PostgreSQL keeps the ids below this for itself.
 pub const FIRST_USER_OID: i32 = 16_384;
 /// PostgreSQL's first superuser. It stands for the admins together, who own every table.
@@ -49,19 +52,32 @@ pub fn relations(snapshot: &Snapshot) -> Vec<Relation> {
     });
     let system = (15_001..).zip(SYSTEM_TABLES).filter_map(|(oid, name)| {
         let columns = system_schema(name)?;
-        Some(Relation { oid, schema: "system", name: name.to_owned(), columns, rows: 0, bytes: 0, options: None })
+        Some(Relation {
+            oid,
+            schema: "system",
+            name: name.to_owned(),
+            columns,
+            rows: 0,
+            bytes: 0,
+            options: None,
+        })
     });
     users.chain(system).collect()
 }
 
 fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
-    let names = |columns: &[usize]| columns.iter().map(|at| &*table.columns[*at].name).collect::<Vec<_>>().join(",");
+    let names =
+        |columns: &[usize]| columns.iter().map(|at| &*table.columns[*at].name).collect::<Vec<_>>().join(",");
     let mut options = match &table.layout {
         Layout::Replicated => vec!["replicated=true".to_owned()],
         Layout::Bucketed { key, buckets } => {
             let group = &snapshot.groups[&table.group];
             let replicas = group.map.holders(0).len();
-            let layout = [format!("bucket_by={}", names(key)), format!("buckets={buckets}"), format!("replicas={replicas}")];
+            let layout = [
+                format!("bucket_by={}", names(key)),
+                format!("buckets={buckets}"),
+                format!("replicas={replicas}"),
+            ];
             layout.into_iter().chain(group.name.iter().map(|name| format!("colocate_with={name}"))).collect()
         }
     };
@@ -73,7 +89,9 @@ impl Facts {
     /// The tables of the schema `facts`, which `catalog.sql` reads.
     pub fn table(&self, name: &str) -> Option<RecordBatch> {
         let columns = match name {
-            "schemas" => vec![("oid", integers(&SCHEMAS, |row| row.0)), ("name", texts(&SCHEMAS, |row| row.1))],
+            "schemas" => {
+                vec![("oid", integers(&SCHEMAS, |row| row.0)), ("name", texts(&SCHEMAS, |row| row.1))]
+            }
             "relations" => self.relation_columns(),
             "attributes" => self.attribute_columns(),
             "users" => {
@@ -87,12 +105,18 @@ impl Facts {
             }
             "settings" => {
                 let settings: Vec<_> = self.settings.all().collect();
-                vec![("name", texts(&settings, |row| row.0)), ("value", texts(&settings, |row| row.1.clone()))]
+                vec![
+                    ("name", texts(&settings, |row| row.0)),
+                    ("value", texts(&settings, |row| row.1.clone())),
+                ]
             }
             _ => return None,
         };
         let columns = columns.into_iter().map(|(name, values)| (name, values, true));
-        Some(RecordBatch::try_from_iter_with_nullable(columns).expect("every column has a value for every row"))
+        Some(
+            RecordBatch::try_from_iter_with_nullable(columns)
+                .expect("every column has a value for every row"),
+        )
     }
 
     fn relation_columns(&self) -> Vec<(&'static str, ArrayRef)> {
@@ -103,7 +127,10 @@ impl Facts {
             ("oid", integers(rows, |row| row.oid)),
             ("schema_name", texts(rows, |row| row.schema)),
             ("name", texts(rows, |row| row.name.clone())),
-            ("is_table", Arc::new(rows.iter().map(|row| Some(row.options.is_some())).collect::<BooleanArray>())),
+            (
+                "is_table",
+                Arc::new(rows.iter().map(|row| Some(row.options.is_some())).collect::<BooleanArray>()),
+            ),
             ("column_count", integers(rows, |row| row.columns.fields().len() as i32)),
             ("row_count", Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.rows as i64)))),
             ("options", Arc::new(options.finish())),
@@ -122,7 +149,10 @@ impl Facts {
             ("type_oid", integers(&rows, |row| pg_type(row.2.data_type()).oid() as i32)),
             ("type_size", integers(&rows, |row| type_size(&pg_type(row.2.data_type())).into())),
             ("modifier", integers(&rows, |row| type_modifier(row.2.data_type()))),
-            ("not_null", Arc::new(rows.iter().map(|row| Some(!row.2.is_nullable())).collect::<BooleanArray>())),
+            (
+                "not_null",
+                Arc::new(rows.iter().map(|row| Some(!row.2.is_nullable())).collect::<BooleanArray>()),
+            ),
         ]
     }
 }

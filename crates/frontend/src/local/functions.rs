@@ -41,13 +41,22 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
     ("pg_encoding_to_char", TEXT, 1, |_, _| some("UTF8")),
     ("pg_is_in_recovery", BOOLEAN, 0, |_, _| some(false)),
     ("pg_get_userbyid", TEXT, 1, |facts, arguments| {
-        let user = arguments[0].parse::<usize>().ok().and_then(|oid| oid.checked_sub(FIRST_USER_OID as usize));
+        let user =
+            arguments[0].parse::<usize>().ok().and_then(|oid| oid.checked_sub(FIRST_USER_OID as usize));
         some(user.and_then(|index| facts.users.get(index)).map_or(OWNER.1, |user| &user.name))
     }),
-    ("has_table_privilege has_any_column_privilege has_column_privilege has_schema_privilege has_database_privilege", BOOLEAN, 2, |facts, arguments| {
-        let asked = arguments[arguments.len() - 1].to_lowercase();
-        some(facts.login.role == Role::Admin || ["select", "usage", "connect"].iter().any(|word| asked.contains(word)))
-    }),
+    (
+        "has_table_privilege has_any_column_privilege has_column_privilege has_schema_privilege has_database_privilege",
+        BOOLEAN,
+        2,
+        |facts, arguments| {
+            let asked = arguments[arguments.len() - 1].to_lowercase();
+            some(
+                facts.login.role == Role::Admin
+                    || ["select", "usage", "connect"].iter().any(|word| asked.contains(word)),
+            )
+        },
+    ),
     ("pg_table_is_visible", BOOLEAN, 1, |facts, arguments| {
         Ok(relation(facts, arguments[0]).map(|found| (found.schema == "public").to_string()))
     }),
@@ -56,11 +65,22 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
         Ok(relation(facts, arguments[0]).map(|found| found.bytes.to_string()))
     }),
     ("pg_size_pretty", TEXT, 1, |_, arguments| Ok(arguments[0].parse().ok().map(pretty_size))),
-    ("obj_description col_description shobj_description pg_get_expr pg_get_viewdef pg_get_constraintdef pg_get_indexdef pg_get_partkeydef pg_get_serial_sequence", TEXT, 1, |_, _| Ok(None)),
-    ("to_regclass", OID, 1, |facts, arguments| Ok(relation(facts, arguments[0]).map(|found| found.oid.to_string()))),
-    ("regclassout", TEXT, 1, |facts, arguments| some(relation(facts, arguments[0]).map_or(arguments[0], |found| &found.name))),
+    (
+        "obj_description col_description shobj_description pg_get_expr pg_get_viewdef pg_get_constraintdef pg_get_indexdef pg_get_partkeydef pg_get_serial_sequence",
+        TEXT,
+        1,
+        |_, _| Ok(None),
+    ),
+    ("to_regclass", OID, 1, |facts, arguments| {
+        Ok(relation(facts, arguments[0]).map(|found| found.oid.to_string()))
+    }),
+    ("regclassout", TEXT, 1, |facts, arguments| {
+        some(relation(facts, arguments[0]).map_or(arguments[0], |found| &found.name))
+    }),
     ("to_regnamespace", OID, 1, |_, arguments| Ok(schema(arguments[0]).map(|(oid, _)| oid.to_string()))),
-    ("regnamespaceout", TEXT, 1, |_, arguments| some(schema(arguments[0]).map_or(arguments[0], |(_, name)| name))),
+    ("regnamespaceout", TEXT, 1, |_, arguments| {
+        some(schema(arguments[0]).map_or(arguments[0], |(_, name)| name))
+    }),
     ("to_regtype", OID, 1, |_, arguments| Ok(type_named(arguments[0]).map(|pg| pg.oid().to_string()))),
     ("format_type regtypeout", TEXT, 1, |_, arguments| Ok(format_type(arguments))),
     // The catalog holds the names of functions, where PostgreSQL has their ids.
@@ -70,7 +90,11 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
 
 pub fn exists(word: &str) -> bool {
     static NAMES: std::sync::LazyLock<Vec<&str>> = std::sync::LazyLock::new(|| {
-        FUNCTIONS.iter().flat_map(|(names, ..)| names.split(' ')).chain(["current_schemas", "quote_ident"]).collect()
+        FUNCTIONS
+            .iter()
+            .flat_map(|(names, ..)| names.split(' '))
+            .chain(["current_schemas", "quote_ident"])
+            .collect()
     });
     NAMES.iter().any(|name| name.eq_ignore_ascii_case(word))
 }
@@ -78,7 +102,8 @@ pub fn exists(word: &str) -> bool {
 pub fn all(facts: &Arc<Facts>) -> impl Iterator<Item = ScalarUDF> {
     let own = FUNCTIONS.iter().flat_map(move |(names, returns, least, body)| {
         names.split(' ').map(move |name| {
-            let arities = (*least..=4).map(|count| if count == 0 { TypeSignature::Nullary } else { TypeSignature::Any(count) });
+            let arities = (*least..=4)
+                .map(|count| if count == 0 { TypeSignature::Nullary } else { TypeSignature::Any(count) });
             let signature = Signature::one_of(arities.collect(), Volatility::Stable);
             ScalarUDF::from(Function { name, signature, returns, body: *body, facts: facts.clone() })
         })
@@ -111,7 +136,8 @@ fn schema(id_or_name: &str) -> Option<(i32, &'static str)> {
 
 fn type_named(id_or_name: &str) -> Option<Type> {
     let name = id_or_name.trim_start_matches("pg_catalog.").to_lowercase();
-    let oids = POSTGRES.pg_type.data().iter().flat_map(|rows| rows["oid"].as_primitive::<Int32Type>().values());
+    let oids =
+        POSTGRES.pg_type.data().iter().flat_map(|rows| rows["oid"].as_primitive::<Int32Type>().values());
     let mut types = oids.filter_map(|oid| Type::from_oid(*oid as u32));
     types.find(|pg| pg.name() == name || name.parse() == Ok(pg.oid()) || type_name(pg) == name)
 }
@@ -127,7 +153,9 @@ fn type_name(pg: &Type) -> String {
 fn format_type(arguments: &[&str]) -> Option<String> {
     let pg = Type::from_oid(arguments[0].parse().ok()?)?;
     Some(match arguments.get(1).and_then(|modifier| modifier.parse::<i32>().ok()) {
-        Some(modifier @ 4..) if pg == Type::NUMERIC => format!("numeric({},{})", (modifier - 4) >> 16, (modifier - 4) & 0xffff),
+        Some(modifier @ 4..) if pg == Type::NUMERIC => {
+            format!("numeric({},{})", (modifier - 4) >> 16, (modifier - 4) & 0xffff)
+        }
         _ => type_name(&pg),
     })
 }
@@ -175,11 +203,18 @@ impl ScalarUDFImpl for Function {
         let as_text = |argument: &ColumnarValue| Ok(cast(&argument.to_array(call.number_rows)?, &TEXT)?);
         let columns = call.args.iter().map(as_text).collect::<datafusion::error::Result<Vec<ArrayRef>>>()?;
         let values = (0..call.number_rows).map(|row| {
-            let text = |column| if Array::is_null(column, row) { "" } else { StringArray::value(column, row) };
+            let text =
+                |column| if Array::is_null(column, row) { "" } else { StringArray::value(column, row) };
             let arguments: Vec<&str> = columns.iter().map(|column| text(column.as_string())).collect();
-            if columns.first().is_some_and(|first| first.is_null(row)) { Ok(None) } else { (self.body)(&self.facts, &arguments) }
+            if columns.first().is_some_and(|first| first.is_null(row)) {
+                Ok(None)
+            } else {
+                (self.body)(&self.facts, &arguments)
+            }
         });
-        let values = values.collect::<Result<StringArray>>().map_err(|error| DataFusionError::External(error.into()))?;
+        let values = values
+            .collect::<Result<StringArray>>()
+            .map_err(|error| DataFusionError::External(error.into()))?;
         Ok(cast(&values, self.returns)?.into())
     }
 }

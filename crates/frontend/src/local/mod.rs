@@ -46,7 +46,9 @@ pub struct Local {
 /// Whether a query with this word in it may be one for here.
 pub fn knows_word(word: &str) -> bool {
     word.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("pg_"))
-        || ["system", "information_schema", "regclass", "regtype"].iter().any(|own| own.eq_ignore_ascii_case(word))
+        || ["system", "information_schema", "regclass", "regtype"]
+            .iter()
+            .any(|own| own.eq_ignore_ascii_case(word))
         || functions::exists(word)
 }
 
@@ -71,16 +73,25 @@ impl Local {
         let count = skim::parameter_count(sql).min(u16::MAX.into());
         let describe = async move |state: SessionState, plan: LogicalPlan| {
             let types = plan.get_parameter_types().unwrap_or_default();
-            let parameters = (1..=count).map(|number| types.get(&format!("${number}")).cloned().flatten()).collect();
+            let parameters =
+                (1..=count).map(|number| types.get(&format!("${number}")).cloned().flatten()).collect();
             let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
             Ok(Description { parameters, schema: with_plain_names(coerced.unwrap_or(plan).schema().inner()) })
         };
         self.with_plan(sql, login, settings, describe).await
     }
 
-    pub async fn query(&self, sql: &str, parameters: &[ScalarValue], login: &Login, settings: &Settings) -> Result<Rows> {
+    pub async fn query(
+        &self,
+        sql: &str,
+        parameters: &[ScalarValue],
+        login: &Login,
+        settings: &Settings,
+    ) -> Result<Rows> {
         let parameters = parameters.to_vec();
-        let run = async |state, plan: LogicalPlan| collect(&state, &plan.with_param_values(parameters).map_err(error)?).await;
+        let run = async |state, plan: LogicalPlan| {
+            collect(&state, &plan.with_param_values(parameters).map_err(error)?).await
+        };
         self.with_plan(sql, login, settings, run).await
     }
 
@@ -93,7 +104,9 @@ impl Local {
         then: impl AsyncFnOnce(SessionState, LogicalPlan) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         // A table that was just made through another coordinator must be listed.
-        let lists_tables = skim::lexemes(sql).filter_map(|(lexeme, _)| lexeme.name()).any(|name| tables::lists_tables(&name));
+        let lists_tables = skim::lexemes(sql)
+            .filter_map(|(lexeme, _)| lexeme.name())
+            .any(|name| tables::lists_tables(&name));
         let catalog = self.coordinator.catalog();
         let snapshot = if lists_tables { catalog.latest().await? } else { catalog.cached() };
         let (users, login, settings) = (self.users.clone(), login.clone(), settings.clone());
@@ -107,7 +120,8 @@ impl Local {
             }
             let plan = state.statement_to_plan(statement).await.map_err(error)?;
             berth_planner::check_size(&plan).map_err(error)?;
-            let only_queries = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+            let only_queries =
+                SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
             only_queries.verify_plan(&plan).map_err(error)?;
             then(state, plan).await
         };
@@ -127,7 +141,9 @@ impl Local {
 }
 
 fn with_plain_names(schema: &Schema) -> SchemaRef {
-    let plain = |field: &Arc<Field>| Field::new(field.name().trim_end_matches(rewrite::REPEATED), field.data_type().clone(), true);
+    let plain = |field: &Arc<Field>| {
+        Field::new(field.name().trim_end_matches(rewrite::REPEATED), field.data_type().clone(), true)
+    };
     Arc::new(Schema::new(schema.fields().iter().map(plain).collect::<Vec<_>>()))
 }
 

@@ -9,8 +9,8 @@ use datafusion::sql::sqlparser::ast::*;
 
 use super::emptiness::{Emptiness, last_name};
 use super::tables::in_pg_catalog;
-use crate::sql::skim::{self, Lexeme};
 use crate::sql::fold;
+use crate::sql::skim::{self, Lexeme};
 use crate::values::text_items;
 
 /// Ends a column's name once for each earlier column of that name, since DataFusion wants them unique.
@@ -28,11 +28,13 @@ pub fn with_plain_operators(sql: &str) -> String {
     let lexemes: Vec<_> = skim::lexemes(sql).collect();
     let (mut out, mut copied) = (String::new(), 0);
     for (index, window) in lexemes.windows(4).enumerate() {
-        if let [(operator, start), (Lexeme::Symbol(b'('), _), (schema, _), (Lexeme::Symbol(b'.'), dot)] = window
+        if let [(operator, start), (Lexeme::Symbol(b'('), _), (schema, _), (Lexeme::Symbol(b'.'), dot)] =
+            window
             && operator.is_word("operator")
             && schema.is_word("pg_catalog")
             && start.start >= copied
-            && let Some((_, end)) = lexemes[index + 4..].iter().take(6).find(|(lexeme, _)| *lexeme == Lexeme::Symbol(b')'))
+            && let Some((_, end)) =
+                lexemes[index + 4..].iter().take(6).find(|(lexeme, _)| *lexeme == Lexeme::Symbol(b')'))
         {
             out += &format!("{} {} ", &sql[copied..start.start], &sql[dot.end..end.start]);
             copied = end.end;
@@ -89,10 +91,15 @@ impl Rewriter<'_> {
     fn expression(&self, expression: Expr) -> Expr {
         match expression {
             Expr::Collate { expr, .. } => *expr,
-            Expr::Identifier(name) if name.quote_style.is_none() && ["current_schema", "current_role"].contains(&&*fold(&name)) => {
+            Expr::Identifier(name)
+                if name.quote_style.is_none()
+                    && ["current_schema", "current_role"].contains(&&*fold(&name)) =>
+            {
                 call(&fold(&name), [])
             }
-            Expr::Function(Function { name, args: FunctionArguments::None, .. }) if super::functions::exists(&last_name(&name)) => {
+            Expr::Function(Function { name, args: FunctionArguments::None, .. })
+                if super::functions::exists(&last_name(&name)) =>
+            {
                 call(&last_name(&name), [])
             }
             Expr::Function(Function { args: FunctionArguments::Subquery(query), .. })
@@ -106,7 +113,9 @@ impl Rewriter<'_> {
                 self.aggregate_lookup(&mut query);
                 Expr::Subquery(query)
             }
-            Expr::Exists { subquery, negated } | Expr::InSubquery { subquery, negated, .. } if self.empty.of_query(&subquery) => {
+            Expr::Exists { subquery, negated } | Expr::InSubquery { subquery, negated, .. }
+                if self.empty.of_query(&subquery) =>
+            {
                 Expr::value(Value::Boolean(negated))
             }
             Expr::Cast { expr, data_type, .. } if let Some(kind) = object_kind(&data_type) => match &*expr {
@@ -117,10 +126,14 @@ impl Rewriter<'_> {
                 let pattern = Box::new(call("like_escape", [*pattern, Expr::Value(escape)]));
                 Expr::Like { negated, any, expr, pattern, escape_char: None }
             }
-            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } if let Some(list) = items(&right) => {
+            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
+                if let Some(list) = items(&right) =>
+            {
                 Expr::InList { expr: left, list, negated: false }
             }
-            Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } if let Some(list) = items(&right) => {
+            Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right }
+                if let Some(list) = items(&right) =>
+            {
                 Expr::InList { expr: left, list, negated: true }
             }
             other => other,
@@ -136,8 +149,12 @@ impl Rewriter<'_> {
         let by_id = matches!(&select.selection, Some(Expr::BinaryOp { left, op: BinaryOperator::Eq, right })
             if [left, right].iter().all(|side| matches!(***side, Expr::CompoundIdentifier(_) | Expr::Identifier(_)))
                 && [left, right].iter().any(|side| default_name(side).is_some_and(|name| fold(&name) == "oid")));
-        if is_lookup && by_id && query.order_by.is_none() && !self.empty.is_one_group(select)
-            && let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] = &mut select.projection[..]
+        if is_lookup
+            && by_id
+            && query.order_by.is_none()
+            && !self.empty.is_one_group(select)
+            && let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] =
+                &mut select.projection[..]
         {
             *value = call("min", [value.clone()]);
         }
@@ -152,7 +169,9 @@ fn unnests_toast_options(query: &Query) -> bool {
 
 fn plain(name: &ObjectName) -> ObjectName {
     match &name.0[..] {
-        [schema, last] if schema.to_string().eq_ignore_ascii_case("pg_catalog") => ObjectName(vec![last.clone()]),
+        [schema, last] if schema.to_string().eq_ignore_ascii_case("pg_catalog") => {
+            ObjectName(vec![last.clone()])
+        }
         _ => name.clone(),
     }
 }
@@ -161,9 +180,9 @@ fn plain(name: &ObjectName) -> ObjectName {
 fn object_kind(data_type: &DataType) -> Option<&'static str> {
     match data_type {
         DataType::Regclass => Some("regclass"),
-        DataType::Custom(name, _) => {
-            ["regclass", "regtype", "regnamespace", "regproc"].into_iter().find(|kind| *kind == last_name(name))
-        }
+        DataType::Custom(name, _) => ["regclass", "regtype", "regnamespace", "regproc"]
+            .into_iter()
+            .find(|kind| *kind == last_name(name)),
         _ => None,
     }
 }
@@ -174,7 +193,8 @@ fn items(array: &Expr) -> Option<Vec<Expr>> {
         Expr::Cast { expr, .. } | Expr::Nested(expr) => return items(expr),
         Expr::Array(array) => array.elem.clone(),
         Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => {
-            let value = |item: Vec<u8>| Value::SingleQuotedString(String::from_utf8_lossy(&item).into_owned());
+            let value =
+                |item: Vec<u8>| Value::SingleQuotedString(String::from_utf8_lossy(&item).into_owned());
             text_items(text)?.into_iter().map(|item| Expr::value(item.map_or(Value::Null, value))).collect()
         }
         _ => return None,
@@ -186,7 +206,11 @@ fn call<const N: usize>(name: &str, arguments: [Expr; N]) -> Expr {
     let args = arguments.map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).to_vec();
     Expr::Function(Function {
         name: Ident::new(name).into(),
-        args: FunctionArguments::List(FunctionArgumentList { duplicate_treatment: None, args, clauses: Vec::new() }),
+        args: FunctionArguments::List(FunctionArgumentList {
+            duplicate_treatment: None,
+            args,
+            clauses: Vec::new(),
+        }),
         uses_odbc_syntax: false,
         parameters: FunctionArguments::None,
         filter: None,
@@ -209,7 +233,9 @@ fn default_name(expression: &Expr) -> Option<Ident> {
 fn column_name(item: &SelectItem) -> Option<Ident> {
     match item {
         SelectItem::ExprWithAlias { alias, .. } => Some(alias.clone()),
-        SelectItem::UnnamedExpr(expression) => Some(default_name(expression).unwrap_or(Ident::with_quote('"', "?column?"))),
+        SelectItem::UnnamedExpr(expression) => {
+            Some(default_name(expression).unwrap_or(Ident::with_quote('"', "?column?")))
+        }
         _ => None,
     }
 }

@@ -9,8 +9,6 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::FieldRef;
-use datafusion::logical_expr::planner::TypePlanner;
-use datafusion::sql::sqlparser::ast;
 use berth_coordinator::Coordinator;
 use berth_plan::{Error, Result};
 use datafusion::catalog::view::ViewTable;
@@ -21,6 +19,8 @@ use datafusion::catalog::{
 use datafusion::common::TableReference;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
+use datafusion::logical_expr::planner::TypePlanner;
+use datafusion::sql::sqlparser::ast;
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
 use datafusion_pg_catalog::pg_catalog::{PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables};
@@ -37,7 +37,9 @@ static VIEWS: LazyLock<HashMap<(&str, &str), &str>> = LazyLock::new(|| {
         let (name, query) = statement.strip_prefix("CREATE VIEW ")?.split_once(" AS")?;
         Some((name.split_once('.')?, query))
     };
-    skim::statements(include_str!("catalog.sql")).map(|statement| view(statement).expect("it is a view")).collect()
+    skim::statements(include_str!("catalog.sql"))
+        .map(|statement| view(statement).expect("it is a view"))
+        .collect()
 });
 
 pub static POSTGRES: LazyLock<Arc<PgCatalogStaticTables>> =
@@ -95,7 +97,12 @@ impl TypePlanner for CatalogTypes {
 }
 
 /// Registers the table, if there is one of that name. Planning reports those that there are not.
-pub async fn provide(state: &SessionState, name: &TableReference, facts: &Facts, coordinator: &Coordinator) -> Result<()> {
+pub async fn provide(
+    state: &SessionState,
+    name: &TableReference,
+    facts: &Facts,
+    coordinator: &Coordinator,
+) -> Result<()> {
     let Ok(schema) = state.schema_for_ref(name.clone()) else { return Ok(()) };
     let (schema_name, table) = (name.schema().unwrap_or("pg_catalog"), name.table());
     if schema.table_exist(table) {
@@ -103,26 +110,41 @@ pub async fn provide(state: &SessionState, name: &TableReference, facts: &Facts,
     }
     let provider = match (schema_name, VIEWS.get(&(schema_name, table))) {
         (_, Some(query)) => {
-            let query = state.sql_to_statement(query, &state.config_options().sql_parser.dialect).map_err(Error::internal)?;
+            let query = state
+                .sql_to_statement(query, &state.config_options().sql_parser.dialect)
+                .map_err(Error::internal)?;
             for source in state.resolve_table_references(&query).map_err(Error::internal)? {
                 Box::pin(provide(state, &source, facts, coordinator)).await?;
             }
-            Some(Arc::new(ViewTable::new(state.statement_to_plan(query).await.map_err(Error::internal)?, None)) as _)
+            Some(Arc::new(ViewTable::new(
+                state.statement_to_plan(query).await.map_err(Error::internal)?,
+                None,
+            )) as _)
         }
         ("system", _) => Some(in_memory(coordinator.system_table(table, facts.login.viewer()).await?)?),
         ("facts", _) => facts.table(table).map(in_memory).transpose()?,
         ("pg_catalog", _) => from_postgres(table, state).map_err(Error::internal)?,
         _ => None,
     };
-    provider.map_or(Ok(None), |provider| schema.register_table(table.to_owned(), provider)).map(drop).map_err(Error::internal)
+    provider
+        .map_or(Ok(None), |provider| schema.register_table(table.to_owned(), provider))
+        .map(drop)
+        .map_err(Error::internal)
 }
 
 fn in_memory(rows: RecordBatch) -> Result<Arc<dyn TableProvider>> {
     Ok(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(Error::internal)?))
 }
 
-fn from_postgres(name: &str, state: &SessionState) -> datafusion::error::Result<Option<Arc<dyn TableProvider>>> {
-    let all = PgCatalogSchemaProvider::try_new(state.catalog_list().clone(), POSTGRES.clone(), EmptyContextProvider)?;
+fn from_postgres(
+    name: &str,
+    state: &SessionState,
+) -> datafusion::error::Result<Option<Arc<dyn TableProvider>>> {
+    let all = PgCatalogSchemaProvider::try_new(
+        state.catalog_list().clone(),
+        POSTGRES.clone(),
+        EmptyContextProvider,
+    )?;
     let Some(table) = all.build_table_by_name(name)? else { return Ok(None) };
     if is_always_empty(name) {
         return Ok(Some(Arc::new(MemTable::try_new(table.schema(), vec![Vec::new()])?)));

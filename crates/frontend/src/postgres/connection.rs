@@ -12,8 +12,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::cancel::Registration;
 use super::extended::Portals;
-use super::statements::Statements;
 use super::results::{Formats, row_tag};
+use super::statements::Statements;
 use super::wire::Wire;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
@@ -56,7 +56,8 @@ impl Connection {
             statements,
             portals,
             unconfirmed: None,
-            skipping: false, at_rest: false,
+            skipping: false,
+            at_rest: false,
             reported: Vec::new(),
         }
     }
@@ -235,7 +236,7 @@ impl Connection {
 
     async fn ready(&mut self) -> Result<()> {
         self.skipping = false;
-self.at_rest = self.session.block() == Block::Implicit;
+        self.at_rest = self.session.block() == Block::Implicit;
         for (index, (name, value)) in self.session.settings.reported().enumerate() {
             match self.reported.get_mut(index) {
                 Some(known) if known == value => continue,

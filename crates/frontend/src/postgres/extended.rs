@@ -14,8 +14,8 @@ use pgwire::messages::extendedquery::{
 use pgwire::messages::response::EmptyQueryResponse;
 
 use super::connection::{Connection, Started};
-use super::statements::Kept;
 use super::results::{Formats, row_tag};
+use super::statements::Kept;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
 use crate::session::Prepared;
@@ -98,7 +98,7 @@ impl Connection {
             return Err(Code::DuplicateCursor.error(format!("portal \"{name}\" already exists")));
         }
         let kept = self.statements.get(&bind.statement_name.unwrap_or_default())?;
-let prepared = &kept.prepared;
+        let prepared = &kept.prepared;
         self.check_allowed(prepared)?;
         let types = self.interrupt().guard(prepared.parameter_types(&self.session)).await?;
         if bind.parameters.len() != types.len() {
@@ -113,8 +113,7 @@ let prepared = &kept.prepared;
             parameter(pg, bytes.as_deref(), formats.is_binary(index)).map_err(place)
         });
         let state = State::Bound(parameters.collect::<Result<_>>()?);
-        self.portals
-            .put(name, Portal { kept, formats: Formats(bind.result_column_format_codes), state })?;
+        self.portals.put(name, Portal { kept, formats: Formats(bind.result_column_format_codes), state })?;
         self.wire.send(BindComplete::new());
         Ok(())
     }
@@ -130,7 +129,7 @@ let prepared = &kept.prepared;
 
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
         let kept = self.statements.get(name)?;
-let prepared = &kept.prepared;
+        let prepared = &kept.prepared;
         self.check_allowed(prepared)?;
         let interrupt = self.interrupt();
         let types = interrupt.guard(prepared.parameter_types(&self.session)).await?;
@@ -160,12 +159,7 @@ let prepared = &kept.prepared;
         self.portals.put(name, portal)
     }
 
-    fn tell_columns(
-        &mut self,
-        kept: &Kept,
-        columns: Option<SchemaRef>,
-        formats: &Formats,
-    ) -> Result<()> {
+    fn tell_columns(&mut self, kept: &Kept, columns: Option<SchemaRef>, formats: &Formats) -> Result<()> {
         let Some(schema) = columns else {
             self.wire.send(NoData::new());
             return Ok(());

@@ -15,8 +15,8 @@ use tokio_rustls::TlsAcceptor;
 
 use super::connection::Connection;
 use super::wire::Wire;
-use crate::socket::{GREETING_TIMEOUT, Socket};
 use crate::session::{Session, Settings};
+use crate::socket::{GREETING_TIMEOUT, Socket};
 use crate::users::{Login, refused};
 use crate::{Frontend, Tls};
 

@@ -62,18 +62,32 @@ impl Session {
     pub fn new(frontend: Arc<Frontend>, login: Login) -> Result<Session> {
         frontend.check_open()?;
         let (settings, _awaited_by_drain) = (Settings::new(&login), frontend.sessions.token());
-        Ok(Session { frontend, login, settings, transaction: Default::default(), notices: Vec::new(), _awaited_by_drain })
+        Ok(Session {
+            frontend,
+            login,
+            settings,
+            transaction: Default::default(),
+            notices: Vec::new(),
+            _awaited_by_drain,
+        })
     }
 
     pub fn interrupt(&self) -> Interrupt {
         Interrupt::new(self.settings.query.statement_timeout.filter(|timeout| !timeout.is_zero()))
     }
 
-    pub async fn run(&mut self, statement: &Statement, parameters: &[ScalarValue], interrupt: &Interrupt) -> Result<Outcome> {
+    pub async fn run(
+        &mut self,
+        statement: &Statement,
+        parameters: &[ScalarValue],
+        interrupt: &Interrupt,
+    ) -> Result<Outcome> {
         let running = Box::pin(self.dispatch(statement, parameters, &interrupt.cancel));
         match statement {
             // An error says that nothing was committed, which an interrupted change could not promise.
-            Statement::Control(_) | Statement::CreateTable { rows_from: None, .. } | Statement::DrainWorker(_) => running.await,
+            Statement::Control(_)
+            | Statement::CreateTable { rows_from: None, .. }
+            | Statement::DrainWorker(_) => running.await,
             _ => interrupt.guard(running).await,
         }
     }

@@ -20,7 +20,9 @@ pub fn missing(name: &str) -> Error {
 pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
     let column = |field: &FieldRef| {
         let (name, data_type) = (field.name().clone(), field.data_type());
-        let unfit = || Code::Unsupported.error(format!("column {name} of type {data_type} cannot be stored: cast it"));
+        let unfit = || {
+            Code::Unsupported.error(format!("column {name} of type {data_type} cannot be stored: cast it"))
+        };
         Ok(Column { kind: column_type(data_type).ok_or_else(unfit)?, name, nullable: true })
     };
     schema.fields().iter().map(column).collect()

@@ -105,7 +105,8 @@ impl Session {
             return Ok(());
         }
         // In a task of its own, so that it ends properly even if the client has gone.
-        let committing = self.frontend.sessions.spawn(ended.commit(self.frontend.coordinator.writer().clone()));
+        let committing =
+            self.frontend.sessions.spawn(ended.commit(self.frontend.coordinator.writer().clone()));
         committing.await.map_err(|error| Code::OutcomeUnknown.error(Error::internal(error).message))?
     }
 
@@ -151,7 +152,9 @@ impl Session {
                 transaction.read_only = read_only.or(transaction.read_only);
                 done("SET")
             }
-            Control::Commit if transaction.block != Block::Failed => self.commit().await.map(|()| done("COMMIT"))?,
+            Control::Commit if transaction.block != Block::Failed => {
+                self.commit().await.map(|()| done("COMMIT"))?
+            }
             Control::Commit | Control::Rollback => {
                 self.roll_back();
                 done("ROLLBACK")

@@ -13,7 +13,16 @@ const PLAIN_DECIMAL: ColumnType = ColumnType::Decimal { precision: 38, scale: 10
 
 /// With no columns yet, and no options.
 pub fn plain_table(name: String) -> TableSpec {
-    TableSpec { name, columns: Vec::new(), bucket_by: Vec::new(), buckets: None, replicas: None, colocate_with: None, sort_by: Vec::new(), replicated: false }
+    TableSpec {
+        name,
+        columns: Vec::new(),
+        bucket_by: Vec::new(),
+        buckets: None,
+        replicas: None,
+        colocate_with: None,
+        sort_by: Vec::new(),
+        replicated: false,
+    }
 }
 
 pub fn table(reader: &mut Reader) -> Result<Statement> {

@@ -117,8 +117,11 @@ impl<'a> Reader<'a> {
 
     /// Types can nest without end, and none of ours does.
     pub fn data_type(&mut self) -> Result<DataType> {
-        let ends = |ahead| matches!(self.parser.peek_nth_token_ref(ahead).token, Token::Comma | Token::RParen | Token::EOF);
-        let nests = |ahead| matches!(self.parser.peek_nth_token_ref(ahead).token, Token::LBracket | Token::Lt);
+        let ends = |ahead| {
+            matches!(self.parser.peek_nth_token_ref(ahead).token, Token::Comma | Token::RParen | Token::EOF)
+        };
+        let nests =
+            |ahead| matches!(self.parser.peek_nth_token_ref(ahead).token, Token::LBracket | Token::Lt);
         if !(0..8).any(ends) || (0..8).any(nests) || self.sees("table") || self.sees("nested") {
             return Err(unsupported("a column with a nested type, a default or a constraint"));
         }
