@@ -15,11 +15,11 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, Schema};
 use berth_plan::Table;
-use datafusion::common::tree_node::{TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::dml::InsertOp;
-use datafusion::logical_expr::{Expr, LogicalPlan, Volatility, WriteOp};
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Values, Volatility, WriteOp};
 use datafusion::optimizer::rewrite_set_comparison::RewriteSetComparison;
 use datafusion::optimizer::{OptimizerContext, OptimizerRule};
 use datafusion::sql::parser::Statement;
@@ -107,13 +107,31 @@ fn resolve(mut statement: Statement, provider: &Provider) -> Result<(LogicalPlan
     match plan {
         LogicalPlan::Dml(dml) => match (&dml.op, dml.target.downcast_ref::<Source>()) {
             (WriteOp::Insert(InsertOp::Append), Some(Source(state))) => {
-                Ok((Arc::unwrap_or_clone(dml.input), Some(state.table.clone())))
+                Ok((with_nullable_values(Arc::unwrap_or_clone(dml.input))?, Some(state.table.clone())))
             }
             (op, _) => not_impl_err!("{op}"),
         },
         LogicalPlan::Ddl(_) => not_impl_err!("SELECT INTO"),
         query => Ok((query, None)),
     }
+}
+
+/// The VALUES of an INSERT are declared like the table's columns, but nothing has checked them for NULL yet.
+fn with_nullable_values(rows: LogicalPlan) -> Result<LogicalPlan> {
+    let relaxed = rows.transform_up(|node| match node {
+        LogicalPlan::Values(Values { schema, values }) => {
+            let fields = schema.fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+            let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()).try_into()?);
+            Ok(Transformed::yes(LogicalPlan::Values(Values { schema, values })))
+        }
+        LogicalPlan::Projection(Projection { ref input, .. })
+            if matches!(**input, LogicalPlan::Values(_)) =>
+        {
+            node.recompute_schema().map(Transformed::yes)
+        }
+        other => Ok(Transformed::no(other)),
+    });
+    Ok(relaxed?.data)
 }
 
 /// Fills in the parameters, and rewrites what DataFusion would get wrong.
