@@ -119,9 +119,9 @@ def test_create_table_as(db):
 
 def test_information_schema(db, typed):
     columns = db.execute("""
-        SELECT column_name, data_type, numeric_precision, numeric_scale FROM information_schema.columns
-        JOIN information_schema.tables USING (table_schema, table_name)
-        WHERE table_schema = current_schema() AND table_name = 'typed' AND table_type = 'BASE TABLE'
+        SELECT column_name, data_type, numeric_precision, numeric_scale FROM information_schema.columns c
+        JOIN information_schema.tables t ON t.table_schema = c.table_schema AND t.table_name = c.table_name
+        WHERE t.table_schema = current_schema() AND t.table_name = 'typed' AND table_type = 'BASE TABLE'
         ORDER BY ordinal_position""").fetchall()
     assert [column[0] for column in columns] == [column.name for column in db.execute("SELECT * FROM typed").description]
     assert columns[5:7] == [("d", "double precision", 53, None), ("n", "numeric", 20, 4)]

@@ -12,7 +12,7 @@ def tables(db):
 
 
 def counts(cluster):
-    return cluster.sql("SELECT (SELECT count(*) FROM a), (SELECT count(*) FROM b)")[0]
+    return cluster.sql("SELECT (SELECT count(*) FROM a) AS a, (SELECT count(*) FROM b) AS b")[0]
 
 
 def test_writes_appear_together_at_commit(cluster, db):

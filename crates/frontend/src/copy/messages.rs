@@ -1,13 +1,12 @@
 //! Arrow IPC messages from a client. Arrow's reader allocates what a message declares and panics on some
-//! that are malformed, so sizes are checked first, and its panics are caught.
+//! that are malformed, so types and sizes are checked first.
 
 use std::collections::HashMap;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, RecordBatch};
+use arrow::array::{Array, ArrayRef, BufferSpec, RecordBatch, layout};
 use arrow::buffer::Buffer;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use arrow::ipc::{self, Message, reader};
 use berth_plan::{Code, Error, Result};
 
@@ -20,6 +19,7 @@ const MOST_ROWS: i64 = 1 << 24;
 #[derive(Default)]
 pub struct Messages {
     schema: Option<SchemaRef>,
+    dictionary_types: HashMap<i64, DataType>,
     dictionaries: HashMap<i64, ArrayRef>,
 }
 
@@ -49,20 +49,16 @@ impl Messages {
     /// None for the schema and for a dictionary.
     pub fn read(&mut self, header: &[u8], body: &[u8]) -> Result<Option<RecordBatch>> {
         let header = parse(header)?;
-        catch_unwind(AssertUnwindSafe(|| self.read_parsed(header, body)))
-            .map_err(|_| invalid("a message contradicts itself"))?
-    }
-
-    fn read_parsed(&mut self, header: Message, body: &[u8]) -> Result<Option<RecordBatch>> {
         let Some(schema) = &self.schema else {
             let schema =
                 header.header_as_schema().ok_or_else(|| invalid("it does not start with a schema"))?;
-            self.schema = Some(checked_schema(schema)?);
-            return Ok(None);
+            return self.read_schema(schema).map(|()| None);
         };
         let (body, version) = (Buffer::from_slice_ref(body), header.version());
         if let Some(dictionary) = header.header_as_dictionary_batch() {
-            check_sizes(dictionary.data().ok_or_else(|| invalid("a dictionary has no values"))?, body.len())?;
+            let known = self.dictionary_types.get(&dictionary.id()).zip(dictionary.data());
+            let (values, batch) = known.ok_or_else(|| invalid("a dictionary belongs to no column"))?;
+            check_batch(batch, [values].into_iter(), body.len())?;
             reader::read_dictionary(&body, dictionary, schema, &mut self.dictionaries, &version)
                 .map_err(invalid)?;
             if self.dictionaries.values().map(|values| values.get_buffer_memory_size()).sum::<usize>()
@@ -73,45 +69,107 @@ impl Messages {
             return Ok(None);
         }
         let batch = header.header_as_record_batch().ok_or_else(|| invalid("a message is not a batch"))?;
-        check_sizes(batch, body.len())?;
+        check_batch(batch, schema.fields().iter().map(|field| field.data_type()), body.len())?;
         let batch =
             reader::read_record_batch(&body, batch, schema.clone(), &self.dictionaries, None, &version);
         batch.map(Some).map_err(invalid)
     }
+
+    fn read_schema(&mut self, written: ipc::Schema) -> Result<()> {
+        if !written.endianness().equals_to_target_endianness() {
+            return Err(invalid("it is big-endian"));
+        }
+        let fields = written.fields().ok_or_else(|| invalid("it has no columns"))?;
+        if let Some(unfit) = fields.iter().find(|field| is_plain(field) != Some(true)) {
+            let name = unfit.name().unwrap_or_default();
+            return Err(
+                Code::InvalidData.error(format!("column {name} has an Arrow type that no table can hold"))
+            );
+        }
+        let schema = ipc::convert::fb_to_schema(written);
+        for (written, field) in fields.iter().zip(schema.fields()) {
+            if let (Some(dictionary), DataType::Dictionary(_, values)) =
+                (written.dictionary(), field.data_type())
+                && *self.dictionary_types.entry(dictionary.id()).or_insert_with(|| *values.clone())
+                    != **values
+            {
+                return Err(invalid("a dictionary has two types"));
+            }
+        }
+        self.schema = Some(Arc::new(schema));
+        Ok(())
+    }
 }
 
-fn checked_schema(schema: ipc::Schema) -> Result<SchemaRef> {
-    if !schema.endianness().equals_to_target_endianness() {
-        return Err(invalid("it is big-endian"));
-    }
-    let mut fields = schema.fields().ok_or_else(|| invalid("it has no columns"))?.iter();
-    if let Some(nested) = fields.find(|field| field.children().is_some_and(|children| !children.is_empty())) {
-        let name = nested.name().unwrap_or_default();
-        return Err(
-            Code::InvalidData.error(format!("column {name} is nested, which no table's column can be"))
-        );
-    }
-    Ok(Arc::new(ipc::convert::fb_to_schema(schema)))
+/// Whether the type is well-formed and not nested.
+fn is_plain(field: &ipc::Field) -> Option<bool> {
+    use ipc::Type as T;
+    let is_integer = |integer: ipc::Int| matches!(integer.bitWidth(), 8 | 16 | 32 | 64);
+    let keys_fit = field.dictionary().is_none_or(|dictionary| dictionary.indexType().is_some_and(is_integer));
+    let values_fit = match field.type_type() {
+        T::Null => field.dictionary().is_none(),
+        T::Bool | T::Utf8 | T::LargeUtf8 | T::Utf8View | T::Binary | T::LargeBinary | T::BinaryView => true,
+        T::Int => is_integer(field.type_as_int()?),
+        T::FloatingPoint => field.type_as_floating_point()?.precision().variant_name().is_some(),
+        T::Date => field.type_as_date()?.unit().variant_name().is_some(),
+        T::Timestamp => field.type_as_timestamp()?.unit().variant_name().is_some(),
+        T::Duration => field.type_as_duration()?.unit().variant_name().is_some(),
+        T::Decimal => {
+            let decimal = field.type_as_decimal()?;
+            let (_, most) = [(32, 9), (64, 18), (128, 38), (256, 76)]
+                .into_iter()
+                .find(|(bits, _)| *bits == decimal.bitWidth())?;
+            (1..=most).contains(&decimal.precision()) && (0..=decimal.precision()).contains(&decimal.scale())
+        }
+        _ => false,
+    };
+    Some(keys_fit && values_fit)
 }
 
-fn check_sizes(batch: ipc::RecordBatch, body_len: usize) -> Result<()> {
+fn check_batch<'a>(
+    batch: ipc::RecordBatch,
+    columns: impl Iterator<Item = &'a DataType>,
+    body_len: usize,
+) -> Result<()> {
     if batch.compression().is_some() {
         return Err(Code::Unsupported.error("a compressed Arrow stream is not supported"));
     }
-    let rows = batch.nodes().into_iter().flatten().map(|node| node.length());
-    if rows.chain([batch.length()]).any(|rows| !(0..=MOST_ROWS).contains(&rows)) {
+    if !(0..=MOST_ROWS).contains(&batch.length()) {
         return Err(invalid(format!("a batch may have {MOST_ROWS} rows at most")));
     }
+    fits(batch, columns, body_len as i64)
+        .ok_or_else(|| invalid("a batch does not fit its schema or its size"))
+}
+
+/// Arrow checks the rest: that buffers are long enough, and what is in them.
+fn fits<'a>(
+    batch: ipc::RecordBatch,
+    columns: impl Iterator<Item = &'a DataType>,
+    body_len: i64,
+) -> Option<()> {
+    let require = |condition: bool| condition.then_some(());
+    let (mut nodes, mut buffers) = (batch.nodes()?.iter(), batch.buffers()?.iter());
+    let mut extra_counts = batch.variadicBufferCounts().into_iter().flatten();
+    let mut end = 0;
     // Buffers that overlap would each be copied to align them.
-    let mut buffers = batch.buffers().into_iter().flatten();
-    let fits = buffers.try_fold(0, |end, buffer| match buffer.length() {
-        0 if (0..=body_len as i64).contains(&buffer.offset()) => Some(end),
-        len if len > 0 && buffer.offset() >= end => buffer.offset().checked_add(len),
-        _ => None,
-    });
-    if fits.is_some_and(|end| end <= body_len as i64) {
-        Ok(())
-    } else {
-        Err(invalid("a buffer is out of place"))
+    let mut next_len = || {
+        let buffer =
+            buffers.next().filter(|buffer| buffer.offset() >= if buffer.length() == 0 { 0 } else { end })?;
+        end = end.max(buffer.offset().checked_add(buffer.length())?);
+        usize::try_from(buffer.length()).ok().filter(|_| end <= body_len)
+    };
+    for column in columns {
+        let (node, layout) = (nodes.next()?, layout(column));
+        require(node.length() == batch.length() && (0..=node.length()).contains(&node.null_count()))?;
+        if layout.can_contain_null_mask {
+            require(next_len()? * 8 >= node.length() as usize || node.null_count() == 0)?;
+        }
+        for buffer in layout.buffers {
+            let width = if let BufferSpec::FixedWidth { byte_width, .. } = buffer { byte_width } else { 1 };
+            require(next_len()?.is_multiple_of(width))?;
+        }
+        let extra = if layout.variadic { u64::try_from(extra_counts.next()?).ok()? } else { 0 };
+        (0..extra).try_for_each(|_| next_len().map(drop))?;
     }
+    require(extra_counts.next().is_none())
 }

@@ -76,7 +76,7 @@ impl Connection {
         drop((session, portals));
         if let Err(error) = result {
             wire.send_error(&error);
-            let _ = wire.flush(Duration::from_secs(1)).await;
+            wire.close().await;
         }
     }
 

@@ -67,7 +67,7 @@ pub async fn greet(
             Err(error) => {
                 wire.broken = true;
                 wire.send_error(&error);
-                let _ = wire.flush(GREETING_TIMEOUT).await;
+                wire.close().await;
                 None
             }
         }

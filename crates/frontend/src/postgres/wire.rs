@@ -179,9 +179,12 @@ impl Wire {
         Ok(())
     }
 
-    /// Over TLS, libpq takes a connection that merely drops for one that failed.
+    /// Sends what is left, and ends TLS properly: libpq takes anything else for a failure.
     pub async fn close(mut self) {
-        let _ = self.socket.shutdown().await;
+        const PATIENCE: Duration = Duration::from_secs(1);
+        if self.flush(PATIENCE).await.is_ok() {
+            let _ = timeout(PATIENCE, self.socket.shutdown()).await;
+        }
     }
 
     /// Gives back what a large statement or result made the buffers grow to.
