@@ -8,6 +8,7 @@ mod rewrite;
 mod tables;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_coordinator::Coordinator;
@@ -23,6 +24,7 @@ use datafusion::scalar::ScalarValue;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::rows::Rows;
@@ -34,6 +36,8 @@ pub use facts::{Relation, relations};
 pub use tables::DATABASE;
 
 const MOST_AT_ONCE: usize = 4;
+/// For the wait for a turn, and again for the run.
+const LONGEST: Duration = Duration::from_secs(20);
 /// For a query's operators, and again for its result.
 const MOST_BYTES: usize = 256 << 20;
 
@@ -126,7 +130,12 @@ impl Local {
             then(state, plan).await
         };
 
-        let turn = self.turns.clone().acquire_owned().await.map_err(Error::internal)?;
+        let busy =
+            |_| Code::Busy.error("too many queries on system tables are running: try again in a few seconds");
+        let turn = timeout(LONGEST, self.turns.clone().acquire_owned())
+            .await
+            .map_err(busy)?
+            .map_err(Error::internal)?;
         let cancel = CancellationToken::new();
         let _stop_when_dropped = cancel.clone().drop_guard();
         let blocking = tokio::task::spawn_blocking(move || {
@@ -136,7 +145,9 @@ impl Local {
                 outcome.unwrap_or_else(|| Err(Code::Cancelled.error("nobody waits for the answer")))
             })
         });
-        blocking.await.map_err(Error::internal)?
+        let too_long =
+            |_| Code::Cancelled.error(format!("a query on system tables may run for {LONGEST:?} at most"));
+        timeout(LONGEST, blocking).await.map_err(too_long)?.map_err(Error::internal)?
     }
 }
 

@@ -18,8 +18,12 @@ use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, TableSource};
 use datafusion_substrait::extensions::Extensions;
-use datafusion_substrait::logical_plan::consumer::{SubstraitConsumer, from_substrait_plan_with_consumer};
+use datafusion_substrait::logical_plan::consumer::{
+    SubstraitConsumer, from_field_reference, from_substrait_plan_with_consumer,
+};
 use datafusion_substrait::substrait::proto::Plan;
+use datafusion_substrait::substrait::proto::expression::field_reference::{ReferenceType, RootType};
+use datafusion_substrait::substrait::proto::expression::{FieldReference, reference_segment};
 use prost::Message;
 
 use crate::sql::{self, Bound, Provider, SESSION};
@@ -110,6 +114,28 @@ impl SubstraitConsumer for Consumer {
             *self.lacking.lock().expect("no thread shares it") = Some(name.clone());
         }
         Ok(source.map(|source| Arc::new(EmptyTable::new(source.schema())) as _))
+    }
+
+    /// DataFusion indexes by the field's number unchecked.
+    async fn consume_field_reference(
+        &self,
+        reference: &FieldReference,
+        input: &DFSchema,
+    ) -> datafusion::error::Result<Expr> {
+        let width = match &reference.root_type {
+            None | Some(RootType::RootReference(_)) => Some(input.fields().len()),
+            Some(RootType::OuterReference(outer)) => {
+                self.get_outer_schema(outer.steps_out as usize).map(|scope| scope.fields().len())
+            }
+            _ => None,
+        };
+        if let Some(ReferenceType::DirectReference(direct)) = &reference.reference_type
+            && let Some(reference_segment::ReferenceType::StructField(field)) = &direct.reference_type
+            && let Some(width) = width.filter(|width| field.field as usize >= *width)
+        {
+            return plan_err!("its Substrait reads field {} of {width}", field.field);
+        }
+        from_field_reference(self, reference, input).await
     }
 
     fn get_extensions(&self) -> &Extensions {
