@@ -2,7 +2,7 @@
 
 from typing import NamedTuple
 
-from random_tables import VALUES
+from random_tables import STRANGERS, VALUES
 
 
 class Value(NamedTuple):
@@ -24,8 +24,8 @@ FUNCTIONS = {
         "CAST({} AS BIGINT)",
         "CAST({} AS INTEGER)",
     ],
-    "text": ["upper({})", "({} || 'b')", "substr({}, 1, 1)", "CAST({} AS VARCHAR)"],
-    "decimal": ["({} + 0.5)", "({} * 2)", "CAST({} AS DECIMAL(20, 4))"],
+    "text": ["upper({})", "({} || 'b')", "substr({}, 1, 1)", "concat({}, '')", "CAST({} AS VARCHAR)"],
+    "decimal": ["({} + 0.5)", "({} * 2)", "CAST({} AS DECIMAL(20, 4))", "round({}, 0)"],
     "float": ["({} * 2)", "({} + 1)"],
     "date": ["({} + 1)", "CAST(date_trunc('month', {}) AS DATE)"],
     "timestamp": ["({} + INTERVAL '1 day')", "date_trunc('day', {})"],
@@ -35,6 +35,9 @@ FUNCTIONS = {
 CONVERSIONS = {
     ("int", "text"): "length({})",
     ("int", "decimal"): "CAST(floor({}) AS BIGINT)",
+    ("int", "date"): "CAST(extract(month FROM {}) AS INTEGER)",
+    ("int", "bool"): "CAST({} AS INTEGER)",
+    ("float", "decimal"): "CAST({} AS DOUBLE PRECISION)",
     ("text", "int"): "CAST({} AS VARCHAR)",
     ("decimal", "int"): "CAST({} AS DECIMAL(18, 2))",
     ("float", "int"): "CAST({} AS DOUBLE PRECISION)",
@@ -47,6 +50,11 @@ def constant(tape, kind):
     return Value(tape.pick(VALUES[kind]), kind)
 
 
+def bound(tape, kind):
+    """A constant to compare with."""
+    return tape.pick(STRANGERS[kind] if tape.chance(0.12) else VALUES[kind])
+
+
 def column(tape, scope, kinds=None):
     """A column of one of the kinds, or else a constant."""
     fitting = [value for value in scope if kinds is None or value.kind in kinds]
@@ -57,12 +65,14 @@ def column(tape, scope, kinds=None):
 
 def expression(parent, scope, kind=None):
     tape = parent.child("expression")
-    form = tape.pick(["column", "function", "coalesce", "case", "conversion", "nullif"], [26, 3, 2, 1, 1, 1])
+    form = tape.pick(["column", "function", "coalesce", "case", "conversion", "nullif", "greatest", "test"], [30, 4, 2, 1, 1.5, 1, 0.5, 1])
+    if form == "test" and kind in (None, "bool"):
+        return Value(predicate(tape, scope), "bool")
     value = column(tape, scope, kind and [kind])
     kind = value.kind
     if form == "function":
         return Value(tape.pick(FUNCTIONS[kind]).format(f"({value.sql})"), kind, value.is_key)
-    if form in ("coalesce", "nullif"):
+    if form in ("coalesce", "nullif", "greatest"):
         other = column(tape, scope, [kind]) if tape.chance(0.5) else constant(tape, kind)
         return Value(f"{form}({value.sql}, {other.sql})", kind, value.is_key)
     if form == "case":
@@ -87,12 +97,12 @@ def predicate(parent, scope, subquery=None, depth=2):
         # Conditions on one column are what simplifiers merge.
         scope = [column(tape, scope)] if tape.chance(0.4) else scope
         left, right = (predicate(tape, scope, subquery, depth - 1) for _ in range(2))
-        return tape.pick(["({} AND {})", "({} OR {})", "({} OR {})", "(NOT ({} AND {}))"]).format(left, right)
+        return tape.pick(["({} AND {})", "({} OR {})", "({} OR {})", "(NOT ({} AND {}))", "(({} OR {}) IS NOT TRUE)"]).format(left, right)
     value = expression(tape, scope)
     # A number is also compared with constants of the other numeric kinds.
     kind = tape.pick([value.kind, *NUMBERS], [12, 1, 1, 1]) if value.kind in NUMBERS else value.kind
     if form == "in":
-        items = [constant(tape, kind).sql for _ in range(tape.pick([1, 2, 4, 9]))]
+        items = [bound(tape, kind) for _ in range(tape.pick([1, 2, 4, 9]))]
         items += ["NULL"] * tape.chance(0.1)
         return f"({value.sql} {tape.pick(['IN', 'NOT IN'], [3, 1])} ({', '.join(items)}))"
     if form == "null":
@@ -100,11 +110,11 @@ def predicate(parent, scope, subquery=None, depth=2):
     if form == "between" and kind == "text":
         return f"({value.sql} LIKE '{tape.pick(['a%', '%b', 'w_', 'a longer%'])}')"
     if form == "between":
-        return f"({value.sql} BETWEEN {constant(tape, kind).sql} AND {constant(tape, kind).sql})"
-    other = column(tape, scope, [kind]) if form == "columns" else constant(tape, kind)
-    return (
-        f"({value.sql} {tape.pick([*COMPARISONS, 'IS DISTINCT FROM', 'IS NOT DISTINCT FROM'])} {other.sql})"
-    )
+        between = tape.pick(["BETWEEN", "NOT BETWEEN"], [4, 1])
+        return f"({value.sql} {between} {bound(tape, kind)} AND {bound(tape, kind)})"
+    other = column(tape, scope, [kind]).sql if form == "columns" else bound(tape, kind)
+    left, right = (other, value.sql) if tape.chance(0.15) else (value.sql, other)
+    return f"({left} {tape.pick([*COMPARISONS, 'IS DISTINCT FROM', 'IS NOT DISTINCT FROM'])} {right})"
 
 
 def matching(parent, left, right):
@@ -161,7 +171,11 @@ def window(parent, scope, outputs, by_position):
         if "{}" in form:
             return Value(f"{form.format(value.sql)} OVER ({over})", value.kind)
         return Value(f"{form} OVER ({over})", "int")
-    over = f"{partition}ORDER BY {ordering(tape, [column(tape, scope).sql])}"
+    key = column(tape, scope)
+    over = f"{partition}ORDER BY {ordering(tape, [key.sql])}"
+    if key.kind == "int" and tape.chance(0.3):
+        unit, end = tape.pick(["RANGE", "GROUPS"]), tape.pick(["CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"])
+        return aggregate(tape, scope, f"{over} {unit} BETWEEN 2 PRECEDING AND {end}")
     form = tape.pick(["rank()", "dense_rank()", "running", "whole"], [2, 1, 2, 3])
     if form in ("running", "whole"):
         return aggregate(tape, scope, over if form == "running" else partition or " ")

@@ -59,7 +59,7 @@ class _Builder:
         if tape.chance(0.12):
             self.shared = self.query(tape.child("with"), 1)
             prefix = f"WITH shared AS ({self.shared.sql}) "
-        body = self.query(tape, tape.pick([3, 2, 1]))
+        body = self.query(tape, tape.pick([4, 3, 2, 1], [2, 4, 3, 2]))
         if body.rows > MOST_ANSWER_ROWS or tape.chance(0.05):
             body = self.summary(self.aliased(body))
         return Query(prefix + body.sql, body.ordered)
@@ -101,8 +101,12 @@ class _Builder:
             if depth and source.rows < 10_000
             else None
         )
-        where = f" WHERE {predicate(tape, source.columns, subquery)}" if tape.chance(0.5) else ""
-        return source._replace(sql=f"FROM {source.sql}{where}")
+        terms = [predicate(tape, source.columns, subquery)] if tape.chance(0.5) else []
+        if source.rows < 1_000 and tape.chance(0.08) and (other := self.table(tape)).rows < 1_000:
+            terms.append(matching(tape, source.columns, other.columns))
+            rows = source.rows * other.rows / SELECTIVITY
+            source = Relation(f"{source.sql}, {other.sql}", source.columns + other.columns, rows)
+        return source._replace(sql=f"FROM {source.sql}" + (f" WHERE {' AND '.join(terms)}" if terms else ""))
 
     def projection(self, tape, depth, kinds=None):
         source = self.filtered(tape, depth)
@@ -173,11 +177,13 @@ class _Builder:
     def source(self, parent, depth):
         tape = parent.child("source")
         form = tape.pick(
-            ["table", "join", "query", "shared", "values"],
-            [6, 4 * depth, 2 * min(depth, 2), 5 if self.shared else 0, 0.1],
+            ["table", "join", "query", "shared", "values", "using"],
+            [6, 4 * depth, 3 * min(depth, 2), 5 if self.shared else 0, 0.1, 0.2 * depth],
         )
         if form == "join" and depth:
             return self.join(tape, depth)
+        if form == "using" and depth:
+            return self.using(tape)
         if form == "query" and depth:
             return self.aliased(self.query(tape, depth - 1))
         if form == "shared" and self.shared:
@@ -195,6 +201,8 @@ class _Builder:
 
     def join(self, tape, depth):
         left = self.source(tape, depth - 1)
+        if left.rows < 1_000 and tape.chance(0.05):
+            return self.lateral(tape, left, depth - 1)
         right = self.source(tape, min(depth - 1, 1))
         if left.rows * right.rows / SELECTIVITY > MOST_JOINED_ROWS:
             few = _select(right.columns[:4], f"FROM {right.sql}", right.rows)
@@ -213,6 +221,26 @@ class _Builder:
             condition += f" AND {predicate(tape, both)}"
         return Relation(f"{left.sql} {kind} {inner} ON {condition}", both, max(pairs, left.rows, right.rows))
 
+    def lateral(self, tape, left, depth):
+        source = self.inner(tape, left.columns, depth, 0.9)
+        if tape.chance(0.5):
+            body = _select([aggregate(tape, source.columns)], source.sql, 1)
+        else:
+            body = self.sorted(tape, _select([expression(tape, source.columns)], source.sql, 2), 2)
+        right = self.aliased(body)
+        sql = f"{left.sql} {tape.pick(JOINS[:2])} LATERAL {right.sql} ON true"
+        return Relation(sql, left.columns + right.columns, left.rows * right.rows)
+
+    def using(self, tape):
+        """In a subquery of its own, where the merged column's name is not ambiguous."""
+        left, right = self.table(tape), self.table(tape)
+        if left.rows * right.rows > MOST_JOINED_ROWS:
+            return left
+        name = tape.pick(["k", "s", "d"], [4, 1, 1])
+        values = [Value(name, COLUMNS[name], True), column(tape, left.columns), column(tape, right.columns)]
+        rest = f"FROM {left.sql} {tape.pick(JOINS)} {right.sql} USING ({name})"
+        return self.aliased(_select(values, rest, left.rows * right.rows / SELECTIVITY + left.rows + right.rows))
+
     def inner(self, tape, outer, depth, correlation):
         """The FROM and WHERE clauses of a subquery."""
         source = self.source(tape, min(depth, 1))
@@ -229,12 +257,18 @@ class _Builder:
                     f"{ours.sql} {tape.pick(COMPARISONS[1:])} {column(tape, source.columns, [ours.kind]).sql}"
                 )
         if tape.chance(0.5):
-            terms.append(predicate(tape, source.columns))
+            # A subquery within this one may refer to both queries around it.
+            both = source.columns + outer
+            nested = (lambda tape, _: self.condition(tape, both, 0)) if depth and source.rows < 200 else None
+            terms.append(predicate(tape, source.columns, nested))
         return source._replace(sql=f"FROM {source.sql}" + (f" WHERE {' AND '.join(terms)}" if terms else ""))
 
     def scalar(self, parent, outer, depth):
         tape = parent.child("scalar")
         source = self.inner(tape, outer, depth, 0.6)
+        if tape.chance(0.2):
+            value = column(tape, source.columns)
+            return Value(f"({self.sorted(tape, _select([value], source.sql, 1), 1).sql})", value.kind)
         value = aggregate(tape, source.columns)
         return Value(f"(SELECT {value.sql} {source.sql})", value.kind)
 

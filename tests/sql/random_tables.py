@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-# Column names and kinds. The integer columns k and j, and the decimal m, vary in type between tables.
+# Column names and kinds. The integer columns k and j, the decimal m and the float f vary in type between tables.
 COLUMNS = {
     "k": "int", "j": "int", "v": "int", "id": "int", "s": "text", "d": "date", "m": "decimal", "f": "float",
     "b": "bool", "t": "timestamp",
@@ -22,7 +22,7 @@ WORDS = [
 VALUES = {
     "int": [str(n) for n in (*range(24), -1, -7, 1000)],
     "text": [f"'{word}'" for word in (*WORDS, *(f"w{n}" for n in range(8)))],
-    "date": [f"DATE '2026-0{month}-{day:02}'" for month in (1, 2, 3) for day in (1, 2, 9, 17, 28)],
+    "date": [f"DATE '2026-0{month}-{day:02}'" for month in (1, 2, 3) for day in (1, 2, 9, 17, 28)] + ["DATE '1969-12-31'"],
     "decimal": [f"{n / 2:.2f}" for n in (*range(14), -3)],
     # Quarters, whose sums are exact in any order.
     "float": [f"CAST({n / 4} AS DOUBLE PRECISION)" for n in (*range(14), -2)],
@@ -30,6 +30,16 @@ VALUES = {
     "timestamp": [
         f"TIMESTAMP '2026-01-{day:02} {hour:02}:00:00'" for day in (1, 2, 9) for hour in (0, 7, 23)
     ],
+}
+# Constants that no table holds: between the values, or beyond a column's type.
+STRANGERS = {
+    "int": ["40000", "-5000000000"],
+    "text": ["'a longer word tha'", "'w'"],
+    "date": ["DATE '2026-01-05'", "TIMESTAMP '2026-01-02 12:00:00'"],
+    "decimal": ["1.4999", "-1.5001", "12345678901234.5"],
+    "float": ["CAST(0.1 AS DOUBLE PRECISION)"],
+    "bool": ["CAST(NULL AS BOOLEAN)"],
+    "timestamp": ["TIMESTAMP '2026-01-02 07:00:00.000001'", "DATE '2026-01-02'"],
 }
 KEYS = [["k"]] * 6 + [["s"], ["s"], ["id"], ["d"], ["m"], ["f"], ["t"], ["k", "j"], ["k", "j"], ["s", "k"]]
 INTEGERS = ["INTEGER", "BIGINT", "BIGINT", "SMALLINT"]
@@ -69,7 +79,7 @@ def _types(rng):
     return {
         "k": rng.choice(INTEGERS), "j": rng.choice(INTEGERS), "v": "INTEGER", "id": "BIGINT",
         "s": rng.choice(["VARCHAR", "TEXT"]), "d": "DATE", "m": rng.choice(["DECIMAL(9, 2)", "DECIMAL(14, 3)"]),
-        "f": "DOUBLE PRECISION", "b": "BOOLEAN", "t": "TIMESTAMP",
+        "f": rng.choice(["DOUBLE PRECISION", "DOUBLE PRECISION", "REAL"]), "b": "BOOLEAN", "t": "TIMESTAMP",
     }  # fmt: skip
 
 

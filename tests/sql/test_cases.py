@@ -51,7 +51,7 @@ def duckdb(cluster):
         yield duckdb
 
 
-@pytest.mark.parametrize("text", cases())
+@pytest.mark.parametrize("text", list(cases()))
 def test_case(db, duckdb, text):
     *preparation, template = statements(text)
     for statement in preparation:

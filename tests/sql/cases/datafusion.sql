@@ -73,3 +73,17 @@ SELECT k, DATE '2026-01-01' + v, count(*) FROM sparse GROUP BY ROLLUP (k, DATE '
 
 -- DISTINCT ON takes all its columns from one row.
 SELECT DISTINCT ON (v) k, k + v, v FROM orders ORDER BY v, k DESC;
+
+-- A grouped subquery's key does not order a later aggregate.
+SELECT g.k, a.v FROM (SELECT k FROM lines GROUP BY k) g JOIN orders a ON a.k = g.k GROUP BY g.k, a.v ORDER BY g.k, a.v {ASC|DESC};
+
+-- Nor does it stand for that aggregate's other keys.
+WITH pairs AS (SELECT g.k, a.v FROM (SELECT k FROM lines GROUP BY k) g JOIN orders a ON a.k = g.k GROUP BY g.k, a.v)
+SELECT {count(*) FROM pairs GROUP BY k|count(*) FROM pairs GROUP BY k, v|DISTINCT k FROM pairs|s.v FROM sparse s LEFT JOIN pairs USING (k)};
+
+-- Nor is it unique under an outer join.
+SELECT {DISTINCT g.k|g.k, count(*)} FROM (SELECT k, count(*) AS n FROM lines GROUP BY k) g FULL JOIN orders a ON a.k = g.k GROUP BY g.k{|, g.n};
+
+-- A WITH query that is read twice is evaluated once.
+-- rows: [(500,)]
+WITH dice AS (SELECT random() AS roll FROM orders) SELECT count(*) FROM dice a JOIN dice b ON a.roll = b.roll;

@@ -9,6 +9,7 @@ mod aggregates;
 mod arithmetic;
 mod checks;
 mod decimal;
+mod dependencies;
 mod floats;
 mod functions;
 mod operators;
@@ -51,6 +52,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
 
     builder
         .with_type_planner(type_planner())
+        .with_relation_planners(vec![Arc::new(dependencies::Forget)])
         .with_expr_planners(planners)
         .with_scalar_functions(scalars.collect())
         .with_aggregate_functions(aggregates)

@@ -9,6 +9,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projection, binary_expr, cast};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
+use super::dependencies::{BELIEVERS, Forget};
 use super::rewrite_node;
 use super::time::CompareAsDates;
 
@@ -20,6 +21,9 @@ type Guard = fn(LogicalPlan, Rewrite) -> Result<Transformed<LogicalPlan>>;
 pub(super) fn rules() -> Vec<Rule> {
     let mut rules: Vec<Rule> = Vec::new();
     for rule in Optimizer::new().rules {
+        if BELIEVERS.contains(&rule.name()) {
+            rules.push(Arc::new(Forget));
+        }
         let guard: Guard = match rule.name() {
             "simplify_expressions" => keep_lists_apart,
             "extract_equijoin_predicate" => keep_null_safe_keys_out,
@@ -139,5 +143,18 @@ fn may_become_list(expr: &Expr) -> bool {
             expr.column_refs().len() == 1
         }
         _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Guards go by name, and a rule that DataFusion renamed would run without one.
+    #[test]
+    fn every_guard_finds_its_rule() {
+        let rules: Vec<String> = rules().iter().map(|rule| format!("{rule:?}")).collect();
+        assert_eq!(rules.iter().filter(|rule| rule.starts_with("Guarded")).count(), 4);
+        assert_eq!(rules.iter().filter(|rule| *rule == "Forget").count(), BELIEVERS.len());
     }
 }
