@@ -87,3 +87,6 @@ SELECT {DISTINCT g.k|g.k, count(*)} FROM (SELECT k, count(*) AS n FROM lines GRO
 -- A WITH query that is read twice is evaluated once.
 -- rows: [(500,)]
 WITH dice AS (SELECT random() AS roll FROM orders) SELECT count(*) FROM dice a JOIN dice b ON a.roll = b.roll;
+
+-- A rounded decimal keeps its type through the optimiser.
+SELECT k, round(v * 1.25, {1|2 - 1}) FROM sparse UNION SELECT k, v * 1.3 FROM everywhere WHERE round(v * 1.25, 0) = 3.00;

@@ -30,8 +30,13 @@ thread_local! {
 }
 
 impl RelationPlanner for Forget {
-    fn plan_relation(&self, relation: TableFactor, binder: &mut dyn RelationPlannerContext) -> Result<RelationPlanning> {
-        if IS_OWN_CALL.take() || !matches!(relation, TableFactor::Table { .. } | TableFactor::Derived { .. }) {
+    fn plan_relation(
+        &self,
+        relation: TableFactor,
+        binder: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        if IS_OWN_CALL.take() || !matches!(relation, TableFactor::Table { .. } | TableFactor::Derived { .. })
+        {
             return Ok(RelationPlanning::Original(Box::new(relation)));
         }
         IS_OWN_CALL.set(true);
@@ -50,7 +55,8 @@ impl OptimizerRule for Forget {
     }
 
     fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let look = |node: &_| Ok(if believes(node) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue });
+        let look =
+            |node: &_| Ok(if believes(node) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue });
         if plan.apply_with_subqueries(look)? != TreeNodeRecursion::Stop {
             return Ok(Transformed::no(plan));
         }
@@ -67,7 +73,8 @@ fn forget(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     if believes(&plan)
         && let Some(schema) = own_schema(&mut plan)
     {
-        *schema = schema.as_ref().clone().with_functional_dependencies(FunctionalDependencies::empty())?.into();
+        *schema =
+            schema.as_ref().clone().with_functional_dependencies(FunctionalDependencies::empty())?.into();
         return Ok(Transformed::yes(plan));
     }
     Ok(Transformed::no(plan))

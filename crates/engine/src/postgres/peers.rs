@@ -10,8 +10,10 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
+use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, cast};
 use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
 use super::rewrite_node;
 
@@ -57,6 +59,10 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
                 _ => Ok(Transformed::yes(key.clone().alias(key.schema_name().to_string()))),
             });
         }
+        Expr::ScalarFunction(call) if call.name() == "round" => {
+            let changed = call.args.get_mut(1).map(|digits| fold_digits(digits, schema)).transpose()?;
+            return Ok(Transformed::new_transformed(expr, changed == Some(true)));
+        }
         Expr::BinaryExpr(binary) if compares(binary.op) => vec![&mut binary.left, &mut binary.right],
         Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
         Expr::InList(list) => list.list.iter_mut().chain([list.expr.as_mut()]).collect(),
@@ -71,6 +77,18 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     };
     let changed = unify(peers, schema);
     Ok(Transformed::new_transformed(expr, changed))
+}
+
+/// The scale of `round(x, 2)` depends on whether the 2 is a literal. Coercion would hide it in a cast, and
+/// the optimiser bring it back, and so change the type under operators that have relied on it.
+fn fold_digits(digits: &mut Expr, schema: &DFSchema) -> Result<bool> {
+    if digits.any_column_refs() || !digits.get_type(schema)?.is_integer() {
+        return Ok(false);
+    }
+    let simplifier = ExprSimplifier::new(SimplifyContext::builder().build());
+    *digits =
+        simplifier.simplify(simplifier.coerce(cast(std::mem::take(digits), DataType::Int32), schema)?)?;
+    Ok(true)
 }
 
 fn unify_arms(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
