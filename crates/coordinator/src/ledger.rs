@@ -183,7 +183,10 @@ impl Ledger {
             if book.since_guests_chosen < CHOOSE_GUESTS_EVERY {
                 return;
             }
-            (std::mem::take(&mut book.since_guests_chosen), book.views.clone())
+            // How busy a bucket keeps a worker depends on its real speed, not on that beside its peers.
+            let real = |view: &WorkerView| WorkerView { slowdown: view.slowdown * book.typical_slowdown, ..*view };
+            let views: Vec<_> = book.views.iter().map(real).collect();
+            (std::mem::take(&mut book.since_guests_chosen), views)
         };
         self.popularity.write().tick(
             elapsed,

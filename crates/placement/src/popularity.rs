@@ -13,9 +13,11 @@ use crate::{Health, Work, WorkerView};
 /// Demand is averaged over about this long, so that one burst earns no copy.
 const MEMORY: Duration = Duration::from_secs(5);
 
-/// A bucket gets guests until it keeps no more than this part of each copy's cores busy. It is low because
-/// a coordinator sees only its own queries, and because the holders have other buckets too.
-const BUSY_PART: f64 = 0.08;
+/// A bucket gets guests until it gives each copy no more than this part of a worker's mean load...
+const MEAN_PART: f64 = 0.5;
+/// ...or until it keeps no more than this part of each copy's cores busy. That is low because a coordinator
+/// sees only its own queries.
+const BUSY_PART: f64 = 0.04;
 
 /// A guest stays until the rest would be this far under the limit without it.
 const HYSTERESIS: f64 = 0.5;
@@ -31,6 +33,7 @@ type Extra = BTreeMap<Bucket, Vec<WorkerId>>;
 #[derive(Debug, Default)]
 pub struct Popularity {
     demand: FxHashMap<(GroupId, Bucket), Demand>,
+    all: Demand,
     extra: BTreeMap<GroupId, Extra>,
 }
 
@@ -41,10 +44,19 @@ struct Demand {
     guests: usize,
 }
 
+impl Demand {
+    fn tick(&mut self, elapsed: Duration) {
+        let kept = (-elapsed.div_duration_f64(MEMORY)).exp();
+        let cores = std::mem::take(&mut self.since_tick_us) / (elapsed.as_secs_f64() * 1e6);
+        self.cores = kept * self.cores + (1.0 - kept) * cores;
+    }
+}
+
 impl Popularity {
     /// Charges the buckets that stand out in one fragment's work: all of a few, or the largest of many.
     pub fn observe(&mut self, group: GroupId, work: &[Work], workers: usize, fixed_cost_us: f32) {
         let notable_us = notable_us(work, workers);
+        self.all.since_tick_us += work.iter().map(|work| work.cost_us).sum::<f32>() as f64;
         let fixed_us = fixed_cost_us / work.len() as f32;
         for work in work.iter().filter(|work| work.cost_us > notable_us) {
             self.charge(group, work.unit, work.cost_us + fixed_us);
@@ -75,18 +87,15 @@ impl Popularity {
         if elapsed.is_zero() {
             return;
         }
-        let kept = (-elapsed.div_duration_f64(MEMORY)).exp();
+        self.all.tick(elapsed);
         self.demand.retain(|(group, _), demand| {
-            let cores = std::mem::take(&mut demand.since_tick_us) / (elapsed.as_secs_f64() * 1e6);
-            demand.cores = kept * demand.cores + (1.0 - kept) * cores;
+            demand.tick(elapsed);
             demand.cores > FORGOTTEN && maps(*group).is_some()
         });
         let up = || (0..).map(WorkerId).zip(workers).filter(|(_, view)| view.health == Health::Up);
         let count = up().count().max(1) as f64;
-        let cores_each = up().map(|(_, view)| f64::from(view.cores)).sum::<f64>().max(1.0) / count;
-        // A copy on a worker that is just as busy with other buckets helps nobody.
-        let mean = self.demand.values().map(|demand| demand.cores).sum::<f64>() / count;
-        let limit = (BUSY_PART * cores_each).max(mean);
+        let cores_each = up().map(|(_, view)| f64::from(view.speed())).sum::<f64>().max(0.01) / count;
+        let limit = (BUSY_PART * cores_each).max(MEAN_PART * self.all.cores / count);
 
         let mut hottest: Vec<_> = self.demand.iter_mut().collect();
         hottest.sort_unstable_by(|a, b| b.1.cores.total_cmp(&a.1.cores).then(a.0.cmp(b.0)));
@@ -118,7 +127,7 @@ mod tests {
         let mut popularity = Popularity::default();
         let mut run = |seconds: u32, cost_us: f32| {
             for _ in 0..seconds {
-                popularity.charge(GroupId(0), 0, cost_us);
+                popularity.charge(GroupId(0), 0, cost_us / 2.0);
                 popularity.charge(GroupId(0), 1, 50_000.0);
                 popularity.tick(Duration::from_secs(1), |_| Some(&map), &workers);
             }

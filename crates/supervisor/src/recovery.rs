@@ -17,7 +17,7 @@ const TRIES_OF_ONE_SHARE_MAX: usize = 12;
 const RACES_OF_ONE_ATTEMPT_MAX: u8 = 3;
 /// The other bounds multiply. This one ends a query whose failures never leave it a quiet spell.
 const FAILING_FOR_MAX: Duration = Duration::from_secs(30);
-const QUIET_SPELL: Duration = Duration::from_secs(5);
+const QUIET_SPELL: Duration = Duration::from_secs(10);
 const ATTEMPTS_MAX: usize = 200_000;
 
 #[derive(Default)]
