@@ -10,6 +10,12 @@ use crate::{Cutting, Health, Problem, Work};
 const REREAD: f32 = 0.1;
 const MOST_PIECES: u16 = 16;
 
+/// A piece aims at this part of one core's fair load, and settles for the second if rereading leaves no room.
+const PIECE_AIM: f32 = 0.8;
+const PIECE_AIM_MIN: f32 = 0.35;
+/// Pieces run longer than their rows suggest, and it is they that a query waits for (journal/skew.md).
+const PIECE_MARGIN: f32 = 1.4;
+
 /// In fixed costs: no piece is smaller, and no guest is asked to save less.
 const LEAST_PIECE: f32 = 20.0;
 const LEAST_FOR_A_COPY: f32 = 200.0;
@@ -65,7 +71,7 @@ impl<'a> Knife<'a> {
         } else {
             // Cutting adds work, which a long queue cannot afford for a gain that is small beside it.
             let target_us = self.fair_us.max(wait_us);
-            let room_us = (target_us - REREAD * work.cost_us).max(target_us / 2.0);
+            let room_us = (PIECE_AIM * target_us - REREAD * work.cost_us).max(PIECE_AIM_MIN * target_us);
             let wanted = if work.cost_us > target_us { (work.cost_us / room_us).ceil() } else { 1.0 };
             let wanted = (wanted as u16).min(MOST_PIECES);
             let at_home = wanted.min(cores.min(u32::from(MOST_PIECES)) as u16).max(1);
@@ -76,7 +82,7 @@ impl<'a> Knife<'a> {
                 (at_home, 0)
             }
         };
-        let each_us = work.cost_us * (REREAD + (1.0 - REREAD) / f32::from(of));
+        let each_us = PIECE_MARGIN * work.cost_us * (REREAD + (1.0 - REREAD) / f32::from(of));
         (of > 1).then_some(Pieces { unit: work.unit, of, each_us, guests })
     }
 

@@ -1,0 +1,215 @@
+"""Herding, on a running cluster: Berth's placement beside the naive ones.
+
+  burst    150 queries at once through 3 coordinators on 600 workers, and each worker's work
+  guests   a bucket that becomes popular gains copies, and gives them up
+  latency  arrivals at a fixed rate on workers with a core each, and with one at a tenth of its speed
+  width    what using every worker costs a busy cluster, and gains an idle one
+"""
+
+import contextlib
+import os
+import re
+import subprocess
+import sys
+import time
+from collections import Counter, defaultdict
+
+import numpy as np
+from matplotlib.figure import Figure
+
+import lab
+
+CLIENTS = 150
+POLICIES = {
+    "least loaded": {"replica_choice": "least_loaded", "guests": "off", "cutting": "off"},
+    "random": {"replica_choice": "random", "guests": "off", "cutting": "off"},
+    "late binding": {"late_binding": "on", "guests": "off"},
+    "ledger, no guests": {"guests": "off"},
+    "ledger": {},
+}
+CPU, ROWS, INSTANCES = "berth_instance_cpu_seconds_total", "berth_scanned_rows_total", "berth_instances_total"
+SCAN = "SELECT v % 16, count(*), sum(id), avg(v) FROM facts {where} GROUP BY 1"
+ALL_BUCKETS = SCAN.format(where="")
+random = np.random.default_rng(2)
+
+
+def popular_keys(count: int = 3) -> list[int]:
+    """Of a thousand keys, the n-th about 1/n as often as the first. None is the large bucket's key."""
+    return sorted({int(1000 ** random.random()) for _ in range(count)})
+
+
+def lookup(keys: list[int]) -> str:
+    return SCAN.format(where=f"WHERE k IN ({', '.join(map(str, keys))})")
+
+
+def at_once(queries: list[str]) -> list[tuple[float, str]]:
+    return [(0.0, sql) for sql in queries]
+
+
+def work_of(cluster, action) -> tuple[np.ndarray, np.ndarray]:
+    before = lab.per_worker(cluster, CPU, ROWS, INSTANCES)
+    seconds = action()
+    return lab.per_worker(cluster, CPU, ROWS, INSTANCES) - before, seconds
+
+
+def best_possible(reads: Counter, holders: dict[int, list[str]]) -> float:
+    """A lower bound for the busiest worker: the reads of the most crowded set of buckets, over its holders."""
+    reads, best = dict(reads), 0.0
+    while reads:
+        loads = Counter()
+        for bucket, count in reads.items():
+            loads.update(dict.fromkeys(holders[bucket], count))
+        best = max(best, sum(reads.values()) / len(loads))
+        lightest = min(loads, key=loads.get)
+        reads = {bucket: count for bucket, count in reads.items() if lightest not in holders[bucket]}
+    return float(np.ceil(best))
+
+
+def burst(cluster, clients, options) -> None:
+    holders = defaultdict(list)
+    for bucket, worker in cluster.sql("SELECT bucket, worker FROM system.replicas WHERE table_name = 'facts'"):
+        holders[bucket].append(worker)
+    lookups = [[popular_keys() for _ in range(CLIENTS)] for _ in range(2)]
+    rows = []
+    for name, settings in options.policies.items():
+        clients.use(settings)
+        clients.send(at_once([ALL_BUCKETS] * (CLIENTS // 3 if settings else CLIENTS)))
+        (cpu, scanned, instances), seconds = work_of(cluster, lambda: clients.send(at_once([ALL_BUCKETS] * CLIENTS)))
+        over_best = []
+        for keys in lookups:
+            (*_, runs), _ = work_of(cluster, lambda: clients.send(at_once([lookup(each) for each in keys])))
+            reads = Counter(lab.bucket_of(np.concatenate(keys), len(holders)).tolist())
+            over_best.append(runs.max() / best_possible(reads, holders))
+        rows.append({
+            "policy": name,
+            "busiest / mean, CPU": cpu.max() / cpu.mean(),
+            "busiest / mean, rows": scanned.max() / scanned.mean(),
+            "instances a query": round(instances.sum() / CLIENTS),
+            "CPU ms a query": round(1000 * cpu.sum() / CLIENTS),
+            "p95 s": np.percentile(seconds, 95),
+            "popular buckets: busiest / best": float(np.mean(over_best)),
+            "rows over mean": sorted((scanned / scanned.mean()).round(2).tolist(), reverse=True),
+        })
+    figure = Figure(figsize=(8, 4), layout="constrained")
+    axes = figure.subplots()
+    for row in rows:
+        axes.plot(range(1, len(cluster.workers) + 1), row["rows over mean"], label=row["policy"])
+    axes.set(xlabel="workers, busiest first", ylabel="rows scanned over the mean", xscale="log")
+    axes.set_title("150 scans at once, with one bucket at 50 times the rest")
+    axes.legend()
+    lab.report(options.out, "herding-burst", rows, figure)
+
+
+def guests(cluster, clients, options) -> None:
+    rows, began = [], time.monotonic()
+    for phase, settings, periods in [("popular, guests off", {"guests": "off"}, 2), ("idle", {}, 10),
+                                     ("popular", {}, 6), ("idle", {}, 14)]:
+        clients.use(settings)
+        queries = at_once([lookup([lab.HOT_KEY])] * 100_000)
+        for _ in range(periods):
+            idle = lambda: time.sleep(2) or []  # noqa: E731
+            (*_, runs), seconds = work_of(cluster, idle if phase == "idle" else lambda: clients.send(queries, 2))
+            rows.append({
+                "s": round(time.monotonic() - began),
+                "phase": phase,
+                "guests": round(cluster.coordinators[0].metric("berth_guest_copies")),
+                "workers used": int((runs > 0).sum()),
+                "queries a second": len(seconds) // 2,
+            })
+    figure = Figure(figsize=(8, 5), layout="constrained")
+    for axes, column in zip(figure.subplots(2, sharex=True), ["guests", "queries a second"]):
+        axes.step([row["s"] for row in rows], [row[column] for row in rows])
+        axes.set(xlabel="seconds (in the first busy spell, guests are chosen but not used)", ylabel=column)
+        axes.label_outer()
+    lab.report(options.out, "herding-guests", rows, figure)
+
+
+@contextlib.contextmanager
+def slowed(worker):
+    """Nine busy loops share its core, each in a session of its own so that each gets an equal part."""
+    spin = f"import os; os.sched_setaffinity(0, {os.sched_getaffinity(worker.pid)})\nwhile True: pass"
+    loops = [subprocess.Popen([sys.executable, "-c", spin], start_new_session=True) for _ in range(9)]
+    try:
+        for loop in loops:
+            lab.favour(loop.pid)
+        yield
+    finally:
+        for loop in loops:
+            loop.kill()
+            loop.wait()
+
+
+def latency(cluster, clients, options) -> None:
+    def mixed() -> str:
+        return ALL_BUCKETS if random.random() < 0.3 else lookup(popular_keys())
+
+    def arrivals(seconds: float) -> list[tuple[float, str]]:
+        return [(due, mixed()) for due in np.sort(random.uniform(0, seconds, round(rate * seconds)))]
+
+    clients.send(at_once([mixed() for _ in range(100_000)]), 3)
+    rate = options.load * len(clients.send(at_once([mixed() for _ in range(100_000)]), 4)) / 4
+    print(f"{rate:.0f} queries a second", flush=True)
+    p95s_ms = defaultdict(list)
+    # In turns, so that a disturbance of the host falls on all alike.
+    for _ in range(options.rounds):
+        schedule = arrivals(4)
+        for name, settings in options.policies.items():
+            clients.use(settings | {"racing": options.racing})
+            for is_slow in (False, True):
+                with slowed(cluster.workers[-1]) if is_slow else contextlib.nullcontext():
+                    clients.send(arrivals(1.5))
+                    p95s_ms[name, is_slow].append(round(1000 * np.percentile(clients.send(schedule), 95)))
+    rows = [{
+        "policy": name,
+        "p95 ms": round(np.median(p95s_ms[name, False])),
+        "with a slow worker": round(np.median(p95s_ms[name, True])),
+        "each round": " ".join(f"{a}/{b}" for a, b in zip(p95s_ms[name, False], p95s_ms[name, True])),
+    } for name in options.policies]
+    figure = Figure(figsize=(8, 4), layout="constrained")
+    axes = figure.subplots()
+    for shift, column in [(-0.2, "p95 ms"), (0.2, "with a slow worker")]:
+        axes.bar_label(axes.bar(np.arange(len(rows)) + shift, [row[column] for row in rows], 0.4, label=column))
+    axes.set(xticks=range(len(rows)), xticklabels=list(options.policies), ylabel="p95 (ms)", yscale="log")
+    axes.legend()
+    lab.report(options.out, "herding-latency", rows, figure)
+
+
+def width(cluster, clients, options) -> None:
+    heavy = "SELECT max(md5(CAST(id AS VARCHAR))) FROM facts"
+    rows = []
+    for setting in ("widest", "narrowest", "auto"):
+        clients.use({"width": setting})
+        alone = lambda sql: 1000 * np.median([clients.send(at_once([sql]))[0] for _ in range(15)][6:])  # noqa: E731
+        row = {"width": setting, "light alone, ms": round(alone(ALL_BUCKETS)), "heavy alone, ms": round(alone(heavy))}
+        began = time.monotonic()
+        seconds = clients.send(at_once([ALL_BUCKETS] * 100_000), 8)
+        rate = len(seconds) / (time.monotonic() - began)
+        rows.append(row | {"150 clients: a second": round(rate), "their p95 s": np.percentile(seconds, 95)})
+    lab.report(options.out, f"width-{len(cluster.workers)}", rows)
+
+
+def main() -> None:
+    experiments = {experiment.__name__: experiment for experiment in (burst, guests, latency, width)}
+    parser = lab.arguments(__doc__)
+    parser.add_argument("experiments", nargs="+", choices=experiments)
+    parser.add_argument("--rows", type=int, default=10_000_000)
+    parser.add_argument("--load", type=float, default=0.6, help="latency: the part of the highest rate to send")
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--racing", choices=["auto", "off"], default="auto")
+    options = parser.parse_args()
+    options.policies = {name: settings for name, settings in POLICIES.items() if re.search(options.only, name)}
+    workers = options.workers or (600 if "burst" in options.experiments else 12)
+    with lab.cluster(options.dir, workers, coordinators=3) as cluster:
+        if not (loaded := cluster.dir / "loaded").exists():
+            buckets, ids = round(workers * 8192 / 600), np.arange(options.rows)
+            columns = {"k": lab.keys(options.rows, buckets, "one key"), "id": ids, "v": ids * 7919 % 1000}
+            lab.load(cluster, "facts", columns, buckets, "facts")
+            loaded.touch()
+        clients = lab.Clients(cluster, CLIENTS)
+        for name in options.experiments:
+            clients.use({})
+            experiments[name](cluster, clients, options)
+
+
+if __name__ == "__main__":
+    main()
