@@ -102,6 +102,9 @@ impl Ledger {
         turns: &[Option<u64>],
     ) -> Result<Solution, Unplaceable> {
         let mut workers = self.book.lock().views.clone();
+        // Every query that uses a slow worker waits for it. Giving it too little wastes part of one machine,
+        // and giving it too much sets everyone's latency.
+        workers.iter_mut().for_each(|view| view.slowdown *= view.slowdown);
         if policy.choice == Choice::LeastLoaded {
             for (view, account) in workers.iter_mut().zip(&self.book.lock().accounts) {
                 (view.backlog_us, view.slowdown) = (account.reported_us, 1.0);
@@ -184,7 +187,8 @@ impl Ledger {
                 return;
             }
             // How busy a bucket keeps a worker depends on its real speed, not on that beside its peers.
-            let real = |view: &WorkerView| WorkerView { slowdown: view.slowdown * book.typical_slowdown, ..*view };
+            let real =
+                |view: &WorkerView| WorkerView { slowdown: view.slowdown * book.typical_slowdown, ..*view };
             let views: Vec<_> = book.views.iter().map(real).collect();
             (std::mem::take(&mut book.since_guests_chosen), views)
         };
