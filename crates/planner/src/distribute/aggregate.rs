@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan};
 
+use super::distinct::distinct_values;
 use super::{Distributor, Placed, Route, Space, Spread, preferred};
 use crate::split;
 use crate::tree::{Aggregate, Col, ColSet, Node, Op, Phase, Tree};
@@ -25,6 +26,9 @@ impl Distributor<'_> {
         aggregate.calls.retain(|(column, _)| needed.contains(column));
         if aggregate.keys().is_empty() && aggregate.calls.is_empty() {
             return one_row();
+        }
+        if let Some(rewritten) = self.without_distinct(&aggregate, input) {
+            return self.place(&rewritten, needed, wanted);
         }
         let by = if aggregate.sets.is_none() { preferred(&aggregate.groups, wanted, input) } else { vec![] };
         let mut used = Col::used_by(aggregate.calls.iter().map(|(_, call)| call));
@@ -50,8 +54,9 @@ impl Distributor<'_> {
 
     fn in_two_phases(&mut self, aggregate: Aggregate, input: Placed, by: Vec<Col>) -> Placed {
         let whole = Node::new(Op::Aggregate(aggregate.clone()), vec![input.tree.clone()]);
+        let values = distinct_values(&aggregate, &input.tree);
         let partials = input.each(|arm| self.partial(arm, &aggregate));
-        let route = if aggregate.keys().is_empty() || partials.tree.rows() <= MOST_GATHERED_ROWS {
+        let route = if aggregate.keys().is_empty() || partials.tree.rows() + values <= MOST_GATHERED_ROWS {
             Route::Gather
         } else {
             Route::Units { space: Space::Hash, by: if by.is_empty() { aggregate.keys() } else { by } }

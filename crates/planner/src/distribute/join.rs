@@ -39,9 +39,7 @@ impl Distributor<'_> {
             None => inputs[side].clone(),
         });
         let (small, large) = if inputs[0].tree.rows() < inputs[1].tree.rows() { (0, 1) } else { (1, 0) };
-        let keys_from =
-            if arrived[small].spread == Spread::Everywhere { &arrived[small] } else { &inputs[small] };
-        arrived[large] = self.filtered(&join, large, arrived[large].clone(), keys_from);
+        arrived[large] = self.filtered(&join, large, arrived[large].clone(), &arrived[small]);
         let [left, right] = arrived;
         let mut joined = left.each(|left| {
             right.clone().each(|right| {

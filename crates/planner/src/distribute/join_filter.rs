@@ -31,8 +31,7 @@ struct Filtered {
 }
 
 impl Distributor<'_> {
-    /// `large` is side number `side` as it arrives at the join. `small` is the other before it is sent, or
-    /// after if it is broadcast.
+    /// `large` is side number `side`. Both are as they arrive at the join, so a side that is sent is made once.
     pub(super) fn filtered(&mut self, join: &Join, side: usize, large: Placed, small: &Placed) -> Placed {
         let is_forced = self.options.join_filters == Some(true);
         if self.options.join_filters == Some(false)

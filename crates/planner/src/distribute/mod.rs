@@ -3,6 +3,7 @@
 
 mod aggregate;
 mod cost;
+mod distinct;
 mod join;
 mod join_filter;
 mod join_graph;

@@ -5,7 +5,9 @@ mod join;
 
 use std::ops::Bound;
 
+use arrow::datatypes::DataType;
 use berth_plan::{BucketSet, ColumnType, Layout, Value};
+use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
 pub use filter::selectivity;
@@ -39,6 +41,12 @@ pub struct Values {
 }
 
 impl Values {
+    /// Rounded down to multiples of `step`.
+    fn in_steps(self, step: f64) -> Values {
+        let steps = self.range.map_or(f64::MAX, |(low, high)| ((high - low) / step).ceil() + 1.0);
+        Values { distinct: self.distinct.min(steps), domain: self.domain.min(steps), ..self }
+    }
+
     fn unknown(distinct: f64) -> Values {
         Values { distinct, domain: distinct, range: None, null_fraction: 0.0, bytes: 12.0, origin: None }
     }
@@ -90,7 +98,11 @@ impl Estimate {
 
     pub fn value(&self, expr: &Expr) -> Values {
         match expr {
+            Expr::Cast(cast) if *cast.field.data_type() == DataType::Date32 => {
+                self.value(&cast.expr).in_steps(1.0)
+            }
             Expr::Cast(cast) => self.value(&cast.expr),
+            Expr::ScalarFunction(call) if let Some(values) = self.calendar_value(call) => values,
             Expr::Case(case) if case.when_then_expr.iter().all(|(_, then)| then.as_literal().is_some()) => {
                 Values::unknown(case.when_then_expr.len() as f64 + 1.0)
             }
@@ -99,6 +111,27 @@ impl Estimate {
                 None if expr.is_volatile() => Values::unknown(self.rows),
                 None => Values::unknown(self.groups(&Vec::from_iter(Col::used_by([expr])))),
             },
+        }
+    }
+
+    /// Dashboards group by these, and there are far fewer months than instants.
+    fn calendar_value(&self, call: &ScalarFunction) -> Option<Values> {
+        let [Expr::Literal(unit, _), instant] = call.args.as_slice() else { return None };
+        let (days, in_cycle) = match unit.try_as_str()??.to_ascii_lowercase().as_str() {
+            "minute" => (1.0 / 1440.0, 60.0),
+            "hour" => (1.0 / 24.0, 24.0),
+            "day" | "dow" | "isodow" => (1.0, 31.0),
+            "week" => (7.0, 53.0),
+            "month" => (30.0, 12.0),
+            "quarter" => (91.0, 4.0),
+            "year" => (365.0, f64::MAX),
+            _ => return None,
+        };
+        let values = self.value(instant).in_steps(days);
+        match call.name() {
+            "date_trunc" => Some(values),
+            "date_part" => Some(Values::unknown(values.distinct.min(in_cycle))),
+            _ => None,
         }
     }
 

@@ -3,12 +3,15 @@
 //! The parser's own limit counts brackets only: `1 + 1 + ...` and `UNION` chains are read in a loop into a
 //! tree as deep as they are long, and merely dropping that overflows the stack. So tokens are counted first.
 
+use std::ops::ControlFlow;
+
 use berth_engine::error;
-use berth_plan::{Code, Result};
+use berth_plan::{Code, Error, Result};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::{DFParserBuilder, Statement};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Visit, Visitor};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
@@ -16,6 +19,8 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 /// About 1,500 terms joined by OR, or 1,000 arms of a union.
 const MOST_DEPTH: usize = 5000;
 const MOST_BRACKETS: usize = 120;
+/// Apart from AND and OR. Typing a chain of additions takes time by the cube of its length.
+const MOST_EXPRESSION_DEPTH: usize = 128;
 /// A relation adds several levels to a plan, wherever in the text it stands.
 const RELATION_DEPTH: usize = 4;
 const STACK_BYTES_PER_LEVEL: usize = 8 << 10;
@@ -28,19 +33,43 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
     let dialect = PostgreSqlDialect {};
     let tokens = Tokenizer::new(&dialect, sql).tokenize_with_location();
     let tokens = tokens.map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))?;
-    let depth = depth(&tokens).filter(|depth| *depth <= MOST_DEPTH).ok_or_else(|| {
-        Code::TooComplex.error("the statement is nested too deeply: shorten its longest expression or chain")
-    })?;
+    let depth = depth(&tokens).filter(|depth| *depth <= MOST_DEPTH).ok_or_else(too_deep)?;
     let stack_bytes = LEAST_STACK_BYTES + depth * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
         let parser = DFParserBuilder::new(tokens).with_dialect(&dialect).with_recursion_limit(MOST_BRACKETS);
         let mut statements =
             parser.build().and_then(|mut parser| parser.parse_statements()).map_err(error)?;
         match (statements.pop_front(), statements.is_empty()) {
-            (Some(statement), true) => work(statement),
+            (Some(statement), true) if is_shallow(&statement) => work(statement),
+            (Some(_), true) => Err(too_deep()),
             _ => Err(Code::Syntax.error("expected exactly one statement")),
         }
     })
+}
+
+fn too_deep() -> Error {
+    Code::TooComplex.error("the statement is nested too deeply: shorten its longest expression or chain")
+}
+
+fn is_shallow(statement: &Statement) -> bool {
+    struct Depth(usize);
+    fn levels(expr: &Expr) -> usize {
+        usize::from(!matches!(expr, Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. }))
+    }
+    impl Visitor for Depth {
+        type Break = ();
+
+        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            self.0 += levels(expr);
+            if self.0 > MOST_EXPRESSION_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        }
+
+        fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
+            self.0 -= levels(expr);
+            ControlFlow::Continue(())
+        }
+    }
+    !matches!(statement, Statement::Statement(inner) if inner.visit(&mut Depth(0)).is_break())
 }
 
 /// No tree that is built from these tokens is deeper. `None` if there are too many open brackets.

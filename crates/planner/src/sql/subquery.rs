@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, not_impl_err, plan_err};
+use datafusion::common::{Column, DFSchema, Result, not_impl_err, plan_err};
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{merge_schema, split_conjunction};
@@ -17,6 +17,10 @@ use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator,
     ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
+use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::analyzer::type_coercion::{TypeCoercion, TypeCoercionRewriter};
+
+use super::SESSION;
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct SubqueryCall {
@@ -56,7 +60,11 @@ impl<'a> Hider<'a> {
             return Ok(Transformed::yes(plan));
         }
         let plan = plan.map_subqueries(|subquery| self.hide(subquery))?.data;
-        let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
+        // Arguments need their final types, and a union or a CASE has that only after coercion.
+        let coerce =
+            |input: &LogicalPlan| TypeCoercion::new().analyze(input.clone(), SESSION.config_options());
+        let inputs = plan.inputs().into_iter().map(coerce).collect::<Result<Vec<_>>>()?;
+        let (schema, names) = (merge_schema(&inputs.iter().collect::<Vec<_>>()), NamePreserver::new(&plan));
         let place = plan.clone();
         let hidden = plan.map_expressions(|expr| {
             let name = names.save(&expr);
@@ -96,7 +104,7 @@ impl<'a> Hider<'a> {
             let is_tested = member.eq(placeholder(tested.clone(), schema, &mut arguments)?);
             plan = LogicalPlanBuilder::from(plan).filter(is_tested)?.build()?;
         }
-        let kinds = arguments.iter().map(|argument| argument.get_type(schema)).collect::<Result<_>>()?;
+        let kinds = arguments.iter().map(|argument| final_type(argument, schema)).collect::<Result<_>>()?;
         let call = SubqueryCall {
             plan: (self.optimise)(plan)?,
             is_exists,
@@ -137,8 +145,12 @@ fn with_placeholders(plan: LogicalPlan, outer: &DFSchema, arguments: &mut Vec<Ex
     replaced.data()
 }
 
+fn final_type(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
+    expr.clone().rewrite(&mut TypeCoercionRewriter::new(schema))?.data.get_type(schema)
+}
+
 fn placeholder(argument: Expr, outer: &DFSchema, arguments: &mut Vec<Expr>) -> Result<Expr> {
-    let field = Arc::new(Field::new("", argument.get_type(outer)?, true));
+    let field = Arc::new(Field::new("", final_type(&argument, outer)?, true));
     let position = arguments.iter().position(|other| *other == argument).unwrap_or_else(|| {
         arguments.push(argument);
         arguments.len() - 1
@@ -184,11 +196,15 @@ fn is_simple_filter(plan: &LogicalPlan, is_simple: impl Fn(&Expr) -> bool) -> Re
 }
 
 fn refers_only_to(condition: &Expr, outer: &DFSchema) -> bool {
-    let is_other =
-        |part: &Expr| matches!(part, Expr::OuterReferenceColumn(_, name) if !outer.has_column(name));
+    let is_other = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(field, name) if !has_as_bound(outer, name, field));
     !has_call(condition)
         && !condition.is_volatile()
         && condition.exists(|part| Ok(is_other(part))).is_ok_and(|found| !found)
+}
+
+/// DataFusion would go on using the type that the reference was bound with.
+fn has_as_bound(outer: &DFSchema, name: &Column, bound: &Field) -> bool {
+    outer.qualified_field_from_column(name).is_ok_and(|(_, field)| field.data_type() == bound.data_type())
 }
 
 /// Whether it holds a subquery, hidden or not.

@@ -80,6 +80,10 @@ impl Columns {
         self.0[column.0 as usize].data_type()
     }
 
+    pub fn kind_of(&self, expr: &Expr) -> Option<DataType> {
+        expr.get_type(self).ok()
+    }
+
     /// The column whose values `expr` has, perhaps in a wider type. Such values hash alike.
     pub fn unchanged(&self, expr: &Expr) -> Option<Col> {
         match expr {

@@ -230,7 +230,7 @@ impl Importer<'_> {
             .then(|| self.columns.add("matched", &arrow::datatypes::DataType::Boolean));
         let join = Join::new(join.join_type, mark, conditions, &left.tree, &right.tree);
         let columns = join.columns(&left.columns, &right.columns);
-        scope.tree = Node::new(Op::Join(join), vec![left.tree, right.tree]);
+        scope.tree = prune::join(join, [left.tree, right.tree], self.columns);
         self.filter(above, &mut scope)?;
         Ok(Relation { tree: scope.tree, columns })
     }

@@ -165,7 +165,7 @@ impl Node {
     pub fn has_states(&self) -> bool {
         match &self.op {
             Op::Aggregate(aggregate) => aggregate.phase == Phase::Partial && !aggregate.calls.is_empty(),
-            Op::Union => self.inputs[0].has_states(),
+            Op::Union | Op::Exchange { .. } => self.inputs[0].has_states(),
             _ => false,
         }
     }

@@ -10,6 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use super::decorrelate::{self, Decorrelated};
 use super::import::{Importer, Relation, Scope};
 use super::{Aggregate, Col, Join, Node, Op, Tree};
+use crate::prune;
 use crate::sql::SubqueryCall;
 
 impl Importer<'_> {
@@ -48,7 +49,7 @@ impl Importer<'_> {
             let arguments =
                 arguments.iter().map(|argument| self.expr(argument, scope)).collect::<Result<Vec<_>>>()?;
             let inner = self.witnesses(&call.plan, &arguments, scope)?;
-            join(scope, kind, None, inner);
+            self.attach(scope, kind, None, inner);
         } else {
             let condition = self.expr(condition, scope)?;
             scope.tree = Node::new(Op::Filter(vec![condition]), vec![scope.tree.clone()]);
@@ -62,7 +63,7 @@ impl Importer<'_> {
             (Some((call, arguments)), _) if call.is_exists => {
                 let inner = self.witnesses(&call.plan, arguments, scope)?;
                 let mark = self.columns.add("matched", &DataType::Boolean);
-                join(scope, JoinType::LeftMark, Some(mark), inner);
+                self.attach(scope, JoinType::LeftMark, Some(mark), inner);
                 mark.expr()
             }
             (Some((call, arguments)), _) => self.scalar(&call.plan, arguments, scope)?,
@@ -103,13 +104,13 @@ impl Importer<'_> {
             value = berth_engine::only_row().call(vec![count.expr(), first.expr()]);
         }
         if !decorrelate::is_correlated(&tree) {
-            join(scope, JoinType::Inner, None, Decorrelated { tree, conditions: vec![] });
+            self.attach(scope, JoinType::Inner, None, Decorrelated { tree, conditions: vec![] });
         } else if let Some((grouped, above)) = decorrelate::group_by_keys(&tree, self.columns)? {
-            join(scope, JoinType::Left, None, grouped);
+            self.attach(scope, JoinType::Left, None, grouped);
             value = above.iter().rev().fold(value, |value, step| decorrelate::inline(&value, step));
         } else {
             let inner = self.for_each_value(&tree, &arguments, scope)?;
-            join(scope, JoinType::Left, None, inner);
+            self.attach(scope, JoinType::Left, None, inner);
         }
         Ok(value)
     }
@@ -152,11 +153,11 @@ impl Importer<'_> {
         }
         decorrelate::for_each_value(tree, &scope.tree, arguments, self.columns)
     }
-}
 
-fn join(scope: &mut Scope, kind: JoinType, mark: Option<Col>, inner: Decorrelated) {
-    let join = Join::new(kind, mark, inner.conditions, &scope.tree, &inner.tree);
-    scope.tree = Node::new(Op::Join(join), vec![scope.tree.clone(), inner.tree]);
+    fn attach(&self, scope: &mut Scope, kind: JoinType, mark: Option<Col>, inner: Decorrelated) {
+        let join = Join::new(kind, mark, inner.conditions, &scope.tree, &inner.tree);
+        scope.tree = prune::join(join, [scope.tree.clone(), inner.tree], self.columns);
+    }
 }
 
 fn has_one_row(tree: &Node) -> bool {

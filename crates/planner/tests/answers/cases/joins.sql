@@ -45,3 +45,6 @@ SELECT count(DISTINCT b.r) FROM orders a, (SELECT random() AS r FROM everywhere)
 SELECT count(DISTINCT b.r) FROM (SELECT v FROM orders WHERE k = 3) a JOIN (SELECT 1 AS one, random() AS r FROM lines WHERE k = 3) b ON a.v >= b.one
 
 SELECT count(DISTINCT b.k) FROM orders a, (SELECT DISTINCT k FROM everywhere WHERE k > 0 LIMIT 2) b
+
+-- A join filter sinks through exchanges, aggregates, windows, unions and joins.
+SELECT a.v, b.n FROM {(SELECT * FROM lone WHERE v = 3)|everywhere} a {JOIN|LEFT JOIN} ({SELECT v AS k, avg(k) AS n FROM orders GROUP BY v|SELECT v AS k, sum(n) AS n FROM (SELECT v, s, count(*) AS n FROM orders GROUP BY v, s) GROUP BY v|SELECT v AS k, count(*) AS n FROM orders GROUP BY ROLLUP (v)|SELECT v AS k, rank() OVER (PARTITION BY v ORDER BY s) AS n FROM orders|SELECT v AS k, rank() OVER (PARTITION BY s ORDER BY v) AS n FROM orders|SELECT k, count(*) AS n FROM (SELECT k FROM orders UNION ALL SELECT k FROM visits) GROUP BY k|SELECT y.v AS k, count(*) AS n FROM orders x FULL JOIN words y ON x.k = y.k GROUP BY y.v|SELECT v AS k, 1 AS n FROM orders ORDER BY v LIMIT 20}) b ON a.k = b.k

@@ -11,3 +11,9 @@ SELECT * FROM (SELECT count(*) AS n FROM orders WHERE {k = 3|k = 1000|k = 1 AND 
 (SELECT {count(*)|v} AS m FROM {lines|visits} {|WHERE k = 3|WHERE k = 5}) b
 
 SELECT a.v, b.v FROM orders a {JOIN|LEFT JOIN|FULL JOIN} {lines|visits} b ON {a.k = b.k|a.v = b.v} AND b.k = 3 WHERE {a.k = 3|a.k = 4|a.k IS NULL}
+
+-- A key's values are carried across a cast, and into a subquery.
+SELECT a.v, b.v FROM (SELECT * FROM {orders|prices} WHERE {k = 3|k IN (3, 4)|k = 3 OR v = 1|k = 3.5|k = 9999999}) a
+{JOIN|LEFT JOIN|RIGHT JOIN|FULL JOIN} {visits|(SELECT k, count(*) AS v FROM visits GROUP BY k)} b ON a.k = b.k
+
+SELECT v, (SELECT count(*) FROM {lines|visits} b WHERE b.k = a.k) AS n FROM orders a WHERE {k = 3|k IN (0, 3)}

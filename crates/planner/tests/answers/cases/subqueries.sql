@@ -84,3 +84,8 @@ SELECT k, v > ALL (SELECT v FROM lines b WHERE b.k = a.k) FROM orders a WHERE v 
 -- same as
 SELECT a.k, CASE WHEN bool_or(a.v <= b.v) THEN false WHEN count(b.k) > count(b.v) THEN NULL ELSE true END
 FROM (SELECT *, row_number() OVER () AS id FROM orders WHERE v IS NOT NULL) a LEFT JOIN lines b ON b.k = a.k GROUP BY a.id, a.k
+
+-- The outer column's type is only settled by the union.
+SELECT k, (SELECT count(*) FROM visits b WHERE b.k = a.k) AS n FROM (SELECT v AS k FROM orders UNION ALL SELECT k FROM lines) a
+-- same as
+SELECT k, (SELECT count(*) FROM visits b WHERE b.k = a.k) AS n FROM (SELECT v::BIGINT AS k FROM orders UNION ALL SELECT k FROM lines) a
