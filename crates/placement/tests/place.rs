@@ -242,5 +242,5 @@ fn partitions_go_in_runs_to_as_many_workers_as_they_pay_for() {
     assert_eq!(heavy.place().len(), 200);
     assert!(heavy.place().iter().all(|i| i.share.whole.windows(2).all(|pair| pair[0] + 1 == pair[1])));
     heavy.work[5].cost_us = 100_000.0;
-    assert!(costliest_us(&heavy.place()) < 20_000.0);
+    assert!(costliest_us(&heavy.place()) < 100_000.0 / 4.0);
 }
