@@ -1,0 +1,38 @@
+# The allocator
+
+**The problem.** 600 workers must fit on one host, idle under 30 MB each and under 48 GB together at work. Others had
+reported that jemalloc's many arenas double a process's memory.
+
+**Measured** with the freight benchmark, as PSS in MiB. One run each, on a host that was busy with other work, so the
+memory figures mean something and the timings, left out here, did not.
+
+60 one-thread workers at scale 0.1, which gives each as much data as at 600 workers and scale 1. "Rest" is 12 s after the
+last query.
+
+| | worker: idle | loaded | busy | rest | coordinator: rest |
+|---|---|---|---|---|---|
+| glibc | 5.8 | 7.6 | 23.3 | 23.4 | 1,149 |
+| jemalloc | 6.8 | 17.1 | 26.8 | 26.5 | 1,156 |
+| one arena | 6.3 | 12.8 | 24.1 | 21.3 | 195 |
+| background thread, 2 s decay | 6.8 | 15.9 | 23.2 | 19.2 | 199 |
+| both | 6.3 | 13.3 | 23.1 | 19.7 | 185 |
+
+4 workers of 16 threads at scale 1, with 150 clients. "Rest" is after 8 s.
+
+| | worker: busy | rest | coordinator: rest |
+|---|---|---|---|
+| glibc | 3,129 | 3,374 | 2,212 |
+| jemalloc | 3,005 | 2,967 | 1,768 |
+| background thread, 2 s decay | 1,112 | 1,035 | 189 |
+| the same with one arena | 1,648 | 1,032 | 179 |
+
+**The wrong guess** was that idle workers were the danger: every option is far below the bar, since a worker with three
+threads touches few arenas. What mattered was memory that is never given back. A coordinator kept over a gigabyte from
+one load, because an arena frees pages only while it is being used.
+
+**Chosen:** jemalloc with a background thread, and its own number of arenas and 10 s decay. One arena saves 0.5 MiB for
+each worker and would put all threads of a large one behind one set of locks. With 32 clients the 2 s decay took 31,000
+page faults for each second of user time, against 21,000 at 10 s, and came to rest at the same size (1,009 and 979 MiB).
+
+With that, 600 workers and 3 coordinators were up in 9.6 s. A worker took 6.6 MiB idle and 25.5 MiB after 25 s of 150
+clients: 15 GiB together.
