@@ -2,7 +2,8 @@
 
 **The problem.** Raft is safe only while members remember what they acknowledged. If A and B hold a commit, and B
 returns with an old or empty disk, B and C can elect a leader that lacks it. etcd notices only if a leader remembers
-more of B than B does. `tests/test_etcd.py` builds this case.
+more of B than B does. `tests/test_etcd.py` builds this case. With our check switched off, the two elected a
+leader in a second, and the commit was gone from the catalog.
 
 ## Telling an old disk from a good one
 
@@ -29,6 +30,7 @@ it has the learner promoted, and serves `/healthz`, which etcd 3.4 lacks.
   1,000 rows of 1,001. It cuts the log at that same saved index. Recovery from one disk now lets one lost member vote
   under its old identity with an empty disk (`--vouch empty`), which keeps the survivor's whole log.
 - That member first failed with "member count is unequal": it had asked the survivor while that was still replaying its log.
+  With the third member not running at all, this recovery took 26 s; we have not found out why.
 
 ## Cutting a member off
 

@@ -27,7 +27,7 @@ pub struct Addresses {
     pub sql_port: u16,
     pub http_port: u16,
     pub node_port: u16,
-    /// For a node's other protocol: etcd's on members.
+    /// etcd's two ports.
     pub client_port: u16,
     pub metrics_port: u16,
 }
@@ -64,7 +64,7 @@ impl Addresses {
 
     pub fn ports(&self, role: Role) -> Vec<u16> {
         match role {
-            Role::Coordinator => vec![self.sql_port, self.http_port, self.node_port, self.client_port],
+            Role::Coordinator => vec![self.sql_port, self.http_port, self.node_port],
             Role::Catalog => vec![self.http_port, self.node_port, self.client_port, self.metrics_port],
             Role::Worker => vec![self.http_port, self.node_port],
         }
