@@ -6,7 +6,7 @@ use arrow::datatypes::{Schema, SchemaRef};
 use berth_plan::{Code, Error};
 use bytes::Bytes;
 use datafusion::common::{internal_datafusion_err, internal_err, not_impl_err};
-use datafusion::error::Result;
+use datafusion::error::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::AggregateUDF;
 use datafusion::physical_expr::PhysicalExpr;
@@ -15,7 +15,7 @@ use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use datafusion_proto::physical_plan::{
-    AsExecutionPlan, PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalProtoConverterExtension,
+    PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalProtoConverterExtension,
 };
 use datafusion_proto::protobuf::physical_plan_node::PhysicalPlanType;
 use datafusion_proto::protobuf::{self, PhysicalPlanNode};
@@ -26,7 +26,7 @@ use crate::concat::ConcatExec;
 use crate::meter::metered;
 use crate::pace::pace;
 use crate::session::SESSION;
-use crate::{InputExec, error};
+use crate::{InputExec, deep, error};
 
 /// Where functions are looked up by name.
 static FUNCTIONS: LazyLock<Arc<TaskContext>> = LazyLock::new(|| SESSION.task_ctx());
@@ -34,7 +34,10 @@ static FUNCTIONS: LazyLock<Arc<TaskContext>> = LazyLock::new(|| SESSION.task_ctx
 /// Makes a `Program.body`. Only an identical build can decode it.
 pub fn encode(plan: Arc<dyn ExecutionPlan>) -> berth_plan::Result<Bytes> {
     let plan = crate::concat(plan);
-    let node = PhysicalPlanNode::try_from_physical_plan(plan, &Codec).map_err(|cause| {
+    let node = deep::Encoder::default().execution_plan_to_proto(&plan, &Codec).map_err(|cause| {
+        if matches!(cause.find_root(), DataFusionError::External(_)) {
+            return error(cause);
+        }
         // After the reason comes a dump of the whole plan.
         let message = cause.message();
         let reason = message.split(". Plan: ").next().unwrap_or_default();
@@ -79,6 +82,9 @@ impl PhysicalProtoConverterExtension for Decoder {
         context: &PhysicalPlanDecodeContext<'_>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         use PhysicalPlanType::*;
+        if let Some(carried) = deep::carried_plan(node)? {
+            return self.proto_to_execution_plan(&carried, context);
+        }
         let decode = || self.default_proto_to_execution_plan(node, context);
         let Some(kind) = &node.physical_plan_type else { return internal_err!("an operator is missing") };
         match kind {
@@ -111,7 +117,11 @@ impl PhysicalProtoConverterExtension for Decoder {
         schema: &Schema,
         context: &PhysicalPlanDecodeContext<'_>,
     ) -> Result<Arc<dyn PhysicalExpr>> {
-        self.default_proto_to_physical_expr(expr, schema, context)
+        self.default_proto_to_physical_expr(
+            deep::carried_expr(expr)?.as_ref().unwrap_or(expr),
+            schema,
+            context,
+        )
     }
 
     fn execution_plan_to_proto(

@@ -6,6 +6,7 @@
 mod body;
 mod codec;
 mod concat;
+mod deep;
 mod direct;
 mod error;
 mod input;

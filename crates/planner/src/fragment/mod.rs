@@ -206,13 +206,8 @@ fn nullable(schema: &Schema) -> SchemaRef {
 /// Decodes it too, so that what no worker could run is refused here, by name.
 fn encode(plan: Arc<dyn ExecutionPlan>) -> Result<bytes::Bytes> {
     let body = berth_engine::encode(plan)?;
-    match Body::decode(&body) {
-        Ok(_) => Ok(body),
-        Err(cause) if cause.message.contains("recursion limit") => {
-            Err(Code::TooComplex.error("the query is nested too deeply to be sent to workers: split it up"))
-        }
-        Err(cause) => Err(cause),
-    }
+    Body::decode(&body)?;
+    Ok(body)
 }
 
 fn merges_only(op: &Op) -> bool {

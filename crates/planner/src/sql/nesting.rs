@@ -36,7 +36,8 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
     let depth = depth(&tokens).filter(|depth| *depth <= MOST_DEPTH).ok_or_else(too_deep)?;
     let stack_bytes = LEAST_STACK_BYTES + depth * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
-        let parser = DFParserBuilder::new(tokens).with_dialect(&dialect).with_recursion_limit(MOST_BRACKETS);
+        // The parser must not reach its own limit: it would back up, and report a syntax error.
+let parser = DFParserBuilder::new(tokens).with_dialect(&dialect).with_recursion_limit(2 * MOST_DEPTH);
         let mut statements =
             parser.build().and_then(|mut parser| parser.parse_statements()).map_err(error)?;
         match (statements.pop_front(), statements.is_empty()) {
