@@ -12,6 +12,8 @@ use crate::tree::{Col, Columns, Join, Node, Op, Phase, Side};
 const MOST_PIECES: f64 = 64.0;
 /// A unit is mostly large because of one key, so cutting by the key that chose the unit gains little.
 const PIECES_BY_UNIT_KEY: f64 = 1.5;
+/// Nothing is known of an exchange's hot keys but its NULLs. This is 50 times the mean of 8,192 buckets.
+const HOT_KEY_SHARE: f64 = 0.006;
 
 #[derive(Debug, Clone)]
 struct Way {
@@ -55,11 +57,14 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Way> {
             Layout::Bucketed { key, .. } => {
                 let all: Vec<Col> = scan.columns.iter().map(|column| column.0).collect();
                 let key = scan.columns.iter().filter(|column| key.contains(&column.1)).map(|column| column.0);
-                of_leaf(node, &all, &key.collect::<Vec<_>>())
+                of_leaf(node, &all, &key.collect::<Vec<_>>(), scan.largest_share())
             }
             Layout::Replicated => vec![],
         },
-        Op::Exchange { route: Route::Units { by, .. }, .. } => of_leaf(node, &node.inputs[0].output, by),
+        Op::Exchange { route: Route::Units { by, .. }, .. } => {
+            let nulls: f64 = by.iter().map(|column| node.estimate.column(*column).null_fraction).product();
+            of_leaf(node, &node.inputs[0].output, by, nulls.max(HOT_KEY_SHARE))
+        }
         Op::Filter(_) => input(),
         Op::Compute(values) => {
             let mut ways = input();
@@ -85,13 +90,13 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Way> {
     }
 }
 
-/// By all its columns, or by any one.
-fn of_leaf(leaf: &Node, all: &[Col], unit_key: &[Col]) -> Vec<Way> {
+/// By all its columns, or by any one. The largest unit has `share` of its rows.
+fn of_leaf(leaf: &Node, all: &[Col], unit_key: &[Col], share: f64) -> Vec<Way> {
     let pieces = |column: &Col| match unit_key.contains(column) {
         true => PIECES_BY_UNIT_KEY,
         false => leaf.estimate.column(*column).distinct.max(2.0),
     };
-    let gain = |pieces: f64| leaf.rows() * (1.0 - 1.0 / pieces.min(MOST_PIECES));
+    let gain = |pieces: f64| share * leaf.rows() * (1.0 - 1.0 / pieces.min(MOST_PIECES));
     let by_all =
         Way { cuts: vec![all.to_vec()], follows: vec![], gain: gain(all.iter().map(pieces).product()) };
     let by_one =

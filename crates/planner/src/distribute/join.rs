@@ -1,12 +1,16 @@
 //! One join: the cheapest way to make its sides meet, and which side is held in memory.
 
-use datafusion::logical_expr::Expr;
+use std::rc::Rc;
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, Operator};
 
 use super::cost::Load;
 use super::spread::Pairing;
 use super::{Distributor, Placed, Route, Space, Spread};
 use crate::JoinStrategy;
-use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Side};
+use crate::prune::comparison;
+use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Side, Tree};
 
 /// A way to make the sides of a join meet.
 #[derive(Debug, Clone)]
@@ -41,6 +45,7 @@ impl Distributor<'_> {
         let (small, large) = if inputs[0].tree.rows() < inputs[1].tree.rows() { (0, 1) } else { (1, 0) };
         arrived[large] = self.filtered(&join, large, arrived[large].clone(), &arrived[small]);
         let [left, right] = arrived;
+        drop_fixed_keys(&mut join, &left.tree, &right.tree);
         let mut joined = left.each(|left| {
             right.clone().each(|right| {
                 let spread = pairing.joined([&left.spread, &right.spread]).expect("the sides have met");
@@ -48,7 +53,7 @@ impl Distributor<'_> {
                     .keep(needed)
             })
         });
-        std::rc::Rc::make_mut(&mut joined.tree).estimate = estimate.estimate.clone();
+        Rc::make_mut(&mut joined.tree).estimate = estimate.estimate.clone();
         joined
     }
 
@@ -144,7 +149,32 @@ fn moves(pairing: Pairing, loads: [Load; 2]) -> Vec<([Option<Route>; 2], JoinStr
     moves
 }
 
-fn smaller_first(join: &Join, left: &Placed, right: &Placed) -> crate::tree::Tree {
+/// A key that has one value on both sides has said where the rows meet, and tells none of them apart.
+fn drop_fixed_keys(join: &mut Join, left: &Node, right: &Node) {
+    let varies =
+        |(a, b): &(Expr, Expr)| fixed_value(left, a).is_none_or(|value| fixed_value(right, b) != Some(value));
+    if join.keys.iter().any(varies) {
+        join.keys.retain(varies);
+    }
+}
+
+fn fixed_value<'a>(tree: &'a Node, key: &Expr) -> Option<&'a ScalarValue> {
+    let column = Col::of(key)?;
+    let side = tree.inputs.iter().position(|input| input.output.contains(&column));
+    match &tree.op {
+        Op::Scan(scan) => {
+            let mut comparisons = scan.enforced.iter().filter_map(comparison);
+            comparisons.find(|(subject, op, _)| *subject == key && *op == Operator::Eq).map(|found| found.2)
+        }
+        Op::Filter(_) | Op::Compute(_) => fixed_value(&tree.inputs[side?], key),
+        Op::Join(join) if join.gives_side(side?) && !Side::of(join.kind)[side?].null_extended => {
+            fixed_value(&tree.inputs[side?], key)
+        }
+        _ => None,
+    }
+}
+
+fn smaller_first(join: &Join, left: &Placed, right: &Placed) -> Tree {
     // A row's entry in the hash table weighs about as much as a few columns.
     let weight = |side: &Placed| side.tree.rows() * (24.0 + side.tree.row_bytes());
     if weight(left) <= weight(right) {

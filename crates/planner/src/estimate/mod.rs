@@ -263,6 +263,17 @@ impl Scan {
         fraction().unwrap_or(1.0)
     }
 
+    /// The part of its rows that its largest bucket has.
+    pub fn largest_share(&self) -> f64 {
+        let largest = match &self.buckets {
+            BucketSet::All => self.state.buckets.iter().map(|bucket| bucket.rows).max(),
+            BucketSet::Only(buckets) => {
+                buckets.iter().map(|bucket| self.state.buckets[*bucket as usize].rows).max()
+            }
+        };
+        (largest.unwrap_or(0) as f64).max(1.0) / self.rows().max(1.0)
+    }
+
     /// The rows of the buckets that it reads.
     pub fn rows(&self) -> f64 {
         match &self.buckets {

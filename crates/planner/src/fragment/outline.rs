@@ -2,9 +2,11 @@
 
 use std::fmt::Write;
 
+use arrow::datatypes::DataType;
 use berth_plan::{BucketSet, Fragment, Input};
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, JoinType};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
 use crate::tree::{Aggregate, Col, Columns, Join, Node, Op, Phase, Scan, SortKey, substitute};
 
@@ -133,7 +135,14 @@ impl Outline<'_> {
     fn expr(&self, expr: &Expr) -> String {
         let labelled =
             substitute(expr, |column| Expr::Column(Column::new_unqualified(self.columns.label(column))));
-        labelled.human_display().to_string()
+        // DataFusion would show a timestamp as a count of microseconds.
+        let readable = labelled.transform_up(|part| match &part {
+            Expr::Literal(value, _) if matches!(value.data_type(), DataType::Timestamp(..)) => Ok(value
+                .cast_to(&DataType::Utf8)
+                .map_or(Transformed::no(part.clone()), |text| Transformed::yes(lit(text)))),
+            _ => Ok(Transformed::no(part)),
+        });
+        readable.map(|expr| expr.data.human_display().to_string()).unwrap_or_default()
     }
 
     fn conditions(&self, conditions: &[Expr]) -> String {

@@ -18,10 +18,13 @@ pub fn join(join: Join, mut sides: [Tree; 2], columns: &Columns) -> Tree {
             let known = |side: usize| values(&sides[side], columns.unchanged(key[side])?);
             let (Some(values), None, false) = (known(from), known(to), join.nulls_match) else { continue };
             let Some(kind) = columns.kind_of(key[to]) else { continue };
-            let Ok(list) = values.iter().map(|value| value.cast_to(&kind).map(lit)).collect() else {
-                continue;
+            let list = values.iter().map(|value| value.cast_to(&kind).map(lit));
+            let condition = match list.collect::<Result<Vec<_>, _>>().as_deref() {
+                Ok([only]) => key[to].clone().eq(only.clone()),
+                Ok(list) => key[to].clone().in_list(list.to_vec(), false),
+                Err(_) => continue,
             };
-            sides[to] = filter(sides[to].clone(), vec![key[to].clone().in_list(list, false)], columns);
+            sides[to] = filter(sides[to].clone(), vec![condition], columns);
         }
     }
     Node::new(Op::Join(join), sides.into())

@@ -48,3 +48,7 @@ SELECT count(DISTINCT b.k) FROM orders a, (SELECT DISTINCT k FROM everywhere WHE
 
 -- A join filter sinks through exchanges, aggregates, windows, unions and joins.
 SELECT a.v, b.n FROM {(SELECT * FROM lone WHERE v = 3)|everywhere} a {JOIN|LEFT JOIN} ({SELECT v AS k, avg(k) AS n FROM orders GROUP BY v|SELECT v AS k, sum(n) AS n FROM (SELECT v, s, count(*) AS n FROM orders GROUP BY v, s) GROUP BY v|SELECT v AS k, count(*) AS n FROM orders GROUP BY ROLLUP (v)|SELECT v AS k, rank() OVER (PARTITION BY v ORDER BY s) AS n FROM orders|SELECT v AS k, rank() OVER (PARTITION BY s ORDER BY v) AS n FROM orders|SELECT k, count(*) AS n FROM (SELECT k FROM orders UNION ALL SELECT k FROM visits) GROUP BY k|SELECT y.v AS k, count(*) AS n FROM orders x FULL JOIN words y ON x.k = y.k GROUP BY y.v|SELECT v AS k, 1 AS n FROM orders ORDER BY v LIMIT 20}) b ON a.k = b.k
+
+-- A key with one value on both sides is not compared.
+SELECT a.v, b.s FROM (SELECT * FROM orders WHERE k = 3) a {JOIN|LEFT JOIN|FULL JOIN}
+(SELECT y.k, x.v, x.s FROM lines x {JOIN|LEFT JOIN} (SELECT * FROM {lines|pairs} WHERE {k = 3|k = 4}) y ON x.v = y.v + 1) b ON a.k = b.k AND a.v = b.v

@@ -34,3 +34,6 @@ SELECT max(n) FROM (SELECT count(*) AS n FROM orders GROUP BY k) t
 SELECT 1, 2 UNION ALL SELECT k, k FROM orders UNION ALL SELECT a.k, b.k FROM lone a, lone b
 -- same as
 SELECT 1, 2 UNION ALL SELECT k, k AS again FROM orders UNION ALL SELECT a.k, b.k AS again FROM lone a, lone b
+
+-- Deeper than one encoded message may be.
+SELECT k + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v + v FROM orders
