@@ -18,6 +18,7 @@ use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 
 use crate::gate::{Gate, Limits};
+use crate::history::History;
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
 use crate::plans::Plans;
@@ -53,6 +54,7 @@ pub struct Coordinator {
     pub(crate) races: Races,
     pub(crate) plans: Plans,
     pub(crate) records: Arc<Records>,
+    pub(crate) history: History,
     /// Apart from the threads that do I/O, so that no statement can delay a lease or a cancel.
     pub(crate) compute: Handle,
     pub(crate) memory: Memory,
@@ -85,6 +87,7 @@ impl Coordinator {
             plans: Plans::new(compute.clone()),
             memory: Memory::new(memory_bytes, data_dir.join("spill"))?,
             races: Races::default(),
+            history: History::default(),
             is_draining: AtomicBool::new(false),
             network,
             catalog,
@@ -104,6 +107,7 @@ impl Coordinator {
         tokio::spawn(coordinator.keeper.clone().run());
         tokio::spawn(coordinator.clone().watch_workers());
         tokio::spawn(coordinator.clone().share_admission());
+        tokio::spawn(coordinator.clone().keep_history());
         Ok(coordinator)
     }
 

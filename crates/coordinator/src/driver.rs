@@ -7,7 +7,7 @@ use berth_catalog::Snapshot;
 use berth_exchange::Selection;
 use berth_placement::{Solution, Unplaceable};
 use berth_plan::{AttemptId, Code, Cut, FragmentId, Head, Input, Result, Scan, Share, WorkerId};
-use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState};
+use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, Trouble};
 use berth_protocol::query::{Abort, Failure, Feed, Job, Release, Report, Run, Source, Terms, Usage};
 use berth_supervisor::{
     Action, Cause, Cluster, Demand, Event, Order, Race, Role, Sizes, Sources, Supervisor, Task,
@@ -227,6 +227,13 @@ impl Driver {
 
     fn note_start(&self, task: &Task, worker: WorkerId, cause: Cause, backlog_us: u64) {
         let query = &mut *self.live.record();
+        let replaces = match cause {
+            Cause::First => None,
+            Cause::Redo { of } => Some((of, Trouble::Lost)),
+            Cause::Race { of, why: Race::Silent } => Some((of, Trouble::Silent)),
+            Cause::Race { of, why: Race::Lagging } => Some((of, Trouble::Lagging)),
+            Cause::Race { of, why: Race::Forced } => Some((of, Trouble::Forced)),
+        };
         let (cause, count) = match cause {
             Cause::First => (AttemptCause::First, &mut query.totals.instances),
             Cause::Redo { .. } => (AttemptCause::Retry, &mut query.totals.retries),
@@ -238,6 +245,7 @@ impl Driver {
             worker,
             is_relay: task.role != Role::Body,
             cause,
+            replaces,
             units: task.share.whole.len() as u32,
             pieces: task.share.pieces.len() as u32,
             cost_us: task.cost_us,

@@ -222,6 +222,10 @@ impl Ledger {
         up.map(|(account, view)| f64::from(view.cores) / f64::from(account.observed.slowdown)).sum()
     }
 
+    pub fn backlogs_us(&self) -> Vec<u64> {
+        self.book.lock().views.iter().map(|view| view.backlog_us).collect()
+    }
+
     pub fn statement(&self) -> Vec<(Member, Account, WorkerView)> {
         let book = self.book.lock();
         (0..book.views.len())

@@ -1,10 +1,13 @@
 //! The other coordinators: what they have admitted, and their queries. No answer depends on any of it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_plan::Result;
-use berth_protocol::coordinators::{Cancel, Detail, InFlight, ListQueries, QueryRecord};
+use berth_plan::{ReplicaKey, Result, WorkerId};
+use berth_protocol::coordinators::{
+    Cancel, Detail, FindQueries, InFlight, ListLagging, ListQueries, ListSeconds, QueryRecord,
+};
 use berth_transport::{Call, Peer, Router};
 use futures::future::{join_all, ready};
 
@@ -23,6 +26,20 @@ impl Coordinator {
         queries
     }
 
+    /// Of all coordinators that answer, newest first.
+    pub async fn find_queries(&self, find: &FindQueries) -> Vec<QueryRecord> {
+        let mut queries = self.records.find(find);
+        queries.extend(self.ask_others(find).await.flatten());
+        queries.sort_by_key(|query| std::cmp::Reverse(query.started_unix_us));
+        queries.truncate(find.most);
+        queries
+    }
+
+    /// A worker tells only the coordinator that it checks in with.
+    pub(crate) async fn lagging(&self) -> HashSet<(WorkerId, ReplicaKey)> {
+        self.ask_others(&ListLagging).await.flatten().chain(self.keeper.lagging()).collect()
+    }
+
     /// False if no coordinator is running a query of that id that `viewer` may see.
     pub async fn cancel(&self, query: &str, viewer: Option<&str>) -> Result<bool> {
         let cancel = Cancel { query: query.parse()?, user: viewer.map(str::to_owned) };
@@ -39,6 +56,12 @@ impl Coordinator {
         router.on(move |list: ListQueries| ready(records.list(&list)));
         let records = self.records.clone();
         router.on(move |cancel: Cancel| ready(records.cancel(cancel)));
+        let records = self.records.clone();
+        router.on(move |find: FindQueries| ready(records.find(&find)));
+        let keeper = self.keeper.clone();
+        router.on(move |_: ListLagging| ready(keeper.lagging()));
+        let this = self.clone();
+        router.on(move |_: ListSeconds| ready((this.incarnation, this.history.seconds())));
     }
 
     pub(crate) async fn share_admission(self: Arc<Self>) {

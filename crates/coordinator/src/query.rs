@@ -180,6 +180,7 @@ impl Coordinator {
         let permit = self.gate.enter(live.id.sequence, user, cost_us).await;
         live.record().queued_us = live.elapsed_us() - planned_us;
         let permit = permit?;
+        live.record().state = QueryState::Running;
 
         // Only now, so that the version is no older than the admission.
         let pinned = if planned.names_tables() { Some(self.catalog.pin().await?) } else { None };
@@ -191,7 +192,7 @@ impl Coordinator {
         }
         {
             let mut record = live.record();
-            (record.state, record.version) = (QueryState::Running, Some(snapshot.version));
+            record.version = Some(snapshot.version);
             record.fragments = explain::fragments(&planned.graph);
         }
         let driver = Driver::new(

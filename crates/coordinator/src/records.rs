@@ -1,19 +1,25 @@
-//! The queries that are running and the last few that have ended. Leases are renewed from the same list
+//! The queries that are running and some that have ended. Leases are renewed from the same list
 //! that users see, so a query that is not shown holds nothing for long.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::{Instant, SystemTime};
+use std::time::Instant;
 
 use berth_plan::{Code, Incarnation, QueryId, Result};
-use berth_protocol::coordinators::{Cancel, Detail, ListQueries, QueryRecord, QueryState, Totals};
+use berth_protocol::coordinators::{
+    Cancel, Detail, FindQueries, ListQueries, QueryKind, QueryRecord, QueryState, Totals,
+};
 use berth_protocol::query::Renew;
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 
+use crate::history::{Tally, since_epoch};
 use crate::metrics::Metrics;
+use crate::recent::{Recent, Shelf};
 
-const RECENT_MAX: usize = 1000;
+const RECENT_BYTES_MAX: usize = 32 << 20;
+const RECENT_LISTED: usize = 1000;
+const SLOW_US: u64 = 1_000_000;
 const RECENT_IN_DETAIL: usize = 10;
 const TEXT_BYTES_MAX: usize = 8 << 10;
 
@@ -24,11 +30,11 @@ pub struct Records {
     state: Mutex<State>,
 }
 
-#[derive(Default)]
 struct State {
     next_sequence: u64,
     live: BTreeMap<u64, Arc<Entry>>,
-    recent: VecDeque<Arc<Entry>>,
+    recent: Recent<Arc<Entry>>,
+    tally: Tally,
 }
 
 struct Entry {
@@ -46,11 +52,13 @@ pub struct Live {
 
 impl Records {
     pub fn new(name: String, incarnation: Incarnation, metrics: Metrics) -> Arc<Records> {
-        Arc::new(Records { name, incarnation, metrics, state: Mutex::default() })
+        let recent = Recent::new(RECENT_BYTES_MAX);
+        let state = State { next_sequence: 0, live: BTreeMap::new(), recent, tally: Tally::default() };
+        Arc::new(Records { name, incarnation, metrics, state: Mutex::new(state) })
     }
 
     pub fn begin(self: &Arc<Self>, user: &str, text: &str, cancel: CancellationToken) -> Live {
-        let since_epoch = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let since_epoch = since_epoch();
         let mut state = self.state.lock();
         let id = QueryId { coordinator: self.incarnation, sequence: state.next_sequence };
         state.next_sequence += 1;
@@ -95,16 +103,40 @@ impl Records {
 
     /// Newest first.
     pub fn list(&self, ListQueries { user, detail }: &ListQueries) -> Vec<QueryRecord> {
-        let entries: Vec<Arc<Entry>> = {
-            let state = self.state.lock();
-            let recent = if *detail == Detail::Latest { RECENT_IN_DETAIL } else { RECENT_MAX };
-            state.live.values().rev().chain(state.recent.iter().rev().take(recent)).cloned().collect()
+        let entries = match detail {
+            Detail::None => self.entries(RECENT_LISTED),
+            Detail::Latest => self.entries(RECENT_IN_DETAIL),
+            Detail::Of(id) if id.coordinator == self.incarnation => self.entries(usize::MAX),
+            Detail::Of(_) => Vec::new(),
         };
         entries
             .iter()
             .filter(|entry| entry.is_visible_to(user))
             .filter_map(|entry| entry.show(*detail))
             .collect()
+    }
+
+    pub fn find(&self, find: &FindQueries) -> Vec<QueryRecord> {
+        let mut entries = self.entries(usize::MAX);
+        entries.sort_by_key(|entry| std::cmp::Reverse(entry.began));
+        let found = entries.iter().filter(|entry| entry.is_visible_to(&find.user) && entry.matches(find));
+        found.take(find.most).filter_map(|entry| entry.show(Detail::None)).collect()
+    }
+
+    /// The queries that have ended since the last call.
+    pub fn take_tally(&self) -> Tally {
+        std::mem::take(&mut self.state.lock().tally)
+    }
+
+    /// The live ones, and so many of the last to end.
+    fn entries(&self, ended_max: usize) -> Vec<Arc<Entry>> {
+        let (mut entries, mut ended): (Vec<_>, _) = {
+            let state = self.state.lock();
+            (state.live.values().rev().cloned().collect(), state.recent.last_of_each_shelf(ended_max))
+        };
+        ended.sort_by_key(|(turn, _)| std::cmp::Reverse(*turn));
+        entries.extend(ended.into_iter().take(ended_max).map(|(_, entry)| entry));
+        entries
     }
 }
 
@@ -113,11 +145,21 @@ impl Entry {
         user.as_ref().is_none_or(|user| *user == self.record.lock().user)
     }
 
-    fn show(&self, detail: Detail) -> Option<QueryRecord> {
+    fn matches(&self, FindQueries { kind, containing, .. }: &FindQueries) -> bool {
+        let record = self.up_to_date();
+        is_of_kind(&record, *kind) && (record.user == *containing || record.text.contains(containing))
+    }
+
+    fn up_to_date(&self) -> MutexGuard<'_, QueryRecord> {
         let mut record = self.record.lock();
         if !has_ended(&record) {
             record.elapsed_us = self.began.elapsed().as_micros() as u64;
         }
+        record
+    }
+
+    fn show(&self, detail: Detail) -> Option<QueryRecord> {
+        let mut record = self.up_to_date();
         match detail {
             Detail::Of(id) if id != record.id => None,
             Detail::Of(_) | Detail::Latest => Some(record.clone()),
@@ -150,7 +192,7 @@ impl Live {
 
 impl Drop for Live {
     fn drop(&mut self) {
-        {
+        let (shelf, bytes, elapsed_us, has_failed) = {
             let mut record = self.record();
             if !has_ended(&record) {
                 record.state =
@@ -159,14 +201,32 @@ impl Drop for Live {
             record.elapsed_us = self.elapsed_us();
             self.records.metrics.count(&record);
             log(&record);
-        }
+            let is = |kind| is_of_kind(&record, kind);
+            let is_notable = is(QueryKind::Slow) || is(QueryKind::Recovered) || is(QueryKind::Failed);
+            (Shelf::of(&record.user, is_notable), bytes(&record), record.elapsed_us, is(QueryKind::Failed))
+        };
         let mut state = self.records.state.lock();
         state.live.remove(&self.id.sequence);
-        state.recent.push_back(self.entry.clone());
-        if state.recent.len() > RECENT_MAX {
-            state.recent.pop_front();
-        }
+        state.tally.count(elapsed_us, has_failed);
+        state.recent.push(shelf, self.entry.clone(), bytes);
     }
+}
+
+fn is_of_kind(record: &QueryRecord, kind: QueryKind) -> bool {
+    match kind {
+        QueryKind::Any => true,
+        QueryKind::Running => !has_ended(record),
+        QueryKind::Slow => record.elapsed_us >= SLOW_US,
+        QueryKind::Recovered => record.totals.retries + record.totals.races > 0,
+        QueryKind::Failed => matches!(record.state, QueryState::Failed(_)),
+    }
+}
+
+fn bytes(record: &QueryRecord) -> usize {
+    /// Its short strings and its allocations, roughly. It also bounds how many are kept.
+    const OVERHEAD_BYTES: usize = 2 << 10;
+    let outlines: usize = record.fragments.iter().map(|fragment| fragment.outline.len()).sum();
+    OVERHEAD_BYTES + record.text.len() + outlines + size_of_val(&record.attempts[..])
 }
 
 fn has_ended(record: &QueryRecord) -> bool {

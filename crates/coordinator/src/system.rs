@@ -48,7 +48,7 @@ impl Coordinator {
             }
             "replicas" => {
                 let snapshot = self.catalog.latest().await?;
-                Ok(replicas(&all_replicas(&snapshot, &self.keeper.lagging().into_iter().collect())))
+                Ok(replicas(&all_replicas(&snapshot, &self.lagging().await)))
             }
             _ => Err(Code::UndefinedTable
                 .error(format!("there is no system.{name}: try queries, instances, workers or replicas"))),
@@ -118,19 +118,22 @@ fn instances(rows: &[Instance]) -> RecordBatch {
     ])
 }
 
-fn workers(rows: &[(Member, Account, WorkerView)]) -> RecordBatch {
-    let state = |(member, account, view): &(Member, Account, WorkerView)| match (member.state, view.health) {
+pub fn worker_state((member, account, view): &(Member, Account, WorkerView)) -> &'static str {
+    match (member.state, view.health) {
         (MemberState::Removed, _) => "removed",
         (_, Health::Down) => "down",
         (_, Health::Suspect) if account.is_silent => "suspect",
         (MemberState::Draining, _) | (_, Health::Suspect) => "draining",
         (MemberState::Active, Health::Up) => "up",
-    };
+    }
+}
+
+fn workers(rows: &[(Member, Account, WorkerView)]) -> RecordBatch {
     table([
         ("name", texts(rows, |(member, ..)| Some(&member.name))),
         ("zone", texts(rows, |(member, ..)| Some(&member.zone_name))),
         ("address", texts(rows, |(member, ..)| Some(member.address.to_string()))),
-        ("state", texts(rows, |row| Some(state(row)))),
+        ("state", texts(rows, |row| Some(worker_state(row)))),
         ("cores", counts(rows, |(member, ..)| Some(member.cores.into()))),
         ("backlog_ms", milliseconds(rows, |(.., view)| Some(view.backlog_us))),
         (

@@ -3,6 +3,7 @@
 //! `sql` reads statements, `session` runs them, and `local` answers those that read only the catalog.
 //! `values` and `copy` are the formats of data.
 
+mod console;
 mod copy;
 mod flight;
 mod http;

@@ -84,7 +84,6 @@ pub enum Reason {
     FewBuckets,
     /// `busy` if an idle cluster would have used every zone.
     OneZone {
-        zone: Zone,
         busy: bool,
         outsiders: usize,
     },
@@ -142,11 +141,11 @@ impl fmt::Display for Reason {
         match *self {
             Reason::Once => f.write_str("it has no partitioned input to divide"),
             Reason::FewBuckets => f.write_str("each bucket is read from its least loaded replica"),
-            Reason::OneZone { zone, busy, outsiders } => {
+            Reason::OneZone { busy, outsiders } => {
                 let why = if busy { "the cluster is busy" } else { "the work is light" };
-                write!(f, "{why}, so {zone} alone reads it")?;
+                write!(f, "{why}, so one zone reads it")?;
                 if outsiders > 0 {
-                    write!(f, ", with {outsiders} other workers for those that are away or overloaded")?;
+                    write!(f, ", with {outsiders} from other zones for those that are away or overloaded")?;
                 }
                 Ok(())
             }

@@ -68,7 +68,7 @@ pub fn place(
             Span::Zone { zone, pool, busy } => {
                 let mut solver = solver(thrifty_us, pool.run_us(cost_us));
                 let outsiders = solver.keep_to(zone)?;
-                (solver, Reason::OneZone { zone, busy, outsiders })
+                (solver, Reason::OneZone { busy, outsiders })
             }
         }
     };

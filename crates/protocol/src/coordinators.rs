@@ -1,6 +1,6 @@
 //! What coordinators tell each other, so that each can show, cancel and make room for all queries.
 
-use berth_plan::{Error, FragmentId, Incarnation, QueryId, Version, WorkerId};
+use berth_plan::{AttemptId, Error, FragmentId, Incarnation, QueryId, ReplicaKey, Version, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::call;
@@ -25,7 +25,7 @@ call!(11, Bulk, ListQueries => Vec<QueryRecord>);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Detail {
-    /// Every query, without its fragments and attempts.
+    /// Running queries and the last thousand, without their fragments and attempts.
     None,
     /// Running queries and the last few, with them.
     Latest,
@@ -39,6 +39,53 @@ pub struct Cancel {
     pub user: Option<String>,
 }
 call!(12, Control, Cancel => bool);
+
+/// Asks for the newest queries that match, of all that are remembered, without fragments and attempts.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FindQueries {
+    /// Only this user's, if given.
+    pub user: Option<String>,
+    pub kind: QueryKind,
+    /// A part of the query's text, or its user's name.
+    pub containing: String,
+    pub most: usize,
+}
+call!(13, Bulk, FindQueries => Vec<QueryRecord>);
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum QueryKind {
+    #[default]
+    Any,
+    Running,
+    /// It has taken a second or more.
+    Slow,
+    /// Some of its work was retried or raced.
+    Recovered,
+    Failed,
+}
+
+/// Asks for the last few minutes, oldest first.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ListSeconds;
+call!(14, Bulk, ListSeconds => (Incarnation, Vec<Second>));
+
+/// What one coordinator did in one second.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Second {
+    pub unix_s: u64,
+    /// The queries that ended, counted by bins of their time, because percentiles cannot be added up.
+    pub times: Vec<(u8, u32)>,
+    pub failed: u32,
+    /// The most at any one look.
+    pub running: u32,
+    pub waiting: u32,
+}
+
+/// Asks what the workers that check in with a coordinator cannot serve yet.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ListLagging;
+call!(15, Bulk, ListLagging => Vec<(WorkerId, ReplicaKey)>);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct QueryRecord {
@@ -92,6 +139,8 @@ pub struct AttemptRecord {
     pub worker: WorkerId,
     pub is_relay: bool,
     pub cause: AttemptCause,
+    /// The attempt whose work it redoes or races, and why.
+    pub replaces: Option<(AttemptId, Trouble)>,
     pub units: u32,
     pub pieces: u32,
     pub cost_us: u64,
@@ -111,6 +160,16 @@ pub enum AttemptCause {
     First,
     Retry,
     Race,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Trouble {
+    /// It failed, or its output was lost.
+    Lost,
+    Silent,
+    Lagging,
+    /// None: a setting races everything.
+    Forced,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

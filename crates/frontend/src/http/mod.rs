@@ -1,4 +1,4 @@
-//! The HTTP port: health and metrics for anyone; SQL, plans and Flight SQL after a login.
+//! The HTTP port: health and metrics for anyone; SQL, plans, Flight SQL and the console after a login.
 
 mod api;
 mod listener;
@@ -33,6 +33,7 @@ impl Frontend {
                 "/arrow.flight.protocol.FlightService/{method}",
                 crate::flight::service(self.clone()),
             )
+            .merge(crate::console::routes())
             .layer(DefaultBodyLimit::max(MOST_REQUEST_BYTES))
             .with_state(self.clone())
     }

@@ -1,0 +1,107 @@
+//! The cluster at a glance, as this coordinator and the others that answer see it.
+
+use berth_catalog::Snapshot;
+use berth_plan::{Version, WorkerId};
+use berth_protocol::coordinators::ListSeconds;
+use serde::Serialize;
+
+use crate::Coordinator;
+use crate::history::{self, Point};
+use crate::system::worker_state;
+
+#[derive(Serialize)]
+pub struct Overview {
+    version: Version,
+    /// Why this coordinator takes no new clients, if it does not.
+    unready: Option<String>,
+    coordinators: Vec<CoordinatorRow>,
+    workers: Vec<WorkerRow>,
+    history: Vec<Point>,
+}
+
+#[derive(Serialize)]
+struct CoordinatorRow {
+    name: String,
+    answered: bool,
+}
+
+#[derive(Serialize)]
+struct WorkerRow {
+    name: String,
+    zone: String,
+    state: &'static str,
+    cores: u32,
+    /// From all coordinators, averaged over the last few seconds.
+    backlog_us: u64,
+    slowdown: f32,
+    #[serde(flatten)]
+    holdings: Holdings,
+}
+
+/// In replicas, of which each table has its own.
+#[derive(Clone, Default, Serialize)]
+struct Holdings {
+    replicas: usize,
+    lagging: usize,
+    arriving: usize,
+    leaving: usize,
+}
+
+impl Coordinator {
+    pub async fn overview(&self) -> Overview {
+        let (others, lagging) = tokio::join!(self.ask_others(&ListSeconds), self.lagging());
+        let answers: Vec<_> = others.chain([(self.incarnation, self.history.seconds())]).collect();
+        let coordinators = self.catalog.coordinators().into_iter().map(|presence| CoordinatorRow {
+            answered: answers.iter().any(|(incarnation, _)| *incarnation == presence.incarnation),
+            name: presence.name,
+        });
+        let coordinators = coordinators.collect();
+
+        let snapshot = self.catalog.cached();
+        self.ledger.follow(&snapshot);
+        let (statement, backlogs_us) = (self.ledger.statement(), self.history.mean_backlogs_us());
+        let holdings = holdings(&snapshot, lagging.into_iter().map(|(worker, _)| worker));
+        let workers = statement.iter().zip(holdings).enumerate().map(|(index, (row, holdings))| {
+            let (member, _, view) = row;
+            WorkerRow {
+                name: member.name.clone(),
+                zone: member.zone_name.clone(),
+                state: worker_state(row),
+                cores: member.cores,
+                backlog_us: backlogs_us.get(index).map_or(0, |&mean_us| mean_us as u64),
+                slowdown: view.slowdown,
+                holdings,
+            }
+        });
+        let seconds = answers.into_iter().flat_map(|(_, seconds)| seconds);
+        Overview {
+            version: snapshot.version,
+            unready: self.ready().err().map(|error| error.message),
+            coordinators,
+            workers: workers.collect(),
+            history: history::add_up(seconds, history::since_epoch().as_secs()),
+        }
+    }
+}
+
+/// By worker. `lagging` names a worker once for each replica that it is repairing.
+fn holdings(snapshot: &Snapshot, lagging: impl Iterator<Item = WorkerId>) -> Vec<Holdings> {
+    let mut all = vec![Holdings::default(); snapshot.workers.len()];
+    for (id, group) in &snapshot.groups {
+        let tables = snapshot.tables.values().filter(|state| state.table.group == *id).count();
+        for holder in (0..group.map.buckets()).flat_map(|bucket| group.map.holders(bucket)) {
+            all[holder.index()].replicas += tables;
+        }
+        for incoming in &group.incoming {
+            all[incoming.to.index()].arriving += tables;
+            if let Some(from) = incoming.from {
+                all[from.index()].leaving += tables;
+            }
+        }
+    }
+    // Another coordinator may know of a worker that this one has not seen join.
+    for worker in lagging.filter(|worker| worker.index() < snapshot.workers.len()) {
+        all[worker.index()].lagging += 1;
+    }
+    all
+}

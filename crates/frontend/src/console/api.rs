@@ -1,0 +1,72 @@
+//! What the pages ask for. It changes with them, so other programs should read the `system` tables.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use berth_coordinator::Overview;
+use berth_protocol::coordinators::{Detail, FindQueries, QueryKind, QueryRecord};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use crate::Frontend;
+use crate::http::Failure;
+use crate::users::{Login, Role};
+
+const QUERIES_LISTED: usize = 100;
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub struct Search {
+    kind: QueryKind,
+    containing: String,
+    mine: bool,
+}
+
+pub async fn login(State(frontend): State<Arc<Frontend>>, login: Login) -> Json<Value> {
+    let token = frontend.users.token(&login);
+    Json(json!({"name": &*login.name, "is_admin": login.role == Role::Admin, "token": token}))
+}
+
+pub async fn overview(State(frontend): State<Arc<Frontend>>, _: Login) -> Json<Overview> {
+    Json(frontend.coordinator.overview().await)
+}
+
+pub async fn queries(
+    State(frontend): State<Arc<Frontend>>,
+    login: Login,
+    Query(Search { kind, containing, mine }): Query<Search>,
+) -> Json<Value> {
+    let user = if mine { Some(&*login.name) } else { login.viewer() };
+    let find = FindQueries { user: user.map(str::to_owned), kind, containing, most: QUERIES_LISTED };
+    Json(frontend.coordinator.find_queries(&find).await.iter().map(show).collect())
+}
+
+/// Null if it is forgotten or another user's.
+pub async fn query(
+    State(frontend): State<Arc<Frontend>>,
+    login: Login,
+    Path(id): Path<String>,
+) -> Result<Json<Value>, Failure> {
+    let found = frontend.coordinator.queries(login.viewer(), Detail::Of(id.parse()?)).await;
+    let members = frontend.coordinator.catalog().cached().workers.clone();
+    let workers = members.iter().map(|member| json!({"name": member.name, "zone": member.zone_name}));
+    let shown =
+        found.first().map(|query| json!({"query": show(query), "workers": Value::from_iter(workers)}));
+    Ok(Json(shown.into()))
+}
+
+/// False if it has ended or is another user's.
+pub async fn cancel(
+    State(frontend): State<Arc<Frontend>>,
+    login: Login,
+    Path(id): Path<String>,
+) -> Result<Json<bool>, Failure> {
+    Ok(Json(frontend.coordinator.cancel(&id, login.viewer()).await?))
+}
+
+fn show(query: &QueryRecord) -> Value {
+    let mut shown = json!(query);
+    shown["id"] = query.id.to_string().into();
+    shown
+}

@@ -1,0 +1,113 @@
+// The cluster at a glance.
+
+import { watch } from "./api.js";
+import { chart } from "./chart.js";
+import { card, figure, fill, html, table } from "./dom.js";
+import { byName, count, names, plural, sum, time } from "./format.js";
+import { heatMap, isAway, stateName } from "./heat-map.js";
+
+const TROUBLED_LISTED = 8;
+const RATE_OVER_S = 5;
+
+export function clusterPage(main, signal) {
+  watch("/console/api/overview", 1000, signal, (overview) => {
+    const workers = overview.workers.filter((worker) => worker.state !== "removed");
+    fill(main, heading(overview, workers), traffic(overview.history), heatMap(workers), replicas(workers));
+  });
+}
+
+function heading({ coordinators, version, unready }, workers) {
+  const named = (items) => names(items.map((item) => item.name).sort(byName));
+  const are = (items, what) =>
+    items.length > 0 && `${named(items)} ${items.length > 1 ? "are" : "is"} ${what}`;
+  const troubles = [
+    unready,
+    are(
+      coordinators.filter((coordinator) => !coordinator.answered),
+      "not answering",
+    ),
+    are(
+      workers.filter((worker) => worker.state === "down"),
+      "down",
+    ),
+    are(
+      workers.filter((worker) => worker.state === "suspect"),
+      "silent",
+    ),
+    are(
+      workers.filter((worker) => worker.lagging > 0),
+      "catching up",
+    ),
+    workers.length === 0 && "No worker has joined",
+  ].filter(Boolean);
+  const size = [plural(workers.length, "worker"), plural(coordinators.length, "coordinator")];
+  return html(
+    "div.heading",
+    html("h1", "Cluster"),
+    troubles.length
+      ? troubles.map((text) => html("span.pill.warn", text))
+      : html("span.pill.good", "Healthy"),
+    html("span.muted.end", [...size, `data version ${count(version)}`].join(" · ")),
+  );
+}
+
+function traffic(history) {
+  const lately = history.slice(-RATE_OVER_S);
+  const rate = lately.length
+    ? sum(lately, (point) => point.ended) / (lately.at(-1).unix_s - lately[0].unix_s + 1)
+    : 0;
+  const p95Us = lately.findLast((point) => point.p95_us !== null)?.p95_us;
+  const { waiting = 0, running = 0 } = history.at(-1) ?? {};
+  const panel = (headline, series, scale) => html("section.card", headline, chart(history, series, scale));
+  const series = (field, label, tone) => ({ field, label, tone });
+  const counts = { format: count, leastTop: 4 };
+  return html(
+    "div.traffic",
+    panel(
+      figure("Queries a second", rate < 10 ? rate.toFixed(1) : count(rate)),
+      [series("ended", "ended", "first"), series("failed", "failed", "bad")],
+      counts,
+    ),
+    panel(
+      figure("Query time, p95", p95Us ? time(p95Us) : "–"),
+      [series("p95_us", "p95", "first"), series("p50_us", "median", "second")],
+      { format: time, leastTop: 10_000 },
+    ),
+    panel(
+      figure("Queue", [count(waiting), html("small", `waiting, ${count(running)} running`)]),
+      [series("waiting", "waiting", "warn"), series("running", "running", "first")],
+      counts,
+    ),
+  );
+}
+
+function replicas(workers) {
+  const away = (worker) => (isAway(worker) ? worker.replicas : 0);
+  const total = (label, of, note, tone) => {
+    const number = sum(workers, of);
+    return figure(label, count(number), note, number > 0 ? tone : "plain");
+  };
+  const weight = (worker) => away(worker) + worker.lagging + worker.arriving + worker.leaving;
+  const troubled = workers.filter((worker) => weight(worker) > 0 || worker.state !== "up");
+  troubled.sort((a, b) => weight(b) - weight(a));
+  const row = (worker) => [
+    html("b", worker.name),
+    worker.zone,
+    html(`span.pill.${{ up: "good", down: "bad" }[worker.state] ?? "warn"}`, stateName(worker)),
+    ...[worker.replicas, worker.lagging, worker.arriving, worker.leaving].map((n) => (n ? count(n) : "–")),
+  ];
+  const headings = ["Worker", "Zone", "State", ["Replicas"], ["Lagging"], ["Moving in"], ["Moving out"]];
+  return card(
+    "Replicas",
+    troubled.length > TROUBLED_LISTED &&
+      `${TROUBLED_LISTED} of ${plural(troubled.length, "worker")} are listed`,
+    html(
+      "div.figures",
+      total("In all", (worker) => worker.replicas, "copies of buckets", "plain"),
+      total("Out of reach", away, "on workers that do not answer", "bad"),
+      total("Lagging", (worker) => worker.lagging, "being repaired from peers", "warn"),
+      total("Moving", (worker) => worker.arriving, "being copied to other workers", "first"),
+    ),
+    troubled.length > 0 && html("div.scroll", table(headings, troubled.slice(0, TROUBLED_LISTED).map(row))),
+  );
+}

@@ -1,0 +1,37 @@
+// Numbers as people read them.
+
+const threeDigits = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+
+export const count = (number) => Math.round(number).toLocaleString("en");
+
+export const plural = (number, one, many = `${one}s`) => `${count(number)} ${number === 1 ? one : many}`;
+
+export const sum = (items, of) => items.reduce((total, item) => total + of(item), 0);
+
+export function time(us) {
+  if (us === 0) return "0 ms";
+  if (us < 9_950) return `${(us / 1e3).toFixed(1).replace(".0", "")} ms`;
+  if (us < 999_500) return `${Math.round(us / 1e3)} ms`;
+  if (us < 120e6) return `${threeDigits.format(us / 1e6)} s`;
+  return `${threeDigits.format(us / 60e6)} min`;
+}
+
+export function bytes(number) {
+  const power = Math.min(4, Math.floor(Math.log2(Math.max(1, number)) / 10));
+  return `${threeDigits.format(number / 1024 ** power)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
+}
+
+export const clock = (unixS) => new Date(unixS * 1000).toLocaleTimeString("en-GB");
+
+/** The least round number that is no less. */
+export function roundUp(number, steps = [1, 2, 3, 4, 6, 8, 10]) {
+  const unit = 10 ** Math.floor(Math.log10(number));
+  return unit * (steps.find((step) => step * unit >= number) ?? 10);
+}
+
+export function names(all, most = 3) {
+  const more = all.length > most ? [`${all.length - most} more`] : [];
+  return new Intl.ListFormat("en-GB").format([...all.slice(0, most), ...more]);
+}
+
+export const byName = new Intl.Collator("en", { numeric: true }).compare;

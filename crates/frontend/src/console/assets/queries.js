@@ -1,0 +1,106 @@
+// Running and recent queries, of all coordinators.
+
+import { account, cancel, watch } from "./api.js";
+import { fill, html, table } from "./dom.js";
+import { clock, count, plural, time } from "./format.js";
+
+const KINDS = {
+  any: "All",
+  running: "Running",
+  slow: "Over 1 s",
+  recovered: "Retried or raced",
+  failed: "Failed",
+};
+const HEADINGS = [
+  "State",
+  "Query",
+  "User",
+  "Coordinator",
+  "Started",
+  ["Time"],
+  ["CPU"],
+  ["Rows"],
+  ["Instances"],
+  "",
+];
+
+/** Outlasts a look at one query. */
+const search = { kind: "any", containing: "" };
+
+export const isLive = (query) => ["Planning", "Queued", "Running"].includes(query.state);
+
+export function statePill({ state }) {
+  if (state.Failed?.code === "Cancelled") return html("span.pill.plain", "Cancelled");
+  if (state.Failed) return html("span.pill.bad", { title: state.Failed.message }, "Failed");
+  return html(`span.pill.${{ Finished: "good", Queued: "warn" }[state] ?? "first"}`, state);
+}
+
+export function cancelButton(query) {
+  const onclick = async ({ target }) => {
+    target.disabled = true;
+    const outcome = cancel(query.id).then((wasRunning) => (wasRunning ? "Cancelled" : "Had ended"));
+    fill(target, await outcome.catch(() => "No answer"));
+  };
+  return isLive(query) && html("button.danger", { onclick }, "Cancel");
+}
+
+export function queriesPage(main, signal) {
+  const list = html("section.card.flush.scroll.queries");
+  const status = html("span.muted.end");
+  let searching = new AbortController();
+  const find = (change) => {
+    searching.abort();
+    searching = new AbortController();
+    const path = `/console/api/queries?${new URLSearchParams(Object.assign(search, change))}`;
+    let shown = null;
+    watch(path, 1000, AbortSignal.any([signal, searching.signal]), (queries) => {
+      // Rows that move cannot be clicked. Those that are still there are brought up to date.
+      const isHeld = shown?.length > 0 && list.matches(":hover");
+      shown = isHeld ? shown.map((old) => queries.find((query) => query.id === old.id) ?? old) : queries;
+      fill(status, isHeld ? "Held still under the pointer" : "Live, newest first");
+      const focused = list.contains(document.activeElement) && document.activeElement.hash;
+      fill(list, shown.length ? table(HEADINGS, shown.map(row)) : html("p.empty", "No such queries lately."));
+      if (focused) list.querySelector(`a[href="${focused}"]`)?.focus({ preventScroll: true });
+    });
+  };
+  const choice = ([kind, label]) => {
+    const radio = {
+      type: "radio",
+      name: "kind",
+      checked: kind === search.kind,
+      onchange: () => find({ kind }),
+    };
+    return html("label", html("input", radio), label);
+  };
+  const filter = html("input", {
+    type: "search",
+    placeholder: "Filter by SQL or user",
+    "aria-label": "Filter by SQL or user",
+    value: search.containing,
+    oninput: () => find({ containing: filter.value }),
+  });
+  const title = html("h1", account().is_admin ? "Queries" : "Your queries");
+  fill(
+    main,
+    html("div.heading", title, html("div.choices", Object.entries(KINDS).map(choice)), filter, status),
+    list,
+  );
+  find({});
+}
+
+function row(query) {
+  const { instances, retries, races, cpu_us, rows } = query.totals;
+  const recoveries = [retries && plural(retries, "retry", "retries"), races && plural(races, "race")];
+  return [
+    statePill(query),
+    html("a.sql", { href: `#/queries/${query.id}` }, query.text.slice(0, 400)),
+    query.user,
+    query.coordinator,
+    clock(query.started_unix_us / 1e6),
+    html(query.elapsed_us >= 1e6 ? "b" : "span", time(query.elapsed_us)),
+    time(cpu_us),
+    count(rows),
+    [recoveries.filter(Boolean).map((text) => html("span.tag.warn", text)), count(instances)],
+    cancelButton(query),
+  ];
+}

@@ -1,0 +1,86 @@
+// One query: where its time went, and why its work ran where it did.
+
+import { watch } from "./api.js";
+import { describe, link } from "./attempts.js";
+import { card, figure, fill, html } from "./dom.js";
+import { findings } from "./findings.js";
+import { clock, count, plural, sum, time } from "./format.js";
+import { graph } from "./graph.js";
+import { cancelButton, isLive, statePill } from "./queries.js";
+import { timeline, timelineKeys } from "./timeline.js";
+
+const MISSING =
+  "There is no such query here. It may be long past, another user's, or on a coordinator that is away.";
+
+export function queryPage(main, signal, id) {
+  let chosen = {};
+  const show = (reply) => {
+    const fragments = link(reply);
+    const longest = fragments.toSorted((a, b) => a.endUs - a.startUs - (b.endUs - b.startUs)).at(-1);
+    const fragment = fragments[chosen.fragment] ?? longest;
+    const attempt = fragment?.attempts.find(({ id }) => id === chosen.attempt) ?? fragment?.last;
+    const select = (fragment, attempt) => {
+      chosen = { fragment: fragment.index, attempt: attempt?.id };
+      const scrolled = main.querySelector(".graph").parentNode.scrollLeft;
+      show(reply);
+      main.querySelector(".graph").parentNode.scrollLeft = scrolled;
+    };
+    fill(
+      main,
+      summary(reply.query, fragments),
+      html(
+        "div.split",
+        card("Timeline", timelineKeys(), timeline(reply.query, fragments, attempt, select)),
+        attempt && card("Instance", `of fragment ${fragment.name}`, html("div.attempt", describe(attempt))),
+      ),
+      fragment &&
+        card("Fragments", null, graph(fragments, fragment, select), html("pre.outline", fragment.outline)),
+      card("Statement", null, html("pre.statement", reply.query.text)),
+    );
+  };
+  watch(`/console/api/queries/${encodeURIComponent(id)}`, 500, signal, (reply) => {
+    if (reply) show(reply);
+    else fill(main, html("p.card.empty", MISSING));
+    return !reply || isLive(reply.query);
+  });
+}
+
+function summary(query, fragments) {
+  const { cpu_us, rows, instances, retries, races } = query.totals;
+  const attempts = fragments.flatMap((fragment) => fragment.attempts);
+  const workers = new Set(attempts.map((attempt) => attempt.worker)).size;
+  const scanned = sum(
+    fragments.flatMap((fragment) => fragment.done),
+    (attempt) => attempt.usage.scanned_rows,
+  );
+  const origin = [`${query.user} on ${query.coordinator}`, clock(query.started_unix_us / 1e6)];
+  if (query.version !== null) origin.push(`data version ${count(query.version)}`);
+  const finding = ({ title, detail, tone }) => html(`li.${tone}`, html("b", title), " ", detail);
+  return [
+    html(
+      "div.heading",
+      html("h1", "Query", html("code", query.id)),
+      statePill(query),
+      cancelButton(query),
+      html("span.muted.end", origin.join(" · ")),
+    ),
+    html(
+      "section.card",
+      html(
+        "div.figures",
+        figure("Time", time(query.elapsed_us)),
+        figure("CPU on workers", time(cpu_us)),
+        figure("Rows", count(rows), `of ${count(scanned)} scanned`),
+        figure("Instances", count(instances), `on ${plural(workers, "worker")}`),
+        figure("Races", count(races), null, races ? "warn" : "plain"),
+        figure("Retries", count(retries), null, retries ? "warn" : "plain"),
+      ),
+      html(
+        "ul.findings",
+        query.state.Failed &&
+          finding({ title: "It failed:", detail: query.state.Failed.message, tone: "bad" }),
+        findings(query, fragments).map(finding),
+      ),
+    ),
+  ];
+}

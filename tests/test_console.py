@@ -1,0 +1,221 @@
+"""The console, in Chromium, against real clusters."""
+
+import contextlib
+import json
+import re
+import shutil
+import urllib.error
+import urllib.parse
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+from playwright.sync_api import expect, sync_playwright
+
+from cluster import Cluster, fetch, fill, total, wait_until
+
+ENDLESS = "SELECT sum(n % 7) AS {} FROM generate_series(1, 1000000000000000) AS s(n)"
+MARKUP = "<img src=x onerror=alert(1)></pre><script>alert(2)</script>"
+
+expect.set_options(timeout=60_000)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("cluster"), coordinators=2) as cluster:
+        fill(cluster)
+        yield cluster
+    assert not cluster.panics()
+
+
+@pytest.fixture(scope="module")
+def browser():
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
+
+
+@pytest.fixture
+def page(browser):
+    """Fails its test if a script throws, an alert opens, or anything is asked of another origin."""
+    page, problems = browser.new_page(), []
+    page.set_default_timeout(60_000)
+
+    def check_origin(request):
+        if not request.is_navigation_request() and not request.url.startswith(page.url.partition("#")[0]):
+            problems.append(request.url)
+
+    page.on("request", check_origin)
+    page.on("pageerror", problems.append)
+    page.on("dialog", lambda dialog: (problems.append(dialog.message), dialog.dismiss()))
+    page.on("console", lambda line: "Content Security Policy" in line.text and problems.append(line.text))
+    yield page
+    page.context.close()
+    assert not problems
+
+
+def log_in(page, node, at="", url=None, password=None):
+    user = urllib.parse.urlparse(url or node.url)
+    page.goto(f"{node.http}/#/{at}")
+    page.get_by_label("User").fill(user.username)
+    page.get_by_label("Password").fill(password or user.password)
+    page.get_by_role("button", name="Log in").click()
+    if not password:
+        expect(page.locator("#account")).to_contain_text(user.username)
+
+
+def call(page, node, method, path):
+    """What the page's user would get by going round the page."""
+    token = json.loads(page.evaluate("localStorage.account"))["token"]
+    headers = {"Authorization": f"Bearer {token}"}
+    return json.loads(fetch(urllib.request.Request(f"{node.http}/console/api/{path}", None, headers, method=method)))
+
+
+def run(page, sql):
+    page.get_by_role("textbox", name="SQL").fill(sql)
+    page.get_by_role("button", name="Run").click()
+
+
+def figure(page, label):
+    return page.locator(".figure", has=page.get_by_text(label, exact=True)).locator("strong")
+
+
+def states(cluster, name):
+    rows = cluster.sql("SELECT id, state, sql FROM system.queries")
+    return {query: state for query, state, sql in rows if name in sql}
+
+
+@contextlib.contextmanager
+def endless(cluster, url, name):
+    """Gives a running query's id, and the future of its outcome."""
+    with psycopg.connect(url, autocommit=True) as connection, ThreadPoolExecutor() as pool:
+        outcome = pool.submit(connection.execute, ENDLESS.format(name))
+        try:
+            yield next(iter(wait_until(lambda: states(cluster, name), "the query to begin"))), outcome
+        finally:
+            connection.cancel()
+
+
+def test_nothing_is_shown_without_a_login(cluster, page):
+    node = cluster.coordinators[0]
+    log_in(page, node, password="wrong")
+    expect(page.get_by_role("alert")).to_contain_text("password authentication failed")
+    log_in(page, node)
+    assert not page.context.cookies(), "a cookie would let another site act in the user's name"
+    for method, path in [("GET", "overview"), ("GET", "queries"), ("GET", "queries/1-1"), ("DELETE", "queries/1-1")]:
+        with pytest.raises(urllib.error.HTTPError, match="401"):
+            fetch(urllib.request.Request(f"{node.http}/console/api/{path}", method=method))
+    page.get_by_role("button", name="Log out").click()
+    page.reload()
+    expect(page.get_by_label("Password")).to_be_visible()
+
+
+def test_the_overview_counts_every_worker_and_the_other_coordinator(cluster, page):
+    here = cluster.coordinators[0]
+    log_in(page, here)
+    expect(page.locator(".cell")).to_have_count(4)
+    expect(page.locator(".zone")).to_have_count(3)
+    expect(figure(page, "In all")).to_have_text("96")
+    with cluster.connect(coordinator=1) as connection:
+        for _ in range(25):
+            with pytest.raises(psycopg.errors.UndefinedColumn):
+                connection.execute("SELECT nothing FROM numbers")
+
+    def failed():
+        return sum(point["failed"] for point in call(page, here, "GET", "overview")["history"])
+
+    wait_until(lambda: failed() >= 25, "the other coordinator's history")
+    expect(page.locator(".plot .bad .line").first).to_be_attached()
+
+
+def test_results_are_exact_and_markup_stays_text(cluster, page):
+    log_in(page, cluster.coordinators[0], "sql")
+    sql = f"SELECT '{MARKUP}' AS \"<b>a</b>\", 9007199254740992 + n AS b, NULL AS c FROM numbers WHERE n = 1"
+    run(page, sql)
+    expect(page.locator("td")).to_have_text([MARKUP, "9007199254740993", "null"])
+    expect(page.locator("th").first).to_contain_text("<b>a</b>")
+    page.get_by_role("link", name="See how it ran").click()
+    expect(page.locator(".statement")).to_have_text(sql)
+    page.get_by_role("link", name="Queries").click()
+    expect(page.locator(".sql").first).to_have_text(sql)
+    assert "require-trusted-types-for" in page.evaluate("fetch('/').then(r => r.headers.get('content-security-policy'))")
+    assert page.evaluate("try { document.body.innerHTML = '<b>'; 'taken' } catch { 'refused' }") == "refused"
+
+
+def test_the_sql_box_shows_errors_bounds_results_and_cancels(cluster, page):
+    log_in(page, cluster.coordinators[0], "sql")
+    run(page, "SELECT * FROM absent")
+    expect(page.get_by_role("alert")).to_contain_text("42P01")
+    run(page, "SELECT * FROM generate_series(1, 5000)")
+    expect(page.locator(".result")).to_contain_text("The first 1,000 rows")
+    run(page, ENDLESS.format("boxed"))
+    wait_until(lambda: "running" in states(cluster, "boxed").values(), "the query to run")
+    page.get_by_role("button", name="Cancel").click()
+    wait_until(lambda: "failed" in states(cluster, "boxed").values(), "the query to be cancelled")
+
+
+def test_an_admin_cancels_anybody_on_any_coordinator(cluster, page):
+    here, there = cluster.coordinators
+    with endless(cluster, there.reader_url, "elsewhere") as (_, outcome):
+        log_in(page, here, "queries")
+        page.get_by_label("Running").check()
+        page.get_by_role("row").filter(has_text="elsewhere").get_by_role("button", name="Cancel").click()
+        assert isinstance(outcome.exception(60), psycopg.errors.QueryCanceled)
+
+
+def test_a_reader_sees_and_cancels_only_their_own(cluster, page):
+    here, there = cluster.coordinators
+    log_in(page, here, "queries", url=here.reader_url)
+    for node in here, there:
+        with endless(cluster, node.url, f"secret_{node.name}") as (theirs, _):
+            assert call(page, here, "GET", "queries?containing=secret") == []
+            assert call(page, here, "GET", f"queries/{theirs}") is None
+            assert call(page, here, "DELETE", f"queries/{theirs}") is False
+    with endless(cluster, there.reader_url, "my_own") as (_, outcome):
+        page.get_by_role("link", name="my_own").click()
+        expect(page.locator(".timeline")).to_be_visible()
+        page.get_by_role("button", name="Cancel").click()
+        assert isinstance(outcome.exception(60), psycopg.errors.QueryCanceled)
+        expect(page.locator(".heading .pill")).to_have_text("Cancelled")
+
+
+def test_a_query_names_the_paused_worker_that_held_it_up(start_cluster, page):
+    cluster = start_cluster(workers=3)
+    expected, paused = fill(cluster), cluster.workers[1]
+    log_in(page, cluster.coordinators[0], "queries")
+    with cluster.connect() as connection:
+        connection.execute("SET berth.replica_choice = 'random'")  # so that every worker has a share
+        paused.pause()
+        try:
+            assert connection.execute("SELECT count(*), sum(n) FROM numbers").fetchone() == expected
+            page.get_by_label("Retried or raced").check()
+            page.get_by_role("link", name="count(*)").click()
+            expect(page.locator(".findings")).to_contain_text(re.compile(f"{paused.name} (went silent|fell behind)"))
+            expect(page.locator(".node")).to_have_count(2)
+            page.locator("button.lane", has_text="↳").first.click()
+            expect(page.locator(".attempt")).to_contain_text("so its share was raced")
+            page.get_by_role("link", name="Cluster").click()
+            expect(page.get_by_role("img", name=re.compile(f"{paused.name}: (silent|down)"))).to_be_visible()
+            expect(figure(page, "Out of reach")).to_have_text("32")
+        finally:
+            paused.resume()
+    expect(page.locator(".heading .pill")).to_have_text("Healthy")
+
+
+def test_every_coordinator_knows_of_lagging_replicas(start_cluster, page):
+    cluster = start_cluster(workers=3, coordinators=2, flags=["--coordinator-set", "replace-after=1h"])
+    expected, (wiped, *sources) = fill(cluster), cluster.workers
+    for worker in cluster.workers:
+        worker.kill()
+    wiped.wipe()
+    wiped.start(wait=False)
+    for node in cluster.coordinators:
+        log_in(page, node)
+        expect(figure(page, "Lagging")).to_have_text("32")
+        with node.connect() as connection:
+            lagging = "SELECT worker, count(*) FROM system.replicas WHERE state = 'lagging' GROUP BY 1"
+            assert connection.execute(lagging).fetchall() == [(wiped.name, 32)]
+    for worker in sources:
+        worker.start()
+    expect(page.locator(".heading .pill")).to_have_text(["Healthy"])
+    assert total(cluster) == expected
