@@ -14,10 +14,10 @@ use berth_supervisor::Demand;
 use berth_transport::{Network, Peer};
 use parking_lot::{Mutex, RwLock};
 
+use crate::suspicion::Suspicion;
+
 /// The CPU time of an instance that reads nothing, with its two messages.
 pub const FIXED_COST_US: f32 = 500.0;
-/// After the transport has itself waited 200 ms before it probed.
-const SILENCE_MAX: Duration = Duration::from_millis(300);
 /// Workers of one kind differ by this much from moment to moment.
 const SLOWDOWN_NOTICED: f32 = 2.0;
 const CHOOSE_GUESTS_EVERY: Duration = Duration::from_millis(500);
@@ -36,6 +36,7 @@ struct Book {
     /// Derived from the accounts, and kept ready because every placement copies it.
     views: Vec<WorkerView>,
     typical_slowdown: f32,
+    suspicion: Suspicion,
     since_guests_chosen: Duration,
 }
 
@@ -178,8 +179,12 @@ impl Ledger {
                 let middle = (slowdowns.len() - 1) / 2;
                 book.typical_slowdown = *slowdowns.select_nth_unstable_by(middle, f32::total_cmp).1;
             }
-            for index in 0..book.accounts.len() {
-                book.accounts[index].is_silent = book.accounts[index].peer.silence() >= SILENCE_MAX;
+            let Book { accounts, views, suspicion, .. } = &mut *book;
+            let silences: Vec<Duration> = accounts.iter().map(|account| account.peer.silence()).collect();
+            let alive = views.iter().zip(&silences).filter(|(view, _)| view.health != Health::Down);
+            let limit = suspicion.limit(elapsed, alive.map(|(view, silence)| (view.zone, *silence)));
+            for (index, silence) in silences.into_iter().enumerate() {
+                book.accounts[index].is_silent = silence >= limit;
                 book.derive(index);
             }
             book.since_guests_chosen += elapsed;

@@ -20,6 +20,7 @@ mod recent;
 mod records;
 mod renewal;
 mod settings;
+mod suspicion;
 mod system;
 
 pub use berth_planner::Description;
