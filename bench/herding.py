@@ -28,6 +28,7 @@ POLICIES = {
     "ledger": {},
 }
 CPU, ROWS, INSTANCES = "berth_instance_cpu_seconds_total", "berth_scanned_rows_total", "berth_instances_total"
+PROCESS_CPU = "process_cpu_seconds_total"
 SCAN = "SELECT v % 16, count(*), sum(id), avg(v) FROM facts {where} GROUP BY 1"
 ALL_BUCKETS = SCAN.format(where="")
 random = np.random.default_rng(2)
@@ -73,9 +74,9 @@ def burst(cluster, clients, options) -> None:
     rows = []
     for name, settings in options.policies.items():
         clients.use(settings)
-        clients.send(at_once([ALL_BUCKETS] * (CLIENTS // 3 if settings else CLIENTS)))
+        clients.send(at_once([ALL_BUCKETS] * 100_000), 8)
         (cpu, scanned, instances), seconds = work_of(cluster, lambda: clients.send(at_once([ALL_BUCKETS] * CLIENTS)))
-        over_best = []
+        copies, over_best = round(cluster.coordinators[0].metric("berth_guest_copies")), []
         for keys in lookups:
             (*_, runs), _ = work_of(cluster, lambda: clients.send(at_once([lookup(each) for each in keys])))
             reads = Counter(lab.bucket_of(np.concatenate(keys), len(holders)).tolist())
@@ -85,7 +86,7 @@ def burst(cluster, clients, options) -> None:
             "busiest / mean, CPU": cpu.max() / cpu.mean(),
             "busiest / mean, rows": scanned.max() / scanned.mean(),
             "instances a query": round(instances.sum() / CLIENTS),
-            "CPU ms a query": round(1000 * cpu.sum() / CLIENTS),
+            "guests": 0 if settings.get("guests") == "off" else copies,
             "p95 s": np.percentile(seconds, 95),
             "popular buckets: busiest / best": float(np.mean(over_best)),
             "rows over mean": sorted((scanned / scanned.mean()).round(2).tolist(), reverse=True),
@@ -176,15 +177,27 @@ def latency(cluster, clients, options) -> None:
 
 def width(cluster, clients, options) -> None:
     heavy = "SELECT max(md5(CAST(id AS VARCHAR))) FROM facts"
-    rows = []
-    for setting in ("widest", "narrowest", "auto"):
+
+    def alone_ms(sql: str) -> float:
+        return 1000 * np.median([clients.send(at_once([sql]))[0] for _ in range(9)][3:])
+
+    def spent() -> np.ndarray:
+        workers = lab.per_worker(cluster, PROCESS_CPU, INSTANCES).sum(axis=1)
+        return np.append(workers, sum(node.metric(PROCESS_CPU) for node in cluster.coordinators))
+
+    def trial(setting: str) -> list[float]:
         clients.use({"width": setting})
-        alone = lambda sql: 1000 * np.median([clients.send(at_once([sql]))[0] for _ in range(15)][6:])  # noqa: E731
-        row = {"width": setting, "light alone, ms": round(alone(ALL_BUCKETS)), "heavy alone, ms": round(alone(heavy))}
-        began = time.monotonic()
-        seconds = clients.send(at_once([ALL_BUCKETS] * 100_000), 8)
-        rate = len(seconds) / (time.monotonic() - began)
-        rows.append(row | {"150 clients: a second": round(rate), "their p95 s": np.percentile(seconds, 95)})
+        light_ms, heavy_ms = alone_ms(ALL_BUCKETS), alone_ms(heavy)
+        before, began = spent(), time.monotonic()
+        count = len(clients.send(at_once([ALL_BUCKETS] * 100_000), 5))
+        rate = count / (time.monotonic() - began)
+        return [light_ms, heavy_ms, rate, *((spent() - before) / count * [1000, 1, 1000])]
+
+    settings = ["widest", "narrowest", "auto"]
+    medians = np.median([[trial(setting) for setting in settings] for _ in range(options.rounds)], axis=0)
+    columns = ["light alone, ms", "heavy alone, ms", "150 clients: a second"]
+    columns += ["workers' CPU ms a query", "instances a query", "coordinators' CPU ms a query"]
+    rows = [{"width": name} | dict(zip(columns, map(round, row))) for name, row in zip(settings, medians)]
     lab.report(options.out, f"width-{len(cluster.workers)}", rows)
 
 

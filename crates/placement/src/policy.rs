@@ -49,7 +49,7 @@ setting!(
         /// The one that would finish first, counting every choice made so far.
         Ledger = "ledger",
         Random = "random",
-        /// The one with the least backlog, counting no choice. It herds.
+        /// The one with the least backlog, counting no choice, and of equals the first. It herds.
         LeastLoaded = "least_loaded",
     }
 );

@@ -14,7 +14,7 @@ use crate::{Health, Work, WorkerView};
 const MEMORY: Duration = Duration::from_secs(5);
 
 /// A bucket gets guests until it gives each copy no more than this part of a worker's mean load...
-const MEAN_PART: f64 = 0.5;
+const MEAN_PART: f64 = 0.2;
 /// ...or until it keeps no more than this part of each copy's cores busy. That is low because a coordinator
 /// sees only its own queries.
 const BUSY_PART: f64 = 0.04;

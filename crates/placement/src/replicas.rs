@@ -153,8 +153,9 @@ impl Solver<'_> {
         } else {
             // Where loads are close, a bucket keeps going to one holder, whose cache is then warm.
             let warm = holders[mix(salt) as usize % holders.len()];
-            let cold_us = self.problem.fixed_cost_us / 2.0;
             let candidates = self.copies(work.unit).into_iter();
+            let is_popular = candidates.len() > holders.len();
+            let cold_us = if is_popular { 0.0 } else { self.problem.fixed_cost_us / 2.0 };
             let candidates = candidates.map(|worker| (worker, if worker == warm { 0.0 } else { cold_us }));
             self.tally.best(candidates, work.cost_us, salt)
         };

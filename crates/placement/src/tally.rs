@@ -98,7 +98,10 @@ impl<'a> Tally<'a> {
                     account.finish_us() + cost_us * account.pace + toll_us + handicap_us
                 }
                 Choice::Random => (mix(mix(self.problem.seed ^ salt) ^ u64::from(worker.0)) >> 40) as f32,
-                Choice::LeastLoaded => account.start_us,
+                Choice::LeastLoaded => {
+                    let view = self.problem.workers.get(worker.index());
+                    view.map_or(0.0, |view| view.wait_us()) + worker.0 as f32 / 1024.0
+                }
             };
             if account.health < best.0 || (account.health == best.0 && score < best.1) {
                 best = (account.health, score, Some(seat));
