@@ -11,11 +11,14 @@ from pathlib import Path
 import reference
 
 QUERIES_AT_ONCE = 4
+# Past this, several ad hoc joins at once no longer fit in DuckDB's memory.
+SCALE_FOR_ONE_AT_A_TIME = 5
 
 
 def main(data: Path, output: Path) -> None:
     workload = reference.workload(data)
-    with reference.over_files(data) as connection, ThreadPoolExecutor(QUERIES_AT_ONCE) as pool:
+    at_once = 1 if workload["scale"] > SCALE_FOR_ONE_AT_A_TIME else QUERIES_AT_ONCE
+    with reference.over_files(data) as connection, ThreadPoolExecutor(at_once) as pool:
 
         def variant(sql: str) -> dict:
             return {"sql": sql, "rows": reference.answer(connection.cursor(), sql)}
