@@ -25,7 +25,12 @@ FUNCTIONS = {
         "CAST({} AS INTEGER)",
     ],
     "text": ["upper({})", "({} || 'b')", "substr({}, 1, 1)", "concat({}, '')", "CAST({} AS VARCHAR)"],
-    "decimal": ["({} + 0.5)", "({} * 2)", "CAST({} AS DECIMAL(20, 4))", "round({}, 0)"],
+    "decimal": [
+        "({} + 0.5)",
+        "({} * 2)",
+        "CAST({} AS DECIMAL(20, 4))",
+        "CAST(round({}, 0) AS DECIMAL(12, 1))",
+    ],
     "float": ["({} * 2)", "({} + 1)"],
     "date": ["({} + 1)", "CAST(date_trunc('month', {}) AS DATE)"],
     "timestamp": ["({} + INTERVAL '1 day')", "date_trunc('day', {})"],
@@ -65,7 +70,10 @@ def column(tape, scope, kinds=None):
 
 def expression(parent, scope, kind=None):
     tape = parent.child("expression")
-    form = tape.pick(["column", "function", "coalesce", "case", "conversion", "nullif", "greatest", "test"], [30, 4, 2, 1, 1.5, 1, 0.5, 1])
+    form = tape.pick(
+        ["column", "function", "coalesce", "case", "conversion", "nullif", "greatest", "test"],
+        [30, 4, 2, 1, 1.5, 1, 0.5, 1],
+    )
     if form == "test" and kind in (None, "bool"):
         return Value(predicate(tape, scope), "bool")
     value = column(tape, scope, kind and [kind])
@@ -97,7 +105,9 @@ def predicate(parent, scope, subquery=None, depth=2):
         # Conditions on one column are what simplifiers merge.
         scope = [column(tape, scope)] if tape.chance(0.4) else scope
         left, right = (predicate(tape, scope, subquery, depth - 1) for _ in range(2))
-        return tape.pick(["({} AND {})", "({} OR {})", "({} OR {})", "(NOT ({} AND {}))", "(({} OR {}) IS NOT TRUE)"]).format(left, right)
+        return tape.pick(
+            ["({} AND {})", "({} OR {})", "({} OR {})", "(NOT ({} AND {}))", "(({} OR {}) IS NOT TRUE)"]
+        ).format(left, right)
     value = expression(tape, scope)
     # A number is also compared with constants of the other numeric kinds.
     kind = tape.pick([value.kind, *NUMBERS], [12, 1, 1, 1]) if value.kind in NUMBERS else value.kind
@@ -174,7 +184,10 @@ def window(parent, scope, outputs, by_position):
     key = column(tape, scope)
     over = f"{partition}ORDER BY {ordering(tape, [key.sql])}"
     if key.kind == "int" and tape.chance(0.3):
-        unit, end = tape.pick(["RANGE", "GROUPS"]), tape.pick(["CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"])
+        unit, end = (
+            tape.pick(["RANGE", "GROUPS"]),
+            tape.pick(["CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"]),
+        )
         return aggregate(tape, scope, f"{over} {unit} BETWEEN 2 PRECEDING AND {end}")
     form = tape.pick(["rank()", "dense_rank()", "running", "whole"], [2, 1, 2, 3])
     if form in ("running", "whole"):

@@ -239,7 +239,9 @@ class _Builder:
         name = tape.pick(["k", "s", "d"], [4, 1, 1])
         values = [Value(name, COLUMNS[name], True), column(tape, left.columns), column(tape, right.columns)]
         rest = f"FROM {left.sql} {tape.pick(JOINS)} {right.sql} USING ({name})"
-        return self.aliased(_select(values, rest, left.rows * right.rows / SELECTIVITY + left.rows + right.rows))
+        return self.aliased(
+            _select(values, rest, left.rows * right.rows / SELECTIVITY + left.rows + right.rows)
+        )
 
     def inner(self, tape, outer, depth, correlation):
         """The FROM and WHERE clauses of a subquery."""

@@ -22,7 +22,8 @@ WORDS = [
 VALUES = {
     "int": [str(n) for n in (*range(24), -1, -7, 1000)],
     "text": [f"'{word}'" for word in (*WORDS, *(f"w{n}" for n in range(8)))],
-    "date": [f"DATE '2026-0{month}-{day:02}'" for month in (1, 2, 3) for day in (1, 2, 9, 17, 28)] + ["DATE '1969-12-31'"],
+    "date": [f"DATE '2026-0{month}-{day:02}'" for month in (1, 2, 3) for day in (1, 2, 9, 17, 28)]
+    + ["DATE '1969-12-31'"],
     "decimal": [f"{n / 2:.2f}" for n in (*range(14), -3)],
     # Quarters, whose sums are exact in any order.
     "float": [f"CAST({n / 4} AS DOUBLE PRECISION)" for n in (*range(14), -2)],

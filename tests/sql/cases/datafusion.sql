@@ -90,3 +90,23 @@ WITH dice AS (SELECT random() AS roll FROM orders) SELECT count(*) FROM dice a J
 
 -- A rounded decimal keeps its type through the optimiser.
 SELECT k, round(v * 1.25, {1|2 - 1}) FROM sparse UNION SELECT k, v * 1.3 FROM everywhere WHERE round(v * 1.25, 0) = 3.00;
+
+-- A subquery's correlated columns share a name.
+SELECT k FROM everywhere e WHERE EXISTS (SELECT 1 FROM lines a JOIN visits b ON a.v = b.v WHERE a.k = e.k AND b.k > e.k * 45);
+
+-- A merged column hides the outer query's.
+SELECT k, (SELECT {max(k) FROM orders JOIN lines USING (k)|lines.k FROM orders JOIN lines USING (k) ORDER BY k DESC LIMIT 1|count(*) FROM orders JOIN lines USING (k) JOIN (VALUES (3)) AS c (n) ON n = k})
+FROM sparse;
+
+-- A subquery sees a union's common type.
+SELECT k, (SELECT count(*) FROM lines b WHERE b.k < u.k) FROM (SELECT k FROM clicks UNION SELECT k + 0.5 FROM sparse) u;
+
+-- A LATERAL subquery.
+SELECT a.k, x.n FROM sparse a {JOIN|LEFT JOIN} LATERAL
+(SELECT {count(*) AS n FROM lines b WHERE b.k = a.k|b.v + a.v AS n FROM visits b WHERE b.k < a.k ORDER BY n LIMIT 2|b.v AS n FROM lines b WHERE b.k = a.k}) x ON {true|x.n > a.v};
+
+-- A join's key is computed from two other tables.
+SELECT count(*) FROM sparse a JOIN (lines b JOIN visits c ON b.k = c.k) ON a.k = {b.v + c.v|coalesce(c.v, b.v)};
+
+-- ORDER BY in a subquery names its own output.
+SELECT k, (SELECT a.k FROM orders a JOIN lines b ON a.k = b.k ORDER BY k DESC LIMIT 1) FROM sparse;

@@ -27,6 +27,7 @@ pub(super) fn rules() -> Vec<Rule> {
         let guard: Guard = match rule.name() {
             "simplify_expressions" => keep_lists_apart,
             "extract_equijoin_predicate" => keep_null_safe_keys_out,
+            "eliminate_cross_join" => keep_wide_keys,
             "single_distinct_aggregation_to_group_by" => keep_types,
             "push_down_filter" => {
                 rules.push(Arc::new(CompareAsDates));
@@ -85,6 +86,19 @@ fn keep_null_safe_keys_out(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transf
     if is_null_safe { Ok(Transformed::no(plan)) } else { rewrite(plan) }
 }
 
+/// The rule takes a run of joins apart, and drops any key that fits none of the joins that it builds, as
+/// `a.k = b.x + c.y` may not. It is given the whole plan.
+fn keep_wide_keys(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let found = plan.apply_with_subqueries(|node| {
+        let is_wide = |(left, right): &(Expr, Expr)| left.column_refs().len() + right.column_refs().len() > 2;
+        Ok(match node {
+            LogicalPlan::Join(join) if join.on.iter().any(is_wide) => TreeNodeRecursion::Stop,
+            _ => TreeNodeRecursion::Continue,
+        })
+    })?;
+    if found == TreeNodeRecursion::Stop { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
 /// The rule puts one sum on top of another, which widens a decimal a second time.
 fn keep_types(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
     let schema = plan.schema().clone();
@@ -132,7 +146,7 @@ fn keep_lists_apart(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<L
 
 fn may_join_lists(expr: &Expr) -> bool {
     matches!(expr, Expr::BinaryExpr(BinaryExpr { left, op: Operator::And | Operator::Or, right })
-        if may_become_list(right) && left.column_refs() == right.column_refs())
+        if may_become_list(right) && !left.column_refs().is_disjoint(&right.column_refs()))
 }
 
 fn may_become_list(expr: &Expr) -> bool {
@@ -154,7 +168,7 @@ mod tests {
     #[test]
     fn every_guard_finds_its_rule() {
         let rules: Vec<String> = rules().iter().map(|rule| format!("{rule:?}")).collect();
-        assert_eq!(rules.iter().filter(|rule| rule.starts_with("Guarded")).count(), 4);
+        assert_eq!(rules.iter().filter(|rule| rule.starts_with("Guarded")).count(), 5);
         assert_eq!(rules.iter().filter(|rule| *rule == "Forget").count(), BELIEVERS.len());
     }
 }

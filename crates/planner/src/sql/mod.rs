@@ -2,6 +2,7 @@
 
 mod casts;
 mod distinct_on;
+mod lateral;
 mod membership;
 mod multiset;
 mod nesting;
@@ -26,6 +27,7 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, SqlToRel};
 use datafusion::sql::sqlparser::ast;
 
+pub use lateral::Lateral;
 pub use nesting::{check_size, with_statement};
 pub use provider::{Provider, Source};
 pub use shared::SharedRef;

@@ -43,7 +43,7 @@ pub struct Provider<'a> {
     folded_time: Cell<bool>,
     /// The names of the statement's WITH queries.
     pub(super) with_names: RefCell<Vec<String>>,
-    relation_planners: [Arc<dyn RelationPlanner>; 1],
+    relation_planners: Vec<Arc<dyn RelationPlanner>>,
 }
 
 impl<'a> Provider<'a> {
@@ -54,7 +54,12 @@ impl<'a> Provider<'a> {
             used: RefCell::default(),
             folded_time: Cell::new(false),
             with_names: RefCell::default(),
-            relation_planners: [Arc::new(using::Merger)],
+            relation_planners: SESSION
+                .relation_planners()
+                .iter()
+                .cloned()
+                .chain([Arc::new(using::Merger) as _])
+                .collect(),
         }
     }
 

@@ -21,6 +21,7 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::analyzer::type_coercion::{TypeCoercion, TypeCoercionRewriter};
 
 use super::SESSION;
+use super::lateral::{self, Lateral};
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct SubqueryCall {
@@ -56,15 +57,22 @@ impl<'a> Hider<'a> {
             return Ok(Transformed::no(plan));
         }
         let plan = plan.map_children(|input| self.hide(input))?.data;
+        if let LogicalPlan::Join(join) = &plan
+            && let Some(subquery) = lateral::subquery_of(join)?
+        {
+            let mut arguments = Vec::new();
+            let schema = coerced_schema(&[&join.left])?;
+            let subquery = (self.optimise)(with_placeholders(subquery, &schema, &mut arguments)?)?;
+            let added = subquery.schema().clone();
+            let call = self.call_of(subquery, true, arguments, &schema)?;
+            return Lateral::plan(join.left.as_ref().clone(), call, join.join_type, &added)
+                .map(Transformed::yes);
+        }
         if !has_subquery(&plan)? {
             return Ok(Transformed::yes(plan));
         }
         let plan = plan.map_subqueries(|subquery| self.hide(subquery))?.data;
-        // Arguments need their final types, and a union or a CASE has that only after coercion.
-        let coerce =
-            |input: &LogicalPlan| TypeCoercion::new().analyze(input.clone(), SESSION.config_options());
-        let inputs = plan.inputs().into_iter().map(coerce).collect::<Result<Vec<_>>>()?;
-        let (schema, names) = (merge_schema(&inputs.iter().collect::<Vec<_>>()), NamePreserver::new(&plan));
+        let (schema, names) = (coerced_schema(&plan.inputs())?, NamePreserver::new(&plan));
         let place = plan.clone();
         let hidden = plan.map_expressions(|expr| {
             let name = names.save(&expr);
@@ -104,9 +112,20 @@ impl<'a> Hider<'a> {
             let is_tested = member.eq(placeholder(tested.clone(), schema, &mut arguments)?);
             plan = LogicalPlanBuilder::from(plan).filter(is_tested)?.build()?;
         }
+        let call = self.call_of((self.optimise)(plan)?, is_exists, arguments, schema)?;
+        Ok(Transformed::yes(if negated { !call } else { call }))
+    }
+
+    fn call_of(
+        &self,
+        plan: LogicalPlan,
+        is_exists: bool,
+        arguments: Vec<Expr>,
+        schema: &DFSchema,
+    ) -> Result<Expr> {
         let kinds = arguments.iter().map(|argument| final_type(argument, schema)).collect::<Result<_>>()?;
         let call = SubqueryCall {
-            plan: (self.optimise)(plan)?,
+            plan,
             is_exists,
             name: format!("subquery_{}", self.calls.replace(self.calls.get() + 1)),
             signature: match arguments.is_empty() {
@@ -114,9 +133,16 @@ impl<'a> Hider<'a> {
                 false => Signature::exact(kinds, Volatility::Stable),
             },
         };
-        let call = ScalarUDF::from(call).call(arguments);
-        Ok(Transformed::yes(if negated { !call } else { call }))
+        Ok(ScalarUDF::from(call).call(arguments))
     }
+}
+
+/// Arguments need their final types, and a union or a CASE has that only after coercion.
+fn coerced_schema(inputs: &[&LogicalPlan]) -> Result<DFSchema> {
+    let coerce =
+        |input: &&LogicalPlan| TypeCoercion::new().analyze((*input).clone(), SESSION.config_options());
+    let inputs = inputs.iter().map(coerce).collect::<Result<Vec<_>>>()?;
+    Ok(merge_schema(&inputs.iter().collect::<Vec<_>>()))
 }
 
 fn has_subquery(plan: &LogicalPlan) -> Result<bool> {
@@ -162,7 +188,13 @@ fn placeholder(argument: Expr, outer: &DFSchema, arguments: &mut Vec<Expr>) -> R
 fn is_simple_test(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
     match plan {
         LogicalPlan::Projection(projection) if !plan.contains_outer_reference() => {
-            is_simple_filter(&projection.input, |condition| refers_only_to(condition, outer))
+            // DataFusion adds the correlated columns to this projection, where a name may not come twice.
+            let input = projection.input.schema();
+            let hides = |(table, field): (Option<_>, &Arc<Field>)| {
+                table.is_none() && input.has_column_with_unqualified_name(field.name())
+            };
+            Ok(!projection.schema.iter().any(hides)
+                && is_simple_filter(&projection.input, |condition| refers_only_to(condition, outer))?)
         }
         _ => Ok(!is_correlated(plan)?),
     }
@@ -192,7 +224,10 @@ fn is_simple_filter(plan: &LogicalPlan, is_simple: impl Fn(&Expr) -> bool) -> Re
     let LogicalPlan::Filter(filter) = plan else { return Ok(!is_correlated(plan)?) };
     let mut correlated =
         split_conjunction(&filter.predicate).into_iter().filter(|part| part.contains_outer());
-    Ok(correlated.all(is_simple) && !is_correlated(&filter.input)?)
+    // DataFusion gives all the columns of such conditions one table name, and then cannot tell like names apart.
+    let is_clear = |column: &&Column| filter.input.schema().field_with_unqualified_name(&column.name).is_ok();
+    Ok(correlated.all(|part| is_simple(part) && part.column_refs().iter().all(is_clear))
+        && !is_correlated(&filter.input)?)
 }
 
 fn refers_only_to(condition: &Expr, outer: &DFSchema) -> bool {

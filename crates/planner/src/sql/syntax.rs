@@ -4,8 +4,8 @@ use std::mem::replace;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Ident, Query, Select, SelectItem, SetExpr, Statement, TableFactor, UnaryOperator,
-    Value, VisitMut, VisitorMut,
+    BinaryOperator, Expr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement,
+    TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
 };
 
 use super::using;
@@ -41,6 +41,8 @@ impl VisitorMut for Repairs {
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
         let with_queries = query.with.iter().flat_map(|with| &with.cte_tables);
         self.with_names.extend(with_queries.map(|with| folded(&with.alias.name)));
+        qualify_outputs_in_order(query);
+        using::qualify_order(query);
         ControlFlow::Continue(())
     }
 
@@ -130,6 +132,30 @@ fn name_columns(select: &mut Select, is_answer: bool) {
             *item = SelectItem::ExprWithAlias { expr, alias: Ident::with_quote('"', alias) };
         }
         taken.push((name, table));
+    }
+}
+
+/// `SELECT a.k ... ORDER BY k` sorts by the output, but where two tables have a `k` DataFusion would rather
+/// take an outer query's.
+fn qualify_outputs_in_order(query: &mut Query) {
+    let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
+        (query.body.as_ref(), &mut query.order_by)
+    else {
+        return;
+    };
+    for key in keys {
+        let Expr::Identifier(name) = &key.expr else { continue };
+        let output = select.projection.iter().find_map(|item| match item {
+            SelectItem::UnnamedExpr(column @ Expr::CompoundIdentifier(_))
+                if default_name(column) == folded(name) =>
+            {
+                Some(column)
+            }
+            _ => None,
+        });
+        if let Some(column) = output {
+            key.expr = column.clone();
+        }
     }
 }
 

@@ -8,7 +8,9 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result, plan_err};
+use datafusion::common::{
+    Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result, not_impl_err, plan_err,
+};
 use datafusion::functions::core::coalesce;
 use datafusion::logical_expr::planner::{
     PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
@@ -36,18 +38,29 @@ pub fn bracket(from: &mut TableWithJoins) {
     }
 }
 
-/// In WHERE alone DataFusion takes a merged column's bare name for ambiguous, so it is written out there.
+/// DataFusion takes a merged column's bare name for ambiguous in WHERE, and anywhere for an outer query's
+/// column of that name, so it is written out.
 pub fn qualify(select: &mut ast::Select) {
-    let mut qualifier = Qualifier { merged: Vec::new(), depth: 0 };
-    for join in select.from.iter().flat_map(|from| &from.joins) {
-        if let Some((_, ast::JoinConstraint::Using(names))) = merging(join) {
-            let names = names.iter().filter_map(|name| name.0.last()?.as_ident());
-            qualifier.merged.extend(names.map(|name| (folded(name), table_name(join))));
+    let mut qualifier = Qualifier::over(&mut select.from);
+    if !qualifier.merged.is_empty() {
+        let from = std::mem::take(&mut select.from);
+        let _ = select.visit(&mut qualifier);
+        select.from = from;
+    }
+}
+
+/// The same for ORDER BY, where an output column's alias comes first.
+pub fn qualify_order(query: &mut ast::Query) {
+    let (ast::SetExpr::Select(select), Some(order)) = (query.body.as_mut(), &mut query.order_by) else {
+        return;
+    };
+    let mut qualifier = Qualifier::over(&mut select.from);
+    for item in &select.projection {
+        if let ast::SelectItem::ExprWithAlias { alias, .. } = item {
+            qualifier.merged.retain(|(column, _)| folded(alias) != *column);
         }
     }
-    if !qualifier.merged.is_empty() {
-        let _ = select.selection.visit(&mut qualifier);
-    }
+    let _ = order.visit(&mut qualifier);
 }
 
 struct Qualifier {
@@ -55,6 +68,36 @@ struct Qualifier {
     merged: Vec<(String, String)>,
     /// In a subquery the name may be another's.
     depth: usize,
+}
+
+impl Qualifier {
+    /// Knows the merged columns of a FROM clause, and has written them out in its ON conditions.
+    fn over(from: &mut [TableWithJoins]) -> Qualifier {
+        let mut qualifier = Qualifier { merged: Vec::new(), depth: 0 };
+        for item in from {
+            let mut own = Qualifier::within(&mut item.relation);
+            for join in &mut item.joins {
+                own.merged.extend(Qualifier::within(&mut join.relation).merged);
+                if let Some((_, ast::JoinConstraint::Using(names))) = merging(join) {
+                    let names = names.iter().filter_map(|name| name.0.last()?.as_ident());
+                    own.merged.extend(names.map(|name| (folded(name), table_name(join))));
+                } else if !own.merged.is_empty() {
+                    let _ = join.join_operator.visit(&mut own);
+                }
+            }
+            qualifier.merged.extend(own.merged);
+        }
+        qualifier
+    }
+
+    fn within(relation: &mut TableFactor) -> Qualifier {
+        match relation {
+            TableFactor::NestedJoin { table_with_joins, alias: None } => {
+                Qualifier::over(std::slice::from_mut(table_with_joins))
+            }
+            _ => Qualifier::over(&mut []),
+        }
+    }
 }
 
 impl VisitorMut for Qualifier {
@@ -146,6 +189,17 @@ impl RelationPlanner for Merger {
             names.retain(|name| {
                 right.schema().has_column_with_unqualified_name(name) && seen.insert(name.clone())
             });
+            // These names are not in the text, so `qualify` cannot have kept them from an outer query.
+            for name in &names {
+                let bare = ast::Expr::Identifier(ast::Ident::with_quote('"', name));
+                if let Ok(Expr::OuterReferenceColumn(..)) =
+                    context.sql_expr_to_logical_expr(bare, &DFSchema::empty())
+                {
+                    return not_impl_err!(
+                        "a NATURAL JOIN on \"{name}\", which an outer query also has; write USING"
+                    );
+                }
+            }
         }
         let plan = merge(kind, left, right, &names, &table_name(&join))?;
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, alias))))

@@ -15,7 +15,7 @@ use datafusion::logical_expr::{
 
 use super::{Aggregate, Col, Columns, GroupingSets, Join, Node, Op, Phase, Scan, SortKey, Tree, Window};
 use crate::prune;
-use crate::sql::{Bound, SharedRef, Source, SubqueryCall, has_call};
+use crate::sql::{Bound, Lateral, SharedRef, Source, SubqueryCall, has_call};
 
 /// A tree, and its columns in the order of the plan's schema.
 #[derive(Debug, Clone)]
@@ -112,6 +112,13 @@ impl Importer<'_> {
             }
             LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) | LogicalPlan::RecursiveQuery(_) => {
                 self.opaque(plan)
+            }
+            LogicalPlan::Extension(extension)
+                if let Some(lateral) = extension.node.as_any().downcast_ref::<Lateral>() =>
+            {
+                let mut scope = self.scope(&lateral.input)?;
+                let added = self.lateral(lateral, &mut scope)?;
+                Ok(Relation { tree: scope.tree, columns: [scope.columns, added].concat() })
             }
             LogicalPlan::Extension(extension) => match extension.node.as_any().downcast_ref::<SharedRef>() {
                 Some(reference) => {

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{JoinType, Result, not_impl_err};
+use datafusion::common::{JoinType, Result, internal_err, not_impl_err};
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
@@ -11,7 +11,7 @@ use super::decorrelate::{self, Decorrelated};
 use super::import::{Importer, Relation, Scope};
 use super::{Aggregate, Col, Join, Node, Op, Tree};
 use crate::prune;
-use crate::sql::SubqueryCall;
+use crate::sql::{Lateral, SubqueryCall};
 
 impl Importer<'_> {
     pub(super) fn expr(&mut self, expr: &Expr, scope: &mut Scope) -> Result<Expr> {
@@ -55,6 +55,22 @@ impl Importer<'_> {
             scope.tree = Node::new(Op::Filter(vec![condition]), vec![scope.tree.clone()]);
         }
         Ok(())
+    }
+
+    /// Joins the subquery to the scope, and returns its columns.
+    pub(super) fn lateral(&mut self, lateral: &Lateral, scope: &mut Scope) -> Result<Vec<Col>> {
+        let Some((call, arguments)) = SubqueryCall::of(&lateral.call) else {
+            return internal_err!("{} is no subquery", lateral.call);
+        };
+        let arguments =
+            arguments.iter().map(|argument| self.expr(argument, scope)).collect::<Result<Vec<_>>>()?;
+        let (Relation { tree, columns }, arguments) = self.inner(&call.plan, &arguments, scope)?;
+        let inner = match decorrelate::pull_up(&tree) {
+            Some(pulled) => pulled,
+            None => self.for_each_value(&tree, &arguments, scope)?,
+        };
+        self.attach(scope, lateral.kind, None, inner);
+        Ok(columns)
     }
 
     /// What stands for `expr` once it has been joined to the scope, if it is a subquery.

@@ -1,0 +1,102 @@
+//! A join with a LATERAL subquery, as one operator over the join's left side.
+
+use std::cmp::Ordering;
+use std::collections::HashSet;
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, DFSchemaRef, JoinType, Result};
+use datafusion::logical_expr::{
+    Expr, Extension, Join, LogicalPlan, LogicalPlanBuilder, UserDefinedLogicalNodeCore,
+};
+
+use super::has_call;
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Lateral {
+    pub input: LogicalPlan,
+    /// A [`SubqueryCall`](super::SubqueryCall), whose rows are added to each row of the input.
+    pub call: Expr,
+    /// Inner or left.
+    pub kind: JoinType,
+    added: DFSchemaRef,
+    schema: DFSchemaRef,
+}
+
+impl Lateral {
+    pub fn plan(input: LogicalPlan, call: Expr, kind: JoinType, added: &DFSchema) -> Result<LogicalPlan> {
+        let added = added
+            .iter()
+            .map(|(table, field)| (table.cloned(), Arc::new(field.as_ref().clone().with_nullable(true))));
+        let added = Arc::new(DFSchema::new_with_metadata(added.collect(), Default::default())?);
+        let schema = Arc::new(input.schema().join(&added)?);
+        Ok(LogicalPlan::Extension(Extension { node: Arc::new(Lateral { input, call, kind, added, schema }) }))
+    }
+}
+
+/// The right side of such a join, filtered by the join's condition.
+pub fn subquery_of(join: &Join) -> Result<Option<LogicalPlan>> {
+    let (inner, alias) = match join.right.as_ref() {
+        LogicalPlan::SubqueryAlias(aliased) => (aliased.input.as_ref(), Some(aliased.alias.clone())),
+        other => (other, None),
+    };
+    let is_plain = matches!(join.join_type, JoinType::Inner | JoinType::Left)
+        && join.on.is_empty()
+        && !join.filter.as_ref().is_some_and(has_call);
+    let (LogicalPlan::Subquery(inner), true) = (inner, is_plain) else { return Ok(None) };
+    let mut rows = LogicalPlanBuilder::from(inner.subquery.clone());
+    if let Some(alias) = alias {
+        rows = rows.alias(alias)?;
+    }
+    if let Some(condition) = join.filter.clone() {
+        let from_inside = condition.transform_up(|part| match &part {
+            Expr::Column(name)
+                if let Ok((_, field)) = join.left.schema().qualified_field_from_column(name) =>
+            {
+                Ok(Transformed::yes(Expr::OuterReferenceColumn(field.clone(), name.clone())))
+            }
+            _ => Ok(Transformed::no(part)),
+        });
+        rows = rows.filter(from_inside.data()?)?;
+    }
+    rows.build().map(Some)
+}
+
+impl PartialOrd for Lateral {
+    fn partial_cmp(&self, other: &Lateral) -> Option<Ordering> {
+        (self == other).then_some(Ordering::Equal)
+    }
+}
+
+impl UserDefinedLogicalNodeCore for Lateral {
+    fn name(&self) -> &str {
+        "Lateral"
+    }
+
+    fn inputs(&self) -> Vec<&LogicalPlan> {
+        vec![&self.input]
+    }
+
+    fn schema(&self) -> &DFSchemaRef {
+        &self.schema
+    }
+
+    fn expressions(&self) -> Vec<Expr> {
+        vec![self.call.clone()]
+    }
+
+    fn prevent_predicate_push_down_columns(&self) -> HashSet<String> {
+        self.added.fields().iter().map(|field| field.name().clone()).collect()
+    }
+
+    fn fmt_for_explain(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "Lateral: {}", self.call)
+    }
+
+    fn with_exprs_and_inputs(&self, mut calls: Vec<Expr>, mut inputs: Vec<LogicalPlan>) -> Result<Lateral> {
+        let (input, call) = (inputs.swap_remove(0), calls.swap_remove(0).unalias());
+        let schema = Arc::new(input.schema().join(&self.added)?);
+        Ok(Lateral { input, call, kind: self.kind, added: self.added.clone(), schema })
+    }
+}
