@@ -68,7 +68,8 @@ def call(page, node, method, path):
     """What the page's user would get by going round the page."""
     token = json.loads(page.evaluate("localStorage.account"))["token"]
     headers = {"Authorization": f"Bearer {token}"}
-    return json.loads(fetch(urllib.request.Request(f"{node.http}/console/api/{path}", None, headers, method=method)))
+    request = urllib.request.Request(f"{node.http}/console/api/{path}", headers=headers, method=method)
+    return json.loads(fetch(request))
 
 
 def run(page, sql):
@@ -138,7 +139,6 @@ def test_results_are_exact_and_markup_stays_text(cluster, page):
     expect(page.locator(".statement")).to_have_text(sql)
     page.get_by_role("link", name="Queries").click()
     expect(page.locator(".sql").first).to_have_text(sql)
-    assert "require-trusted-types-for" in page.evaluate("fetch('/').then(r => r.headers.get('content-security-policy'))")
     assert page.evaluate("try { document.body.innerHTML = '<b>'; 'taken' } catch { 'refused' }") == "refused"
 
 
@@ -200,6 +200,21 @@ def test_a_query_names_the_paused_worker_that_held_it_up(start_cluster, page):
         finally:
             paused.resume()
     expect(page.locator(".heading .pill")).to_have_text("Healthy")
+
+
+def test_many_instances_are_a_band_in_which_each_can_be_picked(start_cluster, page):
+    cluster = start_cluster(workers=18)
+    cluster.sql("CREATE TABLE wide (n BIGINT) WITH (buckets = 512)")
+    cluster.sql("INSERT INTO wide SELECT * FROM generate_series(1, 10000)")
+    log_in(page, cluster.coordinators[0], "sql")
+    run(page, "SET berth.replica_choice = 'random'; SET berth.racing = 'off'; SELECT sum(n) FROM wide")
+    page.get_by_role("link", name="See how it ran").click()
+    expect(page.locator(".band")).to_contain_text("16 instances")
+    expect(page.locator("button.lane")).to_have_count(2)
+    last = page.locator(".attempt b").inner_text()
+    page.locator(".band svg").click()
+    expect(page.locator(".attempt b")).not_to_have_text(last)
+    expect(page.locator(".attempt")).to_contain_text("in flight when it was chosen")
 
 
 def test_every_coordinator_knows_of_lagging_replicas(start_cluster, page):

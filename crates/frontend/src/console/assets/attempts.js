@@ -26,10 +26,11 @@ function measure(fragment, attempts) {
   const endUs = attempts.reduce((latest, attempt) => Math.max(latest, attempt.endUs), startUs);
   const last = (done.length ? done : attempts).toSorted((a, b) => a.endUs - b.endUs).at(-1);
   const medianUs = done.map((attempt) => attempt.tookUs).sort((a, b) => a - b)[(done.length - 1) >> 1] ?? 0;
-  const firsts = attempts.filter((attempt) => !attempt.original);
+  const firsts = attempts.filter((attempt) => !attempt.original && !attempt.is_relay);
+  const relays = attempts.filter((attempt) => !attempt.original && attempt.is_relay);
   const rows = sum(done, (attempt) => attempt.rows);
   for (const attempt of attempts) attempt.fragment = fragment;
-  return Object.assign(fragment, { attempts, firsts, done, last, startUs, endUs, medianUs, rows });
+  return Object.assign(fragment, { attempts, firsts, relays, done, last, startUs, endUs, medianUs, rows });
 }
 
 export const workerNames = (attempts) => names([...new Set(attempts.map((attempt) => attempt.worker.name))]);
@@ -44,11 +45,12 @@ export function troubleOf({ worker, standIns, state }) {
   }[standIns[0].trouble];
 }
 
-export function outcome({ state, standIns, cause }) {
+export function outcome({ state, standIns, cause, original }) {
   if (state === "Aborted" && (cause === "Race" || standIns.some((other) => other.state === "Done"))) {
     return "superseded";
   }
-  if (state === "Done" && cause === "Race") return "won its race";
+  if (state === "Done" && cause === "Race")
+    return original.state === "Done" ? "done, but not needed" : "won its race";
   return { Running: "running", Done: "done", Failed: "failed", Aborted: "stopped" }[state];
 }
 

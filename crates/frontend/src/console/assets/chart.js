@@ -1,22 +1,38 @@
 // A few lines over the last minutes.
 
 import { facts, html, key, percent, svg } from "./dom.js";
-import { clock, roundUp } from "./format.js";
+import { clock, count, roundUp, time } from "./format.js";
 
-const SPANS_S = [60, 120, 300];
+const SPAN_S_MIN = 60;
 /** A point that is further than this from the one before starts a new line. */
 const GAP_S = 3;
 
+/** A scale gives the levels to label, and each value's height from 0 to 1. */
+export function counts(values) {
+  const top = roundUp(Math.max(4, ...values));
+  return { format: count, levels: [0, top / 2, top], height: (value) => value / top };
+}
+
+/** Logarithmic, or one slow second would flatten five minutes. */
+export function times(valuesUs) {
+  const powers = (valuesUs.length ? valuesUs : [1e4]).map((us) => Math.log10(Math.max(us, 1e3)));
+  const least = Math.floor(Math.min(...powers));
+  const decades = Math.max(2, Math.ceil(Math.max(...powers)) - least);
+  const levels = Array.from({ length: decades + 1 }, (_, decade) => 10 ** (least + decade));
+  return { format: time, levels, height: (us) => Math.max(0, Math.log10(us) - least) / decades };
+}
+
 /** Each series has a `field` of the points, a `label` and a `tone`. */
-export function chart(points, series, { format, leastTop }) {
-  const endS = points.at(-1)?.unix_s ?? 0;
-  const spanS = SPANS_S.find((spanS) => spanS >= endS - (points[0]?.unix_s ?? 0)) ?? SPANS_S.at(-1);
-  const top = roundUp(Math.max(leastTop, ...series.flatMap(({ field }) => points.map((at) => at[field]))));
+export function chart(points, series, scale) {
+  const endS = points.at(-1)?.unix_s ?? Date.now() / 1000;
+  const spanS = Math.max(SPAN_S_MIN, endS - (points[0]?.unix_s ?? endS));
+  const values = series.flatMap(({ field }) => points.map((point) => point[field]));
+  const { format, levels, height } = scale(values.filter((value) => value !== null));
   const x = (point) => 1 - (endS - point.unix_s) / spanS;
 
   const draw = ({ field, tone }) =>
     runs(points.filter((point) => point[field] !== null)).map((run) => {
-      const line = `M${run.map((point) => `${x(point)},${1 - point[field] / top}`).join(" ")}h0`;
+      const line = `M${run.map((point) => `${x(point)},${1 - height(point[field])}`).join(" ")}h0`;
       const area = `${line}V1H${x(run[0])}z`;
       return svg(`g.${tone}`, svg("path.area", { d: area }), svg("path.line", { d: line }));
     });
@@ -27,17 +43,17 @@ export function chart(points, series, { format, leastTop }) {
     const value = ({ field, label }) => [label, point[field] === null ? "none" : format(point[field])];
     return point && [html("b", clock(unixS)), facts(series.map(value))];
   };
-  const level = (part) =>
-    html("div.level", { style: { bottom: percent(part) } }, html("span", format(top * part)));
+  const level = (value) =>
+    html("div.level", { style: { bottom: percent(height(value)) } }, html("span", format(value)));
   // A red line along the floor would raise an alarm about nothing.
   const drawn = series.filter(({ field }) => points.some((point) => point[field] > 0));
   const lines = svg("svg", { viewBox: "0 0 1 1", preserveAspectRatio: "none" }, drawn.toReversed().map(draw));
   return html(
     "div.chart",
-    html("div.plot", { tip }, [0, 0.5, 1].map(level), lines),
+    html("div.plot", { tip }, levels.map(level), lines),
     html(
       "div.chart-foot",
-      html("span", `${spanS / 60} min ago`),
+      html("span", clock(endS - spanS)),
       html(
         "span.keys",
         series.map(({ tone, label }) => key(tone, label)),

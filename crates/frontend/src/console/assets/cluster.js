@@ -1,7 +1,7 @@
 // The cluster at a glance.
 
 import { watch } from "./api.js";
-import { chart } from "./chart.js";
+import { chart, counts, times } from "./chart.js";
 import { card, figure, fill, html, table } from "./dom.js";
 import { byName, count, names, plural, sum, time } from "./format.js";
 import { heatMap, isAway, stateName } from "./heat-map.js";
@@ -60,7 +60,6 @@ function traffic(history) {
   const { waiting = 0, running = 0 } = history.at(-1) ?? {};
   const panel = (headline, series, scale) => html("section.card", headline, chart(history, series, scale));
   const series = (field, label, tone) => ({ field, label, tone });
-  const counts = { format: count, leastTop: 4 };
   return html(
     "div.traffic",
     panel(
@@ -71,7 +70,7 @@ function traffic(history) {
     panel(
       figure("Query time, p95", p95Us ? time(p95Us) : "–"),
       [series("p95_us", "p95", "first"), series("p50_us", "median", "second")],
-      { format: time, leastTop: 10_000 },
+      times,
     ),
     panel(
       figure("Queue", [count(waiting), html("small", `waiting, ${count(running)} running`)]),

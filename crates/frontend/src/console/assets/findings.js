@@ -29,6 +29,7 @@ export function findings(query, fragments) {
         "It was merged on the coordinator and read by the client.",
       ),
     ...ran.map(slowest),
+    ...ran.map(slowestRelay),
   ];
   const notable = spells.filter((spell) => spell && spell.us >= query.elapsed_us * NOTABLE_PART);
   const all = [...recoveries(ran.flatMap((fragment) => fragment.attempts)), ...notable];
@@ -51,8 +52,7 @@ function recoveries(all) {
     const worst = attempts.reduce((a, b) => (lostUs(b) > lostUs(a) ? b : a));
     const { standIns } = worst;
     const verb = standIns[0].cause === "Race" ? "raced" : "redone";
-    const others =
-      attempts.length > 1 ? ` The same befell ${plural(attempts.length - 1, "other instance")}.` : "";
+    const others = attempts.length > 1 ? ` In all, ${count(attempts.length)} instances were ${verb}.` : "";
     const ending = worst.state === "Done" && verb === "raced" ? ", but it finished first" : "";
     return {
       us: lostUs(worst),
@@ -86,6 +86,13 @@ function slowest({ name, attempts, done, last, medianUs }) {
   };
 }
 
+function slowestRelay({ name, relays }) {
+  const slowest = relays.toSorted((a, b) => a.tookUs - b.tookUs).at(-1);
+  if (!slowest) return null;
+  const title = `The input of fragment ${name} spent ${time(slowest.tookUs)} in relays.`;
+  return { us: slowest.tookUs, title, detail: `The slowest was on ${slowest.worker.name}.`, tone: "first" };
+}
+
 function reason({ usage, tookUs, backlog_us }, done) {
   const meanRows = sum(done, (attempt) => attempt.usage.scanned_rows) / done.length;
   if (usage.cpu_us >= tookUs / 2) {
@@ -98,6 +105,8 @@ function reason({ usage, tookUs, backlog_us }, done) {
     return `${cpu}. ${time(outsideUs)} passed before the worker began or after it ended: on the network, or waiting to be read.`;
   }
   const behind =
-    backlog_us > usage.cpu_us ? `, on a worker with ${time(backlog_us)} of other work in flight` : "";
+    backlog_us > tookUs * NOTABLE_PART
+      ? `, on a worker with ${time(backlog_us)} of other work in flight`
+      : "";
   return `${cpu}, and spent the rest waiting for a core or for its input${behind}.`;
 }

@@ -10,6 +10,7 @@ export const sum = (items, of) => items.reduce((total, item) => total + of(item)
 
 export function time(us) {
   if (us === 0) return "0 ms";
+  if (us < 50) return "< 0.1 ms";
   if (us < 9_950) return `${(us / 1e3).toFixed(1).replace(".0", "")} ms`;
   if (us < 999_500) return `${Math.round(us / 1e3)} ms`;
   if (us < 120e6) return `${threeDigits.format(us / 1e6)} s`;

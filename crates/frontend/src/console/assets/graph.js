@@ -15,11 +15,11 @@ export function graph(fragments, selected, select) {
   const node = (fragment) => {
     const { x, y } = places[fragment.index];
     const style = { left: `${x}px`, top: `${y}px`, width: `${WIDTH}px`, height: `${HEIGHT}px` };
-    const { name, firsts, startUs, endUs, outline } = fragment;
+    const { name, attempts, firsts, startUs, endUs, outline } = fragment;
     return html(
       "button.node",
       { style, "aria-pressed": String(fragment === selected), onclick: () => select(fragment) },
-      html("span", html("b", `Fragment ${name}`), firsts.length > 0 && time(endUs - startUs)),
+      html("span", html("b", `Fragment ${name}`), attempts.length > 0 && time(endUs - startUs)),
       html("code", operators(outline)),
       html("small", firsts.length ? plural(firsts.length, "instance") : "no instance on workers"),
     );

@@ -4,7 +4,7 @@ import { card, facts, html, key, percent } from "./dom.js";
 import { byName, count, plural, roundUp, sum, time } from "./format.js";
 
 /** Keeps an idle cluster from looking hot. */
-const LEAST_TOP_US = 10_000;
+const LEAST_TOP_US = 2_000;
 
 const loadUs = (worker) => worker.backlog_us / worker.cores;
 export const isAway = (worker) => worker.state === "down" || worker.state === "suspect";

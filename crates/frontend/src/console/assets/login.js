@@ -13,7 +13,7 @@ export function loginPage(main) {
     "form.card.login",
     { onsubmit },
     html("h1", "Log in to Berth"),
-    html("p.muted", "With the name and password that you use for SQL."),
+    html("p.muted", "Use the same login as for SQL."),
     html("label", "User", name),
     html("label", "Password", password),
     refusal,

@@ -9,8 +9,8 @@ import { plural, roundUp, time } from "./format.js";
 const ROWS_MAX = 12;
 const STAND_IN_ROWS_MAX = 4;
 const TROUBLED_ROWS_MAX = 3;
-const LAST_ROWS = 3;
-const BAND_PX_MAX = 120;
+const LAST_ROWS = 2;
+const BAND_PX_MAX = 80;
 
 export const timelineKeys = () =>
   html(
@@ -36,6 +36,7 @@ export function timeline(query, fragments, selected, select) {
   const phase = (name, fromUs, us) => row("div", name, bar("phase", fromUs, us, scale), time(us));
   const ran = fragments.filter((fragment) => fragment.attempts.length > 0);
   const endUs = Math.max(plannedUs + queuedUs, ...ran.map((fragment) => fragment.endUs));
+  const startingUs = (query.attempts[0]?.started_us ?? 0) - plannedUs - queuedUs;
   const isOver = !query.attempts.some((attempt) => attempt.state === "Running");
   return html(
     "div.timeline",
@@ -43,6 +44,7 @@ export function timeline(query, fragments, selected, select) {
     row("div.axis", "", ticks.map(tick), ""),
     phase("Planning", 0, plannedUs),
     queuedUs > scale.totalUs / 200 && phase("Queued", plannedUs, queuedUs),
+    startingUs > scale.totalUs / 200 && phase("Starting", plannedUs + queuedUs, startingUs),
     ran.sort((a, b) => a.startUs - b.startUs).map((fragment) => section(fragment, scale)),
     fragments.length > 0 && isOver && phase("Result", endUs, query.elapsed_us - endUs),
   );
@@ -66,25 +68,23 @@ function bar(kind, fromUs, us, { totalUs }, ...inside) {
 }
 
 function section(fragment, scale) {
-  const { name, placement, firsts } = fragment;
-  const title = html(
-    "h3",
-    { onclick: () => scale.select(fragment) },
-    `Fragment ${name}`,
-    html("small", placement),
+  const { name, placement, relays, firsts } = fragment;
+  const onclick = () => scale.select(fragment);
+  return html(
+    "section",
+    html("h3", { onclick }, `Fragment ${name}`, html("small", placement)),
+    relays.length > 0 && band(relays, "relay", 0, scale),
+    lanes(firsts, scale),
   );
-  if (firsts.length <= ROWS_MAX)
-    return html(
-      "section",
-      title,
-      byEnd(firsts).map((first) => lane(first, 0, scale)),
-    );
+}
+
+function lanes(firsts, scale) {
+  if (firsts.length <= ROWS_MAX) return byEnd(firsts).map((first) => lane(first, 0, scale));
   const troubled = firsts.filter((attempt) => attempt.standIns.length > 0 || attempt.state === "Failed");
-  const told = byEnd(troubled).slice(-TROUBLED_ROWS_MAX);
   const last = byEnd(firsts.filter((attempt) => !troubled.includes(attempt))).slice(-LAST_ROWS);
-  const rest = firsts.filter((attempt) => !told.includes(attempt) && !last.includes(attempt));
-  const lanes = [...last, ...told].map((attempt) => lane(attempt, 0, scale));
-  return html("section", title, band(rest, "instance", 0, scale), lanes);
+  const told = [...last, ...byEnd(troubled).slice(-TROUBLED_ROWS_MAX)];
+  const rest = firsts.filter((attempt) => !told.includes(attempt));
+  return [band(rest, "instance", 0, scale), told.map((attempt) => lane(attempt, 0, scale))];
 }
 
 const byEnd = (attempts) => attempts.toSorted((a, b) => a.endUs - b.endUs);
@@ -101,8 +101,8 @@ function kind({ state, cause }) {
 }
 
 function lane(attempt, depth, scale) {
-  const { worker, standIns, started_us, tookUs, is_relay } = attempt;
-  const label = [depth > 0 && "↳ ", worker.name, is_relay && html("small", "relay")];
+  const { worker, standIns, started_us, tookUs } = attempt;
+  const label = [depth > 0 && "↳ ", worker.name];
   const cpu = html("i.cpu", { style: { width: percent(cpuPart(attempt)) } });
   const trouble = { Lost: "lost", Silent: "silent", Lagging: "lagging" }[standIns[0]?.trouble];
   const word = trouble ?? (attempt.state === "Done" ? null : outcome(attempt));
@@ -110,7 +110,7 @@ function lane(attempt, depth, scale) {
     "button",
     label,
     bar(kind(attempt), started_us, tookUs, scale, cpu),
-    [word && html("em", word), time(tookUs)],
+    [word && html(trouble || attempt.state === "Failed" ? "em.warn" : "em.plain", word), time(tookUs)],
     {
       style: indent(depth),
       "aria-pressed": String(attempt === scale.selected),
