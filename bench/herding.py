@@ -28,7 +28,7 @@ POLICIES = {
     "ledger": {},
 }
 CPU, ROWS, INSTANCES = "berth_instance_cpu_seconds_total", "berth_scanned_rows_total", "berth_instances_total"
-PROCESS_CPU = "process_cpu_seconds_total"
+PROCESS_CPU = "berth_process_cpu_seconds"
 SCAN = "SELECT v % 16, count(*), sum(id), avg(v) FROM facts {where} GROUP BY 1"
 ALL_BUCKETS = SCAN.format(where="")
 random = np.random.default_rng(2)
