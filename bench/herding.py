@@ -23,7 +23,6 @@ CLIENTS = 150
 POLICIES = {
     "least loaded": {"replica_choice": "least_loaded", "guests": "off", "cutting": "off"},
     "random": {"replica_choice": "random", "guests": "off", "cutting": "off"},
-    "late binding": {"late_binding": "on", "guests": "off"},
     "ledger, no guests": {"guests": "off"},
     "ledger": {},
 }

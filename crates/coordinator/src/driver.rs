@@ -34,7 +34,6 @@ pub struct Workers {
     pub coordinator: Arc<Coordinator>,
     pub snapshot: Arc<Snapshot>,
     pub settings: Settings,
-    pub turns: Vec<Option<u64>>,
 }
 
 /// Dropping it frees all that the query has on workers.
@@ -73,9 +72,6 @@ impl Driver {
         let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + TICK, TICK);
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let mut event = Event::Tick;
-        if self.workers.settings.binds_late {
-            self.workers.turns = crate::late_binding::take_turns(&self.workers, &self.planned.graph).await;
-        }
         loop {
             let now = Duration::from_micros(self.live.elapsed_us());
             let mut undelivered = None;
@@ -99,7 +95,6 @@ impl Driver {
                     },
                 }
             }
-            self.workers.turns.clear();
             event = match undelivered {
                 Some(event) => event,
                 None => tokio::select! {
@@ -310,7 +305,7 @@ impl Cluster for Workers {
 
     fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable> {
         let Settings { policy, no_guests, .. } = self.settings;
-        self.coordinator.ledger.place(demand, &self.snapshot, policy, !no_guests, &self.turns)
+        self.coordinator.ledger.place(demand, &self.snapshot, policy, !no_guests)
     }
 
     fn may_race(&mut self, why: Race, cost_us: u64) -> bool {

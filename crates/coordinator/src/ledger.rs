@@ -100,7 +100,6 @@ impl Ledger {
         snapshot: &Snapshot,
         policy: Policy,
         has_guests: bool,
-        turns: &[Option<u64>],
     ) -> Result<Solution, Unplaceable> {
         let mut workers = self.book.lock().views.clone();
         // Every query that uses a slow worker waits for it. Giving it too little wastes part of one machine,
@@ -109,12 +108,6 @@ impl Ledger {
         if policy.choice == Choice::LeastLoaded {
             for (view, account) in workers.iter_mut().zip(&self.book.lock().accounts) {
                 (view.backlog_us, view.slowdown) = (account.reported_us, 1.0);
-            }
-        }
-        if policy.choice == Choice::Ledger && !turns.is_empty() {
-            for (view, turn_us) in workers.iter_mut().zip(turns) {
-                view.health = view.health.max(if turn_us.is_some() { Health::Up } else { Health::Suspect });
-                (view.backlog_us, view.slowdown) = (turn_us.unwrap_or(0), 1.0);
             }
         }
         let solution = {

@@ -8,7 +8,6 @@ mod explain;
 mod forward;
 mod gate;
 mod history;
-mod late_binding;
 mod ledger;
 mod metrics;
 mod overview;

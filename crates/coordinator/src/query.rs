@@ -206,7 +206,7 @@ impl Coordinator {
 
     fn workers(self: &Arc<Self>, snapshot: Arc<Snapshot>, settings: &Settings) -> Workers {
         self.ledger.follow(&snapshot);
-        Workers { coordinator: self.clone(), snapshot, settings: settings.clone(), turns: Vec::new() }
+        Workers { coordinator: self.clone(), snapshot, settings: settings.clone() }
     }
 }
 

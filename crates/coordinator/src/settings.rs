@@ -17,7 +17,6 @@ pub struct Settings {
     pub(crate) supervisor: berth_supervisor::Options,
     pub(crate) never_race: bool,
     pub(crate) no_guests: bool,
-    pub(crate) binds_late: bool,
 }
 
 const TIME_UNITS_US: &[(&str, f64)] =
@@ -40,7 +39,6 @@ impl Settings {
         "berth.always_split",
         "berth.replica_choice",
         "berth.guests",
-        "berth.late_binding",
         "berth.width",
         "berth.cutting",
         "berth.inline_bytes",
@@ -71,7 +69,6 @@ impl Settings {
             "berth.always_split" => self.planner.always_split = one_of(value, SWITCH)?,
             "berth.replica_choice" => self.policy.choice = parse(value)?,
             "berth.guests" => self.no_guests = !one_of(value, SWITCH)?,
-            "berth.late_binding" => self.binds_late = one_of(value, SWITCH)?,
             "berth.width" => self.policy.width = parse(value)?,
             "berth.cutting" => self.policy.cutting = parse(value)?,
             "berth.inline_bytes" => {
@@ -105,7 +102,6 @@ impl Settings {
             "berth.always_split" => word_for(self.planner.always_split, SWITCH),
             "berth.replica_choice" => self.policy.choice.to_string(),
             "berth.guests" => word_for(!self.no_guests, SWITCH),
-            "berth.late_binding" => word_for(self.binds_late, SWITCH),
             "berth.width" => self.policy.width.to_string(),
             "berth.cutting" => self.policy.cutting.to_string(),
             "berth.inline_bytes" => self.supervisor.inline_bytes.to_string(),

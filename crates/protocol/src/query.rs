@@ -155,11 +155,6 @@ pub struct Renew {
 }
 call!(5, Control, Renew => Load);
 
-/// A place in a worker's queue. The reply comes when that place reaches a core.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Turn;
-call!(9, Control, Turn => ());
-
 impl From<Error> for Failure {
     fn from(error: Error) -> Failure {
         use berth_plan::Code::{Busy, DiskFull, Unavailable};

@@ -136,11 +136,6 @@ impl Worker {
         router.on(move |run: Run| worker.run(run));
         let worker = self.clone();
         router.on(move |fetch: Fetch| worker.clone().fetch(fetch));
-        let cpu = self.cpu.clone();
-        router.on(move |_: berth_protocol::query::Turn| {
-            let turn = cpu.spawn_short(|| ());
-            async { _ = turn.await }
-        });
         let holdings = self.holdings.clone();
         router.on(move |Abort { query, attempt }| {
             holdings.abort(query, attempt);
