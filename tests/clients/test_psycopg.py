@@ -58,6 +58,7 @@ def test_parameters_take_their_type_from_the_query(db, typed):
     db.execute("INSERT INTO typed (i, day) VALUES (%s, %s), (%s, %s)", ["1", "2026-01-31", 2, None])
     assert db.execute("SELECT i FROM typed WHERE day > %s LIMIT %s", ["2026-01-01", 5]).fetchall() == [(1,)]
     assert db.execute("SELECT count(*) FROM typed WHERE i = ANY(%s)", [[1, 2, 70000]]).fetchone() == (2,)
+    assert db.execute("SELECT %s::int[] LIMIT %s", ["{1,2}", "1"]).fetchall() == [([1, 2],)]
     assert db.execute("SELECT %s, %s + 1", ["text", 1]).fetchone() == ("text", 2)
     with pytest.raises(errors.InvalidTextRepresentation, match=r"\$1"):
         db.execute("SELECT * FROM typed WHERE i = %s", ["one"])
@@ -125,3 +126,10 @@ def test_information_schema(db, typed):
         ORDER BY ordinal_position""").fetchall()
     assert [column[0] for column in columns] == [column.name for column in db.execute("SELECT * FROM typed").description]
     assert columns[5:7] == [("d", "double precision", 53, None), ("n", "numeric", 20, 4)]
+
+
+def test_catalog_queries_in_the_style_of_database_browsers(db, typed):
+    found = db.execute("SELECT c.oid, c.* FROM pg_catalog.pg_class c WHERE c.oid = 'public.typed'::regclass")
+    assert [column.name for column in found.description[:3]] == ["oid", "oid", "relname"]
+    assert len(found.fetchall()) == 1
+    assert db.execute("SELECT 'typed'::regclass::text, count(*) FROM pg_index").fetchall() == [("typed", 0)]

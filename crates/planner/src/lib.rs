@@ -19,7 +19,7 @@ use berth_plan::{Graph, Result, Table, TableState};
 use datafusion::common::ScalarValue;
 
 pub use options::{JoinStrategy, Options};
-pub use sql::{check_size, with_statement};
+pub use sql::{check_size, parameter_types, with_statement};
 use tree::{Columns, Relation};
 
 /// By name.

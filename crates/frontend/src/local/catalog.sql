@@ -51,6 +51,9 @@ CREATE VIEW pg_catalog.pg_views AS
 SELECT schema_name AS schemaname, name AS viewname, pg_get_userbyid(10) AS viewowner, NULL::text AS definition
 FROM facts.relations WHERE NOT is_table;
 
+CREATE VIEW pg_catalog.pg_indexes AS
+SELECT '' AS schemaname, '' AS tablename, '' AS indexname, '' AS "tablespace", '' AS indexdef WHERE false;
+
 CREATE VIEW pg_catalog.pg_stat_user_tables AS
 SELECT oid AS relid, schema_name AS schemaname, name AS relname, row_count AS n_live_tup
 FROM facts.relations WHERE is_table;

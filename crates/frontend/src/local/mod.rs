@@ -74,11 +74,8 @@ impl Local {
     }
 
     pub async fn describe(&self, sql: &str, login: &Login, settings: &Settings) -> Result<Description> {
-        let count = skim::parameter_count(sql).min(u16::MAX.into());
-        let describe = async move |state: SessionState, plan: LogicalPlan| {
-            let types = plan.get_parameter_types().unwrap_or_default();
-            let parameters =
-                (1..=count).map(|number| types.get(&format!("${number}")).cloned().flatten()).collect();
+        let describe = async |state: SessionState, plan: LogicalPlan| {
+            let parameters = berth_planner::parameter_types(&plan).map_err(error)?;
             let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
             Ok(Description { parameters, schema: with_plain_names(coerced.unwrap_or(plan).schema().inner()) })
         };

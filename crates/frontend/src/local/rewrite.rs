@@ -118,6 +118,7 @@ impl Rewriter<'_> {
             {
                 Expr::value(Value::Boolean(negated))
             }
+            Expr::Cast { expr, data_type, .. } if let Some(name) = as_name(&expr, &data_type) => name,
             Expr::Cast { expr, data_type, .. } if let Some(kind) = object_kind(&data_type) => match &*expr {
                 Expr::Value(_) => call(&format!("to_{kind}"), [*expr]),
                 _ => call(&format!("{kind}out"), [*expr]),
@@ -187,6 +188,17 @@ fn object_kind(data_type: &DataType) -> Option<&'static str> {
     }
 }
 
+/// `'t'::regclass::text` is a name again.
+fn as_name(object: &Expr, data_type: &DataType) -> Option<Expr> {
+    let Expr::Function(function) = object else { return None };
+    let kind = last_name(&function.name).strip_prefix("to_reg")?.to_owned();
+    data_type
+        .to_string()
+        .to_lowercase()
+        .ends_with("text")
+        .then(|| call(&format!("reg{kind}out"), [object.clone()]))
+}
+
 /// The items of an array that is spelt out, if it has any.
 fn items(array: &Expr) -> Option<Vec<Expr>> {
     let items: Vec<Expr> = match array {
@@ -243,8 +255,12 @@ fn column_name(item: &SelectItem) -> Option<Ident> {
 /// As PostgreSQL names them.
 fn name_columns(projection: &mut [SelectItem]) {
     let mut taken = HashSet::new();
+    let has_wildcard = projection.iter().any(|item| column_name(item).is_none());
     for item in projection {
         let Some(mut name) = column_name(item).as_ref().map(fold) else { continue };
+        if has_wildcard && matches!(item, SelectItem::UnnamedExpr(_)) {
+            name.push(REPEATED);
+        }
         while !taken.insert(name.clone()) {
             name.push(REPEATED);
         }

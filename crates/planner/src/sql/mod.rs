@@ -6,6 +6,7 @@ mod lateral;
 mod membership;
 mod multiset;
 mod nesting;
+mod parameters;
 mod provider;
 mod shared;
 mod subquery;
@@ -17,7 +18,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::datatypes::{DataType, Field, Schema};
 use berth_plan::Table;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Result, ScalarValue, not_impl_err, plan_err};
+use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::dml::InsertOp;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Values, Volatility, WriteOp};
@@ -29,6 +30,7 @@ use datafusion::sql::sqlparser::ast;
 
 pub use lateral::Lateral;
 pub use nesting::{check_size, with_statement};
+pub use parameters::parameter_types;
 pub use provider::{Provider, Source};
 pub use shared::SharedRef;
 use subquery::Hider;
@@ -36,9 +38,6 @@ pub use subquery::{SubqueryCall, has_call};
 pub use syntax::column_name;
 
 use crate::{Description, Tables};
-
-/// PostgreSQL's wire protocol counts parameters in 16 bits.
-const MOST_PARAMETERS: usize = u16::MAX as usize;
 
 pub static SESSION: LazyLock<SessionState> = LazyLock::new(berth_engine::session);
 
@@ -74,16 +73,7 @@ pub fn optimise(
 
 pub fn describe(statement: Statement, tables: &Tables) -> Result<Description> {
     let (plan, _) = resolve(statement, &Provider::new(tables))?;
-    let mut parameters = Vec::new();
-    for (name, kind) in plan.get_parameter_types()? {
-        let Some(number @ 1..=MOST_PARAMETERS) =
-            name.strip_prefix('$').and_then(|digits| digits.parse().ok())
-        else {
-            return plan_err!("{name} is no parameter: number them from $1");
-        };
-        parameters.resize(parameters.len().max(number), None);
-        parameters[number - 1] = kind;
-    }
+    let parameters = parameter_types(&plan)?;
     let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
     let plan = prepare(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?;
     let plan = analyse(Hider::new(&analyse).hide(plan)?.data)?;
