@@ -133,3 +133,14 @@ def test_catalog_queries_in_the_style_of_database_browsers(db, typed):
     assert [column.name for column in found.description[:3]] == ["oid", "oid", "relname"]
     assert len(found.fetchall()) == 1
     assert db.execute("SELECT 'typed'::regclass::text, count(*) FROM pg_index").fetchall() == [("typed", 0)]
+
+
+def test_at_time_zone_as_postgresql_answers(db):
+    expected = {
+        "TIMESTAMPTZ '2026-07-01 10:00:00Z' AT TIME ZONE 'Europe/Oslo'": datetime(2026, 7, 1, 12),
+        "TIMESTAMP '2026-01-01 10:00:00' AT TIME ZONE 'utc' AT TIME ZONE 'Asia/Tokyo'": datetime(2026, 1, 1, 19),
+        "TIMESTAMP '2026-03-29 02:30:00' AT TIME ZONE 'Europe/Oslo'": datetime(2026, 3, 29, 1, 30, tzinfo=UTC),
+        "TIMESTAMP '2026-10-25 02:30:00' AT TIME ZONE 'Europe/Oslo'": datetime(2026, 10, 25, 1, 30, tzinfo=UTC),
+        "DATE '2026-01-01' AT TIME ZONE 'Europe/Oslo'": datetime(2026, 1, 1, 1),
+    }
+    assert {sql: db.execute(f"SELECT {sql}").fetchone()[0] for sql in expected} == expected

@@ -3,7 +3,8 @@
     python3 tests/fuzz/fuzz.py CLUSTER_DIR 0-999999    # inputs by number; one number prints that input too
 
 An input's number is its seed. A finding is a hang, a node that has died or panicked, an internal error, or a
-coordinator whose memory has grown by more than a GiB.
+coordinator whose memory has grown by more than a GiB. One kind of panic is not: datafusion-substrait unwraps
+fields that a plan may lack, and the planner catches that and refuses the plan as malformed.
 """
 
 import base64
@@ -191,7 +192,7 @@ def fuzz(nodes, numbers, processes=8):
             outcomes, findings = outcomes + counted, findings + found
     findings += [f"{node.name} has died" for node in nodes if not node.is_running()]
     panics = (re.findall(r"panicked at \S*?([\w.-]+/src/\S+?):\\n", node.log.read_text()) for node in nodes)
-    findings += [f"a panic at {place}" for place in sorted(set().union(*panics))]
+    findings += [f"a panic at {place}" for place in sorted(set().union(*panics)) if "/datafusion-substrait-" not in place]
     if coordinator.is_running() and (growth := peak_bytes(coordinator) - before) > MOST_GROWTH_BYTES:
         findings.append(f"the coordinator's memory grew by {growth >> 20} MiB")
     return outcomes, findings

@@ -2,15 +2,17 @@ import json
 from random import Random
 
 import corpus
+from cluster import Cluster
 from fuzz import TARGETS, Fuzzer, fuzz
 from raw_client import message, strings
 
 
-def test_damaged_inputs_harm_nothing(cluster):
-    outcomes, findings = fuzz(cluster.nodes, range(20_000), processes=4)
-    assert findings == []
-    assert all(outcomes[target, "refused"] for target in TARGETS)
-    assert cluster.sql("SELECT count(*) FROM kinds") == [(2,)]
+def test_damaged_inputs_harm_nothing(tmp_path):
+    with Cluster(tmp_path, workers=2) as cluster:
+        outcomes, findings = fuzz(cluster.nodes, range(20_000), processes=4)
+        assert findings == []
+        assert all(outcomes[target, "refused"] for target in TARGETS)
+        assert cluster.sql("SELECT count(*) FROM kinds") == [(2,)]
 
 
 def test_the_undamaged_inputs_are_accepted(cluster):

@@ -19,6 +19,7 @@ mod sum;
 mod time;
 mod types;
 mod windows;
+mod zone;
 
 use std::sync::Arc;
 
@@ -32,7 +33,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::Analyzer;
 
 pub(crate) use floats::with_one_nan;
-pub use types::{respell_numbers, type_planner};
+pub use types::{respell, type_planner};
 
 pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     let mut planners = SessionStateDefaults::default_expr_planners();
@@ -40,7 +41,8 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
 
     // Of two functions with one name, the later wins.
     let scalars = SessionStateDefaults::default_scalar_functions().into_iter().map(functions::checked);
-    let scalars = scalars.chain(arithmetic::functions()).chain([time::now(), crate::only_row()]);
+    let scalars =
+        scalars.chain(arithmetic::functions()).chain([time::now(), zone::function(), crate::only_row()]);
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
     aggregates.extend(aggregates::functions());
     let windows = SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible);

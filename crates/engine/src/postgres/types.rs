@@ -37,9 +37,13 @@ impl TypePlanner for Types {
 
 /// Call this on a statement before planning it. DataFusion gives `1e18` a negative scale, on which its
 /// optimiser panics, and refuses `1e300`. Such numbers are written out in full, or become doubles if no
-/// decimal holds them.
-pub fn respell_numbers(statement: &mut Statement) {
+/// decimal holds them. `AT TIME ZONE` becomes a function.
+pub fn respell(statement: &mut Statement) {
     let _ = visit_expressions_mut(statement, |expr| {
+        if let Expr::AtTimeZone { timestamp, time_zone } = expr {
+            let take = |part: &mut Expr| std::mem::replace(part, Expr::value(Value::Null));
+            *expr = super::zone::call(take(time_zone), take(timestamp));
+        }
         if let Expr::Value(literal) = expr
             && let Value::Number(text, _) = &mut literal.value
         {

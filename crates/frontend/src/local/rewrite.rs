@@ -18,7 +18,7 @@ pub const REPEATED: char = '\u{1}';
 
 pub fn rewrite(statement: &mut Statement, state: &SessionState) {
     if let Statement::Statement(statement) = statement {
-        berth_engine::respell_numbers(statement);
+        berth_engine::respell(statement);
         let _ = VisitMut::visit(statement, &mut Rewriter { empty: Emptiness(state) });
     }
 }

@@ -15,7 +15,7 @@ const SUFFIX: char = '\u{1}';
 
 /// Returns the names of its WITH queries, which a bound plan no longer tells from other aliases.
 pub fn repair(statement: &mut Statement) -> Vec<String> {
-    berth_engine::respell_numbers(statement);
+    berth_engine::respell(statement);
     if let Statement::Query(query) = statement
         && let SetExpr::Select(select) = query.body.as_mut()
     {
