@@ -3,8 +3,8 @@
     python3 tests/fuzz/fuzz.py CLUSTER_DIR 0-999999    # inputs by number; one number prints that input too
 
 An input's number is its seed. A finding is a hang, a node that has died or panicked, an internal error, or a
-coordinator whose memory has grown by more than a GiB. One kind of panic is not: datafusion-substrait unwraps
-fields that a plan may lack, and the planner catches that and refuses the plan as malformed.
+coordinator that is still at work afterwards or has grown by more than a GiB. One kind of panic is not:
+datafusion-substrait unwraps fields that a plan may lack, and the planner catches that and refuses the plan.
 """
 
 import base64
@@ -15,6 +15,7 @@ import random
 import re
 import struct
 import sys
+import time
 import urllib.parse
 from pathlib import Path
 
@@ -170,12 +171,27 @@ def run_batch(coordinator, numbers, show=lambda _: None):
         except ConnectionError as error:
             return outcomes, findings + [f"input {number}: the coordinator has gone: {error!r}"]
         outcomes[target, "refused" if errors else "no error"] += 1
+        outcomes["timed out", number] += any("statement timeout" in text for _, text in errors)
         findings += [f"input {number} ({target}): {text[:300]}" for code, text in errors if code in ("hang", "XX000")]
     return outcomes, findings
 
 
 def peak_bytes(node):
     return int(re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{node.pid}/status").read_text())[1]) << 10
+
+
+def comes_to_rest(node):
+    """Work that outlives its statement's timeout would keep a whole core busy."""
+
+    def ticks():
+        return sum(map(int, Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split()[11:13]))
+
+    for _ in range(PATIENCE_S // 2):
+        before = ticks()
+        time.sleep(2)
+        if ticks() - before < 20:
+            return True
+    return False
 
 
 def fuzz(nodes, numbers, processes=8):
@@ -195,6 +211,9 @@ def fuzz(nodes, numbers, processes=8):
     findings += [f"a panic at {place}" for place in sorted(set().union(*panics)) if "/datafusion-substrait-" not in place]
     if coordinator.is_running() and (growth := peak_bytes(coordinator) - before) > MOST_GROWTH_BYTES:
         findings.append(f"the coordinator's memory grew by {growth >> 20} MiB")
+    if coordinator.is_running() and not comes_to_rest(coordinator):
+        suspects = [number for kind, number in outcomes if kind == "timed out"]
+        findings.append(f"the coordinator is still at work, perhaps on one of the inputs {suspects}")
     return outcomes, findings
 
 
