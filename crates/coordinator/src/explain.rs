@@ -167,7 +167,7 @@ fn time(microseconds: u64) -> String {
     format!("{:.1} ms", Duration::from_micros(microseconds).as_secs_f64() * 1000.0)
 }
 
-fn answer(lines: Vec<String>, version: Version) -> Answer {
+pub fn answer(lines: Vec<String>, version: Version) -> Answer {
     let schema = Arc::new(Schema::new(vec![Field::new("QUERY PLAN", DataType::Utf8, false)]));
     let batch = RecordBatch::try_new(schema.clone(), vec![Arc::new(StringArray::from(lines))])
         .expect("one text column");

@@ -52,6 +52,27 @@ impl Plans {
         Plans { cache: Cache::with_weighter(8192, CACHE_BYTES, ByBytes), compute }
     }
 
+    /// The query's fragments, as the JSON of a plan that can be submitted.
+    pub async fn export(
+        &self,
+        source: &Source,
+        options: &Options,
+        snapshot: Arc<Snapshot>,
+    ) -> Result<String> {
+        let text = match source {
+            Source::Sql { text, parameters } if parameters.is_empty() => text.clone(),
+            _ => {
+                return Err(berth_plan::Code::Unsupported
+                    .error("only SQL without parameters can be exported as a plan"));
+            }
+        };
+        let options = Options { workers: snapshot.workers.len().max(1), ..options.clone() };
+        let exporting = self
+            .compute
+            .spawn(async move { berth_planner::submitted::export(&text, &snapshot.tables, &options).await });
+        AbortOnDropHandle::new(exporting).await.map_err(Error::internal)?
+    }
+
     pub async fn get(
         &self,
         source: &Source,

@@ -52,6 +52,8 @@ pub enum Mode {
     Run,
     Explain,
     Analyze,
+    /// One row, with the query as a fragmented plan in JSON.
+    Export,
 }
 
 /// Dropping it, or the future that makes it, frees all that the query holds.
@@ -89,7 +91,7 @@ impl Coordinator {
             Bounds { cancel: request.cancel.child_token(), timeout, deadline: Instant::now() + timeout };
         let live = Arc::new(self.records.begin(&request.user, request.source.text(), bounds.cancel.clone()));
         let answering = async {
-            if request.mode == Mode::Explain {
+            if matches!(request.mode, Mode::Explain | Mode::Export) {
                 return Ok((self.explain(&request).await?, None));
             }
             let mut admitted = self.admit(&request, &live).await?;
@@ -152,8 +154,12 @@ impl Coordinator {
         if newest.version == cached.version { Err(error) } else { plan(newest).await }
     }
 
-    async fn explain(self: &Arc<Self>, Request { source, settings, .. }: &Request) -> Result<Answer> {
+    async fn explain(self: &Arc<Self>, Request { source, settings, mode, .. }: &Request) -> Result<Answer> {
         let snapshot = self.catalog.latest().await?;
+        if *mode == Mode::Export {
+            let json = self.plans.export(source, &settings.planner, snapshot.clone()).await?;
+            return Ok(explain::answer(vec![json], snapshot.version));
+        }
         let planned = self.plans.get(source, &settings.planner, snapshot.clone()).await?;
         Ok(explain::preview(&planned, &mut self.workers(snapshot, settings)))
     }

@@ -26,6 +26,8 @@ const RUNNING: &[(&str, Code)] = &[
     ("more than one row", Code::Cardinality),
     ("ivide by zero", Code::DivisionByZero),
     ("ivision by zero", Code::DivisionByZero),
+    ("square root of a negative", Code::InvalidPower),
+    ("zero raised to a negative", Code::InvalidPower),
     ("verflow", Code::OutOfRange),
     ("out of range", Code::OutOfRange),
     ("too large to store", Code::OutOfRange),

@@ -40,8 +40,12 @@ pub(super) fn check(
         }
         if values.iter().all(|value| value.is_finite()) {
             let values: Vec<_> = values.iter().map(|value| format!("{value:?}")).collect();
-            let message = format!("value out of range: {name}({}) has no finite result", values.join(", "));
-            return Err(wrap(Code::OutOfRange.error(message)));
+            let code = match name {
+                "ln" | "log" | "log2" | "log10" => Code::InvalidLogarithm,
+                "power" if value.is_some_and(f64::is_nan) => Code::InvalidPower,
+                _ => Code::OutOfRange,
+            };
+            return Err(wrap(code.error(format!("{name}({}) has no finite result", values.join(", ")))));
         }
     }
     Ok(with_one_nan(result))

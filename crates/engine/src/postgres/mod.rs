@@ -41,6 +41,8 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
 
     // Of two functions with one name, the later wins.
     let scalars = SessionStateDefaults::default_scalar_functions().into_iter().map(functions::checked);
+    // These make values of any Arrow type, of any size, and most have no name in PostgreSQL.
+    let scalars = scalars.filter(|function| !["arrow_cast", "arrow_try_cast"].contains(&function.name()));
     let scalars =
         scalars.chain(arithmetic::functions()).chain([time::now(), zone::function(), crate::only_row()]);
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();

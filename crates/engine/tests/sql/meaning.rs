@@ -105,18 +105,18 @@ async fn functions_have_domains() {
         "8.0,6,0.0,2.0,1.0,inf",
     )])
     .await;
-    let cases = [
-        "ln(-1)",
-        "ln(k - 1)",
-        "log(-v)",
-        "power(-v, 0.5)",
-        "(-v) ^ 0.5",
-        "v ^ 400",
-        "exp(v * 100)",
-        "acos(v)",
-        "v * 1e308",
-    ];
-    let cases = cases.map(|case| format!("SELECT {case} FROM t"));
+    check_fails(
+        Code::InvalidLogarithm,
+        &["SELECT ln(-1)", "SELECT ln(k - 1) FROM t", "SELECT log(-v) FROM t"],
+    )
+    .await;
+    check_fails(
+        Code::InvalidPower,
+        &["SELECT (-v) ^ 0.5 FROM t", "SELECT sqrt(-v) FROM t", "SELECT power(0, -1)"],
+    )
+    .await;
+    let cases =
+        ["v ^ 400", "exp(v * 100)", "acos(v)", "v * 1e308"].map(|case| format!("SELECT {case} FROM t"));
     check_fails(Code::OutOfRange, &cases.each_ref().map(String::as_str)).await;
 }
 
@@ -207,7 +207,15 @@ async fn mistakes_have_their_own_codes() {
     check_fails(Code::Syntax, &["SELEC 1"]).await;
     check_fails(Code::UndefinedTable, &["SELECT * FROM absent"]).await;
     check_fails(Code::UndefinedColumn, &["SELECT absent + 1 FROM t"]).await;
-    check_fails(Code::UndefinedFunction, &["SELECT absent(1)", "SELECT k + true FROM t"]).await;
+    check_fails(
+        Code::UndefinedFunction,
+        &[
+            "SELECT absent(1)",
+            "SELECT arrow_cast(NULL, 'FixedSizeBinary(2000000000)') FROM t",
+            "SELECT k + true FROM t",
+        ],
+    )
+    .await;
     check_fails(Code::InvalidData, &["SELECT s::int FROM t"]).await;
 }
 

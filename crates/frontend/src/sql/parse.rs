@@ -145,6 +145,7 @@ fn drop_tables(reader: &mut Reader) -> Result<Statement> {
 
 fn explain(reader: &mut Reader) -> Result<Query> {
     let mut analyze = reader.eat("analyze") || reader.eat("analyse");
+    let mut export = false;
     reader.eat("verbose");
     let ahead = reader.rest();
     let has_options = ahead.strip_prefix('(').is_some_and(|inside| !starts_query(inside));
@@ -156,13 +157,19 @@ fn explain(reader: &mut Reader) -> Result<Query> {
             let value = if bare { "true".to_owned() } else { reader.value()? };
             match (option.as_str(), value.as_str()) {
                 ("analyze" | "analyse", _) => analyze = boolean("ANALYZE", &value)?,
+                ("format", "plan") => export = true,
                 ("verbose" | "costs" | "timing" | "summary" | "buffers", _) | ("format", "text") => {}
                 _ => return Err(unsupported(format!("EXPLAIN ({option} {value})"))),
             }
             Ok(())
         })?;
     }
-    let mode = if analyze { Mode::Analyze } else { Mode::Explain };
+    let mode = match (analyze, export) {
+        (true, true) => return Err(unsupported("EXPLAIN (ANALYZE, FORMAT plan)")),
+        (true, false) => Mode::Analyze,
+        (false, true) => Mode::Export,
+        (false, false) => Mode::Explain,
+    };
     if reader.eat("submit") {
         return Ok(Query { text: reader.value()?, reads: Reads::Plan, mode });
     }

@@ -93,6 +93,12 @@ pub fn parse(json: &str) -> Result<Vec<Spec>> {
     }
 }
 
+impl Document<Spec> {
+    pub fn of(fragments: Vec<Spec>) -> Self {
+        Document { _schema: None, fragments }
+    }
+}
+
 impl Spec {
     pub fn is_result(&self) -> bool {
         self.output == OutputSpec::Whole(Whole::Result)

@@ -5,6 +5,7 @@
 
 mod body;
 mod document;
+mod export;
 mod layout;
 mod split;
 mod substrait;
@@ -15,6 +16,7 @@ use berth_plan::{FragmentId, Graph, Input, Result};
 
 use self::body::{Built, Context, Stop};
 use self::document::{Spec, blame, refusal};
+pub use self::export::export;
 use crate::{Plan, Tables};
 
 pub async fn plan(json: &str, tables: &Tables) -> Result<Plan> {
