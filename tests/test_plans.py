@@ -118,6 +118,10 @@ def test_the_documented_examples(cluster, reference, name, query):
     jsonschema.validate(plan, SCHEMA)
     check(cluster, reference, plan["fragments"], query)
     check(cluster, reference, plan["fragments"][::-1], query)
+    ((exported,),) = cluster.sql(
+        f"EXPLAIN (FORMAT plan) {query.replace('SEMI JOIN', 'LEFT SEMI JOIN')}"
+    )
+    check(cluster, reference, json.loads(exported)["fragments"], query)
 
 
 TOTAL = result("SELECT sum(n) FROM fragment.part")
@@ -548,6 +552,15 @@ def test_a_long_chain(db, reference):
         fragment("f0", "SELECT 0 AS n", "gather"),
     ]
     assert submit(db, plan) == [(299,)]
+
+
+def test_the_results_columns_are_named_as_in_sql(db, reference):
+    query = "SELECT count(*), 1 AS a, 2 AS a FROM carriers"
+    plan = json.dumps({"fragments": [result(query)]})
+    assert (
+        db.execute(sql.SQL("SUBMIT {}").format(plan)).description
+        == db.execute(query).description
+    )
 
 
 def test_the_command_line(cluster, reference):

@@ -17,10 +17,11 @@ use arrow::datatypes::{DataType, SchemaRef};
 use berth_engine::error;
 use berth_plan::{Graph, Result, Table, TableState};
 use datafusion::common::ScalarValue;
+use datafusion::sql::parser::Statement;
 
 pub use options::{JoinStrategy, Options};
 pub use sql::{check_size, parameter_types, with_statement};
-use tree::{Columns, Relation};
+use tree::{Col, Columns, Relation};
 
 /// By name.
 pub type Tables = BTreeMap<String, Arc<TableState>>;
@@ -46,14 +47,9 @@ pub struct Description {
 /// Plans a query or an INSERT.
 pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, options: &Options) -> Result<Plan> {
     sql::with_statement(sql, |statement| {
-        let bound = sql::bind(statement, parameters, sql::Provider::new(tables)).map_err(error)?;
-        let mut columns = Columns::default();
-        let Relation { tree, columns: result } =
-            tree::import(&bound, &mut columns, &|_, _| None).map_err(error)?;
-        let root = distribute::distribute(&tree, &result, &mut columns, options);
-        let names =
-            bound.plan.schema().fields().iter().map(|field| sql::column_name(field.name()).to_owned());
-        let graph = fragment::graph(&root, &result.into_iter().zip(names).collect::<Vec<_>>(), &columns)?;
+        let Distributed { bound, columns, root, result } =
+            distributed(statement, parameters, tables, options)?;
+        let graph = fragment::graph(&root, &result, &columns)?;
         Ok(Plan { graph, tables: bound.tables, insert_into: bound.insert_into, reusable: bound.reusable })
     })
 }
@@ -61,4 +57,28 @@ pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, option
 /// What a statement takes and gives, without planning how to run it.
 pub async fn describe(sql: &str, tables: &Tables) -> Result<Description> {
     sql::with_statement(sql, |statement| sql::describe(statement, tables).map_err(error))
+}
+
+/// A statement with its exchanges, before it is cut at them.
+struct Distributed {
+    bound: sql::Bound,
+    columns: Columns,
+    root: distribute::Placed,
+    /// The answer's columns, with their names.
+    result: Vec<(Col, String)>,
+}
+
+fn distributed(
+    statement: Statement,
+    parameters: &[ScalarValue],
+    tables: &Tables,
+    options: &Options,
+) -> Result<Distributed> {
+    let bound = sql::bind(statement, parameters, sql::Provider::new(tables)).map_err(error)?;
+    let mut columns = Columns::default();
+    let Relation { tree, columns: result } =
+        tree::import(&bound, &mut columns, &|_, _| None).map_err(error)?;
+    let root = distribute::distribute(&tree, &result, &mut columns, options);
+    let names = bound.plan.schema().fields().iter().map(|field| sql::column_name(field.name()).to_owned());
+    Ok(Distributed { result: result.into_iter().zip(names).collect(), bound, columns, root })
 }

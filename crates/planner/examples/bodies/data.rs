@@ -151,7 +151,8 @@ fn stats(column: &ArrayRef) -> ColumnStats {
 
 fn numbers(column: &ArrayRef) -> Option<ArrayRef> {
     let kind = column.data_type();
-    (kind.is_integer() || kind.is_temporal()).then(|| cast(column, &DataType::Int64).unwrap())
+    (kind.is_integer() || kind.is_temporal() || *kind == DataType::Boolean)
+        .then(|| cast(column, &DataType::Int64).unwrap())
 }
 
 fn kind(kind: &DataType) -> ColumnType {

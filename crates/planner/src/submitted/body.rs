@@ -4,7 +4,7 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use berth_engine::error;
 use berth_plan::{Code, Error, Fragment, FragmentId, Input, Result, Table};
 use datafusion::error::DataFusionError;
@@ -125,7 +125,9 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
     let leaves = leaves.collect::<Result<Vec<_>>>()?;
     let partitioning = layout::partitioning(&leaves)?;
     layout::check_instances(spec, &root, &leaves, &partitioning, cuts.as_ref())?;
-    let schema = bound.plan.schema().as_arrow();
+    let fields = bound.plan.schema().fields().iter();
+    let fields = fields.map(|field| field.as_ref().clone().with_name(sql::column_name(field.name())));
+    let schema = &Schema::new(fields.collect::<Vec<_>>());
     let (output, target) = layout::output(&spec.output, schema, context.tables)?;
     let inputs = leaves.iter().map(|leaf| match leaf {
         Leaf::Scan(scan) => fragment::scan_input(scan, &partitioning),

@@ -9,31 +9,25 @@ mod select;
 
 use std::rc::Rc;
 
-use berth_engine::error;
 use berth_plan::{BucketSet, Code, Error, Layout, Partitioning, Result};
 
 use self::select::Writer;
 use super::document::{Document, OutputSpec, Spec, SplitSpec, Whole};
-use crate::distribute::{self, Route, Space, Spread};
+use crate::distribute::{Route, Space, Spread};
 use crate::fragment::leaves;
-use crate::tree::{self, Col, Columns, Node, Op, Relation, Tree};
-use crate::{Options, Tables, split, sql};
+use crate::tree::{Col, Columns, Node, Op, Tree};
+use crate::{Distributed, Options, Tables, distributed, split, sql};
 
 /// The JSON of a plan that gives the same answer as `sql`.
 pub async fn export(sql: &str, tables: &Tables, options: &Options) -> Result<String> {
     let fragments = sql::with_statement(sql, |statement| {
-        let bound = sql::bind(statement, &[], sql::Provider::new(tables)).map_err(error)?;
+        let Distributed { bound, columns, root, result } = distributed(statement, &[], tables, options)?;
         if bound.insert_into.is_some() {
             return Err(unsupported("an INSERT"));
         }
-        let mut columns = Columns::default();
-        let Relation { tree, columns: result } =
-            tree::import(&bound, &mut columns, &|_, _| None).map_err(error)?;
-        let root = distribute::distribute(&tree, &result, &mut columns, options);
         let mut exporter = Exporter { tables, writer: Writer::new(&columns), fragments: Vec::new() };
-        let names = bound.plan.schema().fields().iter().map(|field| field.name().clone());
         exporter.add_inputs(&root.tree)?;
-        let body = exporter.writer.answer(&root.tree, result.into_iter().zip(names))?;
+        let body = exporter.writer.answer(&root.tree, result.into_iter())?;
         exporter.push(&root.tree, &root.spread, body, OutputSpec::Whole(Whole::Result));
         Ok(exporter.fragments)
     })?;

@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, cast};
 use super::expression::{Printer, quoted};
 use super::{aggregate, unsupported};
 use crate::distribute::Route;
-use crate::tree::{Col, Columns, Join, Node, Op, SortKey, Tree};
+use crate::tree::{Col, Columns, Join, Node, Op, Scan, SortKey, Tree};
 
 pub struct Writer<'a> {
     pub columns: &'a Columns,
@@ -75,15 +75,7 @@ impl<'a> Writer<'a> {
 
     fn select(&mut self, node: &Node) -> Result<Select> {
         match &node.op {
-            Op::Scan(scan) => {
-                let table = &scan.state.table;
-                let read = scan
-                    .columns
-                    .iter()
-                    .map(|(column, at)| (self.name(*column), table.columns[*at].name.clone()));
-                let read = read.collect();
-                Ok(self.relation(&quoted(&table.name), read))
-            }
+            Op::Scan(scan) => self.scan(scan),
             Op::Exchange { route, .. } => {
                 let sent =
                     self.sent.iter().find(|(tree, way, _)| Rc::ptr_eq(tree, &node.inputs[0]) && way == route);
@@ -99,7 +91,7 @@ impl<'a> Writer<'a> {
                 Ok(select)
             }
             Op::Compute(values) => self.compute(&node.inputs[0], values),
-            Op::Window(window) => self.compute(&node.inputs[0], &window.calls),
+            Op::Window(window) => self.compute(&node.inputs[0], &window.whole_calls()),
             Op::Join(join) => self.join(node, join),
             Op::Aggregate(grouping) => {
                 let input = self.open(&node.inputs[0])?;
@@ -131,6 +123,26 @@ impl<'a> Writer<'a> {
         Printer(&mut |column| scope.value(&self.name(column)).to_owned()).sql(expr)
     }
 
+    fn scan(&mut self, scan: &Scan) -> Result<Select> {
+        let table = &scan.state.table;
+        let mut read: Vec<_> = scan
+            .columns
+            .iter()
+            .map(|(column, at)| (self.name(*column), table.columns[*at].name.clone()))
+            .collect();
+        let passed_on = read.len();
+        read.extend(
+            Col::used_by(&scan.enforced)
+                .into_iter()
+                .map(|column| (self.name(column), self.columns.label(column).into())),
+        );
+        let mut select = self.relation(&quoted(&table.name), read);
+        select.conditions =
+            scan.enforced.iter().map(|condition| self.sql(condition, &select)).collect::<Result<_>>()?;
+        select.values.truncate(passed_on);
+        Ok(select)
+    }
+
     /// `read` has each column's name, and what `source` calls it.
     fn relation(&mut self, source: &str, read: Vec<(String, String)>) -> Select {
         self.aliases += 1;
@@ -151,7 +163,10 @@ impl<'a> Writer<'a> {
     }
 
     fn open(&mut self, node: &Node) -> Result<Select> {
-        let select = self.select(node)?;
+        let mut select = self.select(node)?;
+        let mut needed = self.carried(node);
+        needed.extend(select.order.iter().map(|key| self.name(key.column)));
+        select.values.retain(|(name, _)| needed.contains(name));
         Ok(if select.is_closed { self.nested(select) } else { select })
     }
 
