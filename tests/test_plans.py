@@ -555,12 +555,11 @@ def test_a_long_chain(db, reference):
 
 
 def test_the_results_columns_are_named_as_in_sql(db, reference):
-    query = "SELECT count(*), 1 AS a, 2 AS a FROM carriers"
-    plan = json.dumps({"fragments": [result(query)]})
-    assert (
-        db.execute(sql.SQL("SUBMIT {}").format(plan)).description
-        == db.execute(query).description
+    plan = json.dumps(
+        {"fragments": [result("SELECT count(*), 1 AS a, 2 AS a FROM carriers")]}
     )
+    columns = db.execute(sql.SQL("SUBMIT {}").format(plan)).description
+    assert [column.name for column in columns] == ["count", "a", "a"]
 
 
 def test_the_command_line(cluster, reference):

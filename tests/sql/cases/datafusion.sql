@@ -34,8 +34,8 @@ SELECT count(*) FROM sparse WHERE v * 0.1 + 0.2 = 0.3;
 -- rows: [(True,)]
 SELECT abs(avg(CAST(k AS DECIMAL(10, 0))) * 3 - 7) < 0.00001 FROM sparse WHERE k < 77;
 
--- The logarithm of a negative number is an error: not PostgreSQL's 2201E, but of its class.
--- error: 22003
+-- The logarithm of a negative number is an error.
+-- error: 2201E
 SELECT ln(-v) FROM sparse;
 
 -- The caret is a power.

@@ -3,10 +3,13 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
+use arrow::datatypes::DataType;
+use berth_engine::error;
 use berth_plan::Result;
 use datafusion::common::JoinType;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::utils::quote_identifier;
-use datafusion::logical_expr::{Expr, LogicalPlan, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
 
 use super::expression::{Printer, quoted};
 use super::{aggregate, unsupported};
@@ -120,7 +123,14 @@ impl<'a> Writer<'a> {
     }
 
     pub fn sql(&mut self, expr: &Expr, scope: &Select) -> Result<String> {
-        Printer(&mut |column| scope.value(&self.name(column)).to_owned()).sql(expr)
+        // A date plus a number has become a date plus an interval, which in SQL is a timestamp.
+        let expr = expr.clone().transform_up(|part| match part {
+            Expr::BinaryExpr(_) if part.get_type(self.columns)? == DataType::Date32 => {
+                Ok(Transformed::yes(cast(part, DataType::Date32)))
+            }
+            _ => Ok(Transformed::no(part)),
+        });
+        Printer(&mut |column| scope.value(&self.name(column)).to_owned()).sql(&expr.map_err(error)?.data)
     }
 
     fn scan(&mut self, scan: &Scan) -> Result<Select> {
