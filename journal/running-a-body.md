@@ -21,11 +21,11 @@ by a quarter from one such run to the next; the order never did.
 | Keep the decoded plan, and reset it | 31.5 ms | 13.8 ms | 35.2 ms |
 | Direct runs (since 90494a6) | 7.3 ms | 2.8 ms | 13.9 ms |
 
-| One run | Rows | Reset: decode, run | Direct: decode, run |
+| One run | Rows | Reset: decode, run (timed in an earlier run) | Direct: decode, run |
 |---|---|---|---|
-| `daily_volume`: filter, aggregate | 2,054 | 114 us, about 150 us | 27 us, 59 us |
-| `carrier_revenue`: two filters, join, aggregate | 1,437 | 142 us, about 170 us | 38 us, 65 us |
-| `top_accounts`: the same, and the top 25 | 6,111 | 217 us, about 320 us | 25 us, 102 us |
+| `daily_volume`: filter, aggregate | 2,054 | 114 us, 149 us | 27 us, 59 us |
+| `carrier_revenue`: two filters, join, aggregate | 1,437 | 142 us, 169 us | 38 us, 65 us |
+| `top_accounts`: the same, and the top 25 | 6,111 | 217 us, 317 us | 25 us, 102 us |
 
 **Resetting** is `reset_plan_states`. It leaves shared what a recursive query or a scalar subquery shares with the
 operators below it, so those are still decoded for each run.
