@@ -37,7 +37,7 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
     let stack_bytes = LEAST_STACK_BYTES + depth * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
         // The parser must not reach its own limit: it would back up, and report a syntax error.
-let parser = DFParserBuilder::new(tokens).with_dialect(&dialect).with_recursion_limit(2 * MOST_DEPTH);
+        let parser = DFParserBuilder::new(tokens).with_dialect(&dialect).with_recursion_limit(2 * MOST_DEPTH);
         let mut statements =
             parser.build().and_then(|mut parser| parser.parse_statements()).map_err(error)?;
         match (statements.pop_front(), statements.is_empty()) {
