@@ -110,3 +110,7 @@ SELECT count(*) FROM sparse a JOIN (lines b JOIN visits c ON b.k = c.k) ON a.k =
 
 -- ORDER BY in a subquery names its own output.
 SELECT k, (SELECT a.k FROM orders a JOIN lines b ON a.k = b.k ORDER BY k DESC LIMIT 1) FROM sparse;
+
+-- A subquery beside a subtotal by a computed key, or beside a union of decimals.
+SELECT k, (SELECT count(*) FROM lines b WHERE b.k < a.n) FROM
+(SELECT {v + 1 AS k, max(k) AS n, DATE '2026-01-01' + v FROM sparse GROUP BY CUBE (v + 1, DATE '2026-01-01' + v)|k, round(v * 1.5, 0) AS n FROM sparse UNION ALL SELECT k, v + 0.25 FROM clicks}) a;

@@ -17,10 +17,9 @@ use datafusion::logical_expr::{
     BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator,
     ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
-use datafusion::optimizer::AnalyzerRule;
-use datafusion::optimizer::analyzer::type_coercion::{TypeCoercion, TypeCoercionRewriter};
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
-use super::SESSION;
+use super::analyse;
 use super::lateral::{self, Lateral};
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -29,6 +28,7 @@ pub struct SubqueryCall {
     pub plan: LogicalPlan,
     /// Whether it asks if there is a row, or for the value of the only one.
     pub is_exists: bool,
+    kinds: Vec<DataType>,
     name: String,
     signature: Signature,
 }
@@ -130,8 +130,9 @@ impl<'a> Hider<'a> {
             name: format!("subquery_{}", self.calls.replace(self.calls.get() + 1)),
             signature: match arguments.is_empty() {
                 true => Signature::nullary(Volatility::Stable),
-                false => Signature::exact(kinds, Volatility::Stable),
+                false => Signature::user_defined(Volatility::Stable),
             },
+            kinds,
         };
         Ok(ScalarUDF::from(call).call(arguments))
     }
@@ -139,8 +140,7 @@ impl<'a> Hider<'a> {
 
 /// Arguments need their final types, and a union or a CASE has that only after coercion.
 fn coerced_schema(inputs: &[&LogicalPlan]) -> Result<DFSchema> {
-    let coerce =
-        |input: &&LogicalPlan| TypeCoercion::new().analyze((*input).clone(), SESSION.config_options());
+    let coerce = |input: &&LogicalPlan| analyse((*input).clone());
     let inputs = inputs.iter().map(coerce).collect::<Result<Vec<_>>>()?;
     Ok(merge_schema(&inputs.iter().collect::<Vec<_>>()))
 }
@@ -163,12 +163,24 @@ fn with_placeholders(plan: LogicalPlan, outer: &DFSchema, arguments: &mut Vec<Ex
                     placeholder(Expr::Column(name), outer, arguments).map(Transformed::yes)
                 }
                 Expr::OuterReferenceColumn(..) => placeholder(part, outer, arguments).map(Transformed::yes),
+                _ if is_mistyped(&part) => not_impl_err!(
+                    "a nested subquery that refers to a UNION or CASE of mixed types further out; cast them to one type"
+                ),
                 other => Ok(Transformed::no(other)),
             })?;
             Ok(replaced.update_data(|expr| name.restore(expr)))
         })
     });
     replaced.data()
+}
+
+/// A call is planned before the queries around it, with the types that their columns claimed when bound.
+fn is_mistyped(expr: &Expr) -> bool {
+    let Some((call, arguments)) = SubqueryCall::of(expr) else { return false };
+    arguments.iter().zip(&call.kinds).any(|(argument, kind)| {
+        let has_outer = argument.exists(|part| Ok(matches!(part, Expr::Placeholder(_)))).unwrap_or(false);
+        has_outer && final_type(argument, &DFSchema::empty()).is_ok_and(|now| now != *kind)
+    })
 }
 
 fn final_type(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
@@ -262,6 +274,11 @@ impl ScalarUDFImpl for SubqueryCall {
 
     fn signature(&self) -> &Signature {
         &self.signature
+    }
+
+    /// Before coercion an argument may still claim another type.
+    fn coerce_types(&self, _: &[DataType]) -> Result<Vec<DataType>> {
+        Ok(self.kinds.clone())
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {

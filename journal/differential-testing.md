@@ -1,0 +1,53 @@
+# Finding wrong answers
+
+## The problem
+
+Berth promises the rows that one node would give. We expected to break that where we had written the most: a bucket
+pruned on one side of an outer join, a piece that repeats a preserved row, a race counted twice. The known bugs of other
+schedulers are all of that kind. Hand-written cases only cover what their author has thought of, so we also generate
+queries, and compare a real cluster with DuckDB.
+
+## How the queries are made
+
+- Each seed makes seven small tables with random keys, bucket counts, replicas and groups, and 100 queries. A query gets
+  random overrides, since small data would otherwise never be cut, relayed or raced.
+- Answers are determined by construction: a LIMIT orders by every column, floats are quarters so that their sums are
+  exact, and only one window in a SELECT may tell equal rows apart. As a check, 3,000 queries ran twice in DuckDB, once
+  with the rows reversed and the optimiser off. None differed.
+- A query's random choices are kept as a tree, which the shrinker prunes, so every smaller query is still valid. With
+  that, the 52 failures among the first 1,000 queries could be sorted by eye into five causes.
+
+## What it found
+
+Our guess was wrong. TPC-H and TPC-DS passed on their first run, and **no failure of a random query was caused by
+distribution**. Every wrong answer came from DataFusion's binder or logical optimiser, or from how we used them:
+
+| Wrong answer | What we do |
+|---|---|
+| `HAVING` on no column moved below an aggregate of all rows, which then gave its row anyway | keep the rule off such filters |
+| `IS NOT DISTINCT FROM` became a flag of a join, which leaked to its neighbours | leave it a condition; our planner makes the key |
+| A key such as `a.k = b.x + c.y` was dropped when joins were rearranged | skip that rule on such plans |
+| After a join with a grouped subquery, keys of sorts and groups were dropped or added | forget all functional dependencies |
+| Two IN lists were intersected as sets, NULLs or not (found by reading the rule) | hide one from the simplifier |
+| `CAST(x AS t)` has the name of `x`, which merged two keys of a ROLLUP | bind casts under names of their own |
+| EXISTS over a join took two correlated columns of one name for the same | decorrelate it ourselves |
+| In a subquery, a USING column or an ORDER BY name bound to the outer query | write the name out |
+
+The first generator gave 6 wrong answers in 6,000 queries, and none in 10,000 once those were fixed. Each time that we
+widened it (deeper nesting, USING, LATERAL, more functions), it found more. So a clean run says much about what the
+generator makes, and little about the rest of SQL.
+
+## Guard the rules, or drop them?
+
+We could have removed DataFusion's optimiser and kept only its binder, or carried a patched copy. We measured neither.
+The first means writing filter pushdown and simplification ourselves, and the second a fork to rebase on each release.
+A guard is a few lines in `engine/src/postgres/optimiser.rs`, and is deleted when its case passes without it.
+
+Two first attempts failed. Hiding an IN list behind an alias changed the names of the aggregates around it, and the next
+run had dozens of new errors. And forgetting dependencies in the optimiser alone was not enough: the binder adds group
+keys by the same false belief.
+
+## The reference is not always right
+
+Once in those 10,000 queries DuckDB 2.0.1 was wrong: it let a group with a sum of 2.00 through `HAVING sum(m) <= 1.50`.
+With its optimiser off it agreed with us. A mismatch is now checked that way too, and such queries are counted apart.
