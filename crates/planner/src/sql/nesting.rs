@@ -3,6 +3,7 @@
 //! The parser's own limit counts brackets only: `1 + 1 + ...` and `UNION` chains are read in a loop into a
 //! tree as deep as they are long, and merely dropping that overflows the stack. So tokens are counted first.
 
+use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use berth_engine::error;
@@ -11,21 +12,28 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::{DFParserBuilder, Statement};
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, ObjectName, Query, Visit, Visitor};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
+use super::syntax::folded;
+
 /// About 1,500 terms joined by OR, or 1,000 arms of a union.
 const MOST_DEPTH: usize = 5000;
 const MOST_BRACKETS: usize = 120;
+/// About 20 calls, each inside the last.
+const MOST_REREADS: u64 = 1 << 22;
 /// Apart from AND and OR. Typing a chain of additions takes time by the cube of its length.
 const MOST_EXPRESSION_DEPTH: usize = 128;
 /// A relation adds several levels to a plan, wherever in the text it stands.
 const RELATION_DEPTH: usize = 4;
+/// More than it needs of the stack, as 400 joins already take seconds to bind.
+const JOIN_DEPTH: usize = 12;
 const STACK_BYTES_PER_LEVEL: usize = 8 << 10;
 const LEAST_STACK_BYTES: usize = 256 << 10;
 /// Common table expressions are copied to each use, which can double a plan with each line of SQL.
+const MOST_RELATIONS: usize = 1000;
 const MOST_OPERATORS: usize = 5000;
 
 /// Parses one statement and calls `work` with it. What `work` returns must not be deep.
@@ -33,7 +41,9 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
     let dialect = PostgreSqlDialect {};
     let tokens = Tokenizer::new(&dialect, sql).tokenize_with_location();
     let tokens = tokens.map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))?;
-    let depth = depth(&tokens).filter(|depth| *depth <= MOST_DEPTH).ok_or_else(too_deep)?;
+    let depth = depth(&tokens)
+        .filter(|depth| *depth <= MOST_DEPTH && rereads(&tokens) <= MOST_REREADS)
+        .ok_or_else(too_deep)?;
     let stack_bytes = LEAST_STACK_BYTES + depth * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
         // The parser must not reach its own limit: it would back up, and report a syntax error.
@@ -41,8 +51,8 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
         let mut statements =
             parser.build().and_then(|mut parser| parser.parse_statements()).map_err(error)?;
         match (statements.pop_front(), statements.is_empty()) {
-            (Some(statement), true) if is_shallow(&statement) => work(statement),
-            (Some(_), true) => Err(too_deep()),
+            (Some(statement), true) => check_shape(&statement).and_then(|()| work(statement)),
+
             _ => Err(Code::Syntax.error("expected exactly one statement")),
         }
     })
@@ -52,25 +62,72 @@ fn too_deep() -> Error {
     Code::TooComplex.error("the statement is nested too deeply: shorten its longest expression or chain")
 }
 
-fn is_shallow(statement: &Statement) -> bool {
-    struct Depth(usize);
-    fn levels(expr: &Expr) -> usize {
-        usize::from(!matches!(expr, Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. }))
-    }
-    impl Visitor for Depth {
-        type Break = ();
+/// Refuses what the binder would take too long over.
+fn check_shape(statement: &Statement) -> Result<()> {
+    let Statement::Statement(statement) = statement else { return Ok(()) };
+    statement.visit(&mut Shape::default()).break_value().map_or(Ok(()), Err)
+}
 
-        fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-            self.0 += levels(expr);
-            if self.0 > MOST_EXPRESSION_DEPTH { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
-        }
+#[derive(Default)]
+struct Shape {
+    expression_depth: usize,
+    /// Those read so far, with WITH queries written out.
+    relations: usize,
+    /// That count at the start of each open query.
+    starts: Vec<usize>,
+    with_names: HashMap<*const Query, String>,
+    with_sizes: HashMap<String, usize>,
+}
 
-        fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<()> {
-            self.0 -= levels(expr);
+fn levels(expr: &Expr) -> usize {
+    usize::from(!matches!(expr, Expr::BinaryOp { op: BinaryOperator::And | BinaryOperator::Or, .. }))
+}
+
+impl Visitor for Shape {
+    type Break = Error;
+
+    fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
+        self.expression_depth += levels(expr);
+        if self.expression_depth > MOST_EXPRESSION_DEPTH {
+            ControlFlow::Break(too_deep())
+        } else {
             ControlFlow::Continue(())
         }
     }
-    !matches!(statement, Statement::Statement(inner) if inner.visit(&mut Depth(0)).is_break())
+
+    fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
+        self.expression_depth -= levels(expr);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
+        for with in query.with.iter().flat_map(|with| &with.cte_tables) {
+            self.with_names.insert(with.query.as_ref(), folded(&with.alias.name));
+        }
+        self.starts.push(self.relations);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {
+        if let (Some(start), Some(name)) =
+            (self.starts.pop(), self.with_names.remove(&std::ptr::from_ref(query)))
+        {
+            let size = self.with_sizes.entry(name).or_default();
+            *size = (*size).max(self.relations - start);
+            self.relations = start;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<Error> {
+        let name = name.0.last().and_then(|part| part.as_ident()).map(folded);
+        self.relations += 1 + name.and_then(|name| self.with_sizes.get(&name)).unwrap_or(&0);
+        if self.relations > MOST_RELATIONS {
+            ControlFlow::Break(too_large())
+        } else {
+            ControlFlow::Continue(())
+        }
+    }
 }
 
 /// No tree that is built from these tokens is deeper. `None` if there are too many open brackets.
@@ -81,6 +138,7 @@ fn depth(tokens: &[TokenWithSpan]) -> Option<usize> {
         deepest_item: usize,
         item_tokens: usize,
         item_brackets: usize,
+        is_in_from: bool,
     }
     let close = |level: &Level| level.deepest_item.max(level.item_tokens + level.item_brackets);
     let mut outer = Vec::new();
@@ -97,9 +155,17 @@ fn depth(tokens: &[TokenWithSpan]) -> Option<usize> {
                 level.item_tokens += 1;
                 level.item_brackets = level.item_brackets.max(inside);
             }
-            Token::Comma => level = Level { deepest_item: close(&level), ..Level::default() },
+            Token::Comma => {
+                relations += if level.is_in_from { JOIN_DEPTH } else { 0 };
+                level =
+                    Level { deepest_item: close(&level), is_in_from: level.is_in_from, ..Level::default() };
+            }
             Token::Word(word) => match word.keyword {
-                Keyword::SELECT | Keyword::JOIN | Keyword::VALUES | Keyword::TABLE => relations += 1,
+                Keyword::SELECT => (relations, level.is_in_from) = (relations + RELATION_DEPTH, false),
+                Keyword::VALUES | Keyword::TABLE => relations += RELATION_DEPTH,
+                Keyword::JOIN => relations += JOIN_DEPTH,
+                Keyword::BY => level.is_in_from = false,
+                Keyword::FROM => (level.item_tokens, level.is_in_from) = (level.item_tokens + 1, true),
                 // The arms of a CASE are a list too.
                 Keyword::WHEN | Keyword::THEN => {}
                 _ => level.item_tokens += 1,
@@ -107,7 +173,31 @@ fn depth(tokens: &[TokenWithSpan]) -> Option<usize> {
             _ => level.item_tokens += 1,
         }
     }
-    Some(outer.iter().map(close).sum::<usize>() + close(&level) + relations * RELATION_DEPTH)
+    Some(outer.iter().map(close).sum::<usize>() + close(&level) + relations)
+}
+
+/// How many tokens the parser will read again. It first tries each argument of a call as an argument's name,
+/// so its work doubles with each call that is inside another.
+fn rereads(tokens: &[TokenWithSpan]) -> u64 {
+    use Keyword::*;
+    const NO_FUNCTIONS: &[Keyword] = &[
+        ALL, AND, AS, BY, CAST, ELSE, EXISTS, FROM, HAVING, IN, JOIN, NOT, ON, OR, SELECT, THEN, UNION, WHEN,
+        WHERE,
+    ];
+    let mut reads = vec![1u64];
+    let (mut total, mut after_name) = (0u64, false);
+    for token in
+        tokens.iter().map(|token| &token.token).filter(|token| !matches!(token, Token::Whitespace(_)))
+    {
+        let current = reads[reads.len() - 1];
+        match token {
+            Token::LParen => reads.push(if after_name { current.saturating_mul(2) } else { current }),
+            Token::RParen if reads.len() > 1 => reads.truncate(reads.len() - 1),
+            _ => total = total.saturating_add(current - 1),
+        }
+        after_name = matches!(token, Token::Word(word) if !NO_FUNCTIONS.contains(&word.keyword));
+    }
+    total
 }
 
 pub fn check_size(plan: &LogicalPlan) -> datafusion::common::Result<()> {
@@ -117,12 +207,12 @@ pub fn check_size(plan: &LogicalPlan) -> datafusion::common::Result<()> {
         Ok(if operators > MOST_OPERATORS { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     })?;
     match counted {
-        TreeNodeRecursion::Stop => Err(too_large()),
+        TreeNodeRecursion::Stop => Err(DataFusionError::External(Box::new(too_large()))),
         _ => Ok(()),
     }
 }
 
-pub fn too_large() -> DataFusionError {
-    let message = "the statement reads too many relations, counting each use of a WITH query: split it up";
-    DataFusionError::External(Box::new(Code::TooComplex.error(message)))
+fn too_large() -> Error {
+    Code::TooComplex
+        .error("the statement reads too many relations, counting each use of a WITH query: split it up")
 }

@@ -17,11 +17,8 @@ use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, Ta
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
 use super::casts::NAMED_CAST;
-use super::{SESSION, is_stable, nesting, using};
+use super::{SESSION, is_stable, using};
 use crate::Tables;
-
-/// A list in FROM is flat in the text and deep in the plan, so the count of tokens misses it.
-const MOST_RELATIONS: usize = 1000;
 
 /// One of our tables, in a logical plan.
 #[derive(Debug)]
@@ -91,11 +88,7 @@ impl ContextProvider for Provider<'_> {
             let error = Code::UndefinedTable.error(format!("table \"{name}\" does not exist"));
             return Err(DataFusionError::External(Box::new(error)));
         };
-        let mut used = self.used.borrow_mut();
-        used.push(state.table.clone());
-        if used.len() > MOST_RELATIONS {
-            return Err(nesting::too_large());
-        }
+        self.used.borrow_mut().push(state.table.clone());
         Ok(Arc::new(Source(state.clone())))
     }
 
