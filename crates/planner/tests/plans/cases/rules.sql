@@ -1,0 +1,59 @@
+-- One small bucket is one fragment, whatever is done with it.
+SELECT status, rank() OVER (ORDER BY count(*)), (SELECT sum(amount) FROM charges WHERE customer_id = 7)
+FROM shipments WHERE customer_id = 7 GROUP BY status
+
+-- One large bucket gets a merge step, and a column to be cut by.
+SELECT count(*) FROM events WHERE user_id = 1
+
+-- So does an aggregate on the bucket key, where a bucket is large.
+SELECT user_id, count(*) FROM events GROUP BY user_id ORDER BY 2 DESC LIMIT 10
+
+-- Unless it is grouped by more.
+SELECT user_id, session_id, count(*) FROM events GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10
+
+-- A join on the bucket key alone is cut on its larger side.
+SELECT country, count(*) FROM events JOIN users USING (user_id) GROUP BY country
+
+-- But never by repeating its preserved side.
+SELECT country, count(kind) FROM users LEFT JOIN events USING (user_id) GROUP BY country
+
+-- Buckets are pruned through OR and IS NULL.
+SELECT count(*) FROM shipments WHERE customer_id = 7 OR customer_id IN (8, 9) OR customer_id IS NULL
+
+-- And through a join of INTEGER with BIGINT.
+SELECT country, segment FROM users JOIN customers ON user_id = customer_id WHERE user_id = 7
+
+-- And into a subquery.
+SELECT customer_name, (SELECT count(*) FROM shipments s WHERE s.customer_id = u.customer_id) FROM customers u WHERE customer_id = 7
+
+-- A small table is broadcast.
+SELECT count(*) FROM shipments s JOIN claims l USING (shipment_id) WHERE l.filed_on = DATE '2026-05-01' AND reason = 'loss'
+
+-- NULL keys that cannot match are not sent.
+SELECT segment, count(*) FROM claims JOIN customers USING (customer_id) GROUP BY segment
+
+-- A replicated preserved side is sent like any other.
+SELECT port_name FROM ports p WHERE NOT EXISTS (SELECT 1 FROM scans n WHERE n.port_id = p.port_id)
+
+-- A small side's keys filter the large one below its aggregate.
+SELECT l.claim_id FROM claims l WHERE l.claim_id IN (5, 6, 7)
+AND l.amount > (SELECT sum(c.amount) FROM charges c WHERE c.shipment_id = l.shipment_id)
+
+-- Joins are ordered, and not crossed.
+SELECT count(*) FROM scans n, customers u, ports p, shipments s
+WHERE n.shipment_id = s.shipment_id AND s.customer_id = u.customer_id AND p.port_id = n.port_id AND u.manager_id = 5 AND p.region = 'Gulf'
+
+-- NOT IN is an anti join, and two facts that all instances are told.
+SELECT count(*) FROM customers WHERE customer_id NOT IN (SELECT customer_id FROM claims)
+
+-- The arms of a union aggregate where they are.
+SELECT month, sum(amount) FROM (
+  SELECT date_trunc('month', charged_on) AS month, amount FROM charges
+  UNION ALL SELECT date_trunc('month', filed_on), -amount FROM claims) GROUP BY month
+
+-- Many distinct values do not meet on one node.
+SELECT count(*), count(DISTINCT shipment_id) FROM charges
+
+-- A WITH query that is used twice is run once.
+WITH busy AS (SELECT origin_port, count(*) AS n FROM shipments GROUP BY origin_port)
+SELECT origin_port FROM busy WHERE n = (SELECT max(n) FROM busy)

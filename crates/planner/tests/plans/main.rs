@@ -1,0 +1,75 @@
+//! The plans of the queries in `cases/`, and of the freight workload, for 600 workers.
+//!
+//! Each `cases/NAME.sql` has its plans in `NAME.plans`. To write those anew, and then read the difference:
+//!
+//!     UPDATE_PLANS=1 cargo test -p berth-planner --test plans
+
+mod catalog;
+mod statements;
+
+use std::fmt::Write;
+use std::path::Path;
+
+use berth_freight::Generator;
+use berth_plan::{BucketSet, Cut, Fragment, Output, Partitioning};
+use berth_planner::Options;
+
+#[tokio::test]
+async fn freight() {
+    let generator = Generator::new(1.0, 1);
+    let first =
+        |query: &berth_freight::Query| format!("-- {}\n{}", query.name, query.variants(&generator)[0]);
+    check("freight", berth_freight::queries().iter().map(first).collect()).await;
+}
+
+#[tokio::test]
+async fn rules() {
+    check("rules", include_str!("cases/rules.sql").split("\n\n").map(String::from).collect()).await;
+}
+
+async fn check(name: &str, queries: Vec<String>) {
+    let (tables, options) = (catalog::tables(), Options { workers: 600, ..Options::default() });
+    let mut text = String::new();
+    for sql in queries {
+        let plan = berth_planner::plan(&sql, &[], &tables, &options).await;
+        let graph = plan.unwrap_or_else(|cause| panic!("{cause}\n{sql}")).graph;
+        graph.check().unwrap();
+        writeln!(text, "{}", sql.lines().next().unwrap()).unwrap();
+        for fragment in &graph.fragments {
+            writeln!(text, "{}\n  {}", heading(fragment), fragment.outline.replace('\n', "\n  ")).unwrap();
+        }
+        text.push('\n');
+    }
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/plans/cases/{name}.plans"));
+    if std::env::var_os("UPDATE_PLANS").is_some() {
+        std::fs::write(&path, &text).unwrap();
+    }
+    let expected = std::fs::read_to_string(&path).unwrap();
+    for (expected, got) in expected.split("\n\n").zip(text.split("\n\n")) {
+        assert!(expected == got, "expected\n{expected}\n\ngot\n{got}");
+    }
+    assert_eq!(expected.len(), text.len(), "{} has other cases", path.display());
+}
+
+fn heading(fragment: &Fragment) -> String {
+    let units = match &fragment.partitioning {
+        Partitioning::Single => "once".into(),
+        Partitioning::Buckets { buckets: BucketSet::All, .. } => "all buckets".into(),
+        Partitioning::Buckets { buckets: BucketSet::Only(some), .. } => {
+            format!("{} of the buckets", some.len())
+        }
+        Partitioning::Hash => "hash partitions".into(),
+    };
+    let output = match &fragment.program.output {
+        Output::BucketsOf { group, by, .. } => format!("buckets of {group} by {by:?}"),
+        Output::Hash { by } => format!("hash by {by:?}"),
+        other => format!("{other:?}").to_lowercase(),
+    };
+    let cut = |cut: &Cut| match cut {
+        Cut::Repeat => "repeat".into(),
+        Cut::By(columns) => format!("{columns:?}"),
+    };
+    let cuts = fragment.program.split.iter().flat_map(|split| &split.cuts).map(cut).collect::<Vec<_>>();
+    let split = if cuts.is_empty() { String::new() } else { format!(", split {}", cuts.join(" ")) };
+    format!("{}: {units} -> {output}{split}", fragment.name)
+}
