@@ -12,6 +12,9 @@ use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 /// Fewer are merged sooner than the input is read again.
 const MOST_MERGED_VALUES: f64 = 1_000_000.0;
 
+/// An argument, the column for its distinct values, and the calls on that column.
+type SharedArgument = (Expr, Col, Vec<(Col, Expr)>);
+
 impl Distributor<'_> {
     /// The same aggregate without DISTINCT calls, if that is worth it.
     pub(super) fn without_distinct(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
@@ -22,7 +25,7 @@ impl Distributor<'_> {
             return None;
         }
         let mut plain = Vec::new();
-        let mut by_argument: Vec<(Expr, Col, Vec<(Col, Expr)>)> = Vec::new();
+        let mut by_argument: Vec<SharedArgument> = Vec::new();
         for (column, call) in &aggregate.calls {
             let Some(argument) = distinct_argument(call) else {
                 plain.push((*column, call.clone()));
