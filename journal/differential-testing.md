@@ -51,3 +51,12 @@ keys by the same false belief.
 
 Once in those 10,000 queries DuckDB 2.0.1 was wrong: it let a group with a sum of 2.00 through `HAVING sum(m) <= 1.50`.
 With its optimiser off it agreed with us. A mismatch is now checked that way too, and such queries are counted apart.
+
+## Where it stands
+
+Of the 10,000 queries of seeds 0 to 99, on 5 workers, 9,985 equal DuckDB's answer and none differs. 14 are refused with
+0A000. One fails with an error that it should not get ("Expects PARTITION BY expression to be ordered", seed 93, query
+35): a window over the result of another that has `PARTITION BY x ORDER BY x`.
+
+All 22 TPC-H queries (on 1, 4 and 12 workers) and all 99 TPC-DS queries (on 4) gave DuckDB's rows, in its order, at SF 1
+with 8,192 buckets x 3. That run was just after 935649a; the fixes since were checked on 4 workers at SF 0.1.
