@@ -48,3 +48,11 @@ indexes, constraints, policies or publications, which Berth never has. One rule 
 We first read Arrow messages under `catch_unwind`, after checking only their sizes. The first 120,000 inputs hit 14
 places where Arrow's reader panics, and each panic wrote a backtrace to the log. Types and buffers are now checked
 beforehand, and nothing is caught. datafusion-substrait has some twenty such places, where we still catch the panic.
+
+After that, inputs 0 to 999,999 gave no finding, and the coordinator's peak was 390 MB. An earlier run, on an older build,
+had left one core busy for many minutes. We did not find out why, and it has not come back; the fuzzer now checks that
+the coordinator comes to rest.
+
+The fuzzer did not find the worst case, which came from reading: `replace()` of a megabyte of matches by a megabyte each
+asked for a terabyte, and ended the coordinator. It and its like are now refused. A string that is doubled again and
+again with `||` is still counted by no memory limit.

@@ -56,3 +56,17 @@ def test_deep_nesting_is_an_error(db, start):
         with pytest.raises(psycopg.DatabaseError) as caught:
             db.execute(start + deep + ")" * start.count("(") + " TO STDOUT" * start.startswith("COPY"))
         assert caught.value.sqlstate in ("54001", "42601", "0A000")
+
+
+@pytest.mark.parametrize(
+    "terabyte",
+    [
+        "replace({0}, 'x', {0})",
+        "regexp_replace({0}, 'x', {0}, 'g')",
+        "array_repeat({0}, 1000000)",
+        "array_to_string(range(1000000), {0})",
+    ],
+)
+def test_a_huge_value_is_an_error(db, terabyte):
+    with pytest.raises(errors.OutOfMemory):
+        db.execute("SELECT " + terabyte.format("repeat('x', 1000000)"))

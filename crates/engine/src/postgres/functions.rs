@@ -26,6 +26,10 @@ enum Check {
     /// The second argument is the result's length.
     Pads,
     Counts,
+    /// Each match of the second argument becomes the third.
+    Replaces,
+    /// The second argument stands between the items of the first.
+    Joins,
 }
 
 /// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
@@ -37,6 +41,8 @@ pub(super) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "acos" | "acosh" | "asin" | "exp" | "ln" | "log" | "log2" | "log10" | "power" => Check::Finite,
         "repeat" | "array_repeat" => Check::Repeats,
         "lpad" | "rpad" | "array_resize" => Check::Pads,
+        "replace" | "regexp_replace" => Check::Replaces,
+        "array_to_string" => Check::Joins,
         "range" | "generate_series" => Check::Counts,
         _ => return function,
     };
@@ -85,6 +91,8 @@ impl ScalarUDFImpl for Checked {
 /// Roughly, over all rows.
 fn result_bytes(check: Check, arguments: &[ArrayRef]) -> Result<f64> {
     const ELEMENT_BYTES: f64 = 8.0;
+    /// A guess that spares a search. Text that matches at every byte can exceed the limit this many times.
+    const BYTES_PER_MATCH: f64 = 8.0;
     let total =
         |each: &dyn Fn(usize) -> f64| (0..arguments[0].len()).map(|row| each(row).max(0.0)).sum::<f64>();
     Ok(match (check, arguments) {
@@ -92,7 +100,20 @@ fn result_bytes(check: Check, arguments: &[ArrayRef]) -> Result<f64> {
             let (text, times) = (cast(text, &DataType::Utf8View)?, numbers(times)?);
             total(&|row| text.as_string_view().value(row).len() as f64 * times[row])
         }
-        (Check::Repeats | Check::Pads, [value, length, ..]) => {
+        (Check::Repeats, [value, times]) => {
+            let (times, value_bytes) =
+                (numbers(times)?, value.to_data().get_slice_memory_size()? / value.len().max(1));
+            total(&|row| times[row]) * value_bytes as f64
+        }
+        (Check::Replaces, [text, _, replacement, ..]) => {
+            let (text, replacement) = (lengths(text)?, lengths(replacement)?);
+            total(&|row| text[row] * replacement[row]) / BYTES_PER_MATCH
+        }
+        (Check::Joins, [items, separator, ..]) if let Some(items) = items.as_list_opt::<i32>() => {
+            let separator = lengths(separator)?;
+            total(&|row| f64::from(items.value_length(row)) * separator[row])
+        }
+        (Check::Pads, [value, length, ..]) => {
             let length = numbers(length)?;
             total(&|row| length[row]) * if value.data_type().is_string() { 1.0 } else { ELEMENT_BYTES }
         }
@@ -109,6 +130,10 @@ fn result_bytes(check: Check, arguments: &[ArrayRef]) -> Result<f64> {
         }
         _ => 0.0,
     })
+}
+
+fn lengths(texts: &ArrayRef) -> Result<Vec<f64>> {
+    Ok(cast(texts, &DataType::Utf8View)?.as_string_view().lengths().map(f64::from).collect())
 }
 
 /// Dates, timestamps and intervals are in microseconds. NULL is NaN, which counts for nothing.
