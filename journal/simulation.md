@@ -1,0 +1,50 @@
+# Simulating the query protocol
+
+## The problem
+
+Exact cover, races, relays and leases interact in more orders than a test on real processes can reach, and a
+failure there cannot be run again. `crates/simulation` runs the production state machines on one thread, by seed.
+
+## Rows that cannot hide a mistake
+
+Counting rows would miss the worst bug: two readers that take different attempts of one share. So each attempt
+spreads its sum over rows at random, and bodies are joins in wrapping arithmetic. Any exact cover gives the
+reference's number, and a mix of two attempts does not.
+
+## What it found
+
+No wrong answer and no leak. It did find two faults in recovery:
+
+1. **3 of 10,000 seeds failed a query that should have been answered.** In the one that we traced, a worker was
+   cut off from the other workers but not from its coordinator. Each of its outputs was found by a failure of
+   its own, each failure also shunned the innocent reader, and the query ran out of tries. Now the first
+   complaint only moves the reader, and a second one gives up all that the holder has (b1d7909). Over the same
+   seeds, queries that failed in storms fell from 3,629 to 3,091, and redos rose from 194,000 to 432,000.
+2. **3 of the next 100,000 seeds were still retrying after 60 s.** Every kind of retry had a bound, but the
+   bounds multiplied. A query now ends once its attempts have kept failing for 30 s (ac226a6).
+
+Seeds 41649 and 63599 still fail the 60 s check. They draw instances that cost over 30 s each, and are still
+computing: the check cannot tell that from a hang. It has been left as it is.
+
+10,000 seeds (200 with 600 workers) run 84,000 queries under 32,000 faults, in about half a minute on ten
+threads. Of the 31,832 answers given with one fault, 4 took over 3 s.
+
+## Can it fail?
+
+Seven bugs can be planted in the models, and a test requires that each is caught. We also broke the supervisor
+by hand, one line at a time:
+
+| Change | Seeds that failed, of 1,000 | How |
+|---|---|---|
+| Any one stand-in covers a share | 516 | assertion |
+| A redo takes a piece for its whole unit | 406 | 308 wrong answers, 95 caught by the row count, 3 hangs |
+| A relay forgets the units that were cut | 262 | 22 wrong answers, 240 caught by the row count |
+| A lease lasts 16 s | 61 | leak |
+| A lost output restarts its readers, but not theirs | 2 | assertion |
+
+The last needs an output that is read twice, and the slice of 500 seeds in the tests could miss it.
+
+## What it assumes
+
+`Run` is sent at most once for each attempt. If a repeat reached a worker that had restarted, two readers could get
+different rows under one name. The transport never sends a call twice, and the simulation repeats all but that one.
