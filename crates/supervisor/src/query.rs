@@ -124,16 +124,15 @@ impl Supervisor {
             let exchange = sources.as_deref().map(|sources| Exchange {
                 sources,
                 readers: summary.instances,
+                workers: cluster.workers(),
                 partitioned: input.is_partitioned(),
             });
-            let grid = exchange
-                .as_ref()
-                .and_then(|exchange| exchange.route(self.options.routing, cluster.workers()));
+            let grid = exchange.as_ref().and_then(|exchange| exchange.route(self.options.routing));
             summary.streams += exchange.map_or(0, |exchange| exchange.streams(grid));
             summary.grids.push(grid);
         }
         self.stages[id.index()] = Stage { work, prefer, summary, ..Stage::default() };
-        match self.start_relays(id, &feeds, &solution.instances) {
+        match self.start_relays(id, &feeds, &solution.instances, cluster) {
             true => self.stages[id.index()].phase = Phase::Relaying(solution.instances),
             false => self.start_instances(id, solution.instances, cluster),
         }
@@ -174,13 +173,12 @@ impl Supervisor {
     fn start_instances(&mut self, id: FragmentId, instances: Vec<Instance>, cluster: &mut dyn Cluster) {
         let direct = self.feeds(id).expect("a stage is reset when an input is");
         let relayed = self.relayed_sources(id);
-        let readers = instances.len();
         let stage = &mut self.stages[id.index()];
         stage.pace = Pace::new(self.now, instances.iter().map(|instance| instance.cost_us));
         stage.phase = Phase::Running;
-        for (reader, Instance { worker, share, cost_us }) in instances.into_iter().enumerate() {
+        for Instance { worker, share, cost_us } in instances {
             let feed = |(input, direct): (usize, &Option<_>)| match &relayed[input] {
-                Some((grid, columns)) => Some(columns[grid.column_of(reader, readers)].clone()),
+                Some((grid, columns)) => Some(columns[&grid.column_of(worker)].clone()),
                 None => direct.clone(),
             };
             let feeds = match relayed.iter().any(Option::is_some) {

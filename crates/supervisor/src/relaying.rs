@@ -1,35 +1,44 @@
 //! The phase in which a stage's relays run, between its placement and its own instances.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_placement::Instance;
-use berth_plan::{FragmentId, Share};
+use berth_plan::{AttemptId, FragmentId, Share, WorkerId};
 
 use crate::stage::Pace;
-use crate::{Cause, Feeds, Grid, Role, Sources, Supervisor, Task};
+use crate::{Cause, Cluster, Demand, Feeds, Grid, Role, Sources, Supervisor, Task};
+
+/// What each column of a grid has collected, for the columns that have readers.
+pub(crate) type Columns = BTreeMap<usize, Arc<Sources>>;
 
 impl Supervisor {
     /// False if no input needs any.
-    pub(crate) fn start_relays(&mut self, id: FragmentId, feeds: &Feeds, readers: &[Instance]) -> bool {
+    pub(crate) fn start_relays(
+        &mut self,
+        id: FragmentId,
+        feeds: &Feeds,
+        readers: &[Instance],
+        cluster: &mut dyn Cluster,
+    ) -> bool {
         let grids = self.stages[id.index()].summary.grids.clone();
         let mut relays = Vec::new();
         for (input, grid) in grids.into_iter().enumerate().filter_map(|(input, grid)| Some((input, grid?))) {
             let sources = feeds[input].as_ref().expect("only an exchange has a grid");
             let partitioned = self.graph.fragment(id).program.inputs[input].is_partitioned();
-            let rows: Vec<Feeds> = (0..grid.rows)
-                .map(|row| [Some(Arc::new(grid.sources_of_row(row, sources)))].into())
-                .collect();
             let cost_us = grid.relay_cost_us(sources, partitioned);
-            for column in 0..grid.columns {
-                let is_in_column =
-                    |(reader, _): &(usize, _)| grid.column_of(*reader, readers.len()) == column;
-                let members: Vec<&Instance> =
-                    readers.iter().enumerate().filter(is_in_column).map(|(_, reader)| reader).collect();
+            let feed = |(row, sources)| (row, [Some(Arc::new(sources))].into());
+            let rows: Vec<(usize, Feeds)> = grid.rows_of(sources).into_iter().map(feed).collect();
+            let mut columns: BTreeMap<usize, Vec<&Instance>> = BTreeMap::new();
+            for reader in readers {
+                columns.entry(grid.column_of(reader.worker)).or_default().push(reader);
+            }
+            for (column, members) in columns {
                 let share = if partitioned { units_of(&members) } else { Share::default() };
-                for (row, feeds) in rows.iter().enumerate() {
-                    // On a reader's own worker, which saves that reader a stream and needs no placement.
-                    let worker = members[(row + input * grid.rows) % members.len()].worker;
-                    let role = Role::Relay { input, partitioned };
+                for (row, feeds) in &rows {
+                    let worker =
+                        self.relay_site(&grid.crossing(*row, column), cluster).unwrap_or(members[0].worker);
+                    let role = Role::Relay { input, column, partitioned };
                     let task =
                         Task { fragment: id, role, share: share.clone(), feeds: feeds.clone(), cost_us };
                     relays.push(self.run(task, worker, Cause::First));
@@ -42,14 +51,25 @@ impl Supervisor {
         !stage.relays.is_empty()
     }
 
-    /// For each relayed input, what each column of its grid has collected.
-    pub(crate) fn relayed_sources(&self, id: FragmentId) -> Vec<Option<(Grid, Vec<Arc<Sources>>)>> {
+    fn relay_site(&self, prefer: &[WorkerId], cluster: &mut dyn Cluster) -> Option<WorkerId> {
+        let anywhere = Demand { work: &[], group: None, prefer, avoid: &[], may_cut: false };
+        Some(self.place(&anywhere, cluster).ok()?.instances[0].worker)
+    }
+
+    /// One for each input, with none for those that are not relayed.
+    pub(crate) fn relayed_sources(&self, id: FragmentId) -> Vec<Option<(Grid, Columns)>> {
         let stage = &self.stages[id.index()];
-        let mut relays = stage.relays.as_slice();
-        let mut column =
-            |rows| Arc::new(self.sources(relays.split_off(..rows).expect("a relay for each crossing")));
-        let mut columns = |grid: Grid| (grid, (0..grid.columns).map(|_| column(grid.rows)).collect());
-        stage.summary.grids.iter().map(|grid| grid.map(&mut columns)).collect()
+        let mut relayed: Vec<_> =
+            stage.summary.grids.iter().map(|grid| Some(((*grid)?, Columns::new()))).collect();
+        let role = |relay: &AttemptId| self.attempts[*relay].task.role;
+        for relays in stage.relays.chunk_by(|one, other| role(one) == role(other)) {
+            let Role::Relay { input, column, .. } = role(&relays[0]) else {
+                unreachable!("a body among relays")
+            };
+            let (_, columns) = relayed[input].as_mut().expect("a relay's input has a grid");
+            columns.insert(column, Arc::new(self.sources(relays)));
+        }
+        relayed
     }
 }
 

@@ -88,9 +88,10 @@ pub struct Task {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
     Body,
-    /// Collects part of this input of the fragment.
+    /// Collects part of this input of the fragment, for one column of its grid.
     Relay {
         input: usize,
+        column: usize,
         partitioned: bool,
     },
 }
