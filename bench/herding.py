@@ -21,11 +21,7 @@ import lab
 
 CLIENTS = 150
 POLICIES = {
-    "least loaded": {
-        "replica_choice": "least_loaded",
-        "guests": "off",
-        "cutting": "off",
-    },
+    "least loaded": {"replica_choice": "least_loaded", "guests": "off", "cutting": "off"},
     "random": {"replica_choice": "random", "guests": "off", "cutting": "off"},
     "ledger, no guests": {"guests": "off"},
     "ledger": {},
@@ -69,11 +65,7 @@ def best_possible(reads: Counter, holders: dict[int, list[str]]) -> float:
             loads.update(dict.fromkeys(holders[bucket], count))
         best = max(best, sum(reads.values()) / len(loads))
         lightest = min(loads, key=loads.get)
-        reads = {
-            bucket: count
-            for bucket, count in reads.items()
-            if lightest not in holders[bucket]
-        }
+        reads = {bucket: count for bucket, count in reads.items() if lightest not in holders[bucket]}
     return float(np.ceil(best))
 
 
@@ -91,14 +83,9 @@ def burst(cluster, clients, options) -> None:
         (cpu, scanned, instances), seconds = work_of(
             cluster, lambda: clients.send(at_once([ALL_BUCKETS] * CLIENTS))
         )
-        copies, over_best = (
-            round(cluster.coordinators[0].metric("berth_guest_copies")),
-            [],
-        )
+        copies, over_best = (round(cluster.coordinators[0].metric("berth_guest_copies")), [])
         for keys in lookups:
-            (*_, runs), _ = work_of(
-                cluster, lambda: clients.send(at_once([lookup(each) for each in keys]))
-            )
+            (*_, runs), _ = work_of(cluster, lambda: clients.send(at_once([lookup(each) for each in keys])))
             reads = Counter(lab.bucket_of(np.concatenate(keys), len(holders)).tolist())
             over_best.append(runs.max() / best_possible(reads, holders))
         rows.append(
@@ -110,24 +97,14 @@ def burst(cluster, clients, options) -> None:
                 "guests": 0 if settings.get("guests") == "off" else copies,
                 "p95 s": np.percentile(seconds, 95),
                 "popular buckets: busiest / best": float(np.mean(over_best)),
-                "rows over mean": sorted(
-                    (scanned / scanned.mean()).round(2).tolist(), reverse=True
-                ),
+                "rows over mean": sorted((scanned / scanned.mean()).round(2).tolist(), reverse=True),
             }
         )
     figure = Figure(figsize=(8, 4), layout="constrained")
     axes = figure.subplots()
     for row in rows:
-        axes.plot(
-            range(1, len(cluster.workers) + 1),
-            row["rows over mean"],
-            label=row["policy"],
-        )
-    axes.set(
-        xlabel="workers, busiest first",
-        ylabel="rows scanned over the mean",
-        xscale="log",
-    )
+        axes.plot(range(1, len(cluster.workers) + 1), row["rows over mean"], label=row["policy"])
+    axes.set(xlabel="workers, busiest first", ylabel="rows scanned over the mean", xscale="log")
     axes.set_title("150 scans at once, with one bucket at 50 times the rest")
     axes.legend()
     lab.report(options.out, "herding-burst", rows, figure)
@@ -144,7 +121,7 @@ def guests(cluster, clients, options) -> None:
         clients.use(settings)
         queries = at_once([lookup([lab.HOT_KEY])] * 100_000)
         for _ in range(periods):
-            idle = lambda: time.sleep(2) or []  # noqa: E731
+            idle = lambda: time.sleep(2) or []
             (*_, runs), seconds = work_of(
                 cluster, idle if phase == "idle" else lambda: clients.send(queries, 2)
             )
@@ -152,37 +129,25 @@ def guests(cluster, clients, options) -> None:
                 {
                     "s": round(time.monotonic() - began),
                     "phase": phase,
-                    "guests": round(
-                        cluster.coordinators[0].metric("berth_guest_copies")
-                    ),
+                    "guests": round(cluster.coordinators[0].metric("berth_guest_copies")),
                     "workers used": int((runs > 0).sum()),
                     "queries a second": len(seconds) // 2,
                 }
             )
     figure = Figure(figsize=(8, 5), layout="constrained")
-    for axes, column in zip(
-        figure.subplots(2, sharex=True), ["guests", "queries a second"]
-    ):
+    for axes, column in zip(figure.subplots(2, sharex=True), ["guests", "queries a second"]):
         axes.step([row["s"] for row in rows], [row[column] for row in rows])
-        axes.set(
-            xlabel="seconds (in the first busy spell, guests are chosen but not used)",
-            ylabel=column,
-        )
+        axes.set(xlabel="seconds (in the first busy spell, guests are chosen but not used)", ylabel=column)
         axes.label_outer()
     lab.report(options.out, "herding-guests", rows, figure)
 
 
 @contextlib.contextmanager
 def slowed(worker):
-    """Nine busy loops share its core, each in a session of its own so that each gets an equal part."""
+    """Nine busy loops share its core."""
     spin = f"import os; os.sched_setaffinity(0, {os.sched_getaffinity(worker.pid)})\nwhile True: pass"
-    loops = [
-        subprocess.Popen([sys.executable, "-c", spin], start_new_session=True)
-        for _ in range(9)
-    ]
+    loops = [subprocess.Popen([sys.executable, "-c", spin]) for _ in range(9)]
     try:
-        for loop in loops:
-            lab.favour(loop.pid)
         yield
     finally:
         for loop in loops:
@@ -195,17 +160,10 @@ def latency(cluster, clients, options) -> None:
         return ALL_BUCKETS if random.random() < 0.3 else lookup(popular_keys())
 
     def arrivals(seconds: float) -> list[tuple[float, str]]:
-        return [
-            (due, mixed())
-            for due in np.sort(random.uniform(0, seconds, round(rate * seconds)))
-        ]
+        return [(due, mixed()) for due in np.sort(random.uniform(0, seconds, round(rate * seconds)))]
 
     clients.send(at_once([mixed() for _ in range(100_000)]), 3)
-    rate = (
-        options.load
-        * len(clients.send(at_once([mixed() for _ in range(100_000)]), 4))
-        / 4
-    )
+    rate = options.load * len(clients.send(at_once([mixed() for _ in range(100_000)]), 4)) / 4
     print(f"{rate:.0f} queries a second", flush=True)
     p95s_ms = defaultdict(list)
     # In turns, so that a disturbance of the host falls on all alike.
@@ -214,21 +172,15 @@ def latency(cluster, clients, options) -> None:
         for name, settings in options.policies.items():
             clients.use(settings | {"racing": options.racing})
             for is_slow in (False, True):
-                with (
-                    slowed(cluster.workers[-1]) if is_slow else contextlib.nullcontext()
-                ):
+                with slowed(cluster.workers[-1]) if is_slow else contextlib.nullcontext():
                     clients.send(arrivals(options.settle), options.settle)
-                    p95s_ms[name, is_slow].append(
-                        round(1000 * np.percentile(clients.send(schedule, 6), 95))
-                    )
+                    p95s_ms[name, is_slow].append(round(1000 * np.percentile(clients.send(schedule, 6), 95)))
     rows = [
         {
             "policy": name,
             "p95 ms": round(np.median(p95s_ms[name, False])),
             "with a slow worker": round(np.median(p95s_ms[name, True])),
-            "each round": " ".join(
-                f"{a}/{b}" for a, b in zip(p95s_ms[name, False], p95s_ms[name, True])
-            ),
+            "each round": " ".join(f"{a}/{b}" for a, b in zip(p95s_ms[name, False], p95s_ms[name, True])),
         }
         for name in options.policies
     ]
@@ -236,19 +188,9 @@ def latency(cluster, clients, options) -> None:
     axes = figure.subplots()
     for shift, column in [(-0.2, "p95 ms"), (0.2, "with a slow worker")]:
         axes.bar_label(
-            axes.bar(
-                np.arange(len(rows)) + shift,
-                [row[column] for row in rows],
-                0.4,
-                label=column,
-            )
+            axes.bar(np.arange(len(rows)) + shift, [row[column] for row in rows], 0.4, label=column)
         )
-    axes.set(
-        xticks=range(len(rows)),
-        xticklabels=list(options.policies),
-        ylabel="p95 (ms)",
-        yscale="log",
-    )
+    axes.set(xticks=range(len(rows)), xticklabels=list(options.policies), ylabel="p95 (ms)", yscale="log")
     axes.legend()
     lab.report(options.out, "herding-latency", rows, figure)
 
@@ -261,9 +203,7 @@ def width(cluster, clients, options) -> None:
 
     def spent() -> np.ndarray:
         workers = lab.per_worker(cluster, PROCESS_CPU, INSTANCES).sum(axis=1)
-        return np.append(
-            workers, sum(node.metric(PROCESS_CPU) for node in cluster.coordinators)
-        )
+        return np.append(workers, sum(node.metric(PROCESS_CPU) for node in cluster.coordinators))
 
     def trial(setting: str) -> list[float]:
         clients.use({"width": setting})
@@ -271,68 +211,38 @@ def width(cluster, clients, options) -> None:
         before, began = spent(), time.monotonic()
         count = len(clients.send(at_once([ALL_BUCKETS] * 100_000), 5))
         rate = count / (time.monotonic() - began)
-        return [
-            light_ms,
-            heavy_ms,
-            rate,
-            *((spent() - before) / count * [1000, 1, 1000]),
-        ]
+        return [light_ms, heavy_ms, rate, *((spent() - before) / count * [1000, 1, 1000])]
 
     settings = ["widest", "narrowest", "auto"]
-    medians = np.median(
-        [[trial(setting) for setting in settings] for _ in range(options.rounds)],
-        axis=0,
-    )
+    medians = np.median([[trial(setting) for setting in settings] for _ in range(options.rounds)], axis=0)
     columns = ["light alone, ms", "heavy alone, ms", "150 clients: a second"]
-    columns += [
-        "workers' CPU ms a query",
-        "instances a query",
-        "coordinators' CPU ms a query",
-    ]
-    rows = [
-        {"width": name} | dict(zip(columns, map(round, row)))
-        for name, row in zip(settings, medians)
-    ]
+    columns += ["workers' CPU ms a query", "instances a query", "coordinators' CPU ms a query"]
+    rows = [{"width": name} | dict(zip(columns, map(round, row))) for name, row in zip(settings, medians)]
     lab.report(options.out, f"width-{len(cluster.workers)}", rows)
 
 
 def main() -> None:
-    experiments = {
-        experiment.__name__: experiment
-        for experiment in (burst, guests, latency, width)
-    }
+    experiments = {experiment.__name__: experiment for experiment in (burst, guests, latency, width)}
     parser = lab.arguments(__doc__)
     parser.add_argument("experiments", nargs="+", choices=experiments)
     parser.add_argument("--rows", type=int, default=10_000_000)
     parser.add_argument(
-        "--load",
-        type=float,
-        default=0.6,
-        help="latency: the part of the highest rate to send",
+        "--load", type=float, default=0.6, help="latency: the part of the highest rate to send"
     )
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument(
-        "--settle",
-        type=float,
-        default=6,
-        help="latency: seconds from a change until it is measured",
+        "--settle", type=float, default=6, help="latency: seconds from a change until it is measured"
     )
     parser.add_argument("--racing", choices=["auto", "off"], default="auto")
     options = parser.parse_args()
     options.policies = {
-        name: settings
-        for name, settings in POLICIES.items()
-        if re.search(options.only, name)
+        name: settings for name, settings in POLICIES.items() if re.search(options.only, name)
     }
     workers = options.workers or (600 if "burst" in options.experiments else 12)
     with lab.cluster(options.dir, workers, coordinators=3) as cluster:
         if not (loaded := cluster.dir / "loaded").exists():
             buckets, ids = round(workers * 8192 / 600), np.arange(options.rows)
-            columns = {
-                "k": lab.keys(options.rows, buckets, "one key"),
-                "id": ids,
-                "v": ids * 7919 % 1000,
-            }
+            columns = {"k": lab.keys(options.rows, buckets, "one key"), "id": ids, "v": ids * 7919 % 1000}
             lab.load(cluster, "facts", columns, buckets, "facts")
             loaded.touch()
         clients = lab.Clients(cluster, CLIENTS)

@@ -25,55 +25,29 @@ SKEW = 50
 
 
 def arguments(description: str) -> argparse.ArgumentParser:
-    parser = argparse.ArgumentParser(
-        description=description, formatter_class=argparse.RawTextHelpFormatter
-    )
+    parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--workers", type=int)
     parser.add_argument(
-        "--dir",
-        type=Path,
-        help="keep the cluster's files here, so that the next run loads nothing",
+        "--dir", type=Path, help="keep the cluster's files here, so that the next run loads nothing"
     )
-    parser.add_argument(
-        "--out",
-        type=Path,
-        default=Path("."),
-        help="the folder for the plot and the figures",
-    )
-    parser.add_argument(
-        "--only", default="", help="run only the cases whose name matches this pattern"
-    )
+    parser.add_argument("--out", type=Path, default=Path("."), help="the folder for the plot and the figures")
+    parser.add_argument("--only", default="", help="run only the cases whose name matches this pattern")
     return parser
 
 
 @contextlib.contextmanager
 def cluster(folder: Path | None, workers: int, coordinators: int):
     """Workers have one thread each, and a core of their own if the host has enough."""
-    kept, folder = (
-        folder is not None,
-        folder or Path(tempfile.mkdtemp(prefix="berth-lab-")),
-    )
+    kept, folder = (folder is not None, folder or Path(tempfile.mkdtemp(prefix="berth-lab-")))
     is_pinned = workers < len(os.sched_getaffinity(0))
     is_new = not (folder / "cluster.json").exists()
     flags = ["--worker-set", "threads=1"] + ["--pin-workers"] * (is_new and is_pinned)
     try:
         with Cluster(folder, workers, coordinators, flags) as running:
-            # Hundreds of workers would starve the coordinators, which on a fleet have machines of their own.
-            for node in (
-                running.nodes if is_pinned else running.coordinators + running.catalogs
-            ):
-                favour(node.pid)
             yield running
     finally:
         if not kept:
             shutil.rmtree(folder)
-
-
-def favour(pid: int) -> None:
-    """Puts a process ahead of whatever else runs on the host, if this one may. Where Linux has this file, it
-    shares cores among sessions first."""
-    with contextlib.suppress(FileNotFoundError, PermissionError):
-        Path(f"/proc/{pid}/autogroup").write_text("-15")
 
 
 def bucket_of(keys: np.ndarray, buckets: int) -> np.ndarray:
@@ -82,9 +56,7 @@ def bucket_of(keys: np.ndarray, buckets: int) -> np.ndarray:
     value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
     value ^= value >> np.uint64(31)
-    return ((value >> np.uint64(32)) * np.uint64(buckets) >> np.uint64(32)).astype(
-        np.int64
-    )
+    return ((value >> np.uint64(32)) * np.uint64(buckets) >> np.uint64(32)).astype(np.int64)
 
 
 def keys(rows: int, buckets: int, shape: str) -> np.ndarray:
@@ -94,27 +66,17 @@ def keys(rows: int, buckets: int, shape: str) -> np.ndarray:
     hot_rows = 0 if shape == "even" else rows * (SKEW - 1) // (buckets + SKEW - 1)
     if shape == "many keys":
         candidates = np.arange(hot_rows // 100 * buckets)
-        hot = candidates[
-            bucket_of(candidates, buckets) == bucket_of(np.array([HOT_KEY]), buckets)
-        ]
+        hot = candidates[bucket_of(candidates, buckets) == bucket_of(np.array([HOT_KEY]), buckets)]
         column[:hot_rows] = random.choice(hot, hot_rows)
     else:
         column[:hot_rows] = HOT_KEY
     return column
 
 
-def load(
-    running: Cluster,
-    name: str,
-    columns: dict[str, np.ndarray],
-    buckets: int,
-    group: str,
-) -> None:
+def load(running: Cluster, name: str, columns: dict[str, np.ndarray], buckets: int, group: str) -> None:
     """A table of BIGINT columns, bucketed by `k`."""
     definition = ", ".join(f"{column} BIGINT NOT NULL" for column in columns)
-    layout = (
-        f"bucket_by = 'k', buckets = {buckets}, replicas = 3, colocate_with = '{group}'"
-    )
+    layout = f"bucket_by = 'k', buckets = {buckets}, replicas = 3, colocate_with = '{group}'"
     running.sql(f"DROP TABLE IF EXISTS {name}")
     running.sql(f"CREATE TABLE {name} ({definition}) WITH ({layout})")
     with tempfile.NamedTemporaryFile(suffix=".parquet") as file:
@@ -135,31 +97,21 @@ class Clients:
     def __init__(self, running: Cluster, count: int):
         nodes = running.coordinators
         with ThreadPoolExecutor(8) as pool:
-            self.connections = list(
-                pool.map(lambda i: nodes[i % len(nodes)].connect(), range(count))
-            )
+            self.connections = list(pool.map(lambda i: nodes[i % len(nodes)].connect(), range(count)))
         self.defaults: dict[str, str] = {}
 
     def use(self, settings: dict[str, str]) -> None:
         """Sets these, and puts back those that were set before."""
         for name in settings.keys() - self.defaults.keys():
-            self.defaults[name] = (
-                self.connections[0].execute(f"SHOW berth.{name}").fetchone()[0]
-            )
+            self.defaults[name] = self.connections[0].execute(f"SHOW berth.{name}").fetchone()[0]
         for connection in self.connections:
             for name, value in (self.defaults | settings).items():
                 connection.execute(f"SET berth.{name} = '{value}'")
 
-    def send(
-        self, schedule: list[tuple[float, str]], for_s: float = float("inf")
-    ) -> np.ndarray:
+    def send(self, schedule: list[tuple[float, str]], for_s: float = float("inf")) -> np.ndarray:
         """Sends each query when it is due and a connection is free, and returns the seconds from due to
         answered. It sends nothing after `for_s`, so the times of a cluster that has fallen behind are a floor."""
-        idle, waiting, seconds = (
-            [c.pgconn for c in self.connections],
-            selectors.DefaultSelector(),
-            [],
-        )
+        idle, waiting, seconds = ([c.pgconn for c in self.connections], selectors.DefaultSelector(), [])
         began, pending = time.monotonic(), schedule[::-1]
         while pending or waiting.get_map():
             now = time.monotonic() - began
@@ -168,19 +120,13 @@ class Clients:
             while pending and idle and pending[-1][0] <= now:
                 (due, sql), connection = pending.pop(), idle.pop(0)
                 connection.send_query(sql.encode())
-                waiting.register(
-                    connection.socket, selectors.EVENT_READ, (connection, due)
-                )
-            for key, _ in waiting.select(
-                max(pending[-1][0] - now, 0) if pending and idle else 0.1
-            ):
+                waiting.register(connection.socket, selectors.EVENT_READ, (connection, due))
+            for key, _ in waiting.select(max(pending[-1][0] - now, 0) if pending and idle else 0.1):
                 connection, due = key.data
                 connection.consume_input()
                 if not connection.is_busy():
                     while (result := connection.get_result()) is not None:
-                        assert result.status == libpq.ExecStatus.TUPLES_OK, (
-                            result.error_message.decode()
-                        )
+                        assert result.status == libpq.ExecStatus.TUPLES_OK, result.error_message.decode()
                     seconds.append(time.monotonic() - began - due)
                     waiting.unregister(key.fd)
                     idle.append(connection)
@@ -189,15 +135,10 @@ class Clients:
 
 def report(out: Path, name: str, rows: list[dict], figure=None) -> None:
     """Prints the rows as a table, and saves them and the plot. Lists are saved but not printed."""
-    columns = [
-        column for column, value in rows[0].items() if not isinstance(value, list)
-    ]
+    columns = [column for column, value in rows[0].items() if not isinstance(value, list)]
     print(f"\n| {' | '.join(columns)} |\n|{'---|' * len(columns)}")
     for row in rows:
-        cells = (
-            f"{row[c]:.2f}" if isinstance(row[c], float) else str(row[c])
-            for c in columns
-        )
+        cells = (f"{row[c]:.2f}" if isinstance(row[c], float) else str(row[c]) for c in columns)
         print(f"| {' | '.join(cells)} |", flush=True)
     out.mkdir(parents=True, exist_ok=True)
     (out / f"{name}.json").write_text(json.dumps(rows) + "\n")

@@ -31,30 +31,19 @@ SLOWEST = """SELECT max(i.cpu_ms) FROM system.instances i
 
 
 def tables_of(shape: str) -> dict[str, str]:
-    return {
-        table: f"{table}_{shape.replace(' ', '_')}"
-        for table in ("facts", "events", "owners")
-    }
+    return {table: f"{table}_{shape.replace(' ', '_')}" for table in ("facts", "events", "owners")}
 
 
 def load(cluster, rows: int, buckets: int) -> dict[str, list]:
     """Returns DuckDB's answer to each query."""
     answers = {}
     for shape in SHAPES:
-        k, ids, names = (
-            lab.keys(rows, buckets, shape),
-            np.arange(rows),
-            tables_of(shape),
-        )
+        k, ids, names = (lab.keys(rows, buckets, shape), np.arange(rows), tables_of(shape))
         owners = np.unique(k)
         contents = {
             "facts": {"k": k, "id": ids, "v": ids * 7919 % 1000},
             # Half of the facts have an event, and a few events have no fact.
-            "events": {
-                "k": k[::2],
-                "id": ids[::2] + (ids[::2] % 100 == 0) * rows,
-                "w": ids[::2] % 97,
-            },
+            "events": {"k": k[::2], "id": ids[::2] + (ids[::2] % 100 == 0) * rows, "w": ids[::2] % 97},
             "owners": {"k": owners, "w": owners % 7},
         }
         for table, columns in contents.items():
@@ -78,20 +67,14 @@ def measure(connection, sql: str, cutting: str, expected: list) -> tuple[float, 
     began = time.monotonic()
     rows = connection.execute(sql).fetchall()
     seconds = time.monotonic() - began
-    assert rows_as_text(rows) == expected, (
-        f"a wrong answer with cutting {cutting}: {sql}"
-    )
+    assert rows_as_text(rows) == expected, f"a wrong answer with cutting {cutting}: {sql}"
     return seconds, connection.execute(SLOWEST, [sql]).fetchone()[0] / 1000
 
 
 def compare(connection, name: str, answers: dict, rounds: int) -> list[dict]:
-    cases = [("even", "auto")] + [
-        (shape, cutting) for shape in SHAPES[1:] for cutting in ("auto", "off")
-    ]
+    cases = [("even", "auto")] + [(shape, cutting) for shape in SHAPES[1:] for cutting in ("auto", "off")]
     sqls = {shape: QUERIES[name].format(**tables_of(shape)) for shape in SHAPES}
-    run = lambda shape, cutting: measure(
-        connection, sqls[shape], cutting, answers[sqls[shape]]
-    )  # noqa: E731
+    run = lambda shape, cutting: measure(connection, sqls[shape], cutting, answers[sqls[shape]])
     # The first rounds teach the coordinator the costs, and give the guests their copies.
     trials = np.array([[run(*case) for case in cases] for _ in range(2 + rounds)])
     medians = dict(zip(cases, np.median(trials[2:], axis=0)))
@@ -115,19 +98,10 @@ def plot(rows: list[dict]) -> Figure:
     figure = Figure(figsize=(8, 6), layout="constrained")
     axes = figure.subplots()
     for shift, column in [(-0.2, "uncut / even"), (0.2, "cut / even")]:
-        axes.barh(
-            np.arange(len(rows)) + shift,
-            [row[column] for row in rows],
-            0.4,
-            label=column.split()[0],
-        )
+        axes.barh(np.arange(len(rows)) + shift, [row[column] for row in rows], 0.4, label=column.split()[0])
     axes.axvline(1.5, color="grey", linestyle=":")
     labels = [f"{row['query']}, {row['bucket']}" for row in rows]
-    axes.set(
-        yticks=range(len(rows)),
-        yticklabels=labels,
-        xlabel="time over that on even data",
-    )
+    axes.set(yticks=range(len(rows)), yticklabels=labels, xlabel="time over that on even data")
     axes.invert_yaxis()
     axes.legend()
     return figure
@@ -141,16 +115,10 @@ def main() -> None:
     workers = options.workers or 24
     with lab.cluster(options.dir, workers, coordinators=1) as cluster:
         if not (saved := cluster.dir / "answers.json").exists():
-            saved.write_text(
-                json.dumps(load(cluster, options.rows, round(workers * 8192 / 600)))
-            )
+            saved.write_text(json.dumps(load(cluster, options.rows, round(workers * 8192 / 600))))
         answers, connection = json.loads(saved.read_text()), cluster.connect()
         names = [name for name in QUERIES if re.search(options.only, name)]
-        rows = [
-            row
-            for name in names
-            for row in compare(connection, name, answers, options.rounds)
-        ]
+        rows = [row for name in names for row in compare(connection, name, answers, options.rounds)]
     lab.report(options.out, "skew", rows, plot(rows))
 
 

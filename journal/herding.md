@@ -40,7 +40,8 @@ scans need them too.
 ## Latency
 
 `python3 bench/herding.py latency`: 12 pinned workers at 60% of their highest rate, 30% scans and 70% lookups. The slow
-worker shares its core with nine busy loops. The host's load average was over 100 throughout, so trust only large
+worker shares its core with nine busy loops, which slowed it 12 times by its own meter. Clusters ran at a raised priority.
+The host's load average was over 100 throughout, so trust only large
 differences. p95 in ms, for each of two rounds:
 
 | Policy | Normal | One worker at a tenth |
