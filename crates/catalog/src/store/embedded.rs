@@ -8,7 +8,7 @@ use berth_plan::{Code, Error, Result};
 use parking_lot::Mutex;
 use redb::{Database, ReadableTable, TableDefinition};
 
-use super::{Reply, Store, Transaction, Write};
+use super::{Reply, Store, Transaction, Write, seal, unseal};
 
 const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("catalog");
 const CACHE_BYTES: usize = 16 << 20;
@@ -70,13 +70,15 @@ fn run(database: &Database, transaction: &Transaction) -> Result<Reply, redb::Er
     let writing = database.begin_write()?;
     let mut table = writing.open_table(TABLE)?;
     let may_write = match &transaction.guard {
-        Some((key, expected)) => table.get(key.as_str())?.map(|found| found.value().to_vec()) == *expected,
+        Some((key, expected)) => {
+            table.get(key.as_str())?.map(|found| found.value().to_vec()) == expected.as_deref().map(seal)
+        }
         None => true,
     };
     let writes = if may_write { transaction.writes.as_slice() } else { &[] };
     for write in writes {
         match write {
-            Write::Put(key, value) => _ = table.insert(key.as_str(), value.as_slice())?,
+            Write::Put(key, value) => _ = table.insert(key.as_str(), seal(value).as_slice())?,
             Write::Delete(keys) => table.retain_in(keys.start.as_str()..keys.end.as_str(), |_, _| false)?,
         }
     }
@@ -91,5 +93,5 @@ fn run(database: &Database, transaction: &Transaction) -> Result<Reply, redb::Er
     } else {
         writing.commit()?;
     }
-    Ok(reply)
+    unseal(reply).ok_or_else(|| redb::Error::Corrupted("a value fails its checksum".into()))
 }

@@ -18,7 +18,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
-use super::{Reply, Store, Transaction, Write};
+use super::{Reply, Store, Transaction, Write, seal, unseal};
 
 const PREFIX: &str = "/berth/";
 /// Long enough for an election with etcd's default timing.
@@ -30,6 +30,7 @@ const REPEAT_AFTER_REFUSAL: Duration = Duration::from_millis(20);
 const PING_EVERY: Duration = Duration::from_secs(6);
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 const REPLY_BYTES_MAX: usize = 256 << 20;
+const DAMAGED: &str = "a value in this etcd member fails its checksum: restart it, so that it joins afresh";
 
 #[derive(Clone, Default)]
 pub struct EtcdConfig {
@@ -76,7 +77,7 @@ impl Etcd {
         })
     }
 
-    async fn ask(&self, member: usize, request: Txn) -> (usize, Result<TxnResponse, String>) {
+    async fn ask(&self, member: usize, request: Txn) -> (usize, Result<Reply, String>) {
         let seen = self.highest_revision.load(Relaxed);
         let response = self.members[member].1.clone().txn(request).await.map_err(|error| match error {
             etcd_client::Error::GRpcStatus(status) => status.message().to_owned(),
@@ -88,7 +89,10 @@ impl Etcd {
                 return Err(format!("it went back from revision {seen} to {revision}"));
             }
             self.highest_revision.fetch_max(revision, Relaxed);
-            Ok(response)
+            unseal(reply(&response)).ok_or_else(|| {
+                tracing::error!(member = self.members[member].0, "{DAMAGED}");
+                DAMAGED.to_owned()
+            })
         });
         (member, checked)
     }
@@ -119,9 +123,9 @@ impl Store for Etcd {
             tokio::select! {
                 biased;
                 Some((member, response)) = asked.next() => match response {
-                    Ok(response) => {
+                    Ok(reply) => {
                         self.preferred.store(member, Relaxed);
-                        return Ok(reply(&response));
+                        return Ok(reply);
                     }
                     Err(failure) => {
                         failures[member] = failure;
@@ -192,11 +196,11 @@ impl EtcdConfig {
 fn request(Transaction { guard, writes, reads }: Transaction) -> Txn {
     let key = |key: String| format!("{PREFIX}{key}");
     let guard = guard.map(|(guarded, expected)| match expected {
-        Some(value) => Compare::value(key(guarded), CompareOp::Equal, value),
+        Some(value) => Compare::value(key(guarded), CompareOp::Equal, seal(&value)),
         None => Compare::version(key(guarded), CompareOp::Equal, 0),
     });
     let writes = writes.into_iter().map(|write| match write {
-        Write::Put(name, value) => TxnOp::put(key(name), value, None),
+        Write::Put(name, value) => TxnOp::put(key(name), seal(&value), None),
         Write::Delete(keys) => {
             TxnOp::delete(key(keys.start), Some(DeleteOptions::new().with_range(key(keys.end))))
         }
