@@ -14,6 +14,8 @@ use crate::{Buffer, rows};
 /// A longer run gives each reader fewer and larger slices, but is memory that no budget has granted yet.
 const RUN_BYTES: usize = 2 << 20;
 const BLOCK_ROWS: usize = 8192;
+/// A reader of a few units loads a whole spilled block from every run, and its page keeps those in memory.
+const SPILLED_BLOCK_BYTES: usize = 64 << 10;
 /// A unit is heavy if it has one in this many of a run's rows, and enough of them to be worth reporting.
 const HEAVY_ONE_IN: usize = 200;
 const HEAVY_ROWS_MIN: usize = 32;
@@ -88,8 +90,12 @@ impl Builder {
             .room
             .as_mut()
             .and_then(|room| (!room.budget.try_grow(bytes)).then_some(&room.spill_directory));
-        for start in (0..run.num_rows()).step_by(BLOCK_ROWS) {
-            let batch = run.slice(start, BLOCK_ROWS.min(run.num_rows() - start));
+        let block_rows = match spill_to.is_some() && self.is_routed {
+            true => (run.num_rows() * SPILLED_BLOCK_BYTES / bytes).clamp(1, BLOCK_ROWS),
+            false => BLOCK_ROWS,
+        };
+        for start in (0..run.num_rows()).step_by(block_rows) {
+            let batch = run.slice(start, block_rows.min(run.num_rows() - start));
             let units =
                 self.is_routed.then(|| rows::units(&batch)).map(|units| (units[0], units[units.len() - 1]));
             let place = match (spill_to, &mut self.buffer.spill) {

@@ -1,7 +1,7 @@
 //! One attempt, from its inputs to its output.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use berth_engine::{Batches, QueryMemory, Reservation, RunContext};
 use berth_exchange::{Budget, Buffer, Builder, Room, Selection};
@@ -59,6 +59,8 @@ struct Lanes {
     prepared: Arc<Prepared>,
     inputs: Vec<Ready>,
     is_only_lane: bool,
+    /// The fewest units with which a lane has run out of memory.
+    too_many_units: AtomicUsize,
     output: Mutex<Option<Builder>>,
 }
 
@@ -110,8 +112,14 @@ impl Attempt {
         let shares = self.divide(&program.inputs, &inputs);
         let count = shares.len();
         let output = Mutex::new(Some(self.builder(program.output.units().is_some())));
-        let lanes =
-            Arc::new(Lanes { attempt: self.clone(), prepared, inputs, is_only_lane: count == 1, output });
+        let lanes = Arc::new(Lanes {
+            attempt: self.clone(),
+            prepared,
+            inputs,
+            is_only_lane: count == 1,
+            too_many_units: AtomicUsize::new(usize::MAX),
+            output,
+        });
         let cpu = &self.worker.cpu;
         if count == 1 || cpu.threads() == 1 {
             for share in shares {
@@ -209,23 +217,45 @@ impl Ready {
 }
 
 impl Lanes {
+    /// Lanes are sized by a guess. One that runs out of memory before it has given a row is run in halves.
     async fn run(self: Arc<Self>, share: Share) -> Result<()> {
+        let (mut pending, mut is_everything) = (vec![share], self.is_only_lane);
+        while let Some(mut share) = pending.pop() {
+            let units = share.whole.len();
+            if units < self.too_many_units.load(Relaxed) {
+                let mut has_output = false;
+                match self.run_once(&share, is_everything, &mut has_output).await {
+                    Ok(()) => continue,
+                    Err(error) if error.code != Code::OutOfMemory || has_output || units < 2 => {
+                        return Err(error);
+                    }
+                    Err(_) => _ = self.too_many_units.fetch_min(units, Relaxed),
+                }
+            }
+            is_everything = false;
+            pending.extend([Share::of(share.whole.split_off(units / 2)), share]);
+        }
+        Ok(())
+    }
+
+    async fn run_once(&self, share: &Share, is_everything: bool, has_output: &mut bool) -> Result<()> {
         let Prepared { program, body } = &*self.prepared;
-        let inputs = (0..program.inputs.len()).map(|index| self.input(index, &share)).collect();
+        let inputs = (0..program.inputs.len()).map(|index| self.input(index, share, is_everything)).collect();
         let context = RunContext { memory: self.attempt.memory.clone(), cancel: self.attempt.cancel.clone() };
         let mut batches = body.run(inputs, &context)?;
         while let Some(batch) = batches.try_next().await? {
+            *has_output |= batch.num_rows() > 0;
             let routed = berth_exchange::route(&batch, &program.output)?;
             self.output.lock().as_mut().expect("lanes end before the output is taken").push(routed)?;
         }
         Ok(())
     }
 
-    fn input(&self, index: usize, share: &Share) -> Batches {
+    fn input(&self, index: usize, share: &Share, is_everything: bool) -> Batches {
         let program = &self.prepared.program;
         match (&self.inputs[index], &program.inputs[index]) {
             (ready @ Ready::Buckets(buckets), Input::Scan(scan)) => {
-                let contents = match scan.replicated || self.is_only_lane {
+                let contents = match scan.replicated || is_everything {
                     true => buckets.iter().map(|(_, contents)| contents.clone()).collect(),
                     false => {
                         share.units().into_iter().filter_map(|unit| ready.bucket(unit).cloned()).collect()
@@ -244,7 +274,7 @@ impl Lanes {
                 }
             }
             (Ready::Rows(rows), input) if input.is_partitioned() => {
-                let selection = (!self.is_only_lane).then(|| Selection::new(share, program.cut(index)));
+                let selection = (!is_everything).then(|| Selection::new(share, program.cut(index)));
                 stream::iter(rows.clone().read(selection)).map_ok(berth_exchange::without_units).boxed()
             }
             (Ready::Rows(rows), _) => stream::iter(rows.clone().read(None)).boxed(),
