@@ -1,0 +1,106 @@
+"""Workers with far less memory and cache than their tables. A query spills or fails with 53200."""
+
+from concurrent.futures import ThreadPoolExecutor
+
+import duckdb
+import psycopg
+import pytest
+
+import abandon
+from cluster import Cluster, wait_until
+
+MEMORY_MIB, CACHE_MIB = 64, 16
+# The program, its threads, its pages on their way, and what the allocator keeps.
+OVERHEAD_MIB = 256
+
+# About 1.3 GB when decoded, and each worker holds all of it.
+ROWS = 4_000_000
+WIDE = "SELECT n AS id, (n * 7919) % {rows} AS other, repeat(md5(CAST(n AS VARCHAR)), 10) AS body"
+MUST_ANSWER = {
+    "scan": "SELECT count(*), min(body), max(body) FROM wide",
+    "top": "SELECT id FROM wide ORDER BY body DESC LIMIT 5",
+    "colocated_join": "SELECT count(*), max(b.body) FROM wide a JOIN wide b ON a.id = b.id AND a.body <= b.body",
+    "shuffle_join": "SELECT count(*) FROM wide a JOIN wide b ON a.other = b.id AND a.body < b.body",
+    "many_groups": "SELECT count(*), max(n) FROM (SELECT body, count(*) AS n FROM wide GROUP BY body) groups",
+}
+MAY_REFUSE = {
+    "sort": "SELECT id FROM wide ORDER BY body LIMIT 1 OFFSET 3000000",
+    "one_window": "SELECT max(id + place) FROM (SELECT id, rank() OVER (ORDER BY body) AS place FROM wide) ranked",
+    "one_group": "SELECT length(string_agg(body, '')) FROM wide",
+}
+
+
+def rows(first, last):
+    return f"{WIDE.format(rows=ROWS)} FROM generate_series({first}, {last}) AS numbers(n)"
+
+
+@pytest.fixture(scope="module")
+def reference():
+    with duckdb.connect(config={"threads": 2}) as db:
+        db.execute(f"CREATE TABLE wide AS {rows(0, ROWS - 1)}")
+        return {name: db.execute(sql).fetchall() for name, sql in (MUST_ANSWER | MAY_REFUSE).items()}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    settings = [f"memory={MEMORY_MIB}MiB", f"cache={CACHE_MIB}MiB", "threads=2"]
+    flags = [word for setting in settings for word in ("--worker-set", setting)]
+    with Cluster(tmp_path_factory.mktemp("cluster"), workers=3, flags=flags) as cluster:
+        cluster.sql("CREATE TABLE wide (id BIGINT, other BIGINT, body VARCHAR) WITH (buckets = 256)")
+        for first in range(0, ROWS, ROWS // 4):
+            cluster.sql(f"INSERT INTO wide {rows(first, first + ROWS // 4 - 1)}")
+        yield cluster
+    assert not cluster.panics()
+
+
+@pytest.fixture(autouse=True)
+def workers_stay_within_bounds(cluster):
+    yield
+    wait_until(lambda: not abandon.holdings(cluster.workers), "all memory to be given back")
+    for node in cluster.workers:
+        assert node.metric("berth_process_peak_resident_bytes") < (MEMORY_MIB + CACHE_MIB + OVERHEAD_MIB) << 20
+
+
+def answer_or_refusal(cluster, sql):
+    try:
+        return cluster.sql(sql)
+    except psycopg.errors.OutOfMemory:
+        return "53200"
+
+
+@pytest.mark.parametrize("name", MUST_ANSWER)
+def test_work_that_can_be_divided_is_answered(cluster, reference, name):
+    assert cluster.sql(MUST_ANSWER[name]) == reference[name]
+
+
+@pytest.mark.parametrize("name", MAY_REFUSE)
+def test_other_work_spills_or_is_refused(cluster, reference, name):
+    assert answer_or_refusal(cluster, MAY_REFUSE[name]) in (reference[name], "53200")
+
+
+def test_the_limit_is_for_all_queries_together(cluster, reference):
+    names = ["shuffle_join", "many_groups", "colocated_join"] * 2
+    with ThreadPoolExecutor(len(names)) as pool:
+        answers = pool.map(lambda name: answer_or_refusal(cluster, MUST_ANSWER[name]), names)
+        assert all(answer in (reference[name], "53200") for name, answer in zip(names, answers))
+
+
+def test_a_query_has_a_limit_of_its_own(cluster):
+    gathered = "SELECT length(string_agg(body, '')) FROM wide WHERE id < 10000"
+    with cluster.connect() as db:
+        assert db.execute(gathered).fetchall() == [(3_200_000,)]
+        db.execute("SET berth.query_memory = '1MB'")
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            db.execute(gathered)
+
+
+def test_buffers_that_wait_for_a_reader_count_against_the_limit(cluster):
+    with cluster.connect() as db:
+        result = db.cursor().stream("SELECT body FROM wide WHERE id < 1000000")
+        next(result)
+        held = abandon.holdings(cluster.workers).values()
+        assert sum(entry["bytes"] for entries, _ in held for entry in entries if entry["kind"] == "buffer") > 3 * (
+            MEMORY_MIB << 20
+        )
+        assert all(reserved <= MEMORY_MIB << 20 for _, reserved in held)
+        assert sum(1 for _ in result) == 999_999

@@ -1,0 +1,119 @@
+"""Particular losses, which a random schedule meets too seldom or cannot tell apart."""
+
+import os
+import re
+import signal
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+import pytest
+
+import machines
+from clients import STYLES
+from cluster import fill, total, wait_until
+
+# Ten seconds or so of CPU, in the fragments that read the relays and the pieces.
+ROWS, KEYS = 60_000, 6
+SLOW_JOIN = "SELECT count(*) FROM pairs a JOIN pairs b ON a.k = b.k AND (a.n + b.n) % 2 = 0"
+SLOW_JOINS = {
+    "relay": (SLOW_JOIN.replace("a.k = b.k", "a.other = b.other"), "role = 'relay' AND state <> 'dropped'"),
+    "piece": (SLOW_JOIN, "pieces > 0 AND state = 'running'"),
+}
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP], ids=lambda how: how.name)
+@pytest.mark.parametrize("victim", SLOW_JOINS)
+def test_a_query_outlives_its_relay_or_the_holder_of_a_piece(start_cluster, victim, how):
+    cluster = start_cluster(workers=6, flags=["--worker-set", "threads=1"])
+    cluster.sql("CREATE TABLE pairs (k BIGINT, other BIGINT, n BIGINT) WITH (buckets = 12)")
+    cluster.sql(f"INSERT INTO pairs SELECT n % {KEYS}, n % {KEYS} AS other, n / {KEYS} FROM generate_series(0, {ROWS - 1}) t(n)")
+    sql, condition = SLOW_JOINS[victim]
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        for setting in [*STYLES["forced"], "berth.racing = auto", "berth.join = " + ("shuffle", "colocated")[victim == "piece"]]:
+            db.execute(f"SET {setting}")
+        answer = pool.submit(lambda: db.execute(sql).fetchall())
+        [(name,), *_] = wait_until(lambda: cluster.sql(f"SELECT worker FROM system.instances WHERE {condition}"), victim)
+        cluster.node(name).kill() if how == signal.SIGKILL else cluster.node(name).pause()
+        assert not answer.done(), "the loss came too late to matter"
+        assert answer.result() == [(KEYS * (ROWS // KEYS) ** 2 // 2,)]
+
+
+def outcome(db, sql):
+    try:
+        return db.execute(sql).fetchall()
+    except psycopg.Error as error:
+        return error.sqlstate
+
+
+@pytest.mark.parametrize("loss", ["killed", "emptied"])
+def test_only_queries_that_need_a_lost_bucket_fail(start_cluster, loss):
+    cluster = start_cluster(workers=9)
+    cluster.sql("CREATE TABLE keys (k BIGINT) WITH (buckets = 12)")
+    cluster.sql("INSERT INTO keys SELECT * FROM generate_series(1, 60)")
+    holders, rows = defaultdict(set), {}
+    for bucket, worker, rows[bucket] in cluster.sql("SELECT bucket, worker, rows FROM system.replicas"):
+        holders[bucket].add(worker)
+    wait_until(lambda: not any(node.metric("berth_replicas_lagging") for node in cluster.workers), "all replicas")
+    names = holders[max(rows, key=rows.get)]
+    lost_rows = sum(rows[bucket] for bucket in holders if holders[bucket] == names)
+    gone = [cluster.node(name) for name in names]
+    for node in gone:
+        node.kill()
+    for node in gone if loss == "emptied" else []:
+        node.wipe()
+        node.start(wait=False)
+
+    def ask(sql):
+        with cluster.connect() as db:
+            return outcome(db, sql)
+
+    with ThreadPoolExecutor(16) as pool:
+        everything = pool.submit(ask, "SELECT sum(k) FROM keys")
+        answers = list(pool.map(ask, (f"SELECT k FROM keys WHERE k = {k}" for k in range(1, 61))))
+    assert everything.result() == "58000"
+    assert answers.count("58000") == lost_rows < 60
+    assert all(answer in ("58000", [(k,)]) for k, answer in enumerate(answers, 1))
+
+    if loss == "killed":
+        for node in gone:
+            node.start()
+        assert ask("SELECT sum(k) FROM keys") == [(1830,)]
+
+
+def test_a_coordinator_that_reaches_only_a_deposed_leader_reads_nothing_old(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    count, sum_before = fill(cluster)
+    assert total(cluster) == (count, sum_before)
+    leader = next(node for node in cluster.catalogs if node.metric("etcd_server_is_leader"))
+    minority = [cluster.coordinators[0], leader]
+    majority = [cluster.coordinators[1], *(node for node in cluster.catalogs if node is not leader)]
+    with cluster.connect(0) as cut_off, cluster.connect(1) as other:
+        with machines.cut(minority, majority):
+            wait_until(lambda: outcome(other, "SELECT count(*) FROM numbers") == [(count,)], "a new leader")
+            other.execute("INSERT INTO numbers VALUES (0)")
+            assert outcome(cut_off, "SELECT count(*) FROM numbers") == "58000"
+        healed = wait_until(lambda: (rows := outcome(cut_off, "SELECT count(*) FROM numbers")) != "58000" and rows, "c0")
+    assert healed == [(count + 1,)]
+
+
+def rot(path, word):
+    """Flips one bit wherever the file has `word`, in place."""
+    content = path.read_bytes()
+    with path.open("r+b") as file:
+        for found in re.finditer(word, content):
+            os.pwrite(file.fileno(), bytes([word[0] ^ 1]), found.start())
+    return word in content
+
+
+def test_a_bit_that_rots_in_etcd_does_not_change_the_catalog(start_cluster):
+    """etcd has no checksums on the values in its database, and serves whatever its disk now says."""
+    cluster = start_cluster(workers=3, flags=["--catalog", "etcd"])
+    cluster.sql("CREATE TABLE tides (flood BIGINT)")
+    cluster.sql("INSERT INTO tides VALUES (7)")
+    for member in cluster.catalogs[:2]:
+        wait_until(lambda: rot(member.data_dir / "member/snap/db", b"flood"), "etcd to write its database")
+    # Each start asks a member at random first.
+    for _ in range(8):
+        cluster.coordinators[0].restart()
+        assert cluster.sql("SELECT flood FROM tides") == [(7,)]
