@@ -28,6 +28,10 @@ use crate::{Coordinator, Settings, explain};
 const TICK: Duration = Duration::from_millis(50);
 /// A silent worker is raced long before this, unless the budget is spent.
 const PATIENCE: Duration = Duration::from_millis(2500);
+const FETCH_PATIENCE: Duration = Duration::from_millis(1200);
+/// Giving up on a worker can cost a query all that it has done, so it waits about as long as it has run.
+/// Where workers are silent only because they are starved, its retries then slow down instead of adding to that.
+const PATIENCE_MAX: Duration = Duration::from_secs(8);
 
 /// The workers as one query sees them: its own version's bucket maps, and everyone's load.
 pub struct Workers {
@@ -109,6 +113,7 @@ impl Driver {
         let coordinator = self.workers.coordinator.clone();
         let reservation = coordinator.ledger.reserve(worker, task.cost_us);
         let (job, feeds) = self.job(&task)?;
+        let age = Duration::from_micros(self.live.elapsed_us());
         let run = Run {
             query: self.live.id,
             fragment: task.fragment,
@@ -122,9 +127,10 @@ impl Driver {
                 inline_bytes_max,
                 memory_bytes_max: self.workers.settings.query_memory_bytes,
                 background: self.is_heavy,
+                patience: age.clamp(FETCH_PATIENCE, PATIENCE_MAX),
             },
         };
-        let reply = reservation.peer.call(&run, PATIENCE);
+        let reply = reservation.peer.call(&run, age.clamp(PATIENCE, PATIENCE_MAX));
         self.calls.push(Box::pin(async move { (attempt, reply.await) }));
         self.on_workers.insert(attempt, worker);
         if cause == Cause::First {

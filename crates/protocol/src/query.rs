@@ -1,6 +1,7 @@
 //! Running a query: attempts, the reading of their outputs, and the leases that they live under.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use berth_plan::{AttemptId, Bucket, Cut, Error, FragmentId, Head, Incarnation, QueryId, Share, Unit};
 use bytes::Bytes;
@@ -41,6 +42,8 @@ pub struct Terms {
     pub memory_bytes_max: Option<u64>,
     /// Known to be heavy, so it gives way to others from the start.
     pub background: bool,
+    /// How long to wait for a silent holder of an input.
+    pub patience: Duration,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

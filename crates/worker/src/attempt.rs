@@ -11,6 +11,7 @@ use berth_storage::Contents;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
 
 use crate::cpu::Account;
@@ -29,6 +30,7 @@ pub struct Attempt {
     pub run: Run,
     pub memory: QueryMemory,
     pub memory_bytes_max: u64,
+    pub room: Arc<RwLock<()>>,
     pub account: Arc<Account>,
     pub cancel: CancellationToken,
     pub scanned_rows: AtomicU64,
@@ -59,9 +61,15 @@ struct Lanes {
     prepared: Arc<Prepared>,
     inputs: Vec<Ready>,
     is_only_lane: bool,
-    /// The fewest units with which a lane has run out of memory.
+    /// The fewest units, from two up, with which a lane has run out of memory.
     too_many_units: AtomicUsize,
     output: Mutex<Option<Builder>>,
+}
+
+enum Ran {
+    Whole,
+    /// It gave no row, so it can be run again.
+    ShortOfMemory(Error),
 }
 
 impl Attempt {
@@ -163,8 +171,13 @@ impl Attempt {
             let _waiting = self.worker.cpu.waiting();
             self.worker.metrics.streams.inc_by(held.len() as u64);
             let part = cut.map(|cut| (self.run.share.clone(), cut.clone()));
-            let wanted =
-                fetch::Wanted { query: self.run.query, part, held, turn: self.run.attempt.0 as usize };
+            let wanted = fetch::Wanted {
+                query: self.run.query,
+                part,
+                held,
+                turn: self.run.attempt.0 as usize,
+                patience: self.run.terms.patience,
+            };
             fetch::collect(&self.worker.network, wanted, &mut builder).await?;
         }
         Ok(builder.finish()?)
@@ -217,38 +230,48 @@ impl Ready {
 }
 
 impl Lanes {
-    /// Lanes are sized by a guess. One that runs out of memory before it has given a row is run in halves.
+    /// Lanes are sized by a guess. One that runs out of memory before it has given a row is run in halves,
+    /// and at the last with none of the query's other lanes beside it.
     async fn run(self: Arc<Self>, share: Share) -> Result<()> {
         let (mut pending, mut is_everything) = (vec![share], self.is_only_lane);
         while let Some(mut share) = pending.pop() {
             let units = share.whole.len();
             if units < self.too_many_units.load(Relaxed) {
-                let mut has_output = false;
-                match self.run_once(&share, is_everything, &mut has_output).await {
-                    Ok(()) => continue,
-                    Err(error) if error.code != Code::OutOfMemory || has_output || units < 2 => {
-                        return Err(error);
-                    }
-                    Err(_) => _ = self.too_many_units.fetch_min(units, Relaxed),
-                }
+                let beside_others = self.attempt.room.read().await;
+                let Ran::ShortOfMemory(_) = self.run_once(&share, is_everything).await? else { continue };
+                drop(beside_others);
+                self.too_many_units.fetch_min(units.max(2), Relaxed);
             }
-            is_everything = false;
-            pending.extend([Share::of(share.whole.split_off(units / 2)), share]);
+            if units >= 2 {
+                is_everything = false;
+                pending.extend([Share::of(share.whole.split_off(units / 2)), share]);
+                continue;
+            }
+            let _alone = self.attempt.room.write().await;
+            if let Ran::ShortOfMemory(error) = self.run_once(&share, is_everything).await? {
+                return Err(error);
+            }
         }
         Ok(())
     }
 
-    async fn run_once(&self, share: &Share, is_everything: bool, has_output: &mut bool) -> Result<()> {
+    async fn run_once(&self, share: &Share, is_everything: bool) -> Result<Ran> {
         let Prepared { program, body } = &*self.prepared;
         let inputs = (0..program.inputs.len()).map(|index| self.input(index, share, is_everything)).collect();
         let context = RunContext { memory: self.attempt.memory.clone(), cancel: self.attempt.cancel.clone() };
-        let mut batches = body.run(inputs, &context)?;
-        while let Some(batch) = batches.try_next().await? {
-            *has_output |= batch.num_rows() > 0;
+        let (mut batches, mut has_output) = (body.run(inputs, &context)?, false);
+        while let Some(batch) = batches.next().await {
+            let batch = match batch {
+                Err(error) if error.code == Code::OutOfMemory && !has_output => {
+                    return Ok(Ran::ShortOfMemory(error));
+                }
+                batch => batch?,
+            };
+            has_output |= batch.num_rows() > 0;
             let routed = berth_exchange::route(&batch, &program.output)?;
             self.output.lock().as_mut().expect("lanes end before the output is taken").push(routed)?;
         }
-        Ok(())
+        Ok(Ran::Whole)
     }
 
     fn input(&self, index: usize, share: &Share, is_everything: bool) -> Batches {

@@ -12,8 +12,6 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 /// Together these bound the rows that are on their way to one reader.
 const PAGE_BYTES: usize = 512 << 10;
 const SOURCES_AT_ONCE: usize = 24;
-/// Giving up costs a stage, and waiting costs the query that long.
-const PATIENCE: Duration = Duration::from_millis(1200);
 
 /// What one reader wants of one exchange.
 pub struct Wanted<'a> {
@@ -22,6 +20,7 @@ pub struct Wanted<'a> {
     pub held: &'a [Source],
     /// Readers start at different sources, or all would queue at the first.
     pub turn: usize,
+    pub patience: Duration,
 }
 
 /// Succeeds only when every source has sent its last page.
@@ -31,7 +30,7 @@ pub async fn collect(network: &Network, wanted: Wanted<'_>, into: &mut Builder) 
     let mut pages = stream::iter(sources).flat_map_unordered(SOURCES_AT_ONCE, |source| {
         let first =
             Fetch { query: wanted.query, attempt: source.attempt, part: wanted.part.clone(), cursor: 0 };
-        pages(network, source, first).boxed()
+        pages(network, source, first, wanted.patience).boxed()
     });
     while let Some(page) = pages.try_next().await? {
         if let Some(rows) = page {
@@ -45,10 +44,11 @@ fn pages(
     network: &Network,
     source: Source,
     first: Fetch,
+    patience: Duration,
 ) -> impl Stream<Item = Result<Option<Bytes>, Failure>> {
     stream::try_unfold(Some(first), move |fetch| async move {
         let Some(fetch) = fetch else { return Ok(None) };
-        let reply = network.peer(source.address).call(&fetch, PATIENCE).await;
+        let reply = network.peer(source.address).call(&fetch, patience).await;
         let page = reply.ok().flatten().ok_or(Failure::Source(source.attempt))?;
         Ok(Some((page.rows, page.next.map(|cursor| Fetch { cursor, ..fetch }))))
     })

@@ -11,6 +11,7 @@ use berth_protocol::query::Renew;
 use berth_supervisor::lease::Leases;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tokio::sync::RwLock;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::listing::Listed;
@@ -29,6 +30,8 @@ struct Query {
 #[derive(Clone)]
 pub struct Shared {
     pub memory: QueryMemory,
+    /// Lanes share this while they run. One that needs all of the memory takes it for itself.
+    pub room: Arc<RwLock<()>>,
     pub cpu_us: Arc<AtomicU64>,
 }
 
@@ -65,7 +68,7 @@ impl Holdings {
         memory: impl FnOnce() -> QueryMemory,
     ) -> Option<Tenancy> {
         let begin = || Query {
-            shared: Shared { memory: memory(), cpu_us: Arc::default() },
+            shared: Shared { memory: memory(), room: Arc::default(), cpu_us: Arc::default() },
             attempts: FxHashMap::default(),
         };
         let mut leases = self.leases.lock();

@@ -194,6 +194,7 @@ impl Worker {
             worker: self.clone(),
             memory: tenancy.shared.memory.clone(),
             memory_bytes_max,
+            room: tenancy.shared.room.clone(),
             account: Account::new(tenancy.shared.cpu_us.clone(), run.terms.background),
             cancel: tenancy.cancel.clone(),
             scanned_rows: AtomicU64::new(0),
