@@ -76,6 +76,7 @@ pub async fn run(args: Args) -> Result<()> {
         cache_bytes: args.cache.unwrap_or(machine_bytes / 100 * 30),
         coordinators: discovery::follow_coordinators(args.coordinators, etcd, node.listen).await,
     };
+    tokio::spawn(crate::allocator::keep_within(config.memory_bytes + config.cache_bytes));
     let worker = Worker::start(config, server, network).await?;
     let signals = StopSignals::catch()?;
     tokio::select! {
