@@ -1,6 +1,6 @@
 """Holds the record of a run against each promise in docs/guarantees.md. It needs no cluster.
 
-    scripts/faults check DIR
+scripts/faults check DIR
 """
 
 import json
@@ -15,6 +15,10 @@ from clients import STATEMENT_TIMEOUT_S
 
 FREED_WITHIN_S = 10
 SUCCESS_MIN = 0.999
+SURVIVED = {
+    "queries": {"no fault", "one worker", "another coordinator", "one etcd member"},
+    "commits": {"no fault", "one worker", "another coordinator"},
+}
 
 QUERY_ERRORS = {"53000", "58000"}
 COMMIT_ERRORS = QUERY_ERRORS | {"40003", "40001", "53100"}
@@ -46,7 +50,9 @@ class Record:
     def circumstances(self, request):
         """What was wrong with the cluster, or being repaired, while the request ran."""
         until = request["ended"] or math.inf
-        rounds = [each for each in self.events["round"] if each["began"] <= until and request["at"] <= each["at"]]
+        rounds = [
+            each for each in self.events["round"] if each["began"] <= until and request["at"] <= each["at"]
+        ]
         roles = {each["faults"][0][0] if len(each["faults"]) == 1 else "storm" for each in rounds}
         if len(roles) > 1 or "storm" in roles:
             return "several faults"
@@ -96,7 +102,9 @@ def clear_errors(record):
             is_expected = any(fault["kind"] in ENDS_CONNECTIONS for fault in faults)
         elif error == "57014":
             # No fault lasts as long as the other sessions' timeout, so reaching it is `no_hang`'s business.
-            is_expected = request["style"] == "impatient" or request["ended"] - request["at"] >= STATEMENT_TIMEOUT_S
+            is_expected = (
+                request["style"] == "impatient" or request["ended"] - request["at"] >= STATEMENT_TIMEOUT_S
+            )
         else:
             is_expected = error in (COMMIT_ERRORS if request["kind"] == "commit" else QUERY_ERRORS)
         if error and (not is_expected or request.get("census")):
@@ -113,12 +121,10 @@ def no_hang(record):
 
 def availability(record):
     for (what, when), requests in record.successes().items():
-        is_promised = when in ("no fault", "one worker", "another coordinator")
         failed = [request for request in requests if "error" in request]
-        if is_promised or (what, when) == ("queries", "one etcd member"):
-            if len(failed) > len(requests) * (1 - SUCCESS_MIN):
-                summary = f"{len(failed)} of {len(requests)} {what} failed with {when}"
-                yield "availability", f"{summary}, first with {failed[0]['message']}", failed[0]
+        if when in SURVIVED[what] and len(failed) > len(requests) * (1 - SUCCESS_MIN):
+            summary = f"{len(failed)} of {len(requests)} {what} failed with {when}"
+            yield "availability", f"{summary}, first with {failed[0]['message']}", failed[0]
 
 
 def nothing_left(record):
@@ -132,9 +138,12 @@ def nothing_left(record):
 
 def nodes_live(record):
     for death in record.events["died"]:
-        faults = record.faults_of(death["node"], death["at"] - 60, death["at"])
-        # etcd stops by design when it cannot write, and relies on its service manager.
-        if death["role"] != "catalog" or not any(fault["kind"] == "full_disk" for fault in faults):
+        # etcd stops by design on a disk that it cannot write or read, and relies on being started again. That
+        # excuses one stop for each such fault, and the member must then recover like any other node.
+        deaths = [each["at"] for each in record.events["died"] if each["node"] == death["node"]]
+        since = max(at for at in [death["at"] - 60, *deaths] if at < death["at"])
+        kinds = {fault["kind"] for fault in record.faults_of(death["node"], since, death["at"])}
+        if death["role"] != "catalog" or not kinds & {"full_disk", "flip_bytes"}:
             yield "no crash", f"{death['node']} ended by itself: {death['log']}", None
     for trouble in record.events["trouble"]:
         yield trouble["promise"], trouble["what"], None
@@ -151,7 +160,16 @@ def enough_was_seen(record):
     return (("harness", f"the record has no {what}", None) for what, found in seen.items() if not found)
 
 
-CHECKS = [exact_dashboards, exact_books, clear_errors, no_hang, availability, nothing_left, nodes_live, enough_was_seen]
+CHECKS = [
+    exact_dashboards,
+    exact_books,
+    clear_errors,
+    no_hang,
+    availability,
+    nothing_left,
+    nodes_live,
+    enough_was_seen,
+]
 
 
 def breaches(record):

@@ -61,13 +61,17 @@ class Nemesis:
 
     def _sql(self, statement):
         """Through any coordinator that this round leaves alone."""
-        spared = (index for index, node in enumerate(self.cluster.coordinators) if node.name not in self._taken)
+        spared = (
+            index for index, node in enumerate(self.cluster.coordinators) if node.name not in self._taken
+        )
         return self.cluster.sql(statement, coordinator=next(spared, 0))
 
     def _busy_with(self, condition, planned):
         deadline = now() + 3
         while now() < deadline:
-            rows = attempt(self._sql, f"SELECT worker FROM system.instances WHERE state = 'running' AND {condition}")
+            rows = attempt(
+                self._sql, f"SELECT worker FROM system.instances WHERE state = 'running' AND {condition}"
+            )
             free = {name for (name,) in rows or []} - (self._taken - {planned.name})
             if names := free & {node.name for node in self.cluster.workers}:
                 return self.cluster.node(min(names))
@@ -83,7 +87,9 @@ class Nemesis:
                 self.recorder.write("died", node=node.name, role=node.role, log=node.log.read_text()[-600:])
                 node.start(wait=False)
                 time.sleep(1)
-            return node.is_healthy() and (node.role != "worker" or attempt(node.metric, "berth_replicas_lagging") == 0)
+            return node.is_healthy() and (
+                node.role != "worker" or attempt(node.metric, "berth_replicas_lagging") == 0
+            )
 
         def sees_all_workers(index):
             states = attempt(self.cluster.sql, "SELECT DISTINCT state FROM system.workers", coordinator=index)

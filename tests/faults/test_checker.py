@@ -20,7 +20,9 @@ def broken(*requests):
     """Each request is (sent, ended, fields)."""
     events = {"began": [{"at": 0}], "sent": [], "ended": []}
     for id, (sent, ended, fields) in enumerate(requests):
-        events["sent"].append({"id": id, "at": sent, "connected": 0, "coordinator": "c0", "style": "plain"} | fields)
+        events["sent"].append(
+            {"id": id, "at": sent, "connected": 0, "coordinator": "c0", "style": "plain"} | fields
+        )
         events["ended"] += [{"id": id, "at": ended}] if ended else []
     dashboards = {"total": {"variants": [{"rows": [["a", 1], ["b", 0.5]]}]}}
     return set(check.breaches(check.Record(events, dashboards))) - {"harness", "availability"}

@@ -58,7 +58,9 @@ def workers_stay_within_bounds(cluster):
     yield
     wait_until(lambda: not abandon.holdings(cluster.workers), "all memory to be given back")
     for node in cluster.workers:
-        assert node.metric("berth_process_peak_resident_bytes") < (MEMORY_MIB + CACHE_MIB + OVERHEAD_MIB) << 20
+        assert (
+            node.metric("berth_process_peak_resident_bytes") < (MEMORY_MIB + CACHE_MIB + OVERHEAD_MIB) << 20
+        )
 
 
 def answer_or_refusal(cluster, sql):
@@ -99,8 +101,8 @@ def test_buffers_that_wait_for_a_reader_count_against_the_limit(cluster):
         result = db.cursor().stream("SELECT body FROM wide WHERE id < 1000000")
         next(result)
         held = abandon.holdings(cluster.workers).values()
-        assert sum(entry["bytes"] for entries, _ in held for entry in entries if entry["kind"] == "buffer") > 3 * (
-            MEMORY_MIB << 20
-        )
+        assert sum(
+            entry["bytes"] for entries, _ in held for entry in entries if entry["kind"] == "buffer"
+        ) > 3 * (MEMORY_MIB << 20)
         assert all(reserved <= MEMORY_MIB << 20 for _, reserved in held)
         assert sum(1 for _ in result) == 999_999

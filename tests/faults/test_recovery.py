@@ -17,8 +17,8 @@ from cluster import fill, total, wait_until
 ROWS, KEYS = 60_000, 6
 SLOW_JOIN = "SELECT count(*) FROM pairs a JOIN pairs b ON a.k = b.k AND (a.n + b.n) % 2 = 0"
 SLOW_JOINS = {
-    "relay": (SLOW_JOIN.replace("a.k = b.k", "a.other = b.other"), "role = 'relay' AND state <> 'dropped'"),
-    "piece": (SLOW_JOIN, "pieces > 0 AND state = 'running'"),
+    "relay": (SLOW_JOIN.replace("a.k = b.k", "a.other = b.other"), "shuffle", "role = 'relay'"),
+    "piece": (SLOW_JOIN, "colocated", "pieces > 0 AND state = 'running'"),
 }
 
 
@@ -27,13 +27,17 @@ SLOW_JOINS = {
 def test_a_query_outlives_its_relay_or_the_holder_of_a_piece(start_cluster, victim, how):
     cluster = start_cluster(workers=6, flags=["--worker-set", "threads=1"])
     cluster.sql("CREATE TABLE pairs (k BIGINT, other BIGINT, n BIGINT) WITH (buckets = 12)")
-    cluster.sql(f"INSERT INTO pairs SELECT n % {KEYS}, n % {KEYS} AS other, n / {KEYS} FROM generate_series(0, {ROWS - 1}) t(n)")
-    sql, condition = SLOW_JOINS[victim]
+    cluster.sql(
+        f"INSERT INTO pairs SELECT n % {KEYS}, n % {KEYS} AS other, n / {KEYS} FROM generate_series(0, {ROWS - 1}) t(n)"
+    )
+    sql, join, condition = SLOW_JOINS[victim]
     with cluster.connect() as db, ThreadPoolExecutor() as pool:
-        for setting in [*STYLES["forced"], "berth.racing = auto", "berth.join = " + ("shuffle", "colocated")[victim == "piece"]]:
+        for setting in [*STYLES["forced"], "berth.racing = auto", f"berth.join = {join}"]:
             db.execute(f"SET {setting}")
         answer = pool.submit(lambda: db.execute(sql).fetchall())
-        [(name,), *_] = wait_until(lambda: cluster.sql(f"SELECT worker FROM system.instances WHERE {condition}"), victim)
+        [(name,), *_] = wait_until(
+            lambda: cluster.sql(f"SELECT worker FROM system.instances WHERE {condition}"), victim
+        )
         cluster.node(name).kill() if how == signal.SIGKILL else cluster.node(name).pause()
         assert not answer.done(), "the loss came too late to matter"
         assert answer.result() == [(KEYS * (ROWS // KEYS) ** 2 // 2,)]
@@ -54,7 +58,9 @@ def test_only_queries_that_need_a_lost_bucket_fail(start_cluster, loss):
     holders, rows = defaultdict(set), {}
     for bucket, worker, rows[bucket] in cluster.sql("SELECT bucket, worker, rows FROM system.replicas"):
         holders[bucket].add(worker)
-    wait_until(lambda: not any(node.metric("berth_replicas_lagging") for node in cluster.workers), "all replicas")
+    wait_until(
+        lambda: not any(node.metric("berth_replicas_lagging") for node in cluster.workers), "all replicas"
+    )
     names = holders[max(rows, key=rows.get)]
     lost_rows = sum(rows[bucket] for bucket in holders if holders[bucket] == names)
     gone = [cluster.node(name) for name in names]
@@ -93,7 +99,9 @@ def test_a_coordinator_that_reaches_only_a_deposed_leader_reads_nothing_old(star
             wait_until(lambda: outcome(other, "SELECT count(*) FROM numbers") == [(count,)], "a new leader")
             other.execute("INSERT INTO numbers VALUES (0)")
             assert outcome(cut_off, "SELECT count(*) FROM numbers") == "58000"
-        healed = wait_until(lambda: (rows := outcome(cut_off, "SELECT count(*) FROM numbers")) != "58000" and rows, "c0")
+        healed = wait_until(
+            lambda: (rows := outcome(cut_off, "SELECT count(*) FROM numbers")) != "58000" and rows, "c0"
+        )
     assert healed == [(count + 1,)]
 
 
