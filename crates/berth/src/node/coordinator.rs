@@ -2,18 +2,21 @@
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use berth_catalog::Catalog;
 use berth_coordinator::Coordinator;
 use berth_frontend::Frontend;
+use berth_plan::Code;
 
 use super::{Node, StopSignals, discovery, limits};
 use crate::credentials::Role;
 use crate::{host, settings};
 
 const LOAD_MEMORY_DEFAULT_MAX: usize = 3 << 30;
+/// A coordinator may start during an election, or before etcd does.
+const ETCD_WAIT_MAX: Duration = Duration::from_secs(45);
 
 pub const NODE_PORT: u16 = 7401;
 /// Parsing recurses over a statement, whose depth is bounded.
@@ -107,9 +110,20 @@ async fn open_catalog(args: &Args) -> Result<Catalog> {
         return Ok(Catalog::embedded(&args.node.data_dir.join("catalog")).await?);
     };
     let endpoints = etcd.endpoints.join(", ");
-    Catalog::etcd(etcd)
-        .await
-        .with_context(|| format!("cannot use etcd at {endpoints}: check that it runs, and --etcd"))
+    let began = Instant::now();
+    loop {
+        match Catalog::etcd(etcd.clone()).await {
+            Err(error) if error.code == Code::Unavailable && began.elapsed() < ETCD_WAIT_MAX => {
+                tracing::warn!(%error, "waiting for etcd");
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+            opened => {
+                return opened.with_context(|| {
+                    format!("cannot use etcd at {endpoints}: check that it runs, and --etcd")
+                });
+            }
+        }
+    }
 }
 
 fn frontend_config(args: &Args) -> Result<berth_frontend::Config> {
