@@ -1,12 +1,23 @@
 //! jemalloc, set up so that hundreds of nodes fit on one host. `journal/allocator.md` has the figures.
 
+use std::alloc::{GlobalAlloc, Layout};
 use std::ptr::null_mut;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-const LOOK_EVERY: Duration = Duration::from_millis(200);
+use tikv_jemallocator::Jemalloc;
+
+/// Smaller allocations are not counted, which also keeps the check from counting its own.
+const LARGE_BYTES: usize = 256 << 10;
+const CHECK_EVERY_BYTES: usize = 16 << 20;
+/// For what no limit counts: the program's own state, and rows on their way.
+const SLACK_BYTES_MIN: usize = 96 << 20;
 
 #[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+static ALLOCATOR: Thrifty = Thrifty {
+    limit_bytes: AtomicUsize::new(usize::MAX),
+    unchecked_bytes: AtomicUsize::new(0),
+    is_overgrown: AtomicBool::new(false),
+};
 
 /// Without a background thread, an arena gives pages back only while it is in use, so a node keeps what
 /// its last large load or query took. Huge pages would round each of its arenas up to megabytes.
@@ -16,14 +27,64 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static SETTINGS: &[u8; 58] = b"background_thread:true,max_background_threads:1,thp:never\0";
 
-/// Freed pages stay resident for ten seconds, and queries that come and go can free several times a node's
-/// limits in that time. This gives them back at once, whenever the process is over `limit_bytes`.
-pub async fn keep_within(limit_bytes: usize) {
-    loop {
-        tokio::time::sleep(LOOK_EVERY).await;
-        if anonymous_bytes().is_some_and(|bytes| bytes > limit_bytes) {
-            let _ = tokio::task::spawn_blocking(purge).await;
+/// Freed pages stay resident for ten seconds, in which a query can take and free several times a worker's
+/// limits. From now on they are given back at once whenever the process is over `limit_bytes`.
+pub fn keep_within(limit_bytes: usize) {
+    ALLOCATOR.limit_bytes.store(limit_bytes, Relaxed);
+}
+
+/// Whether the process is well over that limit, with pages that are in use. Cheap unless it is.
+pub fn is_overgrown() -> bool {
+    ALLOCATOR.is_overgrown.load(Relaxed) && ALLOCATOR.check()
+}
+
+struct Thrifty {
+    is_overgrown: AtomicBool,
+    limit_bytes: AtomicUsize,
+    unchecked_bytes: AtomicUsize,
+}
+
+impl Thrifty {
+    fn before_taking(&self, bytes: usize) {
+        if bytes >= LARGE_BYTES && self.unchecked_bytes.fetch_add(bytes, Relaxed) + bytes >= CHECK_EVERY_BYTES
+        {
+            self.unchecked_bytes.store(0, Relaxed);
+            self.check();
         }
+    }
+
+    fn check(&self) -> bool {
+        let limit_bytes = self.limit_bytes.load(Relaxed);
+        let excess_bytes = || anonymous_bytes().unwrap_or(0).saturating_sub(limit_bytes);
+        let is_overgrown = excess_bytes() > 0 && {
+            purge();
+            excess_bytes() > SLACK_BYTES_MIN.max(limit_bytes / 8)
+        };
+        self.is_overgrown.store(is_overgrown, Relaxed);
+        is_overgrown
+    }
+}
+
+#[expect(unsafe_code)]
+// SAFETY: every call is passed on to jemalloc as it came.
+unsafe impl GlobalAlloc for Thrifty {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        self.before_taking(layout.size());
+        unsafe { Jemalloc.alloc(layout) }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        self.before_taking(layout.size());
+        unsafe { Jemalloc.alloc_zeroed(layout) }
+    }
+
+    unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
+        self.before_taking(new_size);
+        unsafe { Jemalloc.realloc(pointer, layout, new_size) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        unsafe { Jemalloc.dealloc(pointer, layout) }
     }
 }
 

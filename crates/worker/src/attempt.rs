@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
 
 use berth_engine::{Batches, QueryMemory, Reservation, RunContext};
 use berth_exchange::{Budget, Buffer, Builder, Room, Selection};
@@ -183,6 +184,16 @@ impl Attempt {
         Ok(builder.finish()?)
     }
 
+    /// Some operators hold far more than they reserve. So when the process itself has grown too large, the
+    /// lanes that have read enough to be the cause give way.
+    fn outgrown(&self, read_bytes: u64) -> Option<Error> {
+        (read_bytes > self.memory_bytes_max / 2 && (self.worker.is_overgrown)()).then(|| {
+            let name = &self.worker.name;
+            Code::OutOfMemory
+                .error(format!("{name} is out of memory: filter earlier, or select fewer columns"))
+        })
+    }
+
     fn builder(&self, is_routed: bool) -> Builder {
         // Operators that cannot spill need the memory more than a buffer does.
         let budget = Box::new(Allowance {
@@ -257,9 +268,20 @@ impl Lanes {
 
     async fn run_once(&self, share: &Share, is_everything: bool) -> Result<Ran> {
         let Prepared { program, body } = &*self.prepared;
-        let inputs = (0..program.inputs.len()).map(|index| self.input(index, share, is_everything)).collect();
+        let read_bytes = Arc::new(AtomicU64::new(0));
+        let input = |index| {
+            let read_bytes = read_bytes.clone();
+            let count =
+                move |batch: &_| _ = read_bytes.fetch_add(berth_exchange::size_bytes(batch) as u64, Relaxed);
+            self.input(index, share, is_everything).inspect_ok(count).boxed()
+        };
+        let inputs = (0..program.inputs.len()).map(input).collect();
         let context = RunContext { memory: self.attempt.memory.clone(), cancel: self.attempt.cancel.clone() };
         let (mut batches, mut has_output) = (body.run(inputs, &context)?, false);
+        let mut batches = stream::poll_fn(|context| match self.attempt.outgrown(read_bytes.load(Relaxed)) {
+            Some(error) => Poll::Ready(Some(Err(error))),
+            None => batches.poll_next_unpin(context),
+        });
         while let Some(batch) = batches.next().await {
             let batch = match batch {
                 Err(error) if error.code == Code::OutOfMemory && !has_output => {

@@ -38,10 +38,13 @@ pub struct Config {
     /// For all queries together, their exchange buffers included. One query may have half.
     pub memory_bytes: usize,
     pub cache_bytes: usize,
+    /// Whether the process has grown well past those two, by what the kernel says.
+    pub is_overgrown: fn() -> bool,
     pub coordinators: watch::Receiver<Vec<SocketAddr>>,
 }
 
 pub struct Worker {
+    pub(crate) is_overgrown: fn() -> bool,
     pub(crate) name: String,
     pub(crate) network: Network,
     pub(crate) replicas: Arc<Replicas>,
@@ -79,8 +82,17 @@ impl Worker {
     }
 
     fn open(config: Config, network: Network) -> Result<Worker> {
-        let Config { name, zone, data_dir, advertise, threads, memory_bytes, cache_bytes, coordinators } =
-            config;
+        let Config {
+            name,
+            zone,
+            data_dir,
+            advertise,
+            threads,
+            memory_bytes,
+            cache_bytes,
+            is_overgrown,
+            coordinators,
+        } = config;
         let spill_directory = data_dir.join("spill");
         let cores = threads as u32;
         let replicas = Replicas::open(
@@ -113,6 +125,7 @@ impl Worker {
         gauge(&mut registry, "berth_slowdown", "Busy time over CPU time", move || meter.slowdown().into());
 
         Ok(Worker {
+            is_overgrown,
             name,
             network,
             replicas,

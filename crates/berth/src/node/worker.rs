@@ -74,9 +74,10 @@ pub async fn run(args: Args) -> Result<()> {
         threads: args.threads.map_or_else(host::cores, usize::from),
         memory_bytes: args.memory.unwrap_or(machine_bytes / 100 * 45),
         cache_bytes: args.cache.unwrap_or(machine_bytes / 100 * 30),
+        is_overgrown: crate::allocator::is_overgrown,
         coordinators: discovery::follow_coordinators(args.coordinators, etcd, node.listen).await,
     };
-    tokio::spawn(crate::allocator::keep_within(config.memory_bytes + config.cache_bytes));
+    crate::allocator::keep_within(config.memory_bytes + config.cache_bytes);
     let worker = Worker::start(config, server, network).await?;
     let signals = StopSignals::catch()?;
     tokio::select! {
