@@ -81,12 +81,17 @@ class Nemesis:
         rows = attempt(self._sql, f"SELECT state FROM system.workers WHERE name = '{node.name}'")
         return rows and rows[0][0]
 
-    def _await_recovery(self, harmed):
-        def is_back(node):
+    def _start_the_dead(self, nodes):
+        """As a service manager would. One node's recovery may depend on any other."""
+        for node in nodes:
             if not node.is_running():
                 self.recorder.write("died", node=node.name, role=node.role, log=node.log.read_text()[-600:])
                 node.start(wait=False)
                 time.sleep(1)
+
+    def _await_recovery(self, harmed):
+        def is_back(node):
+            self._start_the_dead(self.cluster.nodes)
             return node.is_healthy() and (
                 node.role != "worker" or attempt(node.metric, "berth_replicas_lagging") == 0
             )
@@ -96,7 +101,7 @@ class Nemesis:
             return states and {state for (state,) in states} <= {"up", "removed"}
 
         for node in self.cluster.nodes:
-            if node in harmed or node.role == "catalog" or not node.is_running():
+            if node in harmed or node.role == "catalog":
                 wait_until(lambda: is_back(node), f"{node.name} to recover", RECOVERY_MAX_S)
         for index in range(len(self.cluster.coordinators)):
             wait_until(lambda: sees_all_workers(index), f"c{index} to find all workers up", RECOVERY_MAX_S)
@@ -162,6 +167,8 @@ class Nemesis:
     def full_disk(self, node, fault):
         with machines.full_disk(node.data_dir):
             time.sleep(fault.for_s + 1)
+        time.sleep(0.5)
+        self._start_the_dead([node])
 
     def isolate(self, node, fault):
         self._cut(fault, [node], self._but(node))

@@ -31,6 +31,9 @@ def copy_sources(scratch):
         (scratch / "target").mkdir(parents=True)
         subprocess.run(["cp", "-a", ROOT / "target/release", scratch / "target"], check=True)
     listed = subprocess.run(["git", "ls-files"], cwd=ROOT, capture_output=True, text=True, check=True)
+    for copy in list(scratch.glob("crates/**/*.rs")):
+        if not (ROOT / copy.relative_to(scratch)).exists():
+            copy.unlink()
     for name in listed.stdout.splitlines():
         source, copy = ROOT / name, scratch / name
         if not copy.exists() or copy.read_bytes() != source.read_bytes():

@@ -125,3 +125,13 @@ def test_a_bit_that_rots_in_etcd_does_not_change_the_catalog(start_cluster):
     for _ in range(8):
         cluster.coordinators[0].restart()
         assert cluster.sql("SELECT flood FROM tides") == [(7,)]
+
+
+def test_a_coordinator_that_starts_without_a_quorum_waits_for_one(start_cluster):
+    cluster = start_cluster(workers=3, flags=["--catalog", "etcd"])
+    expected, [coordinator] = fill(cluster), cluster.coordinators
+    with machines.cut([coordinator], cluster.catalogs):
+        coordinator.restart(wait=False)
+        wait_until(lambda: "waiting for etcd" in coordinator.log.read_text(), "it to say why it waits")
+    coordinator.wait_healthy()
+    assert total(cluster) == expected
