@@ -42,7 +42,8 @@ def by_hand(*arguments, **options):
 def is_running(pid):
     """A paused process is running; one that has ended, reaped or not, is not."""
     try:
-        return bool(Path(f"/proc/{pid}/cmdline").read_bytes())
+        # Not by its command line, which is empty for a moment while a member's wrapper becomes etcd.
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
     except OSError:
         return False
 

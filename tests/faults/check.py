@@ -54,6 +54,9 @@ class Record:
             each for each in self.events["round"] if each["began"] <= until and request["at"] <= each["at"]
         ]
         roles = {each["faults"][0][0] if len(each["faults"]) == 1 else "storm" for each in rounds}
+        # The connection may have been lost while it was idle, and the repair be over. `clear_errors` checks that.
+        if request.get("error") in ("lost", "57P01") and "storm" not in roles:
+            return "its own coordinator"
         if len(roles) > 1 or "storm" in roles:
             return "several faults"
         if any(self.faults_of(request["coordinator"], each["began"], each["at"]) for each in rounds):
