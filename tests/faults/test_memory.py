@@ -87,10 +87,7 @@ def test_the_limit_is_for_all_queries_together(cluster, reference):
     "gathered",
     [
         "SELECT max(length(last)) * 10000 FROM (SELECT max(body) OVER () AS last FROM wide WHERE id < 10000) t",
-        pytest.param(
-            "SELECT length(string_agg(body, '')) FROM wide WHERE id < 10000",
-            marks=pytest.mark.xfail(strict=True, reason="a final string_agg is not charged to its query"),
-        ),
+        "SELECT length(string_agg(body, '')) FROM wide WHERE id < 10000",
     ],
     ids=["window", "string_agg"],
 )

@@ -76,12 +76,15 @@ impl Held {
 }
 
 /// Sorted batches share their buffers, which must not be counted once for each.
-fn own_bytes(batch: &RecordBatch) -> Result<usize> {
+pub(crate) fn own_bytes(batch: &RecordBatch) -> Result<usize> {
     let mut bytes = 0;
     for column in batch.columns() {
         bytes += match arrow::array::AsArray::as_string_view_opt(column) {
             Some(strings) => size_of_val(&strings.views()[..]) + strings.total_buffer_bytes_used(),
-            None => column.to_data().get_slice_memory_size()?,
+            None => match column.data_type().primitive_width() {
+                Some(width) => width * column.len(),
+                None => column.to_data().get_slice_memory_size()?,
+            },
         };
     }
     Ok(bytes)

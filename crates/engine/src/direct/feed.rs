@@ -10,16 +10,20 @@ use futures::{StreamExt, stream};
 
 use super::MOST_ROWS;
 use crate::input::adopt;
+use crate::meter::own_bytes;
 use crate::{Batches, Reservation};
 
 /// What a value may take in all operators together. The text of strings is shared, not copied.
 const BYTES_FOR_EACH_VALUE: usize = 64;
 /// A batch counts for at least this many rows, or a run of empty ones would have no bound.
 const LEAST_ROWS: usize = 64;
+/// Few rows are not small if their values are large.
+const MOST_BYTES: usize = 16 << 20;
 
 pub(crate) struct Feed {
     inputs: Vec<Input>,
     rows: usize,
+    bytes: usize,
     reservation: Reservation,
 }
 
@@ -32,7 +36,7 @@ struct Input {
 impl Feed {
     pub(crate) fn new(inputs: Vec<Batches>, reservation: Reservation) -> Feed {
         let inputs = inputs.into_iter().map(|batches| Input { taken: Vec::new(), rest: Some(batches) });
-        Feed { inputs: inputs.collect(), rows: 0, reservation }
+        Feed { inputs: inputs.collect(), rows: 0, bytes: 0, reservation }
     }
 
     /// The inputs, as if they had never been read.
@@ -50,12 +54,18 @@ impl Feed {
                 Poll::Pending => return None,
                 Poll::Ready(None) => *rest = None,
                 Poll::Ready(Some(batch)) => {
-                    let rows = batch.as_ref().ok().map(RecordBatch::num_rows);
+                    let size = batch
+                        .as_ref()
+                        .ok()
+                        .and_then(|batch| Some((batch.num_rows(), own_bytes(batch).ok()?)));
                     taken.push(batch);
-                    self.rows += rows?.max(LEAST_ROWS);
-                    if self.rows > MOST_ROWS {
+                    let (rows, bytes) = size?;
+                    self.rows += rows.max(LEAST_ROWS);
+                    self.bytes += bytes;
+                    if self.rows > MOST_ROWS || self.bytes > MOST_BYTES {
                         return None;
                     }
+                    self.reservation.try_grow(bytes).ok()?;
                 }
             }
         }

@@ -1,0 +1,75 @@
+# Checking the promises from outside
+
+The simulation covers the state machines. It cannot see sockets, disks, etcd or the allocator, so a second check
+runs real processes, written by someone who had written none of them. The promises were listed first, from the
+requirements and the documents, and that list is now [docs/guarantees.md](../docs/guarantees.md): exact answers, one
+fresh version, whole and lasting commits, clear errors, 99.9% success with one worker down, no hang, no leak, and
+bounded memory.
+
+## How an answer is held to one version
+
+Returning all rows would make reads slower as a run goes on, and a count alone cannot tell a lost batch from one
+still in flight. So each writer commits numbered batches to its own stream, and a query returns each stream's last
+number with a count and a sum of random tokens. That names the version that the answer claims to be, and DuckDB says
+what that version's answer is. A commit of unknown outcome may land after the writer's next one, so the writer then
+starts a new stream. The joins are outer ones, because an inner join hides a stale side.
+
+## Figures
+
+All on one 32-core host that other work kept at a load average of 120 to 580, so the times say little. The runs are
+of different builds, as fixes went in, and none is of the last. No run had a wrong, stale or partial answer, a lost
+commit or a leak.
+
+| Workers | Seed | Faults | Answers checked | Commits confirmed | Queries failed with one worker down | Verdict |
+|---|---|---|---|---|---|---|
+| 12 | 2 | 92 | 86,378 | 2,458 | 0 of 13,913 | etcd stopped on a damaged log |
+| 12 | 4 | 162 | 196,806 | 4,814 | 0 of 14,585 | a coordinator gave up at start; cut short by the harness |
+| 12 | 5 | 130 | 175,782 | 4,307 | 0 of 21,287 | all held |
+| 12 | 6 | 160 | 172,506 | 4,344 | 0 of 21,132 | all held |
+| 12 | 7 | 113 | 71,685 | 2,085 | 0 of 5,268 | cut short by the harness |
+| 600 | 11 | 99 | 8,717 | 438 | 8 of 1,935 | **5 time-outs, and under 99.9%** |
+| 600 | 11 | 49 | 2,000 | 69 | 11 of 777 | **11 time-outs, and under 99.9%**; stopped before its last census |
+
+The two runs that were cut short took no census, and did not look for leaks. **On 600 workers the aim of 500 faults
+and 100,000 answers is not met, and neither is 99.9%.** In the first run every query that failed with one worker down
+came from a session that holds all outputs, and forces either direct streams or four relays, with every share raced.
+In the second the host was busier, and etcd starved as well. It needs a quiet host.
+
+| Freed after | 12 workers | 600 workers | Aim |
+|---|---|---|---|
+| cancel, disconnect, timeout | 0.01 to 0.08 s | 0.01 to 1.41 s (cancel) | 1 s |
+| a killed, paused or cut-off coordinator | 3.8 to 4.5 s | 3.7 to 4.5 s (killed) | 6 s |
+
+OVERLOAD
+
+| Planted bug | What the checker said, in 24 or so faults |
+|---|---|
+| a dropped batch | 341 wrong answers |
+| silence ends a stream | 54 internal errors, from the supervisor's count of rows |
+| a share counted twice | 2,666 wrong answers, 253 internal errors |
+| a stale replica answers | 4,993 wrong answers, 931 stale ones |
+| a lease never ends | buffers still held 20 s after a coordinator was killed |
+
+## What was found
+
+- **A flipped bit in etcd changed the catalog.** etcd has checksums on its log, and none on its database. Random flips
+  never hit a value, but an aimed one turned the column `flood` into `glood`. Values now carry a checksum, and a member
+  that fails it is passed over.
+- **Memory limits were only as good as DataFusion's accounts.** On workers limited to 80 MiB, a window over wide text
+  took 1.4 GB, and `string_agg` 6.5 GB. A worker now looks at its resident size after every 16 MiB of large allocations,
+  and refuses the lanes that have read much once it is well over. The first guess was that all of the excess was freed
+  pages. For one pair of queries it was (317 MB, and 152 MB with no decay), but purging on a 200 ms timer left the
+  test's peak at 392 MB: a top 5 of wide text really holds that much. That, and `string_agg`, are still open, as expected
+  failures in `test_memory.py`.
+- **Work that could be divided failed with 53200.** Lanes are sized at 12 bytes a value. A lane that runs short before
+  its first row is now halved, and at the last run alone, since a neighbour or a race could hold the memory.
+- **Every lane read a whole spilled buffer,** because each block spanned all units. Spilled blocks are now 64 KiB. With
+  that and halving, a 1.3 GB shuffle join takes 12 s of CPU in all; before, one instance of three took 22 s.
+- **On starved workers, retries fed themselves.** A fetch gave up after a fixed 1.2 s. A query now waits about as long
+  as it has run, up to 8 s. The second 600-worker run had this change, and does not show that it is enough.
+- **A coordinator that started without a quorum of etcd ended itself.** It now waits for 45 s.
+- **A cancel over TLS looked like a failure to libpq,** since the connection dropped without TLS's closing message.
+
+Twice the harness was wrong. It took etcd's stopping on an unreadable log for a crash, though that is what keeps such a
+member from voting: one stop for each damaged or full disk is now allowed, and the member must then recover. And it
+waited for workers before it restarted an etcd member that a full disk had stopped, which cut seeds 4 and 7 short.
