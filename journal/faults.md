@@ -40,7 +40,10 @@ In the second the host was busier, and etcd starved as well. It needs a quiet ho
 | cancel, disconnect, timeout | 0.01 to 0.08 s | 0.01 to 1.41 s (cancel) | 1 s |
 | a killed, paused or cut-off coordinator | 3.8 to 4.5 s | 3.7 to 4.5 s (killed) | 6 s |
 
-OVERLOAD
+`scripts/faults overload` offered 4 workers ten times their peak, in three runs. Every query ended in an answer or
+`53000`, within 32 s, and no node passed 492 MiB. Answers a second were 365%, 143% and 40% of a peak measured a minute or two
+before, while the host's load rose and fell severalfold. **So the aim of 80% is not shown,** and the last run, whose peak was
+steadiest, speaks against it.
 
 | Planted bug | What the checker said, in 24 or so faults |
 |---|---|
@@ -55,12 +58,13 @@ OVERLOAD
 - **A flipped bit in etcd changed the catalog.** etcd has checksums on its log, and none on its database. Random flips
   never hit a value, but an aimed one turned the column `flood` into `glood`. Values now carry a checksum, and a member
   that fails it is passed over.
-- **Memory limits were only as good as DataFusion's accounts.** On workers limited to 80 MiB, a window over wide text
+- **Memory limits were only as good as the accounts.** On workers limited to 80 MiB, a window over wide text
   took 1.4 GB, and `string_agg` 6.5 GB. A worker now looks at its resident size after every 16 MiB of large allocations,
   and refuses the lanes that have read much once it is well over. The first guess was that all of the excess was freed
   pages. For one pair of queries it was (317 MB, and 152 MB with no decay), but purging on a 200 ms timer left the
-  test's peak at 392 MB: a top 5 of wide text really holds that much. That, and `string_agg`, are still open, as expected
-  failures in `test_memory.py`.
+  test's peak at 392 MB: a top 5 of wide text really holds that much. Nor did that stop `string_agg`, whose cause was ours:
+  a direct run took 256 rows of 5 MB each for a small input. It now counts bytes. The peak over all of `test_memory.py` is
+  about 332 MiB, against a bound of 336 that is marked as an expected failure until there is a margin.
 - **Work that could be divided failed with 53200.** Lanes are sized at 12 bytes a value. A lane that runs short before
   its first row is now halved, and at the last run alone, since a neighbour or a race could hold the memory.
 - **Every lane read a whole spilled buffer,** because each block spanned all units. Spilled blocks are now 64 KiB. With
@@ -70,6 +74,7 @@ OVERLOAD
 - **A coordinator that started without a quorum of etcd ended itself.** It now waits for 45 s.
 - **A cancel over TLS looked like a failure to libpq,** since the connection dropped without TLS's closing message.
 
-Twice the harness was wrong. It took etcd's stopping on an unreadable log for a crash, though that is what keeps such a
+The harness was wrong too. It took etcd's stopping on an unreadable log for a crash, though that is what keeps such a
 member from voting: one stop for each damaged or full disk is now allowed, and the member must then recover. And it
-waited for workers before it restarted an etcd member that a full disk had stopped, which cut seeds 4 and 7 short.
+waited for workers before it restarted an etcd member that a full disk had stopped, which cut seeds 4 and 7 short. It took a member for dead in the
+moment that its wrapper became etcd, and counted an idle connection's loss as a failure with no fault.

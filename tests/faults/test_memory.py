@@ -45,6 +45,8 @@ def reference():
 def cluster(tmp_path_factory):
     settings = [f"memory={MEMORY_MIB}MiB", f"cache={CACHE_MIB}MiB", "threads=2"]
     flags = [word for setting in settings for word in ("--worker-set", setting)]
+    # Admission would keep queries apart that are meant to compete for memory.
+    flags += ["--coordinator-set", "work-in-flight=1h", "--coordinator-set", "wait-max=10m"]
     with Cluster(tmp_path_factory.mktemp("cluster"), workers=3, flags=flags) as cluster:
         cluster.sql("CREATE TABLE wide (id BIGINT, other BIGINT, body VARCHAR) WITH (buckets = 256)")
         for first in range(0, ROWS, ROWS // 4):
@@ -120,6 +122,6 @@ def test_no_worker_ever_held_its_table(cluster):
     assert peak_mib(cluster) < ROWS * 320 / 2**20
 
 
-@pytest.mark.xfail(reason="a top N or a sort of wide text takes hundreds of MiB in one step, unreserved")
+@pytest.mark.xfail(reason="wide text can take hundreds of MiB in one step, unreserved: the peak is at the bound")
 def test_no_worker_was_ever_far_over_its_limits(cluster):
     assert peak_mib(cluster) < MEMORY_MIB + CACHE_MIB + OVERHEAD_MIB
