@@ -35,5 +35,9 @@ it has the learner promoted, and serves `/healthz`, which etcd 3.4 lacks.
 ## Cutting a member off
 
 etcd 3.4 cannot bind its outgoing connections, so on one host all members sent from 127.0.0.1, and dropping a member's
-address could not stop the connections that it dials. Go's proxy settings skip loopback addresses but not names. So `up`
-gives members made-up names, and the child process is their proxy. Real machines do not use it.
+address could not stop the connections that it dials. Go's proxy settings apply to all but loopback addresses. So `up`
+gives members made-up addresses, and the child process is their proxy. Real machines do not use it.
+
+They were names at first (79719b1). A member that joins compares its peers' URLs by resolving them, and asked DNS
+for 30 s before it gave up and went on. The test that restarts three members in turn took 115 s. With `0.0.0.0` and a
+port for each member, it takes 4.7 s.

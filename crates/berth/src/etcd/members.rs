@@ -77,7 +77,10 @@ impl Members {
 
     fn peer_authority(&self, member: &Member) -> String {
         match self.is_relayed {
-            true => format!("{}.{}:{}", member.name, relay::DOMAIN, self.peer_port),
+            true => {
+                let before = self.others.iter().chain([&self.own]).filter(|each| each.name < member.name);
+                format!("{}:{}", relay::HOST, 1 + before.count())
+            }
             false => format!("{}:{}", member.host, self.peer_port),
         }
     }

@@ -1,8 +1,8 @@
 //! Lets a member on a shared host send from its own address, so that a firewall can cut it off.
 //!
 //! etcd cannot bind its outgoing connections, which on loopback then all come from 127.0.0.1. It does honour
-//! `HTTPS_PROXY` for host names. So members get made-up names, and reach them through this proxy, which
-//! passes on bytes that it cannot read.
+//! `HTTPS_PROXY` for all but loopback addresses. So members get made-up addresses, and reach them through
+//! this proxy, which passes on bytes that it cannot read.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -15,8 +15,9 @@ use tokio::time::timeout;
 use super::RETRY;
 use super::members::{ANSWER_TIMEOUT, Members};
 
-/// The nodes' certificate must cover the names in it.
-pub const DOMAIN: &str = "members.berth.internal";
+/// Of every made-up address, which differ in their ports. The nodes' certificate must cover it. A name would
+/// not do: a member that joins asks DNS for it, for 30 s.
+pub const HOST: &str = "0.0.0.0";
 const REQUEST_BYTES_MAX: u64 = 4096;
 
 pub async fn serve(listener: TcpListener, from: IpAddr, members: Arc<Members>) {

@@ -187,5 +187,5 @@ fn amend(layout: &mut Layout, args: &Args, launch: &Launch) -> Result<()> {
 fn certified_hosts(addresses: &Addresses) -> Vec<String> {
     let coordinators = (0..COORDINATORS_MAX).map(|index| addresses.host(Role::Coordinator, index));
     let members = (0..CATALOG_MEMBERS).map(|index| addresses.host(Role::Catalog, index));
-    coordinators.chain(members).map(|host| host.to_string()).chain([format!("*.{}", relay::DOMAIN)]).collect()
+    coordinators.chain(members).map(|host| host.to_string()).chain([relay::HOST.into()]).collect()
 }
