@@ -1,0 +1,73 @@
+"""A check of Berth's promises from outside, written from its documents alone. It needs an empty cluster.
+
+python3 tests/audit host RECORD DIR       load and faults, on `berth up --dir DIR --workers 6 --coordinators 3`
+python3 tests/audit record RECORD URL...  load alone, until SIGTERM: for real machines, where you make the faults
+python3 tests/audit check RECORD          the verdict
+python3 tests/audit doctor RECORD         falsifies the record in several ways, and expects the check to object
+"""
+
+import argparse
+import signal
+import sys
+import time
+
+import verdict
+from clients import Clients, Record
+from doctoring import DOCTORED
+from host import Host
+
+
+def host(options):
+    record = Record(options.record)
+    cluster = Host(options.where[0], record, options.seed)
+    clients = Clients(cluster.urls, record)
+    clients.start(options.writers, options.readers)
+    time.sleep(5)
+    cluster.keep_old_disks()
+    for _ in range(options.rounds):
+        cluster.round()
+    time.sleep(5)
+    clients.finish()
+    return check(options)
+
+
+def record(options):
+    clients = Clients(options.where, Record(options.record))
+    signal.signal(signal.SIGTERM, lambda *_: clients.stop.set())
+    clients.start(options.writers, options.readers)
+    while not clients.stop.is_set():
+        time.sleep(0.2)
+    clients.finish()
+    return True
+
+
+def check(options):
+    events, kept = verdict.load(options.record), True
+    print(*verdict.figures(events), sep="\n")
+    for promise in verdict.PROMISES:
+        breaches = list(promise(events))
+        print(f"{promise.__name__}: {len(breaches)} breaches", *breaches[:8], sep="\n  ")
+        kept &= not breaches
+    return kept
+
+
+def doctor(options):
+    caught = []
+    for falsify, promise in DOCTORED:
+        events = verdict.load(options.record)
+        before = set(promise(events))
+        falsify(events)
+        caught.append(next((breach for breach in promise(events) if breach not in before), None))
+        print(f"{promise.__name__}: {(caught[-1] or 'MISSED')[:120]}")
+    return all(caught)
+
+
+commands = {command.__name__: command for command in [host, record, check, doctor]}
+parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+parser.add_argument("command", choices=commands)
+parser.add_argument("record")
+parser.add_argument("where", nargs="*")
+for flag, default in [("--writers", 3), ("--readers", 6), ("--rounds", 1), ("--seed", 1)]:
+    parser.add_argument(flag, type=int, default=default)
+arguments = parser.parse_args()
+sys.exit(0 if commands[arguments.command](arguments) else 1)

@@ -1,0 +1,56 @@
+"""Ways to falsify a record, each with the promise that must then object."""
+
+import verdict
+from apiaries import FLAGS_PER_WORD, answers_of
+
+
+def last_answer(record):
+    return [query for query in record["query"] if "rows" in query and query["name"] == "every table/sql"][-1]
+
+
+def take_out(query, batch, parts=None):
+    own = {(part, label): (n, total) for part, label, n, total in answers_of(batch)["every table"]}
+    for row in query["rows"]:
+        if parts is None or row[0] in parts:
+            n, total = own.get((row[0], row[1]), (0, 0))
+            row[2:] = row[2] - n, row[3] - total
+
+
+def repeat_a_row(record):
+    rows = last_answer(record)["rows"]
+    rows.append(next(row for row in rows if row[0] != "version"))
+
+
+def tear_a_commit(record):
+    take_out(last_answer(record), verdict.confirmed(record)[0]["batch"], parts=["hives"])
+
+
+def lose_a_commit(record):
+    take_out(last_answer(record), verdict.confirmed(record)[0]["batch"])
+
+
+def answer_from_the_past(record):
+    first, _ = verdict.answers(record)[0]
+    last_answer(record).update(name=first["name"], rows=first["rows"])
+
+
+def refuse_a_visible_commit(record):
+    verdict.confirmed(record)[0].update(outcome=None, error="58000")
+
+
+def fork_the_order(record):
+    last_answer(record)["rows"] = [["version", "9999", 1, 1 << FLAGS_PER_WORD - 1]]
+
+
+DOCTORED = [
+    (repeat_a_row, verdict.exact_rows_of_one_version),
+    (tear_a_commit, verdict.exact_rows_of_one_version),
+    (lose_a_commit, verdict.freshness),
+    (answer_from_the_past, verdict.freshness),
+    (refuse_a_visible_commit, verdict.nothing_uncommitted),
+    (fork_the_order, verdict.one_order),
+    (lambda record: last_answer(record).update(error="XX000", message=""), verdict.documented_errors),
+    (lambda record: last_answer(record).pop("ended"), verdict.no_endless_wait),
+    (lambda record: record["freeing"].append({"how": "cancel", "seconds": [0, 10.1]}), verdict.freed),
+    (lambda record: last_answer(record).pop("rows"), verdict.recovered),
+]

@@ -1,0 +1,83 @@
+"""Starts a query that would run for hours, ends it, and watches the workers let go of it."""
+
+import socket
+import threading
+import time
+import urllib.request
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+from clients import connect
+
+TIMEOUT_S = 4
+WATCH_S = 15
+ENDLESS = """SELECT count(*) AS mark FROM harvests g, hives h, sales s, keepers k
+             WHERE (g.grams * h.hive + s.cents * k.batch + g.hive) % 1000003 = 17"""
+
+
+def holds(worker, query):
+    """None if the worker does not say."""
+    try:
+        with urllib.request.urlopen(f"{worker}/v1/instances", timeout=2) as reply:
+            return query in reply.read().decode()
+    except OSError:
+        return None
+
+
+def seconds_to_free(worker, query, since):
+    """Until the first of the empty lists that go on for a second. A worker that does not say has not let go."""
+    empty_since = None
+    while time.time() < since + WATCH_S:
+        empty_since = (empty_since or time.time()) if holds(worker, query) is False else None
+        if empty_since and time.time() > empty_since + 1:
+            break
+        time.sleep(0.1)
+    return (empty_since or time.time()) - since
+
+
+def running(url, mark, workers):
+    """The marked query's id, once a worker has it."""
+    deadline = time.time() + 25
+    with connect(url) as db:
+        while time.time() < deadline:
+            for query, sql in db.execute("SELECT id, sql FROM system.queries WHERE state = 'running'").fetchall():
+                if mark in sql and any(holds(worker, query) for worker in workers):
+                    return query
+            time.sleep(0.1)
+
+
+def probe(record, url, workers, how, lose_coordinator=None):
+    """`how` is cancel, CANCEL QUERY, disconnect or timeout, or else names what `lose_coordinator` does."""
+    mark, db, errors = f"q{uuid.uuid4().hex}", connect(url), []
+
+    def run():
+        try:
+            db.execute(ENDLESS.replace("mark", mark))
+        except psycopg.Error as error:
+            errors.append(error.sqlstate)
+
+    db.execute(f"SET statement_timeout = '{TIMEOUT_S if how == 'timeout' else 120}s'")
+    client, sent = threading.Thread(target=run, daemon=True), time.time()
+    client.start()
+    query = running(url, mark, workers)
+    if query is None:
+        db.cancel()
+        return record.end(record.begin("probe never ran", how=how), errors=errors)
+    if how == "timeout":
+        time.sleep(max(0, sent + TIMEOUT_S - time.time()))
+    event, since = record.begin("freeing", how=how, query=query), time.time()
+    if how == "cancel":
+        db.cancel()
+    elif how == "CANCEL QUERY":
+        with connect(url) as other:
+            other.execute(f"CANCEL QUERY '{query}'")
+    elif how == "disconnect":
+        with socket.fromfd(db.fileno(), socket.AF_INET, socket.SOCK_STREAM) as line:
+            line.shutdown(socket.SHUT_RDWR)
+    elif how != "timeout":
+        since = lose_coordinator()
+    with ThreadPoolExecutor(len(workers)) as pool:
+        seconds = list(pool.map(lambda worker: seconds_to_free(worker, query, since), workers))
+    record.end(event, seconds=seconds, errors=errors)
+    return db

@@ -1,0 +1,162 @@
+"""Holds a record against the promises of docs/guarantees.md."""
+
+import bisect
+import itertools
+import json
+from collections import Counter, defaultdict
+
+from apiaries import answers_of, version_of
+from clients import LONGEST_WAIT_S, TIMEOUT_S
+
+DOCUMENTED = {"query": {"53000", "53200", "57014", "57P01", "58000", "lost"}}
+DOCUMENTED["commit"] = DOCUMENTED["query"] | {"40003"}
+FREED_WITHIN_S = 10
+
+
+def load(path):
+    """The events of each kind."""
+    events, kinds = defaultdict(dict), defaultdict(list)
+    with open(path) as lines:
+        for line in map(json.loads, lines):
+            events[line["id"]].update(line)
+    for event in events.values():
+        kinds[event["kind"]].append(event)
+    return kinds
+
+
+def batches_in(version):
+    while version:
+        batch = version.bit_length() - 1
+        version ^= 1 << batch
+        yield batch
+
+
+def known_by(timed_versions):
+    """Gives, for a time, the union of the versions from before it."""
+    timed = sorted(timed_versions)
+    times = [time for time, _ in timed]
+    unions = [0, *itertools.accumulate((version for _, version in timed), int.__or__)]
+    return lambda time: unions[bisect.bisect_left(times, time)]
+
+
+def answers(record):
+    return [(query, version_of(query["rows"])) for query in record["query"] if "rows" in query]
+
+
+def confirmed(record):
+    return [commit for commit in record["commit"] if commit.get("outcome") == "COMMIT"]
+
+
+def exact_rows_of_one_version(record):
+    """The reference moves from one claimed version to the next, by the batches in which they differ."""
+    sums, at = defaultdict(lambda: defaultdict(lambda: [0, 0])), 0
+    for query, version in sorted(answers(record), key=lambda answer: answer[1].bit_count()):
+        for batch in batches_in(at ^ version):
+            sign = 1 if version >> batch & 1 else -1
+            for name, rows in answers_of(batch).items():
+                for part, label, n, total in rows:
+                    sums[name][part, label][0] += sign * n
+                    sums[name][part, label][1] += sign * total
+        at = version
+        expected = Counter((*key, *value) for key, value in sums[query["name"].split("/")[0]].items() if value[0])
+        got = Counter(map(tuple, query["rows"]))
+        if got != expected:
+            yield f"query {query['id']} ({query['name']}) has {list(got - expected)} for {list(expected - got)}"
+
+
+def one_order(record):
+    versions = sorted({version for _, version in answers(record)}, key=int.bit_count)
+    for earlier, later in itertools.pairwise(versions):
+        if earlier & ~later:
+            yield f"a version has {list(batches_in(earlier & ~later))}, and one at least as large has not"
+
+
+def freshness(record):
+    """Also that nothing confirmed is lost, as the final queries follow every commit."""
+    commits = [(commit["ended"], 1 << commit["batch"]) for commit in confirmed(record)]
+    due = known_by(commits + [(query["ended"], version) for query, version in answers(record)])
+    for query, version in answers(record):
+        if missing := due(query["began"]) & ~version:
+            yield f"query {query['id']} lacks the batches {list(batches_in(missing))[:9]}"
+
+
+def nothing_uncommitted(record):
+    possible = known_by(
+        (commit["commit_sent"], 1 << commit["batch"])
+        for commit in record["commit"]
+        if commit.get("outcome") == "COMMIT" or "commit_sent" in commit and commit.get("error") in ("40003", "lost")
+    )
+    for query, version in answers(record):
+        if extra := version & ~possible(query["ended"]):
+            yield f"query {query['id']} has the batches {list(batches_in(extra))[:9]}"
+
+
+def documented_errors(record):
+    for event in record["query"] + record["commit"]:
+        early = event.get("error") == "57014" and event["ended"] - event["began"] < TIMEOUT_S
+        if "error" in event and (early or event["error"] not in DOCUMENTED[event["kind"]]):
+            yield f"{event['kind']} {event['id']}: {event['error']} {event['message']}"
+
+
+def no_endless_wait(record):
+    for event in record["query"] + record["commit"]:
+        if event.get("ended", float("inf")) - event["began"] > LONGEST_WAIT_S:
+            yield f"{event['kind']} {event['id']} waited over {LONGEST_WAIT_S} s"
+
+
+def freed(record):
+    for event in record["freeing"]:
+        if max(event.get("seconds", [float("inf")])) > FREED_WITHIN_S:
+            yield f"{event['how']}: the workers took {event.get('seconds')} s"
+    for event in record["probe never ran"]:
+        yield f"{event['how']}: no worker was seen to run the query {event['errors']}"
+
+
+def recovered(record):
+    final = [query for query in record["query"] if query.get("final")]
+    if not final or not confirmed(record):
+        yield "the record has no final queries, or no commit"
+    yield from (f"final query {query['id']}: {query.get('message')}" for query in final if "rows" not in query)
+
+
+def under_single_faults(record, kind):
+    """Statements that met no fault of several nodes, nor one of their own coordinator, with the roles that failed."""
+    for event in record[kind] if record["fault"] else []:
+        ended = event.get("ended", float("inf"))
+        met = [f["nodes"] for f in record["fault"] if f["began"] < ended and event["began"] < f.get("ended", ended)]
+        if all(len(nodes) == 1 and nodes[0][1] != event["host"] for nodes in met):
+            yield event, {nodes[0][0] for nodes in met}
+
+
+def availability(record):
+    """Only where the record has the faults in it."""
+    for kind in ["query", "commit"]:
+        events = list(under_single_faults(record, kind))
+        failed = [(event, roles) for event, roles in events if "error" in event]
+        failed = [(event, roles) for event, roles in failed if (event["error"], roles) != ("40003", {"catalog"})]
+        for event, roles in failed:
+            if "worker" not in roles or len(failed) > len(events) / 1000:
+                yield f"{kind} {event['id']} of {len(events)}, with {sorted(roles)} failed: {event['message']}"
+
+
+PROMISES = [
+    exact_rows_of_one_version,
+    one_order,
+    freshness,
+    nothing_uncommitted,
+    documented_errors,
+    no_endless_wait,
+    freed,
+    recovered,
+    availability,
+]
+
+
+def figures(record):
+    for kind in ["query", "commit"]:
+        outcomes = Counter(event.get("error") or event.get("outcome", "answered") for event in record[kind])
+        times = sorted(event["ended"] - event["began"] for event in record[kind] if "ended" in event)
+        yield f"{kind}: {dict(outcomes)}, p95 {times[len(times) * 95 // 100]:.2f} s, longest {times[-1]:.1f} s"
+        yield f"  {sum(1 for _ in under_single_faults(record, kind))} with one node failed at most"
+    yield f"versions seen: {len({version for _, version in answers(record)})}, faults: {len(record['fault'])}"
+    yield from (f"freed after {e['how']}: {max(e['seconds']):.1f} s" for e in record["freeing"] if "seconds" in e)
