@@ -35,7 +35,7 @@ impl Store {
         let mut packs = self.log.packs();
         packs.retain(|pack| {
             let garbage = pack.length().saturating_sub(live(pack));
-            pack.is_tainted() || (garbage > live(pack) && (garbage >= GARBAGE_BYTES_MIN || live(pack) == 0))
+            pack.is_tainted() || live(pack) == 0 || (garbage > live(pack) && garbage >= GARBAGE_BYTES_MIN)
         });
         // Those that need the least room first, in case the disk is full.
         packs.sort_by_key(|pack| live(pack));

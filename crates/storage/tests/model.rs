@@ -345,6 +345,13 @@ proptest! {
 }
 
 #[test]
+fn a_pack_that_a_power_cut_left_empty_is_deleted() {
+    let mut world = World::new(3405962202054713424);
+    (0..200).for_each(|_| world.step(true));
+    world.settle();
+}
+
+#[test]
 fn a_guest_copy_goes_only_when_idle_and_decided() {
     let world = World::new(0);
     let (commit, store) = (CommitId { writer: WriterId(1), sequence: 5 }, &world.store);
