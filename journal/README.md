@@ -7,6 +7,8 @@ One file for each design decision: the problem, what was tried, what it measured
 - [Herding](herding.md): choosing replicas so that queries that arrive together do not pick the same ones.
 - [Skew](skew.md): cutting a bucket that is fifty times the rest.
 - [Width](width.md): how many workers a query should use.
+- [Exchanges](exchanges.md): stages, pulled outputs, and relays that stay where they are.
+- [Priorities](priorities.md): who gets the core when there are too few.
 
 ## Planning and running
 

@@ -1,0 +1,62 @@
+# Exchanges: stages, pulled outputs, and relays that stay where they are
+
+## The problem
+
+600 senders and 600 readers make 360,000 streams. An empty request and reply between local processes costs about 55 µs of
+CPU, so such an exchange costs seconds before it moves a row. And when a worker dies, its readers must be able to take the
+same rows from somewhere else without counting any twice.
+
+## Stages instead of streams
+
+The first plan was to push rows under credits, as Doris and StarRocks do. We never built it. On paper, each promise needed
+machinery of its own there: readers holding unfinished attempts aside, senders keeping a copy for a reader's replacement,
+and a way out of deadlock for a fragment that is read twice.
+
+A fragment that starts only when its inputs are complete needs none of it. Its inputs are finished buffers, which it pulls
+at its own pace and which a replacement can pull again. The supervisor names the attempts to read, and knows their real
+sizes when it chooses the width. The price is pipelining: a query takes the sum of its stages' slowest instances. For
+dashboards that is one or two stages. We have no figure for what it costs a long chain of large shuffles.
+
+## Three routes
+
+| Route | Streams, for S senders and K readers | Chosen when |
+|---|---|---|
+| In replies: the coordinator deals the rows out in the messages that start the readers | none | a fragment's outputs come to under 8 MiB |
+| Direct | S × K | the streams are few or fat |
+| Over a grid of relays | S × columns + K × rows | that is cheaper by `grid.rs`'s model, or direct would pass 30,000 |
+
+The first route was not in the plan, and carries every freight dashboard. On 600 workers at scale 1, both bucket-shuffle
+queries ran as two stages of 200 to 236 instances with no stream at all: under 1,000 messages each.
+
+The widest grid is 32 × 16, which is 28,800 streams for 600 × 600. That figure is arithmetic, held by a unit test.
+
+## The wrong guess: we counted streams, and the cost was connections
+
+The first grid dealt senders and readers by their position in the query, and put each relay on one of its readers. Each
+query stayed far under the cap. It ran well on 60 machines. On 600, at scale 20:
+
+| Traffic | Grid | `claim_rate` and `busiest_lanes` failed | Streams a query | MB a query | Workers' CPU a query |
+|---|---|---|---|---|---|
+| 150 waiting clients | by position (`5deb77d`) | 110 of 111 | 1,496 | 52 | 593 ms |
+| | by worker id (`5d2ba93`) | 2 of 543 | 120 | 40 | 487 ms |
+| 100 a second | by position | 11 of 62 | 1,070 | 140 | 1,001 ms |
+| | by worker id | 0 of 138 | 226 | 38 | 554 ms |
+
+Every query drew different pairs, so together they dialled towards all 360,000. On that network a first packet can take
+seconds, and 55 machines lost links under the strain. A reader then gave up on a healthy holder, the stage ran again
+elsewhere, and that dialled yet more pairs.
+
+Now a worker's row and column follow from its id, sides are powers of two so that there are few grids, and the relay is one
+of two fixed workers at the crossing. A direct stream is charged for a new connection when there are over 100 workers.
+
+Two things changed between those runs, and we cannot say how much each gave: the grid, and a reader's patience, which went
+from a fixed 1.2 s to one that grows with the query's age.
+
+## Still open
+
+- Ad hoc shuffles are the slowest thing on 600 machines: p95 18 s under waiting clients, where dashboards take 0.6 s.
+- A lost relay restarts its whole stage, though its output is deterministic and only its own column needs it.
+- The model's constants (100 µs a stream, 3 ns a byte, 1 ms a connection) are estimates. Direct and relayed routes have not
+  been timed side by side on a quiet cluster; `SET berth.routing` selects either.
+- Forcing a small exchange off the first route (`SET berth.inline_bytes = 0`) on 600 processes of an overloaded host did not
+  finish in 25 s, where the same query otherwise took 2 to 14 s. We did not find out why.
