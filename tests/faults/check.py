@@ -23,6 +23,7 @@ SURVIVED = {
 QUERY_ERRORS = {"53000", "58000"}
 COMMIT_ERRORS = QUERY_ERRORS | {"40003", "40001", "53100"}
 ENDS_CONNECTIONS = {"kill", "restart", "empty_disk", "old_disk"}
+STOPS_ETCD = {"full_disk", "flip_bytes"}
 
 
 class Record:
@@ -140,13 +141,14 @@ def nothing_left(record):
 
 
 def nodes_live(record):
+    spent = []
     for death in record.events["died"]:
         # etcd stops by design on a disk that it cannot write or read, and relies on being started again. That
         # excuses one stop for each such fault, and the member must then recover like any other node.
-        deaths = [each["at"] for each in record.events["died"] if each["node"] == death["node"]]
-        since = max(at for at in [death["at"] - 60, *deaths] if at < death["at"])
-        kinds = {fault["kind"] for fault in record.faults_of(death["node"], since, death["at"])}
-        if death["role"] != "catalog" or not kinds & {"full_disk", "flip_bytes"}:
+        recent = record.faults_of(death["node"], death["at"] - 60, death["at"])
+        excuses = [each for each in recent if each["kind"] in STOPS_ETCD and each not in spent]
+        spent += excuses
+        if death["role"] != "catalog" or not excuses:
             yield "no crash", f"{death['node']} ended by itself: {death['log']}", None
     for trouble in record.events["trouble"]:
         yield trouble["promise"], trouble["what"], None

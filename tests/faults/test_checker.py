@@ -76,3 +76,22 @@ CASES = {
 def test_the_checker_names_the_broken_promise(case):
     promise, requests = CASES[case]
     assert broken(*requests) == {promise} - {None}
+
+
+@pytest.mark.parametrize(
+    "role, kind, deaths, crashes",
+    [
+        ("catalog", "full_disk", [4], 0),
+        ("catalog", "full_disk", [4, 9], 1),
+        ("catalog", "flip_bytes", [6, 9], 1),
+        ("catalog", "full_disk", [70], 1),
+        ("catalog", "pause", [6], 1),
+        ("worker", "full_disk", [4], 1),
+    ],
+)
+def test_a_bad_disk_excuses_one_stop_of_etcd(role, kind, deaths, crashes):
+    events = {
+        "fault": [{"node": "n", "kind": kind, "began": 1, "at": 5}],
+        "died": [{"node": "n", "role": role, "at": at, "log": ""} for at in deaths],
+    }
+    assert len(list(check.nodes_live(check.Record(events, {})))) == crashes
