@@ -6,14 +6,16 @@ use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, TryCast, WindowFunctionDefinition, cast,
+    BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, TryCast,
+    WindowFunctionDefinition, cast,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
 
 use super::aggregates::{SQL_SUM, SUM};
 use super::arithmetic::Arithmetic;
-use super::{decimal, rewrite_node, windows};
+use super::concatenation::CONCATENATE;
+use super::{decimal, functions, rewrite_node, time, windows};
 
 /// Runs after coercion, when operands have their final types.
 #[derive(Debug)]
@@ -39,6 +41,18 @@ impl AnalyzerRule for Checks {
 
 fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
     Ok(match expr {
+        Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => {
+            CONCATENATE.call(vec![*left, *right])
+        }
+        // `||` on arrays is planned without a look at the session's functions.
+        Expr::ScalarFunction(mut call) if call.name() == "array_concat" => {
+            call.func = functions::checked(call.func);
+            Expr::ScalarFunction(call)
+        }
+        Expr::Cast(mut cast) if matches!(cast.field.data_type(), DataType::Timestamp(..)) => {
+            time::add_seconds(&mut cast.expr);
+            Expr::Cast(cast)
+        }
         Expr::BinaryExpr(binary) => checked(binary, schema)?,
         Expr::Negative(operand) => match operand.get_type(schema)? {
             kind if kind.is_signed_integer() || kind.is_floating() => Arithmetic::Negate.call(vec![*operand]),

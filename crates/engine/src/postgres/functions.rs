@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, FieldRef, Float64Type, IntervalMonthDayNanoType
 use berth_plan::Code;
 use datafusion::error::Result;
 use datafusion::logical_expr::{
-    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 
 use super::floats;
@@ -30,6 +30,10 @@ enum Check {
     Replaces,
     /// The second argument stands between the items of the first.
     Joins,
+    /// The result is all the arguments, end to end.
+    Concatenates,
+    /// The same, with the first between each two of the rest.
+    Separates,
 }
 
 /// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
@@ -43,6 +47,8 @@ pub(super) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "lpad" | "rpad" | "array_resize" => Check::Pads,
         "replace" | "regexp_replace" => Check::Replaces,
         "array_to_string" => Check::Joins,
+        "concat" | "||" | "array_concat" => Check::Concatenates,
+        "concat_ws" => Check::Separates,
         "range" | "generate_series" => Check::Counts,
         _ => return function,
     };
@@ -56,6 +62,10 @@ impl ScalarUDFImpl for Checked {
 
     fn aliases(&self) -> &[String] {
         self.0.aliases()
+    }
+
+    fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
+        self.0.schema_name(arguments)
     }
 
     fn signature(&self) -> &Signature {
@@ -80,12 +90,43 @@ impl ScalarUDFImpl for Checked {
             let result = self.0.invoke_with_args(call)?.into_array(rows)?;
             return Ok(ColumnarValue::Array(floats::check(result, &operands, self.name(), false)?));
         }
-        if result_bytes(self.1, &ColumnarValue::values_to_arrays(&call.args)?)? > MOST_RESULT_BYTES {
+        if is_too_large(self.1, &call.args, call.number_rows)? {
             let message = format!("the result of {} is too large to hold in memory", self.name());
             return Err(wrap(Code::OutOfMemory.error(message)));
         }
         self.0.invoke_with_args(call)
     }
+}
+
+fn is_too_large(check: Check, arguments: &[ColumnarValue], rows: usize) -> Result<bool> {
+    // A constant is copied to every row, so it is measured before that.
+    let (mut sizes, mut copied) = (Vec::with_capacity(arguments.len()), 0.0);
+    for argument in arguments {
+        sizes.push(match argument {
+            ColumnarValue::Array(column) => array_bytes(column)?,
+            ColumnarValue::Scalar(constant) => {
+                let bytes = array_bytes(&constant.to_array()?)? * rows as f64;
+                copied += bytes;
+                bytes
+            }
+        });
+    }
+    let bytes = match (check, &sizes[..]) {
+        _ if copied > MOST_RESULT_BYTES => copied,
+        (Check::Concatenates, parts) => parts.iter().sum(),
+        (Check::Separates, [separator, parts @ ..]) => parts.iter().map(|part| part + separator).sum(),
+        _ => result_bytes(check, &ColumnarValue::values_to_arrays(arguments)?)?,
+    };
+    Ok(bytes > MOST_RESULT_BYTES)
+}
+
+/// Views can share their bytes, which a result would not.
+fn array_bytes(array: &ArrayRef) -> Result<f64> {
+    Ok(match array.data_type() {
+        DataType::Utf8View => array.as_string_view().lengths().map(f64::from).sum(),
+        DataType::BinaryView => array.as_binary_view().lengths().map(f64::from).sum(),
+        _ => array.to_data().get_slice_memory_size()? as f64,
+    })
 }
 
 /// Roughly, over all rows.

@@ -8,6 +8,7 @@
 mod aggregates;
 mod arithmetic;
 mod checks;
+mod concatenation;
 mod decimal;
 mod dependencies;
 mod floats;
@@ -45,6 +46,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     let scalars = scalars.filter(|function| !["arrow_cast", "arrow_try_cast"].contains(&function.name()));
     let scalars =
         scalars.chain(arithmetic::functions()).chain([time::now(), zone::function(), crate::only_row()]);
+    let scalars = scalars.chain([concatenation::CONCATENATE.clone()]);
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
     aggregates.extend(aggregates::functions());
     let windows = SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible);

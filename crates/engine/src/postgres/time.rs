@@ -51,6 +51,17 @@ impl ScalarUDFImpl for Now {
     }
 }
 
+/// Arrow cannot read '2026-01-01 10:00', with or without a zone after it.
+pub(super) fn add_seconds(literal: &mut Expr) {
+    const MINUTES_END: usize = "2026-01-01 10:00".len();
+    if let Expr::Literal(ScalarValue::Utf8(Some(text)) | ScalarValue::Utf8View(Some(text)), _) = literal
+        && let Some(([.., b':', b'0'..=b'9', b'0'..=b'9'], [] | [b' ' | b'+' | b'-' | b'Z', ..])) =
+            text.as_bytes().split_at_checked(MINUTES_END)
+    {
+        text.insert_str(MINUTES_END, ":00");
+    }
+}
+
 /// Takes the cast off the column in `day < DATE '...' + INTERVAL '...'`, so that scans can skip by it.
 #[derive(Debug)]
 pub(super) struct CompareAsDates;

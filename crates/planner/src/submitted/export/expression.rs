@@ -65,7 +65,7 @@ impl Printer<'_> {
             }
             // The engine's checked arithmetic is named after its operators.
             Expr::ScalarFunction(call) => match (call.name(), &call.args[..]) {
-                (operator @ ("+" | "-" | "*" | "/" | "%"), [left, right]) => {
+                (operator @ ("+" | "-" | "*" | "/" | "%" | "||"), [left, right]) => {
                     format!("({} {operator} {})", self.sql(left)?, self.sql(right)?)
                 }
                 (name, arguments) => format!("{name}({})", self.list(arguments)?),
