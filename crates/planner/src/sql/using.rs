@@ -4,6 +4,7 @@
 //! Here the merged column is computed and put first. DataFusion resolves a bare name to the first of the
 //! columns that a USING join lists, and `*` to the least, so a marker join lists them until binding is over.
 
+use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -28,7 +29,7 @@ const MERGED: &str = "\0";
 /// Puts brackets round each such join and all that comes before it, which is what [`Merger`] is offered.
 pub fn bracket(from: &mut TableWithJoins) {
     for join in std::mem::take(&mut from.joins) {
-        let is_merging = merging(&join).is_some();
+        let is_merging = sharing(&join).is_some();
         from.joins.push(join);
         if is_merging {
             let inner =
@@ -46,6 +47,9 @@ pub fn qualify(select: &mut ast::Select) {
         let from = std::mem::take(&mut select.from);
         let _ = select.visit(&mut qualifier);
         select.from = from;
+        let mut left_bare = BareNames::default();
+        let _ = select.visit(&mut left_bare);
+        select.from.iter_mut().for_each(|item| left_bare.flag(item));
     }
 }
 
@@ -61,6 +65,73 @@ pub fn qualify_order(query: &mut ast::Query) {
         }
     }
     let _ = order.visit(&mut qualifier);
+    let mut left_bare = BareNames::default();
+    let _ = order.visit(&mut left_bare);
+    select.from.iter_mut().for_each(|item| left_bare.flag(item));
+}
+
+/// The names that [`Qualifier`] could not write out, since a subquery's own tables may have them.
+#[derive(Default)]
+struct BareNames {
+    names: HashSet<String>,
+    depth: usize,
+    /// A subquery in FROM that is not LATERAL cannot see the join.
+    is_blind: bool,
+}
+
+impl BareNames {
+    /// Gives those names a prefix in USING, so that [`Merger`] checks that no outer query would take them.
+    fn flag(&self, from: &mut TableWithJoins) {
+        let relations = from.joins.iter_mut().map(|join| &mut join.relation);
+        for relation in relations.chain([&mut from.relation]) {
+            if let TableFactor::NestedJoin { table_with_joins, .. } = relation {
+                self.flag(table_with_joins);
+            }
+        }
+        for join in &mut from.joins {
+            use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
+            let (Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on)
+            | FullOuter(on)) = &mut join.join_operator
+            else {
+                continue;
+            };
+            let ast::JoinConstraint::Using(names) = on else { continue };
+            for name in names {
+                if let [ast::ObjectNamePart::Identifier(column)] = &name.0[..]
+                    && self.names.contains(&folded(column))
+                {
+                    *name = vec![ast::Ident::with_quote('"', MERGED), column.clone()].into();
+                }
+            }
+        }
+    }
+}
+
+impl VisitorMut for BareNames {
+    type Break = ();
+
+    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        self.is_blind |= self.depth == 0 && matches!(factor, TableFactor::Derived { lateral: false, .. });
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.depth += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+        self.depth -= 1;
+        self.is_blind &= self.depth > 0;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        if let (ast::Expr::Identifier(name), false) = (&*expr, self.is_blind) {
+            self.names.insert(folded(name));
+        }
+        ControlFlow::Continue(())
+    }
 }
 
 struct Qualifier {
@@ -140,7 +211,12 @@ pub fn remove_markers(plan: LogicalPlan) -> Result<LogicalPlan> {
     cleaned.data()
 }
 
+/// A LATERAL subquery needs its left side in scope, so that join is left to DataFusion.
 fn merging(join: &ast::Join) -> Option<(JoinType, &ast::JoinConstraint)> {
+    sharing(join).filter(|_| !matches!(join.relation, TableFactor::Derived { lateral: true, .. }))
+}
+
+fn sharing(join: &ast::Join) -> Option<(JoinType, &ast::JoinConstraint)> {
     let (kind, constraint) = match &join.join_operator {
         JoinOperator::Join(constraint) | JoinOperator::Inner(constraint) => (JoinType::Inner, constraint),
         JoinOperator::Left(constraint) | JoinOperator::LeftOuter(constraint) => (JoinType::Left, constraint),
@@ -150,9 +226,8 @@ fn merging(join: &ast::Join) -> Option<(JoinType, &ast::JoinConstraint)> {
         JoinOperator::FullOuter(constraint) => (JoinType::Full, constraint),
         _ => return None,
     };
-    let is_lateral = matches!(join.relation, TableFactor::Derived { lateral: true, .. });
     let merges = matches!(constraint, ast::JoinConstraint::Using(_) | ast::JoinConstraint::Natural);
-    (merges && !is_lateral).then_some((kind, constraint))
+    merges.then_some((kind, constraint))
 }
 
 #[derive(Debug)]
@@ -170,7 +245,10 @@ impl RelationPlanner for Merger {
             {
                 (table_with_joins, alias)
             }
-            other => return Ok(RelationPlanning::Original(Box::new(other))),
+            other => {
+                check_lateral(&other, context)?;
+                return Ok(RelationPlanning::Original(Box::new(other)));
+            }
         };
         let join = before.joins.pop().expect("the guard saw it");
         let (kind, constraint) = merging(&join).expect("the guard saw it");
@@ -185,25 +263,54 @@ impl RelationPlanner for Merger {
             _ => left.schema().fields().iter().map(|field| field.name().clone()).collect(),
         };
         if matches!(constraint, ast::JoinConstraint::Natural) {
-            let mut seen = std::collections::HashSet::new();
+            let mut seen = HashSet::new();
             names.retain(|name| {
                 right.schema().has_column_with_unqualified_name(name) && seen.insert(name.clone())
             });
             // These names are not in the text, so `qualify` cannot have kept them from an outer query.
             for name in &names {
-                let bare = ast::Expr::Identifier(ast::Ident::with_quote('"', name));
-                if let Ok(Expr::OuterReferenceColumn(..)) =
-                    context.sql_expr_to_logical_expr(bare, &DFSchema::empty())
-                {
+                if is_outer_column(name, context) {
                     return not_impl_err!(
                         "a NATURAL JOIN on \"{name}\", which an outer query also has; write USING"
                     );
                 }
             }
         }
+        if let ast::JoinConstraint::Using(written) = constraint {
+            let mut flagged = written.iter().zip(&names).filter(|(written, _)| written.0.len() > 1);
+            if let Some((_, name)) = flagged.find(|(_, name)| is_outer_column(name, context)) {
+                return not_impl_err!(
+                    "a bare \"{name}\" in a subquery, where both a USING join and an outer query have one; \
+                     write its table's name before it"
+                );
+            }
+        }
         let plan = merge(kind, left, right, &names, &table_name(&join))?;
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, alias))))
     }
+}
+
+/// Nothing is merged in a LATERAL join, so an outer query would take the bare name of a shared column.
+fn check_lateral(relation: &TableFactor, context: &mut dyn RelationPlannerContext) -> Result<()> {
+    let TableFactor::NestedJoin { table_with_joins, .. } = relation else { return Ok(()) };
+    match table_with_joins.joins.last().and_then(sharing) {
+        Some((_, ast::JoinConstraint::Using(names))) => {
+            let mut names = names.iter().filter_map(|name| name.0.last()?.as_ident()).map(folded);
+            match names.find(|name| is_outer_column(name, context)) {
+                Some(name) => {
+                    not_impl_err!("JOIN LATERAL USING \"{name}\", which an outer query also has; write ON")
+                }
+                None => Ok(()),
+            }
+        }
+        Some(_) => not_impl_err!("NATURAL JOIN LATERAL; write ON"),
+        None => Ok(()),
+    }
+}
+
+fn is_outer_column(name: &str, context: &mut dyn RelationPlannerContext) -> bool {
+    let bare = ast::Expr::Identifier(ast::Ident::with_quote('"', name));
+    matches!(context.sql_expr_to_logical_expr(bare, &DFSchema::empty()), Ok(Expr::OuterReferenceColumn(..)))
 }
 
 fn merge(
