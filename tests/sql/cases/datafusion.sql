@@ -114,3 +114,35 @@ SELECT k, (SELECT a.k FROM orders a JOIN lines b ON a.k = b.k ORDER BY k DESC LI
 -- A subquery beside a subtotal by a computed key, or beside a union of decimals.
 SELECT k, (SELECT count(*) FROM lines b WHERE b.k < a.n) FROM
 (SELECT {v + 1 AS k, max(k) AS n, DATE '2026-01-01' + v FROM sparse GROUP BY CUBE (v + 1, DATE '2026-01-01' + v)|k, round(v * 1.5, 0) AS n FROM sparse UNION ALL SELECT k, v + 0.25 FROM clicks}) a;
+
+-- A merged column's bare name in a deeper subquery is never taken for the outer query's.
+-- error: 0A000
+SELECT k, (SELECT {max((SELECT k)) FROM orders FULL JOIN lines USING (k)|count(*) FROM orders JOIN lines USING (k) WHERE EXISTS (SELECT 1 FROM (SELECT 3 AS z) s WHERE z = k)|lines.k FROM orders JOIN lines USING (k) ORDER BY (SELECT k) LIMIT 1|max(k) FROM lines JOIN LATERAL (SELECT 3 AS k) s USING (k)})
+FROM sparse;
+
+-- With its table's name it can be read there.
+SELECT k, (SELECT count(*) FROM (SELECT k FROM orders) a JOIN lines USING (k) WHERE k > 1 AND EXISTS (SELECT 1 FROM (SELECT 3 AS z) s WHERE z = a.k))
+FROM sparse;
+
+-- Expressions differ in their brackets alone.
+SELECT {sum((k + v) * v), sum(k + v * v) FROM sparse|sum(k - (v - 1)) OVER (), sum(k - v - 1) OVER () FROM sparse|(k + v) * v, k + (v * v) FROM sparse GROUP BY (k + v) * v, k + v * v};
+
+-- An arm of a union has one column twice.
+SELECT 1, 2 UNION ALL SELECT a, a FROM (SELECT 1 AS a) t;
+
+-- A timestamp has no seconds.
+SELECT k FROM sparse WHERE CAST('2026-01-01 10:00:0' || (v - 1) AS TIMESTAMP) > {TIMESTAMP '2026-01-01 10:00'|'2026-01-01T10:00'::TIMESTAMP|'2026-01-01 10:00'};
+
+-- Concatenation is NULL if either side is.
+SELECT k || '-' || v, concat(k, '-', v), concat_ws('-', k, v), 'a' || NULL FROM sparse;
+
+-- A text is doubled until it is too large.
+-- error: 53200
+WITH RECURSIVE t (n, s) AS (SELECT 1, repeat('x', 1000000) UNION ALL SELECT n + 1, s || s FROM t WHERE n < 12) SELECT max(octet_length(s)) FROM t;
+
+-- A large constant is joined to every row.
+-- error: 53200
+SELECT max(octet_length({concat(s, n)|concat_ws(s, n, n)})) FROM (SELECT repeat('x', 100000) AS s, n::TEXT AS n FROM generate_series(1, 8000) AS g (n)) t;
+
+-- A LATERAL subquery is joined with USING.
+SELECT k, n FROM sparse {JOIN|LEFT JOIN} LATERAL (SELECT 3 AS k, 1 AS n) s USING (k);
