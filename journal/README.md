@@ -37,6 +37,7 @@ One file for each design decision: the problem, what was tried, what it measured
 
 ## Testing
 
+- [The baseline](baseline.md): the commit that later figures are compared with.
 - [Simulation](simulation.md): the query protocol under faults, on one thread and by seed.
 - [Differential testing](differential-testing.md): random queries against DuckDB, and the wrong answers that they found.
 - [Faults](faults.md): checking the guarantees from outside, on real processes, and what that found.
