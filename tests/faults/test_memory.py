@@ -113,15 +113,7 @@ def test_buffers_that_wait_for_a_reader_count_against_the_limit(cluster):
         assert sum(1 for _ in result) == 999_999
 
 
-def peak_mib(cluster):
-    """Over all the tests above."""
-    return max(node.metric("berth_process_peak_resident_bytes") for node in cluster.workers) / 2**20
-
-
-def test_no_worker_ever_held_its_table(cluster):
-    assert peak_mib(cluster) < ROWS * 320 / 2**20
-
-
-@pytest.mark.xfail(reason="wide text can take hundreds of MiB in one step, unreserved: the peak is at the bound")
 def test_no_worker_was_ever_far_over_its_limits(cluster):
-    assert peak_mib(cluster) < MEMORY_MIB + CACHE_MIB + OVERHEAD_MIB
+    """Over all the tests above."""
+    peak_bytes = max(node.metric("berth_process_peak_resident_bytes") for node in cluster.workers)
+    assert peak_bytes / 2**20 < MEMORY_MIB + CACHE_MIB + OVERHEAD_MIB

@@ -13,8 +13,8 @@ use crate::segment::Shape;
 use crate::select::Rows;
 
 const BATCH_ROWS: usize = 8192;
-/// A batch of long strings ends early.
-const BATCH_TEXT_BYTES: usize = 8 << 20;
+/// A batch of long strings ends early. A top N keeps many whole batches alive, and reserves none of them.
+const BATCH_TEXT_BYTES: usize = 512 << 10;
 
 pub(crate) struct Batches {
     schema: SchemaRef,
