@@ -42,8 +42,9 @@ In the second the host was busier, and etcd starved as well. It needs a quiet ho
 
 `scripts/faults overload` offered 4 workers ten times their peak, in three runs. Every query ended in an answer or
 `53000`, within 32 s, and no node passed 492 MiB. Answers a second were 365%, 143% and 40% of a peak measured a minute or two
-before, while the host's load rose and fell severalfold. **So the aim of 80% is not shown,** and the last run, whose peak was
-steadiest, speaks against it.
+before, while the host's load rose and fell severalfold. A fourth run under such noise gave 26% at twice the peak and 108% at ten
+times, which says that the host was being measured. With the cluster scheduled ahead of all else on the host, the peak was 20.2 a
+second, and it gave **104% at twice that load and 98% at ten times.** That is one run.
 
 | Planted bug | What the checker said, in 24 or so faults |
 |---|---|
@@ -63,8 +64,10 @@ steadiest, speaks against it.
   and refuses the lanes that have read much once it is well over. The first guess was that all of the excess was freed
   pages. For one pair of queries it was (317 MB, and 152 MB with no decay), but purging on a 200 ms timer left the
   test's peak at 392 MB: a top 5 of wide text really holds that much. Nor did that stop `string_agg`, whose cause was ours:
-  a direct run took 256 rows of 5 MB each for a small input. It now counts bytes. The peak over all of `test_memory.py` is
-  about 332 MiB, against a bound of 336 that is marked as an expected failure until there is a margin.
+  a direct run took 256 rows of 5 MB each for a small input. It now counts bytes. The peak over all of `test_memory.py` was
+  still 332 to 357 MiB, against a bound of 336. A top N keeps whole batches alive, so scans now end a batch at 512 KiB of text
+  and not 8 MiB. That took the top 5 from 357 to 196 MiB, and the whole file's peak to 253. The file took 155 s where it had
+  taken 112, on a host too busy to say whether that is the price.
 - **Work that could be divided failed with 53200.** Lanes are sized at 12 bytes a value. A lane that runs short before
   its first row is now halved, and at the last run alone, since a neighbour or a race could hold the memory.
 - **Every lane read a whole spilled buffer,** because each block spanned all units. Spilled blocks are now 64 KiB. With
@@ -90,7 +93,7 @@ Someone who had written none of them asked of each whether it is as strict as a 
 | `is_running` reads `/proc/PID/stat` | As strict. A zombie is still dead |
 | Dead nodes are restarted before waiting for others | As strict. Each death is recorded before the restart, and is a breach but for the first row |
 | `test_memory.py` lifts the admission limits | As strict about memory, since more queries compete. It no longer covers short memory under the default admission |
-| Its bound of 336 MiB is an expected failure, and 1,220 MiB is enforced | **Not as strict.** The old test was right and the system falls short. A mark that is not strict can never fail, so a peak could more than triple unnoticed. The mark should go, and sorts and top N should reserve what they take. The guarantees say that the promise is not kept |
+| Its bound of 336 MiB is an expected failure, and 1,220 MiB is enforced | **Not as strict.** The old test was right and the system falls short. A mark that is not strict can never fail, so a peak could more than triple unnoticed. The system was then fixed, as told above, and the bound of 336 MiB is enforced again |
 
 The simulation's seeds 41649 and 63599 are the test's fault, as far as they were traced. In the first, three shares
 are estimated at 37 s each, and the model runs each for up to twice that. Nothing is retried meanwhile, and the next
