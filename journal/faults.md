@@ -17,7 +17,7 @@ starts a new stream. The joins are outer ones, because an inner join hides a sta
 ## Figures
 
 All on one 32-core host that other work kept at a load average of 120 to 580, so the times say little. The runs are
-of different builds, as fixes went in, and none is of the last. No run had a wrong, stale or partial answer, a lost
+of different builds, as fixes went in; seed 21 is of `712ec85`, at a load of 30 to 65. No run had a wrong, stale or partial answer, a lost
 commit or a leak.
 
 | Workers | Seed | Faults | Answers checked | Commits confirmed | Queries failed with one worker down | Verdict |
@@ -27,6 +27,7 @@ commit or a leak.
 | 12 | 5 | 130 | 175,782 | 4,307 | 0 of 21,287 | all held |
 | 12 | 6 | 160 | 172,506 | 4,344 | 0 of 21,132 | all held |
 | 12 | 7 | 113 | 71,685 | 2,085 | 0 of 5,268 | cut short by the harness |
+| 12 | 21 | 206 | 427,029 | 7,046 | 0 of 138,126 | all held |
 | 600 | 11 | 99 | 8,717 | 438 | 8 of 1,935 | **5 time-outs, and under 99.9%** |
 | 600 | 11 | 49 | 2,000 | 69 | 11 of 777 | **11 time-outs, and under 99.9%**; stopped before its last census |
 
