@@ -30,11 +30,14 @@ commit or a leak.
 | 12 | 21 | 206 | 427,029 | 7,046 | 0 of 138,126 | all held |
 | 600 | 11 | 99 | 8,717 | 438 | 8 of 1,935 | **5 time-outs, and under 99.9%** |
 | 600 | 11 | 49 | 2,000 | 69 | 11 of 777 | **11 time-outs, and under 99.9%**; stopped before its last census |
+| 600 | 11 | 101 | 40,131 | 2,867 | 0 of 10,579 | all held |
 
 The two runs that were cut short took no census, and did not look for leaks. **On 600 workers the aim of 500 faults
-and 100,000 answers is not met, and neither is 99.9%.** In the first run every query that failed with one worker down
+and 100,000 answers is not met.** The last of those runs is of `cfdb794`, with 8,192 buckets, on an otherwise idle host. It kept every
+promise; it freed a timed-out query in 1.07 s at worst, and a lost coordinator's in 5.01 s. Both the build and the host's load differ
+from the two before it, so **it does not show that a starved cluster now holds 99.9%.** In the first run every query that failed with one worker down
 came from a session that holds all outputs, and forces either direct streams or four relays, with every share raced.
-In the second the host was busier, and etcd starved as well. It needs a quiet host.
+In the second the host was busier, and etcd starved as well.
 
 | Freed after | 12 workers | 600 workers | Aim |
 |---|---|---|---|
