@@ -28,7 +28,19 @@ dashboards that is one or two stages. We have no figure for what it costs a long
 The first route was not in the plan, and carries every freight dashboard. On 600 workers at scale 1, both bucket-shuffle
 queries ran as two stages of 200 to 236 instances with no stream at all: under 1,000 messages each.
 
-The widest grid is 32 × 16, which is 28,800 streams for 600 × 600. That figure is arithmetic, held by a unit test.
+One query at a time on 600 processes, scale 1, an idle host of 32 cores; three runs each, from cold connections. CPU is
+that of all nodes meanwhile.
+
+| Query | Route | Streams | Time | CPU |
+|---|---|---|---|---|
+| `claims_by_segment` | in replies (chosen) | 0 | 0.02 to 0.05 s | 0.3 to 1.0 s |
+| | one relay (`berth.inline_bytes = 0`) | 601 | 0.07 to 0.85 s | 0.7 to 3.4 s |
+| `claim_rate` | 8 × 1 relays for each input (chosen) | 704 to 1,392 | 0.18 to 0.28 s | 3.1 to 4.4 s |
+| | direct (`berth.routing = direct`) | 25,200 to 80,000 | 2.3 to 5.0 s | 73 to 159 s |
+| 20 million rows grouped, 600 to 600 (`berth.width = widest`) | 8 × 8 relays (chosen) | 9,600 | 0.52 to 0.92 s | 14 to 27 s |
+
+A direct stream cost 1.5 to 2.9 ms there, most of them over a new TLS connection. The widest grid is 32 × 16, which is 28,800 streams
+for 600 × 600; that figure is arithmetic, held by a unit test.
 
 ## The wrong guess: we counted streams, and the cost was connections
 
@@ -56,7 +68,9 @@ from a fixed 1.2 s to one that grows with the query's age.
 
 - Ad hoc shuffles are the slowest thing on 600 machines: p95 18 s under waiting clients, where dashboards take 0.6 s.
 - A lost relay restarts its whole stage, though its output is deterministic and only its own column needs it.
-- The model's constants (100 µs a stream, 3 ns a byte, 1 ms a connection) are estimates. Direct and relayed routes have not
-  been timed side by side on a quiet cluster; `SET berth.routing` selects either.
-- Forcing a small exchange off the first route (`SET berth.inline_bytes = 0`) on 600 processes of an overloaded host did not
-  finish in 25 s, where the same query otherwise took 2 to 14 s. We did not find out why.
+- The model's constants (100 µs a stream, 3 ns a byte, 1 ms a connection) are estimates. We have not measured a case where
+  direct should win, such as few workers and fat streams.
+- A fragment's learned cost includes its fetching, which grows with its width. So `claim_rate`'s readers went from 19 to 62 in
+  three runs, and on the direct route to 200. Fetching should be left out of what is learned.
+- On an overloaded host, the small exchange that takes 0.85 s at worst above did not finish in 25 s when it was forced onto a
+  relay. A starved worker is slow to accept hundreds of new connections, but we did not confirm that this was why.
