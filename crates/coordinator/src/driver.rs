@@ -260,7 +260,8 @@ impl Driver {
         });
     }
 
-    /// Corrects the plan's costs by the CPU time that its attempts really took.
+    /// Corrects the plan's costs by the CPU time that its attempts really took. What they spent on streams is
+    /// left out: a dearer fragment gets more instances, and they would then need more streams.
     fn learn(&self) {
         /// The part of the fixed cost that is spent inside an attempt, and so shows in its CPU time.
         const FIXED_INSIDE_US: f64 = 0.4 * FIXED_COST_US as f64;
@@ -271,8 +272,8 @@ impl Driver {
         {
             let (estimated_us, observed_us) = &mut estimated_and_observed_us[attempt.fragment.index()];
             *estimated_us += (attempt.cost_us as f64 - f64::from(FIXED_COST_US)).max(0.0);
-            *observed_us +=
-                (attempt.usage.cpu_us as f64 - FIXED_INSIDE_US).max(attempt.usage.cpu_us as f64 / 4.0);
+            let cpu_us = attempt.usage.cpu_us.saturating_sub(attempt.usage.streams_us) as f64;
+            *observed_us += (cpu_us - FIXED_INSIDE_US).max(cpu_us / 4.0);
         }
         for (fragment, (estimated_us, observed_us)) in (0..).map(FragmentId).zip(estimated_and_observed_us) {
             if estimated_us >= 1.0 {

@@ -89,6 +89,8 @@ pub struct Product {
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Usage {
     pub cpu_us: u64,
+    /// The part of that which went on streams as such, and not on their rows. It grows with an exchange's width.
+    pub streams_us: u64,
     pub wall_us: u64,
     pub scanned_rows: u64,
     pub lanes: u32,

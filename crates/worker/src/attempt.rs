@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
+use std::time::Duration;
 
 use berth_engine::{Batches, QueryMemory, Reservation, RunContext};
 use berth_exchange::{Budget, Buffer, Builder, Room, Selection};
 use berth_plan::{Bucket, Code, Cut, Error, Head, Input, Result, Scan, Share, Unit};
 use berth_protocol::query::{Failure, Feed, Job, Product, Run};
 use berth_storage::Contents;
+use berth_telemetry::thread_cpu_time;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -25,6 +27,8 @@ use crate::{Worker, fetch};
 const LANE_BYTES_MAX: u64 = 64 << 20;
 /// A guess that is only used to size lanes.
 const BYTES_FOR_EACH_VALUE: u64 = 12;
+/// A reader takes in full pages at about this rate. Whatever more it spends is the price of many small ones.
+const COLLECTED_BYTES_A_US: u64 = 500;
 
 pub struct Attempt {
     pub worker: Arc<Worker>,
@@ -35,6 +39,7 @@ pub struct Attempt {
     pub account: Arc<Account>,
     pub cancel: CancellationToken,
     pub scanned_rows: AtomicU64,
+    pub streams_us: AtomicU64,
     pub _listed: Listed,
 }
 
@@ -161,6 +166,13 @@ impl Attempt {
 
     /// `cut` is given for a partitioned input.
     async fn collect(&self, feed: &Feed, cut: Option<&Cut>) -> Result<Buffer, Failure> {
+        let (buffer, used_us) = timed(self.receive(feed, cut)).await;
+        let buffer = buffer?;
+        self.streams_us.fetch_add(used_us.saturating_sub(buffer.bytes() / COLLECTED_BYTES_A_US), Relaxed);
+        Ok(buffer)
+    }
+
+    async fn receive(&self, feed: &Feed, cut: Option<&Cut>) -> Result<Buffer, Failure> {
         let Feed::Rows { inline, held } = feed else {
             return Err(Error::internal("buckets for an exchange").into());
         };
@@ -326,6 +338,19 @@ impl Lanes {
             (Ready::Buckets(_), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
         }
     }
+}
+
+/// Also returns the microseconds of CPU time that `work` took.
+async fn timed<F: Future>(work: F) -> (F::Output, u64) {
+    let (mut work, mut used) = (std::pin::pin!(work), Duration::ZERO);
+    let output = std::future::poll_fn(|context| {
+        let before = thread_cpu_time();
+        let poll = work.as_mut().poll(context);
+        used += thread_cpu_time() - before;
+        poll
+    })
+    .await;
+    (output, used.as_micros() as u64)
 }
 
 struct Allowance {

@@ -211,6 +211,7 @@ impl Worker {
             account: Account::new(tenancy.shared.cpu_us.clone(), run.terms.background),
             cancel: tenancy.cancel.clone(),
             scanned_rows: AtomicU64::new(0),
+            streams_us: AtomicU64::new(0),
             _listed: self.listing.add(entry),
             run,
         });
@@ -235,8 +236,13 @@ impl Worker {
                 is_kept.then_some(None).ok_or_else(stopped)?
             }
         };
-        let usage =
-            Usage { cpu_us, wall_us: began.elapsed().as_micros() as u64, scanned_rows, lanes: lanes as u32 };
+        let usage = Usage {
+            cpu_us,
+            streams_us: attempt.streams_us.load(Relaxed),
+            wall_us: began.elapsed().as_micros() as u64,
+            scanned_rows,
+            lanes: lanes as u32,
+        };
         Ok(Done { product, inline, usage })
     }
 
