@@ -53,8 +53,9 @@ pub enum Partitioning {
     Hash,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub enum BucketSet {
+    #[default]
     All,
     /// Ascending.
     Only(Vec<Bucket>),
@@ -88,6 +89,8 @@ pub struct Scan {
     pub replicated: bool,
     /// The table's columns to read, in this order. May be empty, as for `count(*)`.
     pub columns: Vec<usize>,
+    /// A worker is told the buckets of its own share, and so is spared this list.
+    #[serde(skip)]
     pub buckets: BucketSet,
     /// Rows outside any of these are skipped, NULLs too. Only text outside its range may slip through.
     pub ranges: Vec<ColumnRange>,

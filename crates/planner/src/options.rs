@@ -15,11 +15,13 @@ pub struct Options {
     pub always_split: bool,
     /// Whether a join's small side may filter its large side before that is sent. `None` goes by cost.
     pub join_filters: Option<bool>,
+    /// The bodies will be written as SQL, which has no way to name buckets.
+    pub for_export: bool,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { workers: 1, join: None, always_split: false, join_filters: None }
+        Options { workers: 1, join: None, always_split: false, join_filters: None, for_export: false }
     }
 }
 

@@ -4,6 +4,7 @@ use std::rc::Rc;
 
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan};
 
+use super::apart::large_and_rest;
 use super::distinct::distinct_values;
 use super::{Distributor, Placed, Route, Space, Spread, preferred};
 use crate::split;
@@ -41,6 +42,13 @@ impl Distributor<'_> {
             let local = input.clone().then(whole.clone());
             if !(has_phases && self.blocks_cutting(&input, &local.tree)) {
                 return local;
+            }
+            // Merging so many groups takes a shuffle, which only the large buckets' need.
+            if local.tree.rows() > MOST_GATHERED_ROWS
+                && !self.options.for_export
+                && let Some([large, rest]) = large_and_rest(&input)
+            {
+                return Placed::union(vec![self.in_two_phases(aggregate, large, by), rest.then(whole)]);
             }
         }
         if input.spread == Spread::Everywhere {

@@ -2,6 +2,7 @@
 //! On the way it orders joins, and drops the columns that nothing reads.
 
 mod aggregate;
+mod apart;
 mod cost;
 mod distinct;
 mod join;

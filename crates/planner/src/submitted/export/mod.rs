@@ -20,6 +20,7 @@ use crate::{Distributed, Options, Tables, distributed, split, sql};
 
 /// The JSON of a plan that gives the same answer as `sql`.
 pub async fn export(sql: &str, tables: &Tables, options: &Options) -> Result<String> {
+    let options = &Options { for_export: true, ..options.clone() };
     let fragments = sql::with_statement(sql, |statement| {
         let Distributed { bound, columns, root, result } = distributed(statement, &[], tables, options)?;
         if bound.insert_into.is_some() {

@@ -24,3 +24,8 @@ SELECT n, count(*) FROM (SELECT {k|v|s}, count(*) AS n FROM orders GROUP BY 1 HA
 SELECT 1 FROM (SELECT count(*) FROM {orders|nothing})
 
 SELECT a.k, a.n, b.v FROM (SELECT {k|v} AS k, count(*) AS n FROM orders GROUP BY 1) a {JOIN|FULL JOIN} {lines|visits} b ON a.k = b.k
+
+-- The large buckets' groups may be made apart from the others'.
+SELECT * FROM (SELECT a.k, a.v / 2 AS half, count(*) AS n, sum(a.v) AS total FROM orders a
+{|JOIN lines b ON a.k = b.k|FULL JOIN lines b ON a.k = b.k|LEFT JOIN everywhere b ON a.v = b.v|JOIN visits b ON a.k = b.k} GROUP BY 1, 2) g
+{|WHERE n > 1|FULL JOIN (SELECT k AS other FROM lines) c ON k = other|UNION ALL SELECT k, v, 1, 1 FROM lines}
