@@ -58,6 +58,12 @@ impl Selection {
 /// The rows of `batch`, which all lie in the piece's unit, that are the piece's.
 pub fn keep_piece(batch: &RecordBatch, by: &[usize], piece: Piece) -> Result<RecordBatch> {
     let hashes = rows::hashes(batch, by)?;
-    let mine = (0..).zip(hashes).filter(|(_, hash)| hash::piece(*hash, piece.of) == piece.index);
-    rows::take(batch, mine.map(|(row, _)| row).collect())
+    // Without a branch, which would be taken at random. Every piece does this for every row of the unit.
+    let (mut mine, mut count) = (vec![0; hashes.len()], 0);
+    for (row, hash) in (0..).zip(hashes) {
+        mine[count] = row;
+        count += usize::from(hash::piece(hash, piece.of) == piece.index);
+    }
+    mine.truncate(count);
+    rows::take(batch, mine)
 }

@@ -39,9 +39,9 @@ pub fn partition(hash: u64) -> Unit {
     bucket(mix(hash), HASH_PARTITIONS)
 }
 
-/// Mixed differently again, or the rows of one unit would all fall into one piece.
+/// By the half that no bucket looks at, or the rows of one unit would all fall into one piece.
 pub fn piece(hash: u64, of: u16) -> u16 {
-    bucket(mix(!hash), u32::from(of)) as u16
+    bucket(hash << 32, u32::from(of)) as u16
 }
 
 pub fn bytes(bytes: &[u8]) -> u64 {
