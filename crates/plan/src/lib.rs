@@ -6,6 +6,7 @@ mod error;
 mod graph;
 pub mod hash;
 mod ids;
+mod link;
 mod share;
 mod table;
 
@@ -19,5 +20,6 @@ pub use ids::{
     AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, QueryId, ReplicaKey,
     TableId, Version, WorkerId, WriterId, Zone,
 };
+pub use link::{Link, SegmentId};
 pub use share::{Piece, Share, Unit};
 pub use table::{BucketState, Column, ColumnStats, ColumnType, Layout, Table, TableState};

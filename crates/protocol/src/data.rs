@@ -1,6 +1,6 @@
 //! Commits, from a coordinator to workers, and repair, between workers.
 
-use berth_plan::{ClusterId, CommitId, Head, ReplicaKey, Result};
+use berth_plan::{ClusterId, CommitId, Head, ReplicaKey, Result, SegmentId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -57,3 +57,19 @@ pub struct CatchUp {
     pub heads: Vec<(ReplicaKey, Head)>,
 }
 call!(22, Bulk, CatchUp => Result<Vec<ReplicaKey>>);
+
+/// The reply has, for each head that the peer can prove, its links from the newest down.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Describe {
+    pub cluster: ClusterId,
+    pub heads: Vec<(ReplicaKey, Head)>,
+}
+call!(23, Bulk, Describe => Result<Vec<Option<Vec<berth_plan::Link>>>>);
+
+/// The reply is one page: the first of these, in order, with None for any that the peer lacks.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FetchSegments {
+    pub cluster: ClusterId,
+    pub segments: Vec<(ReplicaKey, SegmentId)>,
+}
+call!(24, Bulk, FetchSegments => Result<Vec<Option<Bytes>>>);

@@ -4,9 +4,9 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use berth_plan::{Code, CommitId, Error, Head, ReplicaKey, Result};
+use berth_plan::{Code, CommitId, Error, Head, ReplicaKey, Result, SegmentId};
 use berth_protocol::data::{CatchUp, Link, Linked, Stage};
-use berth_storage::{Arrival, SegmentId, Store};
+use berth_storage::{Arrival, Store};
 use berth_transport::Router;
 use tokio::sync::{Mutex, Semaphore, oneshot};
 

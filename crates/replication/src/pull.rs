@@ -6,16 +6,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use berth_plan::{ClusterId, Code, CommitId, Head, ReplicaKey, Result};
+use berth_plan::{ClusterId, Code, CommitId, Head, Link, ReplicaKey, Result, SegmentId};
+use berth_protocol::data::{Describe, FetchSegments};
 use berth_protocol::members::Locate;
-use berth_storage::{Arrival, Link, SegmentId};
-use berth_transport::{Call, Lane, Router};
+use berth_storage::Arrival;
+use berth_transport::{Call, Router};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::Replicas;
@@ -32,32 +32,6 @@ const CALL_DEADLINE: Duration = Duration::from_secs(30);
 const BACKGROUND_BYTES_PER_SECOND: f64 = 100e6;
 const AWAITED_PULLS_MAX: usize = 4;
 const PAGES_SERVED_MAX: usize = 4;
-
-/// The reply has, for each head that the peer can prove, its links from the newest down.
-#[derive(Serialize, Deserialize)]
-struct Describe {
-    cluster: ClusterId,
-    heads: Vec<(ReplicaKey, Head)>,
-}
-
-impl Call for Describe {
-    const NUMBER: u16 = 23;
-    const LANE: Lane = Lane::Bulk;
-    type Reply = Result<Vec<Option<Vec<Link>>>>;
-}
-
-/// The reply is one page: the first of these, in order, with None for any that the peer lacks.
-#[derive(Serialize, Deserialize)]
-struct Fetch {
-    cluster: ClusterId,
-    segments: Vec<(ReplicaKey, SegmentId)>,
-}
-
-impl Call for Fetch {
-    const NUMBER: u16 = 24;
-    const LANE: Lane = Lane::Bulk;
-    type Reply = Result<Vec<Option<Bytes>>>;
-}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Urgency {
@@ -105,10 +79,13 @@ impl Replicas {
             std::future::ready(this.check_cluster(cluster).map(|()| chains()))
         });
         let this = self.clone();
-        router.on(move |fetch: Fetch| this.clone().serve_page(fetch));
+        router.on(move |fetch: FetchSegments| this.clone().serve_page(fetch));
     }
 
-    async fn serve_page(self: Arc<Self>, Fetch { cluster, segments }: Fetch) -> Result<Vec<Option<Bytes>>> {
+    async fn serve_page(
+        self: Arc<Self>,
+        FetchSegments { cluster, segments }: FetchSegments,
+    ) -> Result<Vec<Option<Bytes>>> {
         self.check_cluster(cluster)?;
         let _turn = self.pulls.serving.acquire().await;
         self.on_disk(move |store| {
@@ -255,7 +232,7 @@ impl Pull {
                 self.adopt(std::mem::take(&mut arrivals), Vec::new()).await?;
             }
             let segments = rest.iter().take(SEGMENTS_PER_PAGE_MAX).map(|&(key, _, id)| (key, id)).collect();
-            let page = self.call(peer, &Fetch { cluster, segments }).await?;
+            let page = self.call(peer, &FetchSegments { cluster, segments }).await?;
             let Some((answered, later)) = rest.split_at_checked(page.len()).filter(|_| !page.is_empty())
             else {
                 return Err(Code::Unavailable.error(format!("{peer} sent a malformed page")));

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::array::*;
+use berth_plan::SegmentId;
 use berth_plan::*;
-use berth_storage::{Arrival, SegmentId, Store, segment};
+use berth_storage::{Arrival, Store, segment};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 

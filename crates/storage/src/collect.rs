@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use berth_plan::{CommitId, Head, ReplicaKey, TableId};
+use berth_plan::{CommitId, Head, Link, ReplicaKey, TableId};
 use rustc_hash::FxHashSet;
 
 use crate::Store;
@@ -89,9 +89,8 @@ impl Replica {
         }
         let chain: FxHashSet<Head> = self.chain(head).map(|entry| entry.link.head).collect();
         // A compacted link is committed, so one that is not on the chain is from after the intent.
-        let keep = |link: &crate::Link| {
-            chain.contains(&link.head) || link.compacted || intent.may_still_win(link.commit)
-        };
+        let keep =
+            |link: &Link| chain.contains(&link.head) || link.compacted || intent.may_still_win(link.commit);
         let before = self.entries.len();
         self.entries.retain(|entry| keep(&entry.link));
         if self.entries.len() < before {

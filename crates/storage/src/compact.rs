@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{Array, ArrayRef};
-use berth_plan::{Error, Head, ReplicaKey, Result};
+use berth_plan::{Error, Head, Link, ReplicaKey, Result, SegmentId};
 
 use crate::cache::Wanted;
 use crate::stored::Segment;
-use crate::{Arrival, Link, SegmentId, Store};
+use crate::{Arrival, Store};
 
 /// The most that one merge holds, as Arrow. A segment of half this size is never rewritten.
 const MERGE_BYTES_MAX: u64 = 32 << 20;

@@ -2,11 +2,10 @@
 
 use std::io;
 
-use berth_plan::ReplicaKey;
+use berth_plan::{Link, ReplicaKey};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Link;
 use crate::log::Pack;
 use crate::stored::Label;
 

@@ -26,7 +26,5 @@ mod zone;
 pub use collect::{Intent, Vote};
 pub use contents::Contents;
 pub use reclaim::ScrubCursor;
-pub use replica::Link;
 pub use scan::Scanner;
 pub use store::{Arrival, Store, Usage};
-pub use stored::SegmentId;

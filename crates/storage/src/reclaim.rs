@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use berth_plan::{ReplicaKey, Result};
+use berth_plan::{Link, ReplicaKey, Result};
 use rustc_hash::FxHashMap;
 
+use crate::Store;
 use crate::frame::Manifest;
 use crate::log::Pack;
 use crate::segment::Summary;
 use crate::store::disk_error;
 use crate::stored::Segment;
-use crate::{Link, Store};
 
 /// Less garbage than this is not worth a new file and its syncs.
 const GARBAGE_BYTES_MIN: u64 = 256 << 10;

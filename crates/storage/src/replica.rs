@@ -5,25 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
-use berth_plan::{CommitId, Head};
-use serde::{Deserialize, Serialize};
+use berth_plan::{Head, Link, SegmentId};
 
+use crate::Contents;
 use crate::stored::Segment;
-use crate::{Contents, SegmentId};
-
-/// Says that the rows at `head` are those at `parent` and those of `segments`.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Link {
-    pub head: Head,
-    pub parent: Head,
-    /// How many commits `head` has. A compacted link spans many.
-    pub height: u64,
-    /// The last of them.
-    pub commit: CommitId,
-    /// Made by compaction, from the empty head to a floor. Nothing else up to its height is read again.
-    pub compacted: bool,
-    pub segments: Vec<SegmentId>,
-}
 
 pub(crate) struct Entry {
     /// None while its parent or one of its segments is missing or damaged.

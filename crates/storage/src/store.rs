@@ -6,18 +6,18 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use berth_plan::{Bucket, Code, CommitId, Error, Head, ReplicaKey, Result, TableId};
+use berth_plan::{Bucket, Code, CommitId, Error, Head, Link, ReplicaKey, Result, SegmentId, TableId};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::Contents;
 use crate::cache::Cache;
 use crate::frame::{self, Manifest};
 use crate::log::{Log, Place, Tail};
 use crate::replica::Replica;
 use crate::segment::{Shape, Summary};
 use crate::stored::{Label, Segment};
-use crate::{Contents, Link, SegmentId};
 
 /// How many changes are made before readers, who are on the I/O thread, get the lock back.
 pub(crate) const CHANGES_PER_LOCK: usize = 256;

@@ -4,8 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::ArrayRef;
-use berth_plan::hash::mix;
-use berth_plan::{Code, CommitId, Error, ReplicaKey, Result};
+use berth_plan::{Code, CommitId, Error, ReplicaKey, Result, SegmentId};
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use parquet::arrow::ProjectionMask;
@@ -27,21 +26,6 @@ use crate::zone::Zone;
 const READ_WHOLE_BYTES: u32 = 64 << 10;
 /// What follows a Parquet file's metadata: its length and the magic number.
 const PARQUET_TAIL_BYTES: usize = 8;
-
-/// Names a set of rows within one replica, whatever their bytes. Merging adds ids up, so replicas that
-/// merged the same rows in different steps still agree, and repair need not copy what is already there.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SegmentId(u64);
-
-impl SegmentId {
-    pub fn staged(commit: CommitId, ordinal: u32) -> SegmentId {
-        SegmentId(mix(mix(mix(commit.writer.0) ^ commit.sequence) ^ u64::from(ordinal)))
-    }
-
-    pub(crate) fn merged(sources: impl Iterator<Item = SegmentId>) -> SegmentId {
-        SegmentId(sources.fold(0, |sum, id| sum.wrapping_add(id.0)))
-    }
-}
 
 /// What the log records about a segment, beside its bytes.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]

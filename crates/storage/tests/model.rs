@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
+use berth_plan::SegmentId;
 use berth_plan::*;
-use berth_storage::{Arrival, Intent, ScrubCursor, SegmentId, Store, Vote, segment};
+use berth_storage::{Arrival, Intent, ScrubCursor, Store, Vote, segment};
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};

@@ -1,0 +1,35 @@
+//! A bucket's history, as replicas keep it and tell it to each other.
+
+use serde::{Deserialize, Serialize};
+
+use crate::hash::mix;
+use crate::{CommitId, Head};
+
+/// Says that the rows at `head` are those at `parent` and those of `segments`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Link {
+    pub head: Head,
+    pub parent: Head,
+    /// How many commits `head` has. A compacted link spans many.
+    pub height: u64,
+    /// The last of them.
+    pub commit: CommitId,
+    /// Made by compaction, from the empty head to a floor. Nothing else up to its height is read again.
+    pub compacted: bool,
+    pub segments: Vec<SegmentId>,
+}
+
+/// Names a set of rows within one replica, whatever their bytes. Merging adds ids up, so replicas that
+/// merged the same rows in different steps still agree, and repair need not copy what is already there.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId(u64);
+
+impl SegmentId {
+    pub fn staged(commit: CommitId, ordinal: u32) -> SegmentId {
+        SegmentId(mix(mix(mix(commit.writer.0) ^ commit.sequence) ^ u64::from(ordinal)))
+    }
+
+    pub fn merged(sources: impl Iterator<Item = SegmentId>) -> SegmentId {
+        SegmentId(sources.fold(0, |sum, id| sum.wrapping_add(id.0)))
+    }
+}
