@@ -18,7 +18,6 @@ const LOAD_MEMORY_DEFAULT_MAX: usize = 3 << 30;
 /// A coordinator may start during an election, or before etcd does.
 const ETCD_WAIT_MAX: Duration = Duration::from_secs(45);
 
-pub const NODE_PORT: u16 = 7401;
 /// Parsing recurses over a statement, whose depth is bounded.
 const STACK_BYTES: usize = 16 << 20;
 
@@ -26,14 +25,13 @@ const STACK_BYTES: usize = 16 << 20;
 pub struct Args {
     #[command(flatten)]
     node: Node,
-    /// HOST or HOST:PORT, by which other nodes reach this one [default: where it listens]
-    #[arg(long)]
-    advertise: Option<String>,
+    #[command(flatten)]
+    advertise: discovery::Advertise,
     /// For PostgreSQL clients
     #[arg(long, default_value_t = 5433)]
     port: u16,
     /// For other nodes
-    #[arg(long, default_value_t = NODE_PORT)]
+    #[arg(long, default_value_t = discovery::COORDINATOR_PORT)]
     node_port: u16,
     /// For /healthz, /metrics, the console, the HTTP API and Flight SQL
     #[arg(long, default_value_t = 7400)]
@@ -77,7 +75,7 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     let postgres = node.bind(args.port, "--port")?;
     let http = node.bind(args.http_port, "--http-port")?;
     let frontend_config = frontend_config(&args)?;
-    let advertise = node.advertised(args.advertise.as_deref(), &server).await?;
+    let advertise = args.advertise.address(server.address()).await?;
     let config = berth_coordinator::Config {
         name: node.name.clone(),
         data_dir: node.data_dir.clone(),

@@ -9,11 +9,34 @@ use berth_catalog::EtcdConfig;
 use tokio::sync::watch;
 
 use super::Node;
-use super::coordinator::NODE_PORT;
 use crate::credentials::Credentials;
 
+/// Where coordinators listen for other nodes, unless told otherwise.
+pub const COORDINATOR_PORT: u16 = 7401;
 const LOOK_AGAIN: Duration = Duration::from_secs(15);
 const LOOK_AGAIN_IF_NONE: Duration = Duration::from_secs(1);
+
+#[derive(clap::Args)]
+pub struct Advertise {
+    /// HOST or HOST:PORT, by which other nodes reach this one [default: where it listens]
+    #[arg(long)]
+    advertise: Option<String>,
+}
+
+impl Advertise {
+    /// Where others reach a node that listens on `bound`.
+    pub async fn address(&self, bound: SocketAddr) -> Result<SocketAddr> {
+        if let Some(host) = &self.advertise {
+            return Ok(resolve(host, bound.port(), bound.ip()).await?[0]);
+        }
+        ensure!(
+            !bound.ip().is_unspecified(),
+            "with --listen {}, give --advertise: the host by which others reach this node",
+            bound.ip()
+        );
+        Ok(bound)
+    }
+}
 
 #[derive(clap::Args)]
 pub struct Etcd {
@@ -49,7 +72,7 @@ impl Etcd {
 }
 
 /// The addresses of `HOST` or `HOST:PORT` that a socket bound to `from` can reach. Never none.
-pub async fn resolve(given: &str, default_port: u16, from: IpAddr) -> Result<Vec<SocketAddr>> {
+async fn resolve(given: &str, default_port: u16, from: IpAddr) -> Result<Vec<SocketAddr>> {
     let with_port = match given.parse::<IpAddr>() {
         Ok(address) => SocketAddr::new(address, default_port).to_string(),
         Err(_) if given.contains(':') => given.into(),
@@ -86,7 +109,7 @@ pub async fn follow_coordinators(
 
 async fn look(named: &[String], etcd: Option<&EtcdConfig>, from: IpAddr) -> Vec<SocketAddr> {
     let mut outcomes =
-        futures::future::join_all(named.iter().map(|name| resolve(name, NODE_PORT, from))).await;
+        futures::future::join_all(named.iter().map(|name| resolve(name, COORDINATOR_PORT, from))).await;
     if let Some(etcd) = etcd {
         outcomes.push(berth_catalog::coordinators_in(etcd.clone()).await.map_err(Into::into));
     }

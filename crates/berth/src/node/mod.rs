@@ -13,7 +13,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use berth_transport::{Network, Security, Server};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -103,21 +103,6 @@ impl Node {
         let server = Server::bind(address, security.clone())
             .map_err(|error| cannot_listen(address, "--node-port", error))?;
         Ok((server, Network::new(self.listen, security)))
-    }
-
-    /// Where other nodes reach `server`.
-    async fn advertised(&self, advertise: Option<&str>, server: &Server) -> Result<SocketAddr> {
-        let bound = server.address();
-        match advertise {
-            Some(host) => Ok(discovery::resolve(host, bound.port(), self.listen).await?[0]),
-            None if bound.ip().is_unspecified() => {
-                bail!(
-                    "with --listen {}, give --advertise: the host by which others reach this node",
-                    bound.ip()
-                )
-            }
-            None => Ok(bound),
-        }
     }
 }
 

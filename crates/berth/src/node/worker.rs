@@ -13,9 +13,8 @@ use crate::{host, settings};
 pub struct Args {
     #[command(flatten)]
     node: Node,
-    /// HOST or HOST:PORT, by which other nodes reach this one [default: where it listens]
-    #[arg(long)]
-    advertise: Option<String>,
+    #[command(flatten)]
+    advertise: discovery::Advertise,
     /// For other nodes
     #[arg(long, default_value_t = 7411)]
     node_port: u16,
@@ -70,7 +69,7 @@ pub async fn run(args: Args) -> Result<()> {
         name: node.name.clone(),
         zone: args.zone,
         data_dir: node.data_dir.clone(),
-        advertise: node.advertised(args.advertise.as_deref(), &server).await?,
+        advertise: args.advertise.address(server.address()).await?,
         threads: args.threads.map_or_else(host::cores, usize::from),
         memory_bytes: args.memory.unwrap_or(machine_bytes / 100 * 45),
         cache_bytes: args.cache.unwrap_or(machine_bytes / 100 * 30),
