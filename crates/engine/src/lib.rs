@@ -28,5 +28,5 @@ pub use input::{InputExec, InputNode};
 pub use memory::{Memory, QueryMemory, Reservation};
 pub use only_row::only_row;
 pub use physical::physical;
-pub use postgres::{respell, type_planner};
+pub use postgres::{syntax, type_planner};
 pub use session::session;

@@ -17,6 +17,7 @@ mod operators;
 mod optimiser;
 mod peers;
 mod sum;
+pub mod syntax;
 mod time;
 mod types;
 mod windows;
@@ -34,7 +35,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::Analyzer;
 
 pub(crate) use floats::with_one_nan;
-pub use types::{respell, type_planner};
+pub use types::type_planner;
 
 pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     let mut planners = SessionStateDefaults::default_expr_planners();

@@ -1,15 +1,12 @@
-//! PostgreSQL's type names and number literals.
+//! PostgreSQL's type names.
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, Field, FieldRef};
+use arrow::datatypes::{Field, FieldRef};
 use berth_plan::ColumnType;
 use datafusion::error::Result;
 use datafusion::logical_expr::planner::TypePlanner;
-use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, ExactNumberInfo, Expr, Statement, TimezoneInfo, Value, visit_expressions_mut,
-};
+use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, TimezoneInfo};
 
 /// A session does not give out its own.
 pub fn type_planner() -> Arc<dyn TypePlanner> {
@@ -33,52 +30,4 @@ impl TypePlanner for Types {
         };
         Ok(Some(Arc::new(Field::new("", kind.arrow(), true))))
     }
-}
-
-/// Call this on a statement before planning it. DataFusion gives `1e18` a negative scale, on which its
-/// optimiser panics, and refuses `1e300`. Such numbers are written out in full, or become doubles if no
-/// decimal holds them. `AT TIME ZONE` becomes a function.
-pub fn respell(statement: &mut Statement) {
-    let _ = visit_expressions_mut(statement, |expr| {
-        if let Expr::AtTimeZone { timestamp, time_zone } = expr {
-            let take = |part: &mut Expr| std::mem::replace(part, Expr::value(Value::Null));
-            *expr = super::zone::call(take(time_zone), take(timestamp));
-        }
-        if let Expr::Value(literal) = expr
-            && let Value::Number(text, _) = &mut literal.value
-        {
-            match in_full(text) {
-                Some(plain) => *text = plain,
-                None => {
-                    *expr = Expr::Cast {
-                        kind: CastKind::Cast,
-                        expr: Box::new(Expr::value(Value::SingleQuotedString(text.clone()))),
-                        data_type: DataType::DoublePrecision,
-                        array: false,
-                        format: None,
-                    }
-                }
-            }
-        }
-        ControlFlow::<()>::Continue(())
-    });
-}
-
-fn in_full(number: &str) -> Option<String> {
-    const MOST: usize = DECIMAL128_MAX_PRECISION as usize;
-    let (mantissa, exponent) = match number.split_once(['e', 'E']) {
-        Some((mantissa, exponent)) => (mantissa, exponent.parse::<i8>().ok()?),
-        None if number.parse::<i64>().is_ok() => return Some(number.into()),
-        // With a point, 9223372036854775808 is a decimal, and not an unsigned integer.
-        None => (number, 0),
-    };
-    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
-    let point = whole.len() as isize + isize::from(exponent);
-    let zeros = "0".repeat(point.min(0).unsigned_abs());
-    let digits = format!("{zeros}{whole}{fraction}");
-    let point = point.max(0) as usize;
-    let digits = format!("{digits:0<point$}");
-    let (whole, fraction) = digits.split_at_checked(point)?;
-    let whole = whole.trim_start_matches('0');
-    (whole.len() + fraction.len() <= MOST).then(|| format!("{whole:0>1}.{fraction}"))
 }

@@ -13,33 +13,12 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
-use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident,
-};
 
 use crate::error::wrap;
 
+/// `timezone(zone, time)`, as in PostgreSQL.
 pub(super) fn function() -> Arc<ScalarUDF> {
     Arc::new(AtZone(Signature::user_defined(Volatility::Immutable)).into())
-}
-
-/// `timezone(zone, time)`, as in PostgreSQL.
-pub(super) fn call(zone: Expr, time: Expr) -> Expr {
-    let args = [zone, time].map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).to_vec();
-    Expr::Function(Function {
-        name: Ident::new("timezone").into(),
-        args: FunctionArguments::List(FunctionArgumentList {
-            duplicate_treatment: None,
-            args,
-            clauses: Vec::new(),
-        }),
-        uses_odbc_syntax: false,
-        parameters: FunctionArguments::None,
-        filter: None,
-        null_treatment: None,
-        over: None,
-        within_group: Vec::new(),
-    })
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

@@ -3,6 +3,7 @@
 
 use std::ops::ControlFlow;
 
+use berth_engine::syntax::folded;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, JoinOperator, ObjectName, Query, Select, SetExpr, SetOperator, TableFactor,
@@ -10,10 +11,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::tables::is_always_empty;
-use crate::sql::fold;
 
 pub fn last_name(name: &ObjectName) -> String {
-    name.0.last().and_then(|part| part.as_ident()).map(fold).unwrap_or_default()
+    name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default()
 }
 
 pub struct Emptiness<'a>(pub &'a SessionState);

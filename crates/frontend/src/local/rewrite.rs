@@ -3,13 +3,13 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
+use berth_engine::syntax::{call, folded, respell};
 use datafusion::execution::SessionState;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::*;
 
 use super::emptiness::{Emptiness, last_name};
 use super::tables::in_pg_catalog;
-use crate::sql::fold;
 use crate::sql::skim::{self, Lexeme};
 use crate::values::text_items;
 
@@ -18,7 +18,7 @@ pub const REPEATED: char = '\u{1}';
 
 pub fn rewrite(statement: &mut Statement, state: &SessionState) {
     if let Statement::Statement(statement) = statement {
-        berth_engine::respell(statement);
+        respell(statement);
         let _ = VisitMut::visit(statement, &mut Rewriter { empty: Emptiness(state) });
     }
 }
@@ -93,9 +93,9 @@ impl Rewriter<'_> {
             Expr::Collate { expr, .. } => *expr,
             Expr::Identifier(name)
                 if name.quote_style.is_none()
-                    && ["current_schema", "current_role"].contains(&&*fold(&name)) =>
+                    && ["current_schema", "current_role"].contains(&&*folded(&name)) =>
             {
-                call(&fold(&name), [])
+                call(&folded(&name), [])
             }
             Expr::Function(Function { name, args: FunctionArguments::None, .. })
                 if super::functions::exists(&last_name(&name)) =>
@@ -149,7 +149,7 @@ impl Rewriter<'_> {
             if joins.is_empty() && in_pg_catalog(&last_name(name)));
         let by_id = matches!(&select.selection, Some(Expr::BinaryOp { left, op: BinaryOperator::Eq, right })
             if [left, right].iter().all(|side| matches!(***side, Expr::CompoundIdentifier(_) | Expr::Identifier(_)))
-                && [left, right].iter().any(|side| default_name(side).is_some_and(|name| fold(&name) == "oid")));
+                && [left, right].iter().any(|side| default_name(side).is_some_and(|name| folded(&name) == "oid")));
         if is_lookup
             && by_id
             && query.order_by.is_none()
@@ -214,24 +214,6 @@ fn items(array: &Expr) -> Option<Vec<Expr>> {
     (!items.is_empty()).then_some(items)
 }
 
-fn call<const N: usize>(name: &str, arguments: [Expr; N]) -> Expr {
-    let args = arguments.map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).to_vec();
-    Expr::Function(Function {
-        name: Ident::new(name).into(),
-        args: FunctionArguments::List(FunctionArgumentList {
-            duplicate_treatment: None,
-            args,
-            clauses: Vec::new(),
-        }),
-        uses_odbc_syntax: false,
-        parameters: FunctionArguments::None,
-        filter: None,
-        null_treatment: None,
-        over: None,
-        within_group: Vec::new(),
-    })
-}
-
 fn default_name(expression: &Expr) -> Option<Ident> {
     match expression {
         Expr::Identifier(name) => Some(name.clone()),
@@ -257,7 +239,7 @@ fn name_columns(projection: &mut [SelectItem]) {
     let mut taken = HashSet::new();
     let has_wildcard = projection.iter().any(|item| column_name(item).is_none());
     for item in projection {
-        let Some(mut name) = column_name(item).as_ref().map(fold) else { continue };
+        let Some(mut name) = column_name(item).as_ref().map(folded) else { continue };
         if has_wildcard && matches!(item, SelectItem::UnnamedExpr(_)) {
             name.push(REPEATED);
         }

@@ -15,7 +15,6 @@ use crate::copy::Format;
 
 pub use create::plain_table;
 pub use parse::parse;
-pub use reader::fold;
 
 #[derive(Debug, Clone)]
 pub enum Statement {

@@ -1,7 +1,8 @@
 //! The pieces that our own statements are read with, over sqlparser's tokens.
 
+use berth_engine::syntax::folded;
 use berth_plan::{Code, Error, Result};
-use datafusion::sql::sqlparser::ast::{DataType, Ident};
+use datafusion::sql::sqlparser::ast::DataType;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
@@ -24,10 +25,6 @@ fn syntax(error: ParserError) -> Error {
 
 pub fn unsupported(what: impl std::fmt::Display) -> Error {
     Code::Unsupported.error(format!("{what} is not supported"))
-}
-
-pub fn fold(name: &Ident) -> String {
-    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
 }
 
 impl<'a> Reader<'a> {
@@ -77,7 +74,7 @@ impl<'a> Reader<'a> {
         if word.value.is_empty() {
             return Err(self.expected("a name"));
         }
-        self.parser.parse_identifier().map(|name| fold(&name)).map_err(syntax)
+        self.parser.parse_identifier().map(|name| folded(&name)).map_err(syntax)
     }
 
     pub fn dotted_name(&mut self) -> Result<Vec<String>> {

@@ -11,13 +11,14 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, FieldRef};
+use berth_engine::syntax::call;
 use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use datafusion::sql::parser::Statement;
-use datafusion::sql::sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments, Value};
+use datafusion::sql::sqlparser::ast::{self, Value};
 
 pub static NAMED_CAST: LazyLock<Arc<ScalarUDF>> =
     LazyLock::new(|| Arc::new(NamedCast(Signature::any(2, Volatility::Immutable)).into()));
@@ -85,22 +86,7 @@ fn precedence(arithmetic: &ast::Expr) -> Option<u8> {
 
 fn wrap(expr: &mut ast::Expr, kind: String) {
     let kind = ast::Expr::value(Value::SingleQuotedString(kind));
-    let args = [replace(expr, ast::Expr::value(Value::Null)), kind];
-    let args = args.map(|arg| FunctionArg::Unnamed(FunctionArgExpr::Expr(arg))).into();
-    *expr = ast::Expr::Function(ast::Function {
-        name: vec![ast::Ident::new(NAMED_CAST.name())].into(),
-        args: FunctionArguments::List(ast::FunctionArgumentList {
-            args,
-            duplicate_treatment: None,
-            clauses: vec![],
-        }),
-        uses_odbc_syntax: false,
-        parameters: FunctionArguments::None,
-        filter: None,
-        null_treatment: None,
-        over: None,
-        within_group: vec![],
-    });
+    *expr = call(NAMED_CAST.name(), [replace(expr, ast::Expr::value(Value::Null)), kind]);
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use berth_engine::error;
+use berth_engine::syntax::folded;
 use berth_plan::{Code, Error, Result};
 use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::DataFusionError;
@@ -16,8 +17,6 @@ use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, ObjectName, Query, V
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
-
-use super::syntax::folded;
 
 /// About 1,500 terms joined by OR, or 1,000 arms of a union.
 const MOST_DEPTH: usize = 5000;

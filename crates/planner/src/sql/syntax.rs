@@ -3,6 +3,7 @@
 use std::mem::replace;
 use std::ops::ControlFlow;
 
+use berth_engine::syntax::{folded, respell};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement,
     TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
@@ -15,7 +16,7 @@ const SUFFIX: char = '\u{1}';
 
 /// Returns the names of its WITH queries, which a bound plan no longer tells from other aliases.
 pub fn repair(statement: &mut Statement) -> Vec<String> {
-    berth_engine::respell(statement);
+    respell(statement);
     if let Statement::Query(query) = statement
         && let SetExpr::Select(select) = query.body.as_mut()
     {
@@ -177,8 +178,4 @@ fn default_name(expr: &Expr) -> String {
         _ => None,
     };
     name.unwrap_or_else(|| "?column?".into())
-}
-
-pub fn folded(name: &Ident) -> String {
-    if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
 }

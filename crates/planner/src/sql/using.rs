@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
+use berth_engine::syntax::folded;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{
     Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result, not_impl_err, plan_err,
@@ -20,8 +21,6 @@ use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
     self, JoinOperator, Spanned, TableFactor, TableWithJoins, VisitMut, VisitorMut,
 };
-
-use super::syntax::folded;
 
 /// Starts the table name of a merged column. It sorts before any real one.
 const MERGED: &str = "\0";
