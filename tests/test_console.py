@@ -106,9 +106,25 @@ def test_nothing_is_shown_without_a_login(cluster, page):
     for method, path in [("GET", "overview"), ("GET", "queries"), ("GET", "queries/1-1"), ("DELETE", "queries/1-1")]:
         with pytest.raises(urllib.error.HTTPError, match="401"):
             fetch(urllib.request.Request(f"{node.http}/console/api/{path}", method=method))
+
+
+def test_logging_out_revokes_that_token_alone(cluster, page):
+    node = cluster.coordinators[0]
+    log_in(page, node)
+    other = page.evaluate("localStorage.account")
+    page.evaluate("localStorage.clear()")
+    page.reload()
+    log_in(page, node)
+    own = page.evaluate("localStorage.account")
     page.get_by_role("button", name="Log out").click()
+    expect(page.get_by_label("Password")).to_be_visible()
     page.reload()
     expect(page.get_by_label("Password")).to_be_visible()
+    page.evaluate("account => localStorage.account = account", other)
+    assert call(page, node, "GET", "overview")
+    page.evaluate("account => localStorage.account = account", own)
+    with pytest.raises(urllib.error.HTTPError, match="401"):
+        call(page, node, "GET", "overview")
 
 
 def test_the_overview_counts_every_worker_and_the_other_coordinator(cluster, page):

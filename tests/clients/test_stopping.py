@@ -1,8 +1,10 @@
 """Every way in which a statement ends early frees it."""
 
 import os
+import select
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import urlsplit
 
 import psycopg
 import pytest
@@ -43,6 +45,28 @@ def test_a_cancel_while_rows_stream(db, access, large):
     with pytest.raises(errors.QueryCanceled):
         sum(1 for _ in rows)
     assert db.execute("SELECT 1").fetchone() == (1,)
+
+
+def relay(listener, host, port):
+    """Passes the listener's next connection on, until one end closes it."""
+    with listener.accept()[0] as client, socket.create_connection((host, port)) as server:
+        other = {client: server, server: client}
+        while data := (source := select.select(list(other), [], [])[0][0]).recv(1 << 16):
+            other[source].sendall(data)
+
+
+def test_a_cancel_that_a_balancer_sends_to_another_coordinator(start_cluster, endless):
+    cluster = start_cluster(workers=1, coordinators=2)
+    (first, second), port = cluster.coordinators, urlsplit(cluster.url).port
+    with socket.create_server(("127.0.0.1", 0)) as balancer, ThreadPoolExecutor() as pool:
+        pool.submit(relay, balancer, first.host, port)
+        with cluster.connect(host="127.0.0.1", port=balancer.getsockname()[1], options="-c statement_timeout=30s") as db:
+            outcome = pool.submit(db.execute, endless)
+            wait_until(lambda: first.metric("berth_queries_running"), "the query to run")
+            pool.submit(relay, balancer, second.host, port)
+            db.cancel_safe()
+            with pytest.raises(errors.QueryCanceled, match="user request"):
+                outcome.result()
 
 
 def test_a_cancel_during_copy(db):

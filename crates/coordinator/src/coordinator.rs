@@ -24,6 +24,7 @@ use crate::metrics::Metrics;
 use crate::plans::Plans;
 use crate::races::Races;
 use crate::records::Records;
+use crate::sessions::Sessions;
 
 const DRAIN_MAX: Duration = Duration::from_secs(30);
 /// Planning recurses over the statement.
@@ -55,6 +56,7 @@ pub struct Coordinator {
     pub(crate) plans: Plans,
     pub(crate) records: Arc<Records>,
     pub(crate) history: History,
+    pub(crate) sessions: Sessions,
     /// Apart from the threads that do I/O, so that no statement can delay a lease or a cancel.
     pub(crate) compute: Handle,
     pub(crate) memory: Memory,
@@ -88,6 +90,7 @@ impl Coordinator {
             memory: Memory::new(memory_bytes, data_dir.join("spill"))?,
             races: Races::default(),
             history: History::default(),
+            sessions: Sessions::default(),
             is_draining: AtomicBool::new(false),
             network,
             catalog,
@@ -121,6 +124,10 @@ impl Coordinator {
 
     pub fn keeper(&self) -> &Arc<Keeper> {
         &self.keeper
+    }
+
+    pub fn sessions(&self) -> &Sessions {
+        &self.sessions
     }
 
     pub fn limits(&self) -> &Limits {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use berth_plan::{ReplicaKey, Result, WorkerId};
 use berth_protocol::coordinators::{
-    Cancel, Detail, FindQueries, InFlight, ListLagging, ListQueries, ListSeconds, QueryRecord,
+    Cancel, CancelSession, Detail, FindQueries, InFlight, ListLagging, ListQueries, ListSeconds, QueryRecord,
+    SessionKey,
 };
 use berth_transport::{Call, Peer, Router};
 use futures::future::{join_all, ready};
@@ -46,6 +47,13 @@ impl Coordinator {
         Ok(self.records.cancel(cancel.clone()) || self.ask_others(&cancel).await.any(|found| found))
     }
 
+    /// Behind a balancer, the session may be any coordinator's.
+    pub async fn cancel_session(&self, key: SessionKey) {
+        if !self.sessions.cancel(key) {
+            let _ = self.ask_others(&CancelSession(key)).await;
+        }
+    }
+
     pub(crate) fn route_peers(self: &Arc<Self>, router: &mut Router) {
         let gate = self.gate.clone();
         router.on(move |news: InFlight| {
@@ -58,6 +66,8 @@ impl Coordinator {
         router.on(move |cancel: Cancel| ready(records.cancel(cancel)));
         let records = self.records.clone();
         router.on(move |find: FindQueries| ready(records.find(&find)));
+        let sessions = self.sessions.clone();
+        router.on(move |CancelSession(key)| ready(sessions.cancel(key)));
         let keeper = self.keeper.clone();
         router.on(move |_: ListLagging| ready(keeper.lagging()));
         let this = self.clone();

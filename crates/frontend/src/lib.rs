@@ -14,6 +14,8 @@ mod rows;
 mod session;
 mod socket;
 mod sql;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod users;
 mod values;
@@ -47,7 +49,7 @@ pub struct Frontend {
     coordinator: Arc<Coordinator>,
     users: users::Users,
     security: postgres::Security,
-    cancellers: postgres::Cancellers,
+    most_connections: usize,
     http_tls: Option<tokio_rustls::TlsAcceptor>,
     local: local::Local,
     stopping: CancellationToken,
@@ -64,7 +66,7 @@ impl Frontend {
         Ok(Arc::new(Frontend {
             local: local::Local::new(coordinator.clone(), users.all().cloned().collect()),
             security: postgres::Security::new(config.tls.as_ref())?,
-            cancellers: postgres::Cancellers::new(config.most_connections),
+            most_connections: config.most_connections,
             http_tls: config.tls.map(|tls| tls.acceptor(&[b"h2", b"http/1.1"])).transpose()?,
             stopping: CancellationToken::new(),
             sessions: TaskTracker::new(),

@@ -1,5 +1,6 @@
 //! Clients' sockets.
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use socket2::{SockRef, TcpKeepalive};
@@ -13,12 +14,12 @@ pub const GREETING_TIMEOUT: Duration = Duration::from_secs(30);
 pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for T {}
 
-pub fn is_on_this_machine(socket: &TcpStream) -> bool {
-    socket.peer_addr().is_ok_and(|peer| peer.ip().to_canonical().is_loopback())
+pub fn is_on_this_machine(client: IpAddr) -> bool {
+    client.to_canonical().is_loopback()
 }
 
 /// Waits out errors, which come from running out of file descriptors.
-pub async fn accept(listener: &TcpListener) -> TcpStream {
+pub async fn accept(listener: &TcpListener) -> (TcpStream, IpAddr) {
     // A client whose machine has vanished is noticed within a minute.
     let keepalive = TcpKeepalive::new()
         .with_time(Duration::from_secs(30))
@@ -26,13 +27,13 @@ pub async fn accept(listener: &TcpListener) -> TcpStream {
         .with_retries(3);
     loop {
         match listener.accept().await {
-            Ok((socket, _)) => {
+            Ok((socket, client)) => {
                 if socket
                     .set_nodelay(true)
                     .and_then(|()| SockRef::from(&socket).set_tcp_keepalive(&keepalive))
                     .is_ok()
                 {
-                    return socket;
+                    return (socket, client.ip());
                 }
             }
             Err(error) => {

@@ -1,15 +1,18 @@
 //! Who may log in, and what they may do.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use berth_plan::{Code, Error, Result};
+use parking_lot::Mutex;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
 
 const TOKEN_LIFE: Duration = Duration::from_secs(24 * 3600);
+/// For each user.
+const MOST_REVOKED_TOKENS: usize = 1024;
 
 #[derive(Clone)]
 pub struct User {
@@ -50,6 +53,27 @@ struct Account {
     login: Login,
     salted_password: Vec<u8>,
     password_tag: hmac::Tag,
+    revoked: Mutex<Revoked>,
+}
+
+/// Tokens, by when they were issued. The oldest is forgotten by revoking all up to it.
+#[derive(Default)]
+struct Revoked {
+    all_up_to: Option<Duration>,
+    later: BTreeSet<Duration>,
+}
+
+impl Revoked {
+    fn contains(&self, issued: Duration) -> bool {
+        Some(issued) <= self.all_up_to || self.later.contains(&issued)
+    }
+
+    fn insert(&mut self, issued: Duration) {
+        self.later.insert(issued);
+        if self.later.len() > MOST_REVOKED_TOKENS {
+            self.all_up_to = self.all_up_to.max(self.later.pop_first());
+        }
+    }
 }
 
 impl Users {
@@ -62,6 +86,7 @@ impl Users {
                 login: Login { name: name.as_str().into(), role: *role },
                 salted_password: salted_password.map_err(Error::internal)?,
                 password_tag: hmac::sign(&all.key, format!("password\0{password}").as_bytes()),
+                revoked: Mutex::default(),
             };
             if password.is_empty() || all.accounts.insert(name.clone(), account).is_some() {
                 return Err(
@@ -97,24 +122,34 @@ impl Users {
         account.filter(|_| matches).map(|account| account.login.clone()).ok_or_else(|| refused(name))
     }
 
-    /// Stands in for the password, on this coordinator, until it expires.
+    /// Stands in for the password, on this coordinator, until it expires or is revoked.
     pub fn token(&self, login: &Login) -> String {
-        let claim =
-            format!("{}.{}", (self.started.elapsed() + TOKEN_LIFE).as_secs(), BASE64.encode(&*login.name));
+        let claim = format!("{}.{}", self.started.elapsed().as_nanos(), BASE64.encode(&*login.name));
         format!("{claim}.{}", BASE64.encode(hmac::sign(&self.key, format!("token\0{claim}").as_bytes())))
     }
 
     pub fn check_token(&self, token: &str) -> Result<Login> {
-        let login = || {
-            let (claim, tag) = token.rsplit_once('.')?;
-            hmac::verify(&self.key, format!("token\0{claim}").as_bytes(), &BASE64.decode(tag).ok()?).ok()?;
-            let (expires_s, name) = claim.split_once('.')?;
-            let account = self.accounts.get(&String::from_utf8(BASE64.decode(name).ok()?).ok()?)?;
-            (self.started.elapsed().as_secs() < expires_s.parse().ok()?).then(|| account.login.clone())
+        let is_good = |(account, issued): &(&Account, Duration)| {
+            self.started.elapsed() < *issued + TOKEN_LIFE && !account.revoked.lock().contains(*issued)
         };
-        login().ok_or_else(|| {
-            Code::BadLogin.error("the token has expired or is another coordinator's: log in again")
+        self.read_token(token).filter(is_good).map(|(account, _)| account.login.clone()).ok_or_else(|| {
+            Code::BadLogin.error("the token is no longer good, or is another coordinator's: log in again")
         })
+    }
+
+    pub fn revoke_token(&self, token: &str) {
+        if let Some((account, issued)) = self.read_token(token) {
+            account.revoked.lock().insert(issued);
+        }
+    }
+
+    /// Whose it is, and when it was issued, if it is one of ours.
+    fn read_token(&self, token: &str) -> Option<(&Account, Duration)> {
+        let (claim, tag) = token.rsplit_once('.')?;
+        hmac::verify(&self.key, format!("token\0{claim}").as_bytes(), &BASE64.decode(tag).ok()?).ok()?;
+        let (issued_ns, name) = claim.split_once('.')?;
+        let account = self.accounts.get(&String::from_utf8(BASE64.decode(name).ok()?).ok()?)?;
+        Some((account, Duration::from_nanos(issued_ns.parse().ok()?)))
     }
 
     fn salt(&self, name: &str) -> Vec<u8> {

@@ -40,6 +40,18 @@ pub struct Cancel {
 }
 call!(12, Control, Cancel => bool);
 
+/// Cancels whatever a client's session is running. The reply says whether the session is the receiver's.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct CancelSession(pub SessionKey);
+call!(16, Control, CancelSession => bool);
+
+/// Drawn at random, and told to the session's client alone.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SessionKey {
+    pub id: i32,
+    pub secret: i32,
+}
+
 /// Asks for the newest queries that match, of all that are remembered, without fragments and attempts.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FindQueries {

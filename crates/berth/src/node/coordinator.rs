@@ -98,7 +98,7 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
     tracing::info!(postgres = %postgres.local_addr()?, http = %http.local_addr()?, "serving");
     tokio::spawn(frontend.clone().serve_postgres(postgres));
     tokio::select! {
-        () = frontend.clone().serve_http(http, frontend.http()) => Ok(()),
+        () = frontend.clone().serve_http(http) => Ok(()),
         () = signals.until_stopped(frontend.drain(), args.drain_timeout) => Ok(()),
     }
 }

@@ -28,6 +28,11 @@ pub async fn login(State(frontend): State<Arc<Frontend>>, login: Login) -> Json<
     Json(json!({"name": &*login.name, "is_admin": login.role == Role::Admin, "token": token}))
 }
 
+pub async fn log_out(State(frontend): State<Arc<Frontend>>, Json(token): Json<String>) -> Json<()> {
+    frontend.users.revoke_token(&token);
+    Json(())
+}
+
 pub async fn overview(State(frontend): State<Arc<Frontend>>, _: Login) -> Json<Overview> {
     Json(frontend.coordinator.overview().await)
 }

@@ -40,7 +40,7 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
 pub fn routes() -> Router<Arc<Frontend>> {
     let page = ("/", "text/html; charset=utf-8", include_str!("assets/index.html"));
     let mut router = Router::new()
-        .route("/console/api/login", post(api::login))
+        .route("/console/api/login", post(api::login).delete(api::log_out))
         .route("/console/api/overview", get(api::overview))
         .route("/console/api/queries", get(api::queries))
         .route("/console/api/queries/{id}", get(api::query).delete(api::cancel));

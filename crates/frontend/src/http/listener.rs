@@ -1,6 +1,7 @@
 //! One port for HTTP/1 and HTTP/2, each with or without TLS: probes and scrapers need no certificate, and
 //! logins need no port of their own.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,30 +24,31 @@ const TLS_HANDSHAKE: u8 = 0x16;
 pub struct Exposed;
 
 impl Frontend {
-    pub async fn serve_http(self: Arc<Self>, listener: TcpListener, routes: Router) {
-        let exposed = routes.clone().layer(Extension(Exposed));
+    pub async fn serve_http(self: Arc<Self>, listener: TcpListener) {
+        let routes = self.routes();
         let places = Arc::new(Semaphore::new(MOST_CONNECTIONS));
         while let Ok(place) = places.clone().acquire_owned().await {
-            let socket = accept(&listener).await;
-            let (frontend, routes, exposed) = (self.clone(), routes.clone(), exposed.clone());
+            let (socket, client) = accept(&listener).await;
+            let (frontend, routes) = (self.clone(), routes.clone());
             tokio::spawn(async move {
-                if let Ok(Ok((socket, is_exposed))) = timeout(GREETING_TIMEOUT, frontend.open(socket)).await {
-                    serve(socket, if is_exposed { exposed } else { routes }).await;
-                }
+                frontend.answer(socket, client, routes).await;
                 drop(place);
             });
         }
     }
 
-    async fn open(&self, socket: TcpStream) -> std::io::Result<(Box<dyn Socket>, bool)> {
+    pub(crate) async fn answer(&self, socket: TcpStream, client: IpAddr, routes: Router) {
+        if let Ok(Ok((socket, is_exposed))) = timeout(GREETING_TIMEOUT, self.open(socket, client)).await {
+            serve(socket, if is_exposed { routes.layer(Extension(Exposed)) } else { routes }).await;
+        }
+    }
+
+    async fn open(&self, socket: TcpStream, client: IpAddr) -> std::io::Result<(Box<dyn Socket>, bool)> {
         let mut first = [0];
         socket.peek(&mut first).await?;
         Ok(match &self.http_tls {
             Some(tls) if first == [TLS_HANDSHAKE] => (Box::new(tls.accept(socket).await?), false),
-            tls => {
-                let is_exposed = tls.is_some() && !is_on_this_machine(&socket);
-                (Box::new(socket), is_exposed)
-            }
+            tls => (Box::new(socket), tls.is_some() && !is_on_this_machine(client)),
         })
     }
 }

@@ -22,8 +22,7 @@ use crate::users::Login;
 pub const MOST_REQUEST_BYTES: usize = 16 << 20;
 
 impl Frontend {
-    /// For [`Frontend::serve_http`].
-    pub fn http(self: &Arc<Self>) -> Router {
+    pub(crate) fn routes(self: &Arc<Self>) -> Router {
         Router::new()
             .route("/healthz", get(health))
             .route("/metrics", get(metrics))

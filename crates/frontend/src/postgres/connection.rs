@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use berth_coordinator::Registration;
 use berth_plan::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::PgWireFrontendMessage as Received;
@@ -10,7 +11,6 @@ use pgwire::messages::startup::ParameterStatus;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::cancel::Registration;
 use super::extended::Portals;
 use super::results::{Formats, row_tag};
 use super::statements::Statements;

@@ -1,7 +1,6 @@
 //! The PostgreSQL wire protocol, on pgwire's messages and SCRAM. The loop over them is our own, because a
 //! statement must stop when its client cancels or leaves, also while rows stream.
 
-mod cancel;
 mod connection;
 mod extended;
 mod results;
@@ -9,6 +8,7 @@ mod startup;
 mod statements;
 mod wire;
 
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use tokio::net::{TcpListener, TcpStream};
@@ -16,18 +16,17 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::Frontend;
 use crate::socket::{accept, is_on_this_machine};
 
-pub use cancel::Cancellers;
 pub use startup::Security;
 
 impl Frontend {
     pub async fn serve_postgres(self: Arc<Self>, listener: TcpListener) {
-        while let Some(socket) = self.stopping.run_until_cancelled(accept(&listener)).await {
-            self.sessions.spawn(self.clone().converse(socket));
+        while let Some((socket, client)) = self.stopping.run_until_cancelled(accept(&listener)).await {
+            self.sessions.spawn(self.clone().converse(socket, client));
         }
     }
 
-    async fn converse(self: Arc<Self>, socket: TcpStream) {
-        let (on_this_machine, stopping) = (is_on_this_machine(&socket), self.stopping.child_token());
+    pub(crate) async fn converse(self: Arc<Self>, socket: TcpStream, client: IpAddr) {
+        let (on_this_machine, stopping) = (is_on_this_machine(client), self.stopping.child_token());
         if let Some(connection) = Box::pin(startup::greet(self, Box::new(socket), on_this_machine)).await {
             connection.serve(&stopping).await;
         }

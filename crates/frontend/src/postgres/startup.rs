@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_plan::{Code, Result};
+use berth_protocol::coordinators::SessionKey;
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD, SCRAM_SHA_256_PLUS_METHOD};
 use pgwire::messages::startup::{
@@ -51,17 +52,19 @@ pub async fn greet(
             }
             Ok(Received::Startup(startup)) => start(&frontend, &mut wire, &startup, encrypted).await,
             Ok(Received::CancelRequest(request)) => {
-                frontend.cancellers.cancel((request.pid, request.secret_key.as_i32()?));
+                let key = SessionKey { id: request.pid, secret: request.secret_key.as_i32()? };
+                frontend.coordinator.cancel_session(key).await;
                 wire.close().await;
                 return None;
             }
             Ok(_) => return None,
             Err(error) => Err(error),
         };
-        match admitted.and_then(|session| Ok((session, frontend.cancellers.register()?))) {
+        let register = || frontend.coordinator.sessions().register(frontend.most_connections);
+        match admitted.and_then(|session| Ok((session, register()?))) {
             Ok((session, registration)) => {
                 wire.send(Authentication::Ok);
-                wire.send(BackendKeyData::new(registration.key.0, SecretKey::I32(registration.key.1)));
+                wire.send(BackendKeyData::new(registration.key.id, SecretKey::I32(registration.key.secret)));
                 Some(Connection::new(wire, session, registration))
             }
             Err(error) => {

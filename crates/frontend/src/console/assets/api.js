@@ -1,5 +1,7 @@
 // Talks to the coordinator that served the page.
 
+const PATIENCE_MS = 10_000;
+
 export class Refusal extends Error {
   constructor(status, { message, sqlstate }) {
     super(message);
@@ -9,7 +11,7 @@ export class Refusal extends Error {
 
 export const account = () => JSON.parse(localStorage.getItem("account"));
 
-export function setAccount(value) {
+function setAccount(value) {
   localStorage.setItem("account", JSON.stringify(value));
   dispatchEvent(new Event("account"));
 }
@@ -17,6 +19,13 @@ export function setAccount(value) {
 export async function logIn(name, password) {
   const secret = btoa(String.fromCharCode(...new TextEncoder().encode(`${name}:${password}`)));
   setAccount(await send("/console/api/login", `Basic ${secret}`, { method: "POST" }));
+}
+
+/** The token is forgotten here even if the coordinator cannot be told. */
+export function logOut() {
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  const forget = () => setAccount(null);
+  request("/console/api/login", { method: "DELETE", body: account()?.token, signal }).then(forget, forget);
 }
 
 export async function request(path, options) {
@@ -37,8 +46,6 @@ async function send(path, authorization, { method, body, signal, reviver }) {
 }
 
 export const cancel = (id) => request(`/console/api/queries/${id}`, { method: "DELETE" });
-
-const PATIENCE_MS = 10_000;
 
 const sleep = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 

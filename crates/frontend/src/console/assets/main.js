@@ -1,6 +1,6 @@
 // The frame, and which page is in it. A page fills `main`, and stops its work when `signal` aborts.
 
-import { account, setAccount } from "./api.js";
+import { account, logOut } from "./api.js";
 import { clusterPage } from "./cluster.js";
 import { fill, html, showTip } from "./dom.js";
 import { loginPage } from "./login.js";
@@ -24,9 +24,9 @@ function route() {
   const user = account();
   const link = (to) =>
     html("a", { href: `#/${to.path}`, "aria-current": to === section && "page" }, to.title);
-  const logOut = html("button.quiet", { onclick: () => setAccount(null) }, "Log out");
+  const leave = html("button.quiet", { onclick: logOut }, "Log out");
   fill(document.querySelector("nav"), user && SECTIONS.map(link));
-  fill(document.getElementById("account"), user && [html("span", user.name), logOut]);
+  fill(document.getElementById("account"), user && [html("span", user.name), leave]);
   for (const id of ["tip", "outage"]) document.getElementById(id).hidden = true;
   document.title = `${user ? section.title : "Log in"} · Berth`;
   const page = !user ? loginPage : (item && section.itemPage) || section.page;

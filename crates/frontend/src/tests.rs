@@ -1,0 +1,85 @@
+//! Clients on other machines, which the tests of a cluster on one host cannot be.
+
+use std::net::{IpAddr, Ipv4Addr};
+use std::sync::Arc;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use berth_catalog::Catalog;
+use berth_coordinator::Coordinator;
+use berth_transport::{Network, Security, Server};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use crate::{Config, Frontend, Role, Tls, User};
+
+const HERE: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
+/// Only ever named: the sockets are all on loopback.
+const ELSEWHERE: IpAddr = IpAddr::V4(Ipv4Addr::new(192, 0, 2, 1));
+
+async fn frontend_with_certificate() -> (Arc<Frontend>, TempDir) {
+    let folder = TempDir::new().unwrap();
+    let server = Server::bind((HERE, 0).into(), Security::plain("test")).unwrap();
+    let config = berth_coordinator::Config {
+        name: "c0".into(),
+        data_dir: folder.path().into(),
+        advertise: server.address(),
+        http: String::new(),
+        threads: 1,
+        memory_bytes: 1 << 20,
+        limits: Default::default(),
+        keeper: berth_keeper::Config::default(),
+        writer: Default::default(),
+    };
+    let catalog = Catalog::embedded(&folder.path().join("catalog")).await.unwrap();
+    let network = Network::new(HERE, Security::plain("test"));
+    let coordinator = Coordinator::start(config, catalog, server, network).await.unwrap();
+    let own = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    let config = Config {
+        users: vec![User { name: "ada".into(), password: "secret".into(), role: Role::Admin }],
+        tls: Some(Tls { certificate: own.cert.pem().into(), key: own.signing_key.serialize_pem().into() }),
+        ..Config::default()
+    };
+    (Frontend::new(coordinator, config).unwrap(), folder)
+}
+
+/// Sends `request` in the clear to what `serve` makes of the socket, and returns the start of the reply.
+async fn reply(request: &[u8], serve: impl AsyncFnOnce(TcpStream)) -> String {
+    let listener = TcpListener::bind((HERE, 0)).await.unwrap();
+    let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let ask = async move {
+        let mut reply = Vec::with_capacity(4096);
+        client.write_all(request).await.unwrap();
+        client.read_buf(&mut reply).await.unwrap();
+        String::from_utf8_lossy(&reply).into_owned()
+    };
+    tokio::join!(ask, serve(listener.accept().await.unwrap().0)).0
+}
+
+#[tokio::test]
+async fn a_postgres_client_from_elsewhere_is_not_asked_for_a_password_in_the_clear() {
+    let (frontend, _folder) = frontend_with_certificate().await;
+    let startup = b"\0\0\0\x12\0\x03\0\0user\0ada\0\0";
+    for (client, expected) in [(HERE, "SCRAM-SHA-256"), (ELSEWHERE, "needs TLS")] {
+        let reply = reply(startup, async |socket| frontend.clone().converse(socket, client).await).await;
+        assert!(reply.contains(expected), "{client}: {reply}");
+    }
+}
+
+#[tokio::test]
+async fn an_http_client_from_elsewhere_gets_metrics_in_the_clear_but_no_login() {
+    let (frontend, _folder) = frontend_with_certificate().await;
+    let secret = BASE64_STANDARD.encode("ada:secret");
+    for (client, target, expected) in [
+        (HERE, "POST /console/api/login", "200 OK"),
+        (ELSEWHERE, "POST /console/api/login", "needs TLS"),
+        (ELSEWHERE, "POST /v1/sql", "needs TLS"),
+        (ELSEWHERE, "POST /arrow.flight.protocol.FlightService/Handshake", "needs%20TLS"),
+        (ELSEWHERE, "GET /metrics", "200 OK"),
+    ] {
+        let request = format!("{target} HTTP/1.1\r\nHost: b\r\nAuthorization: Basic {secret}\r\n\r\n");
+        let serve = async |socket| frontend.answer(socket, client, frontend.routes()).await;
+        let reply = reply(request.as_bytes(), serve).await;
+        assert!(reply.contains(expected), "{client}, {target}: {reply}");
+    }
+}
