@@ -1,0 +1,201 @@
+"""Each plan is compared with DuckDB's answer to the query that it stands for."""
+
+import json
+
+import jsonschema
+import pytest
+from psycopg import sql
+
+from fragments import CLAIMS_BY_CUSTOMER, EXAMPLES, SCHEMA, TOTAL, N, check, fragment, part, result, submit
+
+
+@pytest.mark.parametrize(
+    "name, query",
+    [
+        (
+            "bucket_shuffle",
+            "SELECT segment, sum(amount) FROM claims JOIN customers USING (customer_id)"
+            " WHERE filed_on >= DATE '2026-12-01' GROUP BY 1 ORDER BY 2 DESC",
+        ),
+        (
+            "split_join",
+            "SELECT carrier_name, sum(amount) FROM shipments JOIN charges USING (customer_id, shipment_id)"
+            " JOIN carriers USING (carrier_id) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",
+        ),
+        (
+            "broadcast",
+            "SELECT origin_port, count(*) FROM shipments SEMI JOIN (SELECT * FROM claims WHERE reason = 'loss'"
+            " AND filed_on >= DATE '2026-12-01') USING (shipment_id) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10",
+        ),
+    ],
+)
+def test_the_documented_examples(cluster, reference, name, query):
+    plan = json.loads((EXAMPLES / f"{name}.json").read_text())
+    jsonschema.validate(plan, SCHEMA)
+    check(cluster, reference, plan["fragments"], query)
+    check(cluster, reference, plan["fragments"][::-1], query)
+    ((exported,),) = cluster.sql(f"EXPLAIN (FORMAT plan) {query.replace('SEMI JOIN', 'LEFT SEMI JOIN')}")
+    check(cluster, reference, json.loads(exported)["fragments"], query)
+
+
+PLANS = {
+    "no input runs once": ([result("SELECT 1 + 1")], "SELECT 2"),
+    "a replicated table runs once": (
+        [fragment("part", "SELECT count(*) AS n FROM carriers", "gather"), TOTAL],
+        "SELECT count(*) FROM carriers",
+    ),
+    "one bucket may be the result": (
+        [
+            result(
+                "SELECT count(*) FROM carriers LEFT JOIN (SELECT * FROM shipments WHERE customer_id = 5) s USING (carrier_id)"
+            )
+        ],
+        "SELECT count(*) FROM carriers LEFT JOIN (SELECT * FROM shipments WHERE customer_id = 5) s USING (carrier_id)",
+    ),
+    "no bucket runs once": (
+        [
+            fragment("part", "SELECT count(*) + 1 AS n FROM shipments WHERE customer_id IN (NULL)", "gather"),
+            TOTAL,
+        ],
+        "SELECT 1",
+    ),
+    "an input that is proved empty": (
+        [
+            CLAIMS_BY_CUSTOMER,
+            fragment("part", "SELECT count(*) AS n FROM fragment.c WHERE false", "gather"),
+            TOTAL,
+        ],
+        "SELECT 0",
+    ),
+    "a bucket is whole without a split": (
+        [
+            fragment("part", "SELECT customer_id, count(*) AS n FROM shipments GROUP BY 1", "gather"),
+            result("SELECT * FROM fragment.part ORDER BY 1"),
+        ],
+        "SELECT customer_id, count(*) FROM shipments GROUP BY 1 ORDER BY 1",
+    ),
+    "shuffled rows reach pruned buckets": (
+        [
+            CLAIMS_BY_CUSTOMER,
+            fragment(
+                "part",
+                "SELECT count(*) + count(segment) AS n FROM fragment.c"
+                " LEFT JOIN customers u ON u.customer_id = c.customer_id AND u.customer_id = 3",
+                "gather",
+                split={"rows_of": "fragment.c"},
+            ),
+            TOTAL,
+        ],
+        "SELECT count(*) + count(*) FILTER (customer_id = 3) FROM claims",
+    ),
+    "a full join of hashed inputs": (
+        [
+            fragment("c", "SELECT customer_id FROM claims", {"hash": ["customer_id"]}),
+            fragment("U", "SELECT customer_id, customer_id AS again FROM customers", {"hash": ["Again"]}),
+            fragment(
+                "part",
+                "SELECT count(*) AS n FROM fragment.c FULL JOIN fragment.U ON c.customer_id = again",
+                "gather",
+            ),
+            TOTAL,
+        ],
+        "SELECT count(*) FROM claims FULL JOIN customers USING (customer_id)",
+    ),
+    "readers see the same rows": (
+        [
+            fragment("r", "SELECT shipment_id, random() AS x FROM shipments", {"hash": ["shipment_id"]}),
+            fragment(
+                "part",
+                "SELECT count(*) AS n FROM fragment.r a JOIN fragment.r b USING (shipment_id, x)",
+                "gather",
+            ),
+            TOTAL,
+        ],
+        "SELECT count(*) FROM shipments",
+    ),
+    "a split by columns that the body does not read": (
+        [
+            fragment(
+                "part",
+                "SELECT count(*) AS n FROM (SELECT 1 FROM shipments UNION ALL SELECT 1 FROM charges) u",
+                "gather",
+                split={"by": ["shipment_id"]},
+            ),
+            TOTAL,
+        ],
+        "SELECT (SELECT count(*) FROM shipments) + (SELECT count(*) FROM charges)",
+    ),
+    "a split that repeats the other table": (
+        [
+            fragment(
+                "part",
+                "SELECT count(*) + count(segment) AS n FROM shipments LEFT JOIN customers USING (customer_id)",
+                "gather",
+                split={"rows_of": "shipments"},
+            ),
+            TOTAL,
+        ],
+        "SELECT count(*) + count(segment) FROM shipments LEFT JOIN customers USING (customer_id)",
+    ),
+    "not in a broadcast": (
+        [
+            fragment("c", "SELECT customer_id FROM claims", "broadcast"),
+            fragment(
+                "part",
+                "SELECT count(*) AS n FROM shipments WHERE shipment_id NOT IN (SELECT * FROM fragment.c)",
+                "gather",
+            ),
+            TOTAL,
+        ],
+        "SELECT count(*) FROM shipments WHERE shipment_id NOT IN (SELECT customer_id FROM claims)",
+    ),
+}
+
+
+@pytest.mark.parametrize("name", PLANS)
+def test_plan(cluster, reference, name):
+    check(cluster, reference, *PLANS[name])
+
+
+def test_a_split_is_used(db, reference):
+    body = "SELECT count(*) AS n FROM shipments WHERE customer_id = 1"
+    plan = [
+        fragment("part", body, "gather", split={"by": ["shipment_id"]}),
+        result("SELECT n FROM fragment.part"),
+    ]
+    db.execute("SET berth.cutting = always")
+    pieces = [n for (n,) in submit(db, plan)]
+    assert len(pieces) > 1
+    assert [(sum(pieces),)] == reference.execute(body).fetchall()
+
+
+def test_filters_prune_buckets(db, reference):
+    plan = [
+        fragment("part", "SELECT count(*) AS n FROM shipments WHERE customer_id IN (1, 2)", "gather"),
+        TOTAL,
+    ]
+    explained = "\n".join(line for (line,) in submit(db, plan, "EXPLAIN "))
+    assert "2 of 64 buckets" in explained and "read part" in explained
+
+
+def test_a_long_chain(db, reference):
+    chain = [fragment(f"f{i}", f"SELECT n + 1 AS n FROM fragment.f{i - 1}", "gather") for i in range(1, 300)]
+    plan = [
+        result("SELECT n FROM fragment.f299"),
+        *reversed(chain),
+        fragment("f0", "SELECT 0 AS n", "gather"),
+    ]
+    assert submit(db, plan) == [(299,)]
+
+
+def test_the_results_columns_are_named_as_in_sql(db, reference):
+    plan = json.dumps({"fragments": [result("SELECT count(*), 1 AS a, 2 AS a FROM carriers")]})
+    columns = db.execute(sql.SQL("SUBMIT {}").format(plan)).description
+    assert [column.name for column in columns] == ["count", "a", "a"]
+
+
+def test_the_command_line(cluster, reference):
+    plan = {"fragments": part(N + "shipments")}
+    assert cluster.submit(plan, "--format", "csv").stdout.splitlines()[1:] == ["3000"]
+    refused = cluster.submit({"fragments": part(N + "fragment.absent")}, check=False)
+    assert refused.returncode != 0 and 'fragment "part"' in refused.stderr

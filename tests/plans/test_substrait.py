@@ -1,0 +1,63 @@
+"""Plans whose bodies are in Substrait."""
+
+import base64
+import random
+
+import psycopg
+import pytest
+import substrait.dataframe as sub
+
+from cluster import Cluster
+from fragments import TABLES, TOTAL, check, fragment, result, submit
+
+
+def substrait_plan():
+    """Made by substrait-python, which shares no code with DataFusion."""
+    shipments = sub.read_named_table(
+        "shipments", {"origin_port": sub.i32, "customer_id": sub.i64, "shipment_id": sub.i64}
+    )
+    customers = sub.read_named_table("customers", {"customer_id": sub.i64, "segment": sub.string})
+    joined = (
+        shipments.filter(sub.col("shipment_id") * 2 > 100)
+        .join(customers.rename({"customer_id": "id"}), sub.col("customer_id") == sub.col("id"))
+        .group_by("segment")
+        .agg(sub.f.sum(sub.col("shipment_id")).alias("n"))
+    )
+    merged = sub.read_named_table(["fragment", "joined"], {"segment": sub.string, "n": sub.i64})
+    return [
+        fragment("joined", joined, "gather"),
+        result(
+            merged.group_by("segment").agg(sub.f.sum(sub.col("n")).alias("total")).sort("segment").limit(3)
+        ),
+    ]
+
+
+def test_substrait_from_another_producer(cluster, reference):
+    query = (
+        "SELECT segment, sum(shipment_id) FROM shipments JOIN customers USING (customer_id)"
+        " WHERE shipment_id * 2 > 100 GROUP BY 1 ORDER BY 1 LIMIT 3"
+    )
+    check(cluster, reference, substrait_plan(), query)
+
+
+def test_substrait_overflows_like_sql(db, reference):
+    table = sub.read_named_table("shipments", {"shipment_id": sub.i64})
+    with pytest.raises(psycopg.errors.NumericValueOutOfRange):
+        submit(
+            db, [fragment("part", table.select((sub.col("shipment_id") * 2**62).alias("n")), "gather"), TOTAL]
+        )
+
+
+def test_damaged_substrait_is_never_an_internal_error(tmp_path):
+    """On a cluster of its own, since DataFusion's reader panics on some, which is caught but logged."""
+    dice, (first, last) = random.Random(1), substrait_plan()
+    with Cluster(tmp_path, workers=1) as cluster, cluster.connect() as db:
+        for name, (columns, layout, _) in TABLES.items():
+            db.execute(f"CREATE TABLE {name} ({columns}) WITH ({layout})")
+        for _ in range(1000):
+            damaged = bytearray(base64.b64decode(first["substrait"]))
+            damaged[dice.randrange(len(damaged))] = dice.choice([0, 1, 2, 9, 127, dice.randrange(256)])
+            try:
+                submit(db, [first | {"substrait": base64.b64encode(damaged).decode()}, last], "EXPLAIN ")
+            except psycopg.Error as error:
+                assert error.sqlstate not in (None, "XX000") and 'fragment "' in str(error)
