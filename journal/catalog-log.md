@@ -55,7 +55,12 @@ away, and a retired writer's swap fails.
 - A catalog that was behind its workers first refused only pins and changes. The test with an emptied catalog got
   "table does not exist" from the planner's plain read. Now every read is refused.
 
-## A limit
+## An embedded catalog that goes back
 
-Workers learn versions when they check in. An embedded catalog that is put back to a copy only a few seconds older
-than its last commit may therefore go unnoticed.
+At first workers learned versions only when they checked in, every 2 s, and one worker's word was enough after 6 s. So a copy
+of the file that was a few seconds old served old rows, and then had the workers delete the commits that it lacked.
+
+The links on the workers' disks look like evidence, and are not. A link is made before the swap, so it is the same
+whether its commit was confirmed or the coordinator crashed first; and `CREATE` and `DROP` make none. Only a message after
+the swap can tell. So a majority of workers now sync the version before a change is confirmed, and a coordinator that starts
+waits for half of them, without a time limit. That costs each commit a second round trip and sync, with an embedded catalog only.

@@ -157,7 +157,7 @@ def test_an_embedded_catalog_that_went_back_refuses_to_serve(start_cluster, tmp_
     old = coordinator.copy_disk(tmp_path / "old")
     coordinator.start()
     with batches.running():
-        # The workers learn of versions when they check in, which a restarted one has done.
+        # What the workers know of versions must outlive them.
         for worker in cluster.workers:
             worker.restart()
     coordinator.kill()
@@ -175,3 +175,45 @@ def test_an_embedded_catalog_that_went_back_refuses_to_serve(start_cluster, tmp_
     coordinator.restore_disk(newest)
     coordinator.start()
     batches.check_everywhere()
+
+
+LAST_CHANGES = ["INSERT INTO notes VALUES (2)", "CREATE TABLE more (id BIGINT)", "DROP TABLE notes"]
+
+
+def lose_the_last_change(cluster, statement, copy, meanwhile=lambda: None):
+    """Leaves every node stopped, and the catalog as it was just before `statement` was confirmed."""
+    coordinator = cluster.coordinators[0]
+    cluster.sql("CREATE TABLE notes (id BIGINT); INSERT INTO notes VALUES (1)")
+    with cluster.connect() as connection:
+        coordinator.pause()
+        coordinator.copy_disk(copy)
+        coordinator.resume()
+        meanwhile()
+        connection.execute(statement)
+        for node in cluster.coordinators + cluster.workers:
+            node.kill()
+    coordinator.restore_disk(copy)
+
+
+@pytest.mark.parametrize("statement", LAST_CHANGES)
+def test_an_embedded_catalog_that_lacks_only_its_last_change_refuses_to_serve(start_cluster, tmp_path, statement):
+    cluster = start_cluster()
+    lose_the_last_change(cluster, statement, tmp_path / "old")
+    for node in cluster.nodes:
+        node.start(wait=False)
+    coordinator = cluster.coordinators[0]
+    wait_until(lambda: "behind its workers" in coordinator.log.read_text() or coordinator.is_healthy(), "a verdict")
+    with pytest.raises(psycopg.Error, match="behind its workers"):
+        cluster.sql("SELECT * FROM notes")
+
+
+def test_a_worker_that_missed_the_last_commit_cannot_vouch_for_a_catalog_alone(start_cluster, tmp_path):
+    cluster = start_cluster(workers=3)
+    coordinator, absent = cluster.coordinators[0], cluster.workers[0]
+    lose_the_last_change(cluster, LAST_CHANGES[0], tmp_path / "old", meanwhile=absent.kill)
+    served = coordinator.log.read_text().count("serving")
+    for node in (coordinator, absent):
+        node.start(wait=False)
+    wait_until(lambda: coordinator.log.read_text().count("serving") > served, "the coordinator to listen")
+    with pytest.raises(psycopg.Error, match="too few workers have confirmed"):
+        cluster.sql("SELECT * FROM notes")

@@ -246,7 +246,7 @@ impl Trust {
         match self {
             Trust::Confirmed => Ok(()),
             Trust::Unconfirmed => Err(Code::Unavailable.error(
-                "no worker has confirmed yet that this coordinator's catalog is up to date; start the workers",
+                "too few workers have confirmed that this coordinator's catalog is up to date; start half of them",
             )),
             Trust::Refused(error) => Err(error),
         }

@@ -146,6 +146,15 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn with_most_disks_lost_it_serves_once_every_worker_has_come() {
+        let dir = tempfile::tempdir().unwrap();
+        let (desk, seen) = desk_with(3, &dir).await;
+        assert!(desk.check_in(check_in(0, None)).await.is_err());
+        assert!(desk.check_in(check_in(1, seen)).await.is_err());
+        assert!(desk.check_in(check_in(2, None)).await.is_ok());
+    }
+
+    #[tokio::test]
     async fn a_catalog_that_is_behind_one_worker_refuses_for_good() {
         let dir = tempfile::tempdir().unwrap();
         let (desk, seen) = desk_with(3, &dir).await;

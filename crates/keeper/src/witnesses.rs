@@ -1,20 +1,15 @@
 //! What workers remember is the only evidence that a catalog has been wiped or rolled back.
 
-use std::time::{Duration, Instant};
-
 use berth_catalog::{Catalog, Snapshot, Trust};
 use berth_plan::{Code, Result};
 use berth_protocol::members::CheckIn;
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
-
-/// Once one worker has vouched, the time for all others that are running to object.
-const OBJECTIONS_WITHIN: Duration = Duration::from_secs(6);
+use rustc_hash::FxHashMap;
 
 pub(crate) struct Witnesses {
     catalog: Catalog,
-    /// When the first one came, and those that remembered something.
-    heard: Mutex<(Option<Instant>, FxHashSet<String>)>,
+    /// The workers that have had no objection, and whether each remembered anything when it first came.
+    heard: Mutex<FxHashMap<String, bool>>,
 }
 
 impl Witnesses {
@@ -44,19 +39,22 @@ impl Witnesses {
                 ));
             }
         }
-        if self.catalog.trust() == Trust::Unconfirmed && snapshot.member_named(&worker.name).is_some() {
+        if self.catalog.trust() == Trust::Unconfirmed {
             self.count(&snapshot, worker);
         }
         self.catalog.trust().check()
     }
 
+    /// A majority was told of every confirmed change, so any half of the workers includes one that knows the
+    /// last. If so many have lost their disks that no half is left, all have to say so.
     fn count(&self, snapshot: &Snapshot, worker: &CheckIn) {
-        let (first_at, names) = &mut *self.heard.lock();
-        if worker.seen.is_some() {
-            names.insert(worker.name.clone());
+        let mut heard = self.heard.lock();
+        if snapshot.member_named(&worker.name).is_some() {
+            heard.entry(worker.name.clone()).or_insert(worker.seen.is_some());
         }
-        let is_late = first_at.get_or_insert_with(Instant::now).elapsed() >= OBJECTIONS_WITHIN;
-        if is_late || names.len() > snapshot.active_members().count() / 2 {
+        let answers: Vec<_> = snapshot.active_members().map(|(_, member)| heard.get(&member.name)).collect();
+        let vouching = answers.iter().filter(|answer| **answer == Some(&true)).count();
+        if 2 * vouching >= answers.len() || answers.iter().all(Option::is_some) {
             self.catalog.set_trust(Trust::Confirmed);
         }
     }

@@ -72,6 +72,15 @@ pub struct Fences {
     pub open: Vec<(WriterId, u64)>,
 }
 
+/// Tells of a version that an embedded catalog has reached. The reply means that it is synced, and that
+/// every later [`CheckIn`] will report it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Remember {
+    pub cluster: ClusterId,
+    pub version: Version,
+}
+call!(32, Control, Remember => Result<()>);
+
 /// Asks where buckets can be fetched from. The reply has the addresses for each key, in order.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Locate {

@@ -1,11 +1,12 @@
-//! Asks a coordinator, every few seconds, what this worker should hold.
+//! Asks a coordinator, every few seconds, what this worker should hold, and remembers how far it had got.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use berth_plan::{Code, Error, Result};
-use berth_protocol::members::{CheckIn, CheckedIn};
+use berth_protocol::members::{CheckIn, CheckedIn, Remember};
+use berth_transport::Router;
 
 use crate::Replicas;
 use crate::assignment::Current;
@@ -17,6 +18,18 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const DEADLINE: Duration = Duration::from_secs(15);
 
 impl Replicas {
+    pub(crate) fn route_versions(self: &Arc<Self>, router: &mut Router) {
+        let this = self.clone();
+        router.on(move |Remember { cluster, version }| {
+            let this = this.clone();
+            async move {
+                this.check_cluster(cluster)?;
+                let remember = move || this.identity.remember_for_good(version);
+                tokio::task::spawn_blocking(remember).await.map_err(Error::internal)?
+            }
+        });
+    }
+
     pub(crate) async fn keep_checking_in(self: &Arc<Self>) {
         // Spreads the workers over the coordinators.
         let mut turn = usize::from(rand::random::<u16>());
@@ -47,12 +60,13 @@ impl Replicas {
 
     async fn check_in(self: &Arc<Self>, coordinator: SocketAddr) -> Result<()> {
         let held = self.current.borrow().clone();
+        let seen = self.identity.version();
         let check_in = CheckIn {
             name: self.config.name.clone(),
             zone: self.config.zone.clone(),
             address: self.config.address,
             cores: self.config.cores,
-            seen: self.identity.cluster().map(|cluster| (cluster, self.identity.version())),
+            seen: self.identity.cluster().map(|cluster| (cluster, seen)),
             settled: held.as_ref().map(|held| held.assignment.stamp),
             lagging: self.lagging.lock().iter().copied().collect(),
         };
@@ -68,13 +82,12 @@ impl Replicas {
         if version.is_some() || self.identity.joined() != Some((cluster, worker)) {
             let this = self.clone();
             let record = move || {
-                this.identity
-                    .join(cluster, worker)
-                    .map(|()| version.map(|version| this.identity.remember(version)))
+                // A worker whose disk is full must still get its assignment, which lets it make room.
+                let remember = |version| this.identity.remember(version).ok();
+                this.identity.join(cluster, worker).map(|()| version.map(remember))
             };
             tokio::task::spawn_blocking(record).await.map_err(Error::internal)??;
         }
-        let seen = self.identity.version();
         if let Some(version) = version.filter(|version| *version < seen) {
             return Err(Code::Unavailable
                 .error(format!("{coordinator} is at version {version}, behind this worker's {seen}")));

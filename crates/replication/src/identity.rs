@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use berth_plan::hash::mix;
 use berth_plan::{ClusterId, Code, Error, Result, Version, WorkerId};
+use parking_lot::Mutex;
 
 /// The cluster's id is in the file's name, where damage to its contents cannot change it.
 const PREFIX: &str = "cluster-";
@@ -19,6 +20,8 @@ pub(crate) struct Identity {
     cluster: OnceLock<(ClusterId, File)>,
     worker: OnceLock<WorkerId>,
     version: AtomicU64,
+    /// So that an older version never overwrites a newer one.
+    writing: Mutex<()>,
 }
 
 impl Identity {
@@ -50,6 +53,7 @@ impl Identity {
             cluster,
             worker: OnceLock::new(),
             version: version.into(),
+            writing: Mutex::default(),
         })
     }
 
@@ -96,15 +100,20 @@ impl Identity {
         Ok(file)
     }
 
-    /// Blocks. It is not synced, and may fail: it guards against a catalog that was restored from an old
-    /// backup, and any one worker's memory is enough for that.
-    pub fn remember(&self, version: Version) {
-        if let Some((_, file)) = self.cluster.get()
-            && self.version.fetch_max(version.0, SeqCst) < version.0
-        {
-            let _ =
-                file.write_all_at([version.0.to_le_bytes(), mix(version.0).to_le_bytes()].as_flattened(), 0);
-        }
+    /// Blocks. It guards against a catalog that was restored from an old copy.
+    pub fn remember(&self, version: Version) -> Result<()> {
+        let (_, file) = self.cluster.get().expect("only a member is told of versions");
+        let _turn = self.writing.lock();
+        let version = self.version.fetch_max(version.0, SeqCst).max(version.0);
+        let words = [version.to_le_bytes(), mix(version).to_le_bytes()];
+        file.write_all_at(words.as_flattened(), 0).map_err(|error| unusable(&self.directory, error))
+    }
+
+    /// Blocks.
+    pub fn remember_for_good(&self, version: Version) -> Result<()> {
+        self.remember(version)?;
+        let (_, file) = self.cluster.get().expect("it was just written");
+        file.sync_data().map_err(|error| unusable(&self.directory, error))
     }
 }
 

@@ -84,6 +84,7 @@ impl Replicas {
     pub fn route(self: &Arc<Self>, router: &mut Router) {
         self.route_commits(router);
         self.route_pulls(router);
+        self.route_versions(router);
     }
 
     /// Never returns.

@@ -9,11 +9,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep_until};
 
-use crate::Context;
 use crate::commit::{Action, DURATION_MAX, Event, Machine};
 use crate::ids::OpenCommit;
 use crate::ledger::Ledger;
 use crate::rows::Rows;
+use crate::{Context, witnesses};
 
 /// Of a worker's silence. Nothing waits for it while the other replicas answer.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
@@ -29,7 +29,8 @@ pub(crate) async fn commit(
     // The pin keeps the parents from being compacted away, and finds a lost quorum while that is harmless.
     let pinned = context.catalog.pin().await?;
     let proposal = ledger.propose(open.id, open.fence_after(), unstaged);
-    drive(context, Machine::new(proposal, pinned.snapshot().clone())).await
+    let version = drive(context, Machine::new(proposal, pinned.snapshot().clone())).await?;
+    witnesses::tell(context, version).await
 }
 
 async fn drive(context: &Context, mut machine: Machine) -> Result<Version> {

@@ -15,10 +15,11 @@ mod rows;
 mod segments;
 mod staging;
 mod transaction;
+mod witnesses;
 
 use std::sync::Arc;
 
-use berth_catalog::{Catalog, Change};
+use berth_catalog::{Catalog, Change, Snapshot};
 use berth_plan::{Code, Result};
 use berth_transport::Network;
 use tokio::sync::mpsc;
@@ -86,18 +87,21 @@ impl Writer {
         let define = |snapshot: &_| {
             let (change, said) = spec.define(snapshot)?;
             notices = said;
-            Ok(Some(change))
+            Ok(change)
         };
-        self.context.catalog.change(define).await?;
+        self.change(define).await?;
         Ok(notices)
     }
 
     pub async fn drop_table(&self, name: &str) -> Result<()> {
         let missing = || Code::UndefinedTable.error(format!("table \"{name}\" does not exist"));
-        let dropped = self.context.catalog.change(|snapshot| {
-            Ok(Some(Change::DropTable(snapshot.tables.get(name).ok_or_else(missing)?.table.id)))
-        });
-        dropped.await.map(drop)
+        self.change(|snapshot| Ok(Change::DropTable(snapshot.tables.get(name).ok_or_else(missing)?.table.id)))
+            .await
+    }
+
+    async fn change(&self, mut decide: impl FnMut(&Snapshot) -> Result<Change>) -> Result<()> {
+        let version = self.context.catalog.change(|snapshot| decide(snapshot).map(Some)).await?;
+        witnesses::tell(&self.context, version.expect("there is always a change")).await.map(drop)
     }
 
     pub fn begin(&self) -> Transaction {

@@ -26,7 +26,7 @@ use crate::ids::nothing_committed;
 use ballots::Ballots;
 pub(crate) use ballots::CallId;
 
-const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const LOOK_FOR_TURN_EVERY: Duration = Duration::from_millis(3);
 /// How long a bucket may be without a willing majority: time for a worker to restart or catch up.
 pub(crate) const STUCK_MAX: Duration = Duration::from_secs(8);
