@@ -16,9 +16,13 @@ at a load of 90 or more:
 The profile is flat: 72% is on the encoding threads, and no function but `memmove` (12%) has more than 3.5%. We
 found nothing there worth a second design.
 
-A replica that misses one flush cannot vote on those buckets, and fetches the commit afterwards. So a replica that
-is merely slower gets as long again as the majority took, and 3 s more; one whose calls fail gets nothing. The limit:
-a load fails, with nothing committed, if two holders of one bucket each miss a flush, even at different times.
+A flush goes on once a majority of each bucket has it. A replica that is merely slower gets as long again as the
+majority took, and 3 s more; one whose calls fail gets nothing, and is sent later flushes only if a bucket needs it.
+
+At first a replica that had missed a flush could not vote on those buckets. So a load failed if two holders of one bucket
+each missed one, even minutes apart, which a rolling restart is sure to cause. Now the link has it fetch the missing
+segments from its peers. It does that for a second at a time, and is asked again only if its vote is needed. The gaps
+must be filled within the 120 s that a commit may take.
 
 ## Moves
 

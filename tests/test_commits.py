@@ -100,6 +100,26 @@ def test_loads_on_all_coordinators_outlive_a_paused_replica(start_cluster):
     assert cluster.sql("SELECT count(*), sum(id) FROM big") == expected
 
 
+def test_a_load_outlives_a_restart_of_each_holder_in_turn(start_cluster):
+    cluster = start_cluster(workers=3, flags=SMALL_BUFFERS)
+    cluster.sql("CREATE TABLE big (id BIGINT, body TEXT) WITH (buckets = 32)")
+    rows, workers = 400_000, cluster.workers
+    with cluster.connect(autocommit=False) as connection:
+        for part, absent in enumerate(workers):
+            absent.kill()
+            witness = workers[part - 1]
+            staged = witness.metric("berth_segments")
+            with connection.cursor().copy("COPY big FROM STDIN") as copy:
+                copy.write(numbers(part * rows, rows))
+            wait_until(lambda: witness.metric("berth_segments") > staged, "a flush")
+            if absent is not workers[-1]:
+                absent.start()
+    # The two that voted had each missed a third of it, and each must now have it all.
+    workers[0].kill()
+    count = len(workers) * rows
+    assert cluster.sql("SELECT count(*), sum(id) FROM big") == [(count, count * (count - 1) // 2)]
+
+
 @pytest.mark.parametrize("ending", ["rollback", "kill", "pause"])
 def test_what_a_failed_load_staged_is_collected(start_cluster, ending):
     cluster = start_cluster(coordinators=2, flags=SMALL_BUFFERS)

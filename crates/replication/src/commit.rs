@@ -4,7 +4,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use berth_plan::{Code, CommitId, Error, Head, ReplicaKey, Result, SegmentId};
+use berth_plan::{ClusterId, Code, CommitId, Error, Head, ReplicaKey, Result, SegmentId};
 use berth_protocol::data::{CatchUp, Link, Linked, Stage};
 use berth_storage::{Arrival, Store};
 use berth_transport::Router;
@@ -55,16 +55,16 @@ impl Replicas {
         let this = self.clone();
         router.on(move |Link { stage, links }: Link| {
             let links: Vec<_> = links.iter().map(|link| (link.key, link.parent, link.segments)).collect();
-            let (commit, to_make) = (stage.commit, links.clone());
+            let (cluster, commit, to_make) = (stage.cluster, stage.commit, links.clone());
             let checked = this.check_cluster(stage.cluster);
             let written = checked.map(|()| {
                 this.write(size(&stage), move |store| store.link(commit, arrivals(stage), &to_make))
             });
             let this = this.clone();
             async move {
-                let refused = this.link_after_parents(commit, links, written?.await?).await?;
+                let linked = this.link_again(cluster, commit, links, written?.await?).await?;
                 this.sync().await?;
-                Ok(Linked { refused })
+                Ok(linked)
             }
         });
         let this = self.clone();
@@ -109,21 +109,26 @@ impl Replicas {
         self.on_disk(Store::sync).await?
     }
 
-    /// Fetches the parents that `refused` links lack and tries those again. Returns what is still refused.
-    async fn link_after_parents(
+    /// Fetches the parents and the staged segments that `refused` links lack, and tries those again.
+    async fn link_again(
         self: &Arc<Self>,
+        cluster: ClusterId,
         commit: CommitId,
         mut links: Vec<(ReplicaKey, Head, u32)>,
         mut refused: Vec<ReplicaKey>,
-    ) -> Result<Vec<ReplicaKey>> {
+    ) -> Result<Linked> {
         if refused.is_empty() {
-            return Ok(refused);
+            return Ok(Linked { refused, is_gaining: false });
         }
         refused.sort_unstable();
         links.retain(|(key, ..)| refused.binary_search(key).is_ok());
         let parents = links.iter().map(|&(key, parent, _)| (key, parent)).collect();
-        let _ = tokio::time::timeout(PARENT_WAIT, self.obtain(None, parents)).await;
-        self.write(0, move |store| store.link(commit, Vec::new(), &links)).await
+        let (_, is_gaining) = tokio::join!(
+            tokio::time::timeout(PARENT_WAIT, self.obtain(None, parents)),
+            self.fill(cluster, commit, self.store.unstaged(commit, &links)),
+        );
+        let refused = self.write(0, move |store| store.link(commit, Vec::new(), &links)).await?;
+        Ok(Linked { refused, is_gaining })
     }
 
     async fn catch_up(self: Arc<Self>, CatchUp { cluster, heads }: CatchUp) -> Result<Vec<ReplicaKey>> {

@@ -4,6 +4,7 @@
 mod assignment;
 mod check_in;
 mod commit;
+mod gaps;
 mod identity;
 mod metrics;
 mod pull;

@@ -22,7 +22,7 @@ use crate::Replicas;
 
 /// A page holds this much, and one more segment.
 const PAGE_BYTES: usize = 4 << 20;
-const SEGMENTS_PER_PAGE_MAX: usize = 4096;
+pub(crate) const SEGMENTS_PER_PAGE_MAX: usize = 4096;
 pub(crate) const KEYS_PER_PULL: usize = 256;
 /// A peer may compact, or find its own copy damaged, between describing a head and sending it.
 const ROUNDS: usize = 3;
@@ -101,6 +101,30 @@ impl Replicas {
             page
         })
         .await
+    }
+
+    /// The other workers that have any of `keys`, each with those that it has.
+    pub(crate) async fn locate(
+        &self,
+        coordinator: SocketAddr,
+        keys: Vec<ReplicaKey>,
+    ) -> Result<BTreeMap<SocketAddr, Vec<ReplicaKey>>> {
+        let locate = Locate { keys };
+        let mut peers: BTreeMap<SocketAddr, Vec<_>> = BTreeMap::new();
+        for (&key, holders) in locate.keys.iter().zip(self.call(coordinator, &locate).await?) {
+            for holder in holders.into_iter().filter(|holder| *holder != self.config.address) {
+                peers.entry(holder).or_default().push(key);
+            }
+        }
+        Ok(peers)
+    }
+
+    pub(crate) async fn call<T, C: Call<Reply = Result<T>>>(&self, to: SocketAddr, call: &C) -> Result<T> {
+        match tokio::time::timeout(CALL_DEADLINE, self.network.peer(to).call(call, PATIENCE)).await {
+            Ok(Ok(reply)) => reply,
+            Ok(Err(unreachable)) => Err(Code::Unavailable.error(unreachable.to_string())),
+            Err(_) => Err(Code::Unavailable.error(format!("{to} did not answer in time"))),
+        }
     }
 
     /// Claims only what it is fetching right now, so that a query or a commit can get a replica ahead of its turn.
@@ -182,16 +206,11 @@ impl Pull {
         else {
             return Ok(false);
         };
-        let locate = Locate { keys: lacking.keys().copied().collect() };
-        let mut asks: BTreeMap<SocketAddr, Vec<_>> = BTreeMap::new();
-        for (&key, holders) in locate.keys.iter().zip(self.call(coordinator, &locate).await?) {
-            for holder in holders.into_iter().filter(|holder| *holder != self.replicas.config.address) {
-                asks.entry(holder).or_default().push((key, lacking[&key]));
-            }
-        }
-        let ask = |(peer, heads)| async move {
+        let asks = self.replicas.locate(coordinator, lacking.keys().copied().collect()).await?;
+        let ask = |(peer, keys): (_, Vec<_>)| {
+            let heads = keys.into_iter().map(|key| (key, lacking[&key])).collect();
             let describe = Describe { cluster, heads };
-            (peer, self.call(peer, &describe).await.unwrap_or_default(), describe.heads)
+            async move { (peer, self.replicas.call(peer, &describe).await.unwrap_or_default(), describe.heads) }
         };
         let mut replies: FuturesUnordered<_> = asks.into_iter().map(ask).collect();
         let mut was_offered = false;
@@ -232,7 +251,7 @@ impl Pull {
                 self.adopt(std::mem::take(&mut arrivals), Vec::new()).await?;
             }
             let segments = rest.iter().take(SEGMENTS_PER_PAGE_MAX).map(|&(key, _, id)| (key, id)).collect();
-            let page = self.call(peer, &FetchSegments { cluster, segments }).await?;
+            let page = self.replicas.call(peer, &FetchSegments { cluster, segments }).await?;
             let Some((answered, later)) = rest.split_at_checked(page.len()).filter(|_| !page.is_empty())
             else {
                 return Err(Code::Unavailable.error(format!("{peer} sent a malformed page")));
@@ -258,14 +277,6 @@ impl Pull {
             tokio::time::sleep(Duration::from_secs_f64(bytes as f64 / BACKGROUND_BYTES_PER_SECOND)).await;
         }
         Ok(())
-    }
-
-    async fn call<T, C: Call<Reply = Result<T>>>(&self, to: SocketAddr, call: &C) -> Result<T> {
-        match tokio::time::timeout(CALL_DEADLINE, self.replicas.network.peer(to).call(call, PATIENCE)).await {
-            Ok(Ok(reply)) => reply,
-            Ok(Err(unreachable)) => Err(Code::Unavailable.error(unreachable.to_string())),
-            Err(_) => Err(Code::Unavailable.error(format!("{to} did not answer in time"))),
-        }
     }
 }
 

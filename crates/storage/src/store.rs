@@ -182,6 +182,19 @@ impl Store {
         Ok(refused)
     }
 
+    /// The segments that these links of [`Store::link`] list, and that are not here. Never waits for the disk.
+    pub fn unstaged(
+        &self,
+        commit: CommitId,
+        links: &[(ReplicaKey, Head, u32)],
+    ) -> Vec<(ReplicaKey, SegmentId)> {
+        let replicas = self.replicas.read();
+        let listed = links.iter().flat_map(|&(key, _, count)| {
+            (0..count).map(move |ordinal| (key, SegmentId::staged(commit, ordinal)))
+        });
+        listed.filter(|(key, id)| replicas.get(key).is_none_or(|it| it.segment(*id).is_none())).collect()
+    }
+
     /// Adds what was fetched from a peer. A link's segments come with it or before it, and so does its parent.
     pub fn adopt(&self, segments: Vec<Arrival>, links: Vec<(ReplicaKey, Link)>) -> Result<()> {
         let (mut replicas, now) = (self.replicas.write(), Instant::now());

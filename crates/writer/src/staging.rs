@@ -1,13 +1,13 @@
 //! Sends a load's segments to their replicas, at the pace of each bucket's majority.
 //!
-//! A replica that misses one segment cannot vote on that bucket, so it is sent no more of it: it fetches
-//! the commit from its peers afterwards.
+//! A worker that misses a flush is sent no more unless a bucket needs it for its majority, so that it holds
+//! up one flush and not all. It fetches what it lacks from its peers, to vote or after the commit.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use berth_catalog::Snapshot;
-use berth_plan::{Code, CommitId, Error, ReplicaKey, Result, WorkerId};
+use berth_plan::{CommitId, Error, ReplicaKey, Result, WorkerId};
 use berth_protocol::data::{Stage, StagedSegment};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
@@ -29,8 +29,8 @@ const GRACE: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub(crate) struct Staging {
-    /// The workers that have every segment of a bucket so far.
-    complete: FxHashMap<ReplicaKey, Vec<WorkerId>>,
+    /// The workers that missed the last flush that was for them.
+    behind: FxHashSet<WorkerId>,
 }
 
 /// One flush on its way.
@@ -50,8 +50,10 @@ impl Staging {
     ) -> Result<()> {
         let snapshot = context.catalog.cached();
         let keys: FxHashSet<ReplicaKey> = segments.iter().map(|segment| segment.key).collect();
-        let parcels = self.address(&snapshot, segments)?;
+        let mut parcels = address(&snapshot, segments)?;
         let mut waiting: FxHashSet<WorkerId> = parcels.keys().copied().collect();
+        let mut withheld: BTreeMap<_, _> =
+            parcels.extract_if(.., |worker, _| self.behind.contains(worker)).collect();
         let round = Round { context, commit, failures: Mutex::default() };
         let mut deliveries: FuturesUnordered<_> =
             parcels.into_iter().map(|(worker, segments)| round.deliver(worker, segments)).collect();
@@ -60,82 +62,66 @@ impl Staging {
         let mut review = tokio::time::interval(REVIEW_EVERY);
         loop {
             tokio::select! {
-                Some(worker) = deliveries.next(), if !waiting.is_empty() => {
+                Some(worker) = deliveries.next(), if !deliveries.is_empty() => {
                     waiting.remove(&worker);
-                    if !waiting.is_empty() {
+                    self.behind.remove(&worker);
+                    if !deliveries.is_empty() {
                         continue;
                     }
                 }
                 _ = review.tick() => {}
             }
             let failures = round.failures.lock();
-            if self.short_bucket(&snapshot, &keys, |worker| !waiting.contains(&worker)).is_none() {
+            let is_out = |worker: &WorkerId| failures.contains_key(worker) || withheld.contains_key(worker);
+            if short_bucket(&snapshot, &keys, |worker| !waiting.contains(worker)).is_none() {
                 let is_late = began.elapsed() > *carried_after.get_or_insert(began.elapsed()) * 2 + GRACE;
-                if is_late || waiting.iter().all(|worker| failures.contains_key(worker)) {
+                if is_late || waiting.iter().all(is_out) {
                     break;
                 }
-            } else if let Some(key) =
-                self.short_bucket(&snapshot, &keys, |worker| !failures.contains_key(&worker))
-            {
+            } else if let Some(key) = short_bucket(&snapshot, &keys, |worker| !is_out(worker)) {
                 if stuck_since.get_or_insert_with(Instant::now).elapsed() >= STUCK_MAX {
-                    return Err(self.explain(&snapshot, key, &failures));
+                    let holders = map_of(&snapshot, key).holders(key.bucket).iter();
+                    let failed = holders.filter_map(|worker| Some((*worker, failures.get(worker)?)));
+                    return Err(no_majority(&snapshot, key, failed));
                 }
+                let needed = std::mem::take(&mut withheld).into_iter();
+                deliveries.extend(needed.map(|(worker, segments)| round.deliver(worker, segments)));
             } else if began.elapsed() >= DURATION_MAX {
                 return Err(too_slow());
             } else {
                 stuck_since = None;
             }
         }
-        for key in &keys {
-            self.complete.entry(*key).or_default().retain(|worker| !waiting.contains(worker));
-        }
+        self.behind.extend(waiting);
         if context.catalog.cached().may_still_win(commit) { Ok(()) } else { Err(fenced()) }
     }
+}
 
-    fn address(
-        &mut self,
-        snapshot: &Snapshot,
-        segments: Vec<StagedSegment>,
-    ) -> Result<BTreeMap<WorkerId, Vec<StagedSegment>>> {
-        let mut parcels: BTreeMap<WorkerId, Vec<StagedSegment>> = BTreeMap::new();
-        for segment in segments {
-            let ReplicaKey { table, bucket } = segment.key;
-            let group = &snapshot.groups[&snapshot.table(table).ok_or_else(dropped)?.table.group];
-            let workers =
-                self.complete.entry(segment.key).or_insert_with(|| group.recipients(bucket).collect());
-            workers.retain(|worker| group.recipients(bucket).any(|recipient| recipient == *worker));
-            for worker in workers {
-                parcels.entry(*worker).or_default().push(segment.clone());
-            }
+fn address(
+    snapshot: &Snapshot,
+    segments: Vec<StagedSegment>,
+) -> Result<BTreeMap<WorkerId, Vec<StagedSegment>>> {
+    let mut parcels: BTreeMap<WorkerId, Vec<StagedSegment>> = BTreeMap::new();
+    for segment in segments {
+        let ReplicaKey { table, bucket } = segment.key;
+        let group = &snapshot.groups[&snapshot.table(table).ok_or_else(dropped)?.table.group];
+        for worker in group.recipients(bucket) {
+            parcels.entry(worker).or_default().push(segment.clone());
         }
-        Ok(parcels)
     }
+    Ok(parcels)
+}
 
-    /// A bucket where too few holders both have the earlier segments and `count`.
-    fn short_bucket(
-        &self,
-        snapshot: &Snapshot,
-        keys: &FxHashSet<ReplicaKey>,
-        counts: impl Fn(WorkerId) -> bool,
-    ) -> Option<ReplicaKey> {
-        keys.iter().copied().find(|key| {
-            let map = map_of(snapshot, *key);
-            let able = map
-                .holders(key.bucket)
-                .iter()
-                .filter(|worker| self.complete[key].contains(worker) && counts(**worker));
-            able.count() < map.majority()
-        })
-    }
-
-    fn explain(&self, snapshot: &Snapshot, key: ReplicaKey, failures: &FxHashMap<WorkerId, Error>) -> Error {
-        let missed = Code::Unavailable.error("it missed earlier rows of this load");
-        let failure = |worker: &WorkerId| {
-            let failure = if self.complete[&key].contains(worker) { failures.get(worker)? } else { &missed };
-            Some((*worker, failure))
-        };
-        no_majority(snapshot, key, map_of(snapshot, key).holders(key.bucket).iter().filter_map(failure))
-    }
+/// A bucket where too few holders count.
+fn short_bucket(
+    snapshot: &Snapshot,
+    keys: &FxHashSet<ReplicaKey>,
+    counts: impl Fn(&WorkerId) -> bool,
+) -> Option<ReplicaKey> {
+    keys.iter().copied().find(|key| {
+        let map = map_of(snapshot, *key);
+        map.holders(key.bucket).iter().filter(|worker| counts(worker)).count() < map.majority()
+    })
 }
 
 fn map_of(snapshot: &Snapshot, key: ReplicaKey) -> &berth_plan::BucketMap {

@@ -131,6 +131,9 @@ impl Machine {
     }
 
     fn count(&mut self, now: Duration, call: CallId, reply: Result<Linked>) {
+        if reply.as_ref().is_ok_and(|linked| linked.is_gaining) {
+            self.stuck_since = self.stuck_since.map(|_| now);
+        }
         let was_carried = self.ballots.are_carried();
         let is_refused = self.ballots.count(call, reply);
         if self.ballots.are_carried() && !was_carried {

@@ -237,7 +237,7 @@ impl World {
                 refused.push(link.key);
             }
         }
-        self.soon(Happening::Deliver(commit, Event::Linked(call, Ok(Linked { refused }))));
+        self.soon(Happening::Deliver(commit, Event::Linked(call, Ok(Linked { refused, is_gaining: false }))));
     }
 
     fn append(&mut self, version: Version, change: &Change) -> Result<Swap> {
