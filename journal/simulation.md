@@ -23,8 +23,10 @@ No wrong answer and no leak. It did find two faults in recovery:
 2. **3 of the next 100,000 seeds were still retrying after 60 s.** Every kind of retry had a bound, but the
    bounds multiplied. A query now ends once its attempts have kept failing for 30 s (ac226a6).
 
-Seeds 41649 and 63599 still fail the 60 s check. They draw instances that cost over 30 s each, and are still
-computing: the check cannot tell that from a hang. It has been left as it is.
+Seeds 41649 and 63599 failed the 60 s check because they draw instances that cost over 30 s each, and were still computing.
+The check now keeps its 60 s for every query whose stages were drawn up to 30 s of computing, and gives others the excess.
+A stage counts once, by its longest attempt and without a slow worker's factor, so retries earn no time. It also looks at
+every query that has not ended, where it had looked only at the first. (Changes to placement had meanwhile made 41649 pass by chance.)
 
 10,000 seeds (200 with 600 workers) run 84,000 queries under 32,000 faults, in about half a minute on ten
 threads. Of the 31,832 answers given with one fault, 4 took over 3 s.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use berth_plan::{Code, Error};
+use berth_plan::{Code, Error, FragmentId};
 
 use crate::queries::Query;
 use crate::scenario::Weather;
@@ -13,6 +13,8 @@ use crate::scenario::Weather;
 pub const FREED_WITHIN: Duration = Duration::from_secs(10);
 /// From a query's arrival. There is no statement timeout here, which would hide a hang.
 pub const ENDED_WITHIN: Duration = Duration::from_secs(60);
+/// Of that time. A query that was drawn more computing than this gets the excess too.
+const COMPUTING_WITHIN: Duration = Duration::from_secs(30);
 /// With one worker failed, a query may run this many attempts for each that it needs.
 const ATTEMPTS_FOR_EACH_MAX: u64 = 12;
 
@@ -47,6 +49,22 @@ pub struct Ending {
     pub at: Duration,
     pub outcome: Outcome,
     pub attempts: u64,
+}
+
+/// For each fragment of a query, the longest computing time that one attempt has drawn. Retries do not add
+/// up and a slow worker's factor is left out, so neither a loop nor a race that was never run earns time.
+#[derive(Debug, Default)]
+pub struct Computing(BTreeMap<FragmentId, Duration>);
+
+impl Computing {
+    pub fn note(&mut self, fragment: FragmentId, drawn: Duration) {
+        let longest = self.0.entry(fragment).or_default();
+        *longest = drawn.max(*longest);
+    }
+
+    pub fn must_end_within(&self) -> Duration {
+        ENDED_WITHIN + self.0.values().sum::<Duration>().saturating_sub(COMPUTING_WITHIN)
+    }
 }
 
 pub fn ending(

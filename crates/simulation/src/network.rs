@@ -10,7 +10,7 @@ use berth_supervisor::Order;
 use rand::prelude::*;
 
 use crate::Bug;
-use crate::checks::{Counts, Ending};
+use crate::checks::{Computing, Counts, Ending};
 use crate::rows::Row;
 use crate::scenario::{Fault, Harm, Scenario};
 
@@ -88,6 +88,7 @@ pub struct Network {
     pub counts: Counts,
     /// By the query's position in the scenario.
     pub endings: BTreeMap<usize, Ending>,
+    pub computing: Vec<Computing>,
     pub positions: BTreeMap<QueryId, usize>,
     queue: BTreeMap<(Duration, u64), Envelope>,
     sent: u64,
@@ -96,7 +97,19 @@ pub struct Network {
 impl Network {
     pub fn new(scenario: Rc<Scenario>, random: StdRng, bug: Option<Bug>) -> Network {
         let (counts, endings, positions, queue) = Default::default();
-        Network { now: Duration::ZERO, random, scenario, bug, counts, endings, positions, queue, sent: 0 }
+        let computing = scenario.queries.iter().map(|_| Computing::default()).collect();
+        Network {
+            now: Duration::ZERO,
+            random,
+            scenario,
+            bug,
+            counts,
+            endings,
+            computing,
+            positions,
+            queue,
+            sent: 0,
+        }
     }
 
     pub fn after(&mut self, delay: Duration, node: Node, message: Message) {

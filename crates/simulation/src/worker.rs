@@ -187,9 +187,12 @@ impl Worker {
         if !attempt.awaited.is_empty() || network.scenario.queries[network.positions[&query]].is_endless {
             return;
         }
-        let cost = Duration::from_micros(attempt.order.task.cost_us);
+        let (fragment, cost) =
+            (attempt.order.task.fragment, Duration::from_micros(attempt.order.task.cost_us));
         let slowdown = if network.has(self.node(), |harm| harm == Harm::Slow) { 10.0 } else { 1.0 };
-        let takes = cost.mul_f64(slowdown * network.random.random_range(0.5..2.0));
+        let luck = network.random.random_range(0.5..2.0);
+        network.computing[network.positions[&query]].note(fragment, cost.mul_f64(luck));
+        let takes = cost.mul_f64(slowdown * luck);
         network.after(takes, self.node(), Message::Computed { query, attempt: id });
     }
 

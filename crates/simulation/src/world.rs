@@ -82,13 +82,14 @@ impl World {
     }
 
     fn all_have_ended(&self) -> Result<bool, Violation> {
-        let unended =
-            (0..self.scenario.queries.len()).find(|position| !self.network.endings.contains_key(position));
-        match unended {
-            Some(position) if self.network.now > self.scenario.queries[position].arrives + ENDED_WITHIN => {
-                Err(Violation::Hang(position))
-            }
-            unended => Ok(unended.is_none()),
+        let Network { now, endings, computing, .. } = &self.network;
+        let queries = &self.scenario.queries;
+        let mut unended = (0..queries.len()).filter(|position| !endings.contains_key(position));
+        match unended
+            .find(|&position| *now > queries[position].arrives + computing[position].must_end_within())
+        {
+            Some(position) => Err(Violation::Hang(position)),
+            None => Ok(endings.len() == queries.len()),
         }
     }
 
