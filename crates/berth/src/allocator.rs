@@ -11,6 +11,8 @@ const LARGE_BYTES: usize = 256 << 10;
 const CHECK_EVERY_BYTES: usize = 16 << 20;
 /// For what no limit counts: the program's own state, and rows on their way.
 const SLACK_BYTES_MIN: usize = 96 << 20;
+/// Of a worker's limits, for each of its threads.
+const HUGE_PAGES_BYTES_MIN: usize = 512 << 20;
 
 #[global_allocator]
 static ALLOCATOR: Thrifty = Thrifty {
@@ -20,12 +22,19 @@ static ALLOCATOR: Thrifty = Thrifty {
 };
 
 /// Without a background thread, an arena gives pages back only while it is in use, so a node keeps what
-/// its last large load or query took. Huge pages would round each of its arenas up to megabytes.
+/// its last large load or query took. It asks for huge pages, and [`allow_huge_pages`] decides.
 /// `_RJEM_MALLOC_CONF` in the environment overrides this.
 #[expect(unsafe_code)]
 // SAFETY: jemalloc reads this symbol as a pointer to a string that ends in a zero byte.
 #[unsafe(export_name = "_rjem_malloc_conf")]
-static SETTINGS: &[u8; 58] = b"background_thread:true,max_background_threads:1,thp:never\0";
+static SETTINGS: &[u8; 59] = b"background_thread:true,max_background_threads:1,thp:always\0";
+
+/// They spare scans and joins a quarter of their time, but round each arena up to megabytes. So they are only
+/// for a worker with memory to spare.
+pub fn allow_huge_pages(bytes_for_each_thread: usize) {
+    // A kernel that refuses this has no huge pages to give.
+    _ = rustix::thread::disable_transparent_huge_pages(bytes_for_each_thread < HUGE_PAGES_BYTES_MIN);
+}
 
 /// Freed pages stay resident for ten seconds, in which a query can take and free several times a worker's
 /// limits. From now on they are given back at once whenever the process is over `limit_bytes`.

@@ -48,6 +48,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    allocator::allow_huge_pages(0);
     match run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

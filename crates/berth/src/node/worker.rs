@@ -76,7 +76,9 @@ pub async fn run(args: Args) -> Result<()> {
         is_overgrown: crate::allocator::is_overgrown,
         coordinators: discovery::follow_coordinators(args.coordinators, etcd, node.listen).await,
     };
-    crate::allocator::keep_within(config.memory_bytes + config.cache_bytes);
+    let limit_bytes = config.memory_bytes + config.cache_bytes;
+    crate::allocator::keep_within(limit_bytes);
+    crate::allocator::allow_huge_pages(limit_bytes / config.threads);
     let worker = Worker::start(config, server, network).await?;
     let signals = StopSignals::catch()?;
     tokio::select! {
