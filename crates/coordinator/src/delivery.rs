@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
-use berth_engine::{Batches, RunContext};
+use berth_engine::{Request, RunContext};
 use berth_plan::{AttemptId, Code, Error, Result};
 use berth_protocol::query::Fetch;
 use berth_supervisor::{Delivery, Feeds, Sources};
@@ -67,10 +67,10 @@ impl Driver {
         };
         let _cancel = context.cancel.clone().drop_guard();
         let merging = coordinator.compute.spawn(async move {
-            let input = |outputs| -> Result<Batches> {
-                Ok(stream::iter(Arc::new(forward::decode_all(outputs, false)?).read(None)).boxed())
-            };
-            let mut merged = body.run(outputs.into_iter().map(input).collect::<Result<_>>()?, &context)?;
+            let inputs = outputs.into_iter().map(|outputs| forward::decode_all(outputs, false).map(Arc::new));
+            let inputs = inputs.collect::<Result<Vec<_>>>()?;
+            let open = move |request: Request| stream::iter(inputs[request.index].clone().read(None)).boxed();
+            let mut merged = body.run(open, None, &context)?;
             let (mut batches, mut reservation) = (Vec::new(), context.memory.reserve());
             while let Some(batch) = merged.try_next().await? {
                 reservation.try_grow(berth_exchange::size_bytes(&batch))?;

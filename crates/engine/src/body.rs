@@ -1,18 +1,18 @@
 //! A decoded fragment body, and one run of it.
 
+use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::OnceLock;
+use std::sync::Arc;
 use std::task::Poll;
 
 use arrow::array::RecordBatch;
-use berth_plan::{Code, Result};
+use berth_plan::{Code, Result, Sieve};
 use bytes::Bytes;
-use datafusion::execution::SendableRecordBatchStream;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt};
 use tokio_util::sync::CancellationToken;
 
-use crate::direct::{Feed, Step};
+use crate::direct::{self, Flow, Run, Step};
 use crate::error::from_panic;
 use crate::operators::Operators;
 use crate::pace::{Turn, paced};
@@ -26,50 +26,70 @@ pub struct RunContext {
     pub cancel: CancellationToken,
 }
 
+/// Asks for an input from its start. A run may ask for the same rows again.
+#[derive(Debug)]
+pub struct Request {
+    pub index: usize,
+    /// Positions among the run's [`Units`], if not all of them are wanted.
+    pub part: Option<Range<usize>>,
+    /// The rows that any of these rejects may be left out.
+    pub sieves: Vec<Sieve>,
+}
+
+/// The units that a run covers, for inputs that can be read a few units at a time.
+#[derive(Debug)]
+pub struct Units {
+    pub count: usize,
+    /// So many are surely small together.
+    pub in_first_part: usize,
+    /// For each input, whether it is divided among them.
+    pub partitioned: Vec<bool>,
+}
+
 /// May be run any number of times, also at once.
-pub struct Body {
-    bytes: Bytes,
-    direct: Option<Step>,
-    /// Only made once a run needs them.
-    operators: OnceLock<Result<Operators>>,
+pub struct Body(Kind);
+
+enum Kind {
+    Direct(Arc<dyn Step>),
+    Operators(Operators),
 }
 
 impl Body {
     pub fn decode(bytes: &Bytes) -> Result<Body> {
         let node = codec::parse(bytes)?;
-        let direct = contain(|| Ok(Step::compile(&node)))?;
-        let operators = match direct {
-            Some(_) => OnceLock::new(),
-            None => OnceLock::from(Ok(contain(|| Operators::new(&node))?)),
-        };
-        // Copied, or a cached body would keep alive the whole message that it came in.
-        Ok(Body { bytes: Bytes::copy_from_slice(bytes), direct, operators })
+        contain(|| match direct::compile(&node) {
+            Some(step) => Ok(Body(Kind::Direct(step))),
+            None => Ok(Body(Kind::Operators(Operators::new(&node)?))),
+        })
     }
 
-    /// `inputs` must have the right types; names and nullability are put on here. Small ones may be read,
-    /// and their output computed, before this returns. The output ends after its first error. Dropping it,
-    /// or cancelling, frees all that the run holds.
-    pub fn run(&self, mut inputs: Vec<Batches>, context: &RunContext) -> Result<Batches> {
+    /// Whether all its operators are our own.
+    pub fn is_direct(&self) -> bool {
+        matches!(self.0, Kind::Direct(..))
+    }
+
+    /// The batches that `open` gives must have the right types; names and nullability are put on here.
+    /// The output ends after its first error. Dropping it, or cancelling, frees all that the run holds.
+    pub fn run(
+        &self,
+        open: impl Fn(Request) -> Batches + Send + Sync + 'static,
+        units: Option<Units>,
+        context: &RunContext,
+    ) -> Result<Batches> {
         if context.cancel.is_cancelled() {
             return Err(cancelled());
         }
-        if let Some(direct) = &self.direct {
-            let mut feed = Feed::new(inputs, context.memory.reserve());
-            if let Some(rows) = contain(|| Ok(direct.run(&mut feed)))? {
-                return Ok(stream::iter((rows.num_rows() > 0).then_some(Ok(rows))).boxed());
-            }
-            inputs = feed.put_back();
-        }
-        let operators =
-            self.operators.get_or_init(|| contain(|| Operators::new(&codec::parse(&self.bytes)?)));
-        let operators = operators.as_ref().map_err(Clone::clone)?;
-        let output = contain(|| operators.start(inputs, &context.memory))?;
+        let run = Run { open: Arc::new(open), units: units.map(Arc::new), runtime: context.memory.runtime() };
+        let output = contain(|| match &self.0 {
+            Kind::Direct(step) => Ok(step.clone().start(&run, Vec::new())),
+            Kind::Operators(operators) => Ok(paced(operators.start(run)?).boxed()),
+        })?;
         Ok(supervised(output, context.cancel.clone()))
     }
 }
 
-fn supervised(output: SendableRecordBatchStream, cancel: CancellationToken) -> Batches {
-    let mut output = Some(paced(output));
+fn supervised(output: Flow, cancel: CancellationToken) -> Batches {
+    let mut output = Some(output);
     let mut turn = Turn::default();
     let mut cancel = Box::pin(cancel.cancelled_owned());
     let batches = stream::poll_fn(move |cx| {

@@ -24,9 +24,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::concat::ConcatExec;
 use crate::meter::metered;
+use crate::operators::directly;
 use crate::pace::pace;
 use crate::session::SESSION;
-use crate::{InputExec, deep, error};
+use crate::{InputExec, deep, direct, error};
 
 /// Where functions are looked up by name.
 static FUNCTIONS: LazyLock<Arc<TaskContext>> = LazyLock::new(|| SESSION.task_ctx());
@@ -51,14 +52,15 @@ pub(crate) fn parse(bytes: &[u8]) -> berth_plan::Result<PhysicalPlanNode> {
 }
 
 pub(crate) fn decode(node: &PhysicalPlanNode) -> berth_plan::Result<Arc<dyn ExecutionPlan>> {
-    Decoder.proto_to_execution_plan(node, &PhysicalPlanDecodeContext::new(&FUNCTIONS, &Codec)).map_err(error)
+    let context = PhysicalPlanDecodeContext::new(&FUNCTIONS, &Codec);
+    Decoder::Mixed.proto_to_execution_plan(node, &context).map_err(error)
 }
 
 pub(crate) fn decode_expr(
     node: &protobuf::PhysicalExprNode,
     schema: &Schema,
 ) -> Result<Arc<dyn PhysicalExpr>> {
-    Decoder.proto_to_physical_expr(node, schema, &PhysicalPlanDecodeContext::new(&FUNCTIONS, &Codec))
+    Decoder::Plain.proto_to_physical_expr(node, schema, &PhysicalPlanDecodeContext::new(&FUNCTIONS, &Codec))
 }
 
 /// The index and schema of an operator of ours, if it is an input.
@@ -73,7 +75,13 @@ pub(crate) fn aggregate(name: &str) -> Option<Arc<AggregateUDF>> {
 
 /// Fits each operator for running in one paced task. It is done as they are decoded, because changing a
 /// finished plan would compute the properties of every operator again.
-struct Decoder;
+#[derive(Clone, Copy, PartialEq)]
+enum Decoder {
+    /// DataFusion's operators alone.
+    Plain,
+    /// With our own for every join or aggregate that they can run from its inputs up.
+    Mixed,
+}
 
 impl PhysicalProtoConverterExtension for Decoder {
     fn proto_to_execution_plan(
@@ -87,7 +95,16 @@ impl PhysicalProtoConverterExtension for Decoder {
         }
         let decode = || self.default_proto_to_execution_plan(node, context);
         let Some(kind) = &node.physical_plan_type else { return internal_err!("an operator is missing") };
+        let plain = || Decoder::Plain.proto_to_execution_plan(node, context);
+        if *self == Decoder::Mixed
+            && matches!(kind, HashJoin(_) | Aggregate(_))
+            && let Some(step) = direct::compile_unordered(node)
+        {
+            return Ok(directly(step, plain()?));
+        }
         match kind {
+            // Only DataFusion's leaves refuse to start its build side again.
+            NestedLoopJoin(_) if *self == Decoder::Mixed => plain(),
             // These put out no more batches than they read.
             Filter(_) | Projection(_) | GlobalLimit(_) | LocalLimit(_) | Union(_) | ScalarSubquery(_) => {
                 decode()

@@ -19,14 +19,14 @@ use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, Sched
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
-use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::StreamExt;
 use parking_lot::Mutex;
 
+use crate::direct::Run;
 use crate::error::wrap;
 use crate::pace::paced;
 use crate::postgres::with_one_nan;
-use crate::{Batches, Reservation};
+use crate::{Batches, Request};
 
 /// The logical leaf for `Program.inputs[index]`. `rows` is an estimate, which orders the sides of joins.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -44,18 +44,14 @@ pub struct InputExec {
     properties: Arc<PlanProperties>,
 }
 
-/// The streams of one run, which reach its leaves through the task's context.
-pub(crate) struct Inputs(Mutex<Vec<Source>>);
+pub(crate) type Open = dyn Fn(Request) -> Batches + Send + Sync;
 
-pub(crate) enum Source {
-    Once(Option<Batches>),
-    /// For a leaf under a recursive query, which reads it again in every round.
-    Kept(Shared<BoxFuture<'static, berth_plan::Result<Arc<Kept>>>>),
-}
-
-pub(crate) struct Kept {
-    batches: Vec<RecordBatch>,
-    reservation: Reservation,
+/// The inputs of one run, which reach its leaves through the task's context.
+pub(crate) struct Inputs {
+    pub run: Run,
+    /// Those that a recursive query reads again in every round.
+    reread: Vec<usize>,
+    opened: Mutex<Vec<usize>>,
 }
 
 impl InputNode {
@@ -148,10 +144,8 @@ impl ExecutionPlan for InputExec {
     }
 
     fn execute(&self, _: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        let inputs = context.session_config().get_extension::<Inputs>();
-        let inputs = inputs.ok_or_else(|| wrap(Error::internal("an input was read outside a body")))?;
         let schema = self.schema();
-        let batches = inputs.open(self.index).map_err(wrap)?;
+        let batches = Inputs::of(&context)?.open_leaf(self.index).map_err(wrap)?;
         let named = batches.map(move |batch| batch.and_then(|batch| adopt(batch, &schema)).map_err(wrap));
         Ok(paced(Box::pin(RecordBatchStreamAdapter::new(self.schema(), named))))
     }
@@ -171,33 +165,24 @@ pub(crate) fn adopt(batch: RecordBatch, schema: &SchemaRef) -> berth_plan::Resul
     RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(Error::internal)
 }
 
-impl Source {
-    pub(crate) fn kept(batches: Batches, reservation: Reservation) -> Source {
-        let kept = batches.try_fold(Kept { batches: Vec::new(), reservation }, |mut kept, batch| async {
-            kept.reservation.try_grow(batch.get_array_memory_size())?;
-            kept.batches.push(batch);
-            Ok(kept)
-        });
-        Source::Kept(kept.map_ok(Arc::new).boxed().shared())
-    }
-}
-
 impl Inputs {
-    pub(crate) fn new(sources: Vec<Source>) -> Inputs {
-        Inputs(Mutex::new(sources))
+    pub(crate) fn new(run: Run, reread: Vec<usize>) -> Inputs {
+        Inputs { run, reread, opened: Mutex::default() }
     }
 
-    fn open(&self, index: usize) -> berth_plan::Result<Batches> {
-        match self.0.lock().get_mut(index) {
-            None => Err(Error::internal(format!("the body was not given input {index}"))),
-            // A nested-loop join starts its build side again when that did not fit in memory.
-            Some(Source::Once(batches)) => batches.take().ok_or_else(|| {
-                Code::OutOfMemory.error("a join without an equality needs more memory than the query may use")
-            }),
-            Some(Source::Kept(kept)) => {
-                let batches = kept.clone().map_ok(|kept| stream::iter(kept.batches.clone()).map(Ok));
-                Ok(batches.try_flatten_stream().boxed())
-            }
+    pub(crate) fn of(context: &TaskContext) -> Result<Arc<Inputs>> {
+        let inputs = context.session_config().get_extension::<Inputs>();
+        inputs.ok_or_else(|| wrap(Error::internal("an input was read outside a body")))
+    }
+
+    fn open_leaf(&self, index: usize) -> berth_plan::Result<Batches> {
+        let mut opened = self.opened.lock();
+        // A nested-loop join starts its build side again when that did not fit in memory.
+        if opened.contains(&index) {
+            return Err(Code::OutOfMemory
+                .error("a join without an equality needs more memory than the query may use"));
         }
+        opened.extend((!self.reread.contains(&index)).then_some(index));
+        Ok((self.run.open)(Request { index, part: None, sieves: Vec::new() }))
     }
 }

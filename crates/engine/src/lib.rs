@@ -20,7 +20,7 @@ mod postgres;
 mod session;
 mod wrapper;
 
-pub use body::{Batches, Body, RunContext};
+pub use body::{Batches, Body, Request, RunContext, Units};
 pub use codec::encode;
 pub use concat::concat;
 pub use error::error;

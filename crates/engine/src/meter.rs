@@ -30,7 +30,7 @@ struct Held {
 }
 
 fn run_window(
-    window: &dyn ExecutionPlan,
+    window: &Arc<dyn ExecutionPlan>,
     partition: usize,
     context: Arc<TaskContext>,
 ) -> Result<SendableRecordBatchStream> {
@@ -44,7 +44,7 @@ fn run_window(
 }
 
 fn run_input(
-    input: &dyn ExecutionPlan,
+    input: &Arc<dyn ExecutionPlan>,
     partition: usize,
     context: Arc<TaskContext>,
 ) -> Result<SendableRecordBatchStream> {

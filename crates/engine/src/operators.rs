@@ -8,11 +8,14 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion_proto::protobuf::PhysicalPlanNode;
 
-use crate::input::{Inputs, Source};
+use crate::direct::{Run, Step};
+use crate::input::Inputs;
 use crate::session::{CONFIG, task};
-use crate::{Batches, InputExec, QueryMemory, codec, error};
+use crate::wrapper::WrapperExec;
+use crate::{InputExec, codec, error};
 
 pub(crate) struct Operators {
     template: Template,
@@ -39,23 +42,30 @@ impl Operators {
         Ok(Operators { template, reread })
     }
 
-    pub(crate) fn start(
-        &self,
-        inputs: Vec<Batches>,
-        memory: &QueryMemory,
-    ) -> Result<SendableRecordBatchStream> {
+    pub(crate) fn start(&self, run: Run) -> Result<SendableRecordBatchStream> {
         let plan = match &self.template {
             Template::Decoded(plan) => reset_plan_states(plan.clone()).map_err(error)?,
             Template::Encoded(node) => codec::decode(node)?,
         };
-        let source = |(index, batches)| match self.reread.contains(&index) {
-            true => Source::kept(batches, memory.reserve()),
-            false => Source::Once(Some(batches)),
-        };
-        let inputs = Inputs::new(inputs.into_iter().enumerate().map(source).collect());
-        plan.execute(0, task(CONFIG.clone().with_extension(Arc::new(inputs)), memory.runtime()))
-            .map_err(error)
+        execute(&*plan, run, self.reread.clone()).map_err(error)
     }
+}
+
+pub(crate) fn execute(
+    plan: &dyn ExecutionPlan,
+    run: Run,
+    reread: Vec<usize>,
+) -> datafusion::error::Result<SendableRecordBatchStream> {
+    let runtime = run.runtime.clone();
+    plan.execute(0, task(CONFIG.clone().with_extension(Arc::new(Inputs::new(run, reread))), runtime))
+}
+
+/// Runs `step` in place of `plan`, which gives the same rows and is kept for what it says about them.
+pub(crate) fn directly(step: Arc<dyn Step>, plan: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+    WrapperExec::over(plan, move |plan, _, context| {
+        let rows = step.clone().start(&Inputs::of(&context)?.run, Vec::new());
+        Ok(Box::pin(RecordBatchStreamAdapter::new(plan.schema(), rows)))
+    })
 }
 
 /// These share state with their descendants, which a reset would leave shared between runs.

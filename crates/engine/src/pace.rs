@@ -60,6 +60,13 @@ fn turn_is_over() -> bool {
     TURN_ENDS.get().is_some_and(|end| Instant::now() >= end)
 }
 
+/// Yields if the turn is over.
+pub(crate) async fn pause() {
+    if turn_is_over() {
+        tokio::task::yield_now().await;
+    }
+}
+
 /// Makes `operator` yield before any batch that is asked for after the turn, and in the middle of a join.
 pub(crate) fn pace(operator: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     Ok(WrapperExec::over(with_checkpoint(operator)?, |operator, partition, context| {
@@ -205,7 +212,8 @@ mod tests {
                     let logical = session().optimize(&session().create_logical_plan(&sql).await.unwrap());
                     let plan = physical(&logical.unwrap()).await.unwrap();
                     let body = Body::decode(&encode(plan.clone()).unwrap()).unwrap();
-                    let paused: Vec<_> = body.run(Vec::new(), &context).unwrap().try_collect().await.unwrap();
+                    let paused: Vec<_> =
+                        body.run(|_| unreachable!(), None, &context).unwrap().try_collect().await.unwrap();
                     let straight = collect(plan, session().task_ctx()).await.unwrap();
                     assert!(paused == straight, "{sql}");
                 }

@@ -9,18 +9,31 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 
-type Run = fn(&dyn ExecutionPlan, usize, Arc<TaskContext>) -> Result<SendableRecordBatchStream>;
+type Run = dyn Fn(&Arc<dyn ExecutionPlan>, usize, Arc<TaskContext>) -> Result<SendableRecordBatchStream>
+    + Send
+    + Sync;
 
-#[derive(Debug)]
 pub(crate) struct WrapperExec {
     child: Arc<dyn ExecutionPlan>,
-    run: Run,
+    run: Arc<Run>,
 }
 
 impl WrapperExec {
     /// `run` is called in place of the child's `execute`.
-    pub(crate) fn over(child: Arc<dyn ExecutionPlan>, run: Run) -> Arc<dyn ExecutionPlan> {
-        Arc::new(WrapperExec { child, run })
+    pub(crate) fn over(
+        child: Arc<dyn ExecutionPlan>,
+        run: impl Fn(&Arc<dyn ExecutionPlan>, usize, Arc<TaskContext>) -> Result<SendableRecordBatchStream>
+        + Send
+        + Sync
+        + 'static,
+    ) -> Arc<dyn ExecutionPlan> {
+        Arc::new(WrapperExec { child, run: Arc::new(run) })
+    }
+}
+
+impl fmt::Debug for WrapperExec {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        self.child.fmt(f)
     }
 }
 
@@ -54,10 +67,10 @@ impl ExecutionPlan for WrapperExec {
         self: Arc<Self>,
         mut children: Vec<Arc<dyn ExecutionPlan>>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        Ok(WrapperExec::over(children.swap_remove(0), self.run))
+        Ok(Arc::new(WrapperExec { child: children.swap_remove(0), run: self.run.clone() }))
     }
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
-        (self.run)(self.child.as_ref(), partition, context)
+        (self.run)(&self.child, partition, context)
     }
 }

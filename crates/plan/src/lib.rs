@@ -8,6 +8,7 @@ pub mod hash;
 mod ids;
 mod link;
 mod share;
+mod sieve;
 mod table;
 
 pub use bucket_map::BucketMap;
@@ -22,4 +23,5 @@ pub use ids::{
 };
 pub use link::{Link, SegmentId};
 pub use share::{Piece, Share, Unit};
+pub use sieve::{KeySet, Sieve};
 pub use table::{BucketState, Column, ColumnStats, ColumnType, Layout, Table, TableState};

@@ -58,6 +58,11 @@ impl Batches {
         }
     }
 
+    /// The table's column at this position in a batch.
+    pub fn column(&self, position: usize) -> usize {
+        self.columns[position].0
+    }
+
     pub fn is_ready(&self) -> bool {
         !self.ready.is_empty()
     }

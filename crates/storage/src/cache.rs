@@ -32,6 +32,7 @@ pub(crate) struct Slots {
 pub(crate) struct Columns<'a>(RwLockReadGuard<'a, Box<[Option<Decoded>]>>);
 
 /// Columns to have decoded together.
+#[derive(Clone)]
 pub(crate) struct Wanted {
     ascending: Vec<usize>,
     mask: u64,

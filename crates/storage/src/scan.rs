@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_plan::{Result, Scan};
+use berth_plan::{KeySet, Result, Scan, Sieve};
 use smallvec::SmallVec;
 
 use crate::batches::Batches;
@@ -24,6 +24,9 @@ const WINDOW_GROUPS: usize = 16;
 const WINDOW_ROWS: usize = 65_536;
 /// The search looks this far to each side of its guess first.
 const GUESS_MARGIN_ROWS: usize = 33;
+
+/// A join's keys are tried on this many rows, and given up once they have kept over three in four.
+const TRIAL_ROWS: usize = 512;
 
 /// The rows of some buckets, in no order. After an error it yields nothing more.
 pub struct Scanner {
@@ -45,10 +48,23 @@ struct Position {
 /// Which rows and columns of each row group to read.
 struct Filter {
     wanted: Wanted,
-    /// The first column that segments are sorted by, if the scan restricts it.
+    /// The first column that segments are sorted by.
+    sorted_by: Option<usize>,
+    /// That column, if the scan restricts it.
     search: Option<(usize, Zone)>,
     /// The other columns that it restricts.
     sifts: Vec<(usize, Zone)>,
+    sieves: Vec<Trial>,
+    /// The rows of a window that have passed, row group after row group.
+    picked: Vec<u32>,
+}
+
+/// A join's keys, and what they have been worth.
+struct Trial {
+    column: usize,
+    keys: Arc<KeySet>,
+    seen: usize,
+    kept: usize,
 }
 
 type Window<'a> = SmallVec<[(&'a Arc<Segment>, usize); WINDOW_GROUPS]>;
@@ -58,6 +74,8 @@ struct Visit<'a> {
     group: &'a Group,
     columns: Columns<'a>,
     rows: Range<usize>,
+    /// Where in the filter's picked rows its own are, unless they are all of `rows`.
+    picked: Option<Range<usize>>,
 }
 
 impl Store {
@@ -67,6 +85,16 @@ impl Store {
         let reader =
             shape.map(|shape| (Filter::new(&shape, scan), Batches::new(&shape, &scan.columns, rows_hint)));
         Scanner { store: self.clone(), contents, position: Position::default(), reader }
+    }
+}
+
+impl Scanner {
+    /// Leaves out the rows that `sieves` reject, as far as that pays.
+    pub fn through(mut self, sieves: Vec<Sieve>) -> Scanner {
+        if let Some((filter, batches)) = &mut self.reader {
+            sieves.into_iter().for_each(|sieve| filter.add(batches.column(sieve.column), sieve.keys));
+        }
+        self
     }
 }
 
@@ -123,15 +151,25 @@ impl Filter {
             }
         }
         let wanted = Wanted::new(scan.columns.iter().copied().chain(sifts.iter().map(|(column, _)| *column)));
-        let search = sifts.extract_if(.., |(column, _)| shape.sort_by.first() == Some(column)).next();
-        Filter { wanted, search, sifts }
+        let sorted_by = shape.sort_by.first().copied();
+        let search = sifts.extract_if(.., |(column, _)| sorted_by == Some(*column)).next();
+        Filter { wanted, sorted_by, search, sifts, sieves: Vec::new(), picked: Vec::new() }
     }
 
-    fn read(&self, store: &Store, mut window: Window, batches: &mut Batches) -> Result<()> {
+    fn add(&mut self, column: usize, keys: Arc<KeySet>) {
+        if self.sorted_by == Some(column) {
+            let zone = Zone { least: keys.least().into(), greatest: keys.greatest().into() };
+            self.search = Some((column, self.search.map_or(zone, |(_, before)| before.meet(zone))));
+        }
+        self.sieves.push(Trial { column, keys, seen: 0, kept: 0 });
+    }
+
+    fn read(&mut self, store: &Store, mut window: Window, batches: &mut Batches) -> Result<()> {
         for &(segment, index) in &window {
             self.sifts.iter().for_each(|(column, _)| prefetch(&segment.groups[index].columns[*column].0));
         }
         window.retain(|(segment, index)| self.may_match(&segment.groups[*index]));
+        self.picked.clear();
 
         let mut visits = SmallVec::<[Visit; WINDOW_GROUPS]>::new();
         let locked: SmallVec<[_; WINDOW_GROUPS]> = window
@@ -146,13 +184,15 @@ impl Filter {
             }
         }
         visits.iter_mut().for_each(|visit| self.narrow(visit));
+        visits.iter_mut().for_each(|visit| self.pick(visit));
         visits.into_iter().for_each(|visit| self.gather(visit, batches));
 
         // With no lock held, since decoding waits for other readers.
         for (segment, index) in cold {
-            let read = store.cache.load(segment, index, &self.wanted, |columns| {
+            let read = store.cache.load(segment, index, &self.wanted.clone(), |columns| {
                 let mut visit = self.visit(&segment.groups[index], columns);
                 self.narrow(&mut visit);
+                self.pick(&mut visit);
                 self.gather(visit, batches);
             });
             read.inspect_err(|error| store.quarantine(segment, error))?;
@@ -166,32 +206,64 @@ impl Filter {
     }
 
     fn visit<'a>(&self, group: &'a Group, columns: Columns<'a>) -> Visit<'a> {
-        let Some((column, zone)) = &self.search else { return Visit { group, columns, rows: 0..group.rows } };
+        let Some((column, zone)) = &self.search else {
+            return Visit { group, columns, rows: 0..group.rows, picked: None };
+        };
         let rows = guess(group.rows, &group.sort_zone, zone);
         for end in [rows.start, rows.end] {
             columns
                 .get(*column)
                 .prefetch(end.saturating_sub(GUESS_MARGIN_ROWS)..group.rows.min(end + GUESS_MARGIN_ROWS));
         }
-        Visit { group, columns, rows }
+        Visit { group, columns, rows, picked: None }
     }
 
     fn narrow(&self, visit: &mut Visit) {
         if let Some((column, zone)) = &self.search {
             visit.rows = visit.columns.get(*column).search(visit.group.rows, zone, visit.rows.clone());
         }
-        if !visit.rows.is_empty() {
-            self.wanted.columns().for_each(|column| visit.columns.get(column).prefetch(visit.rows.clone()));
+        let prefetch = |column| visit.columns.get(column).prefetch(visit.rows.clone());
+        match self.sifts.is_empty() && self.sieves.is_empty() {
+            _ if visit.rows.is_empty() => {}
+            true => self.wanted.columns().for_each(prefetch),
+            false => {
+                let sieved = self.sieves.iter().map(|trial| trial.column);
+                self.sifts.iter().map(|(column, _)| *column).chain(sieved).for_each(prefetch)
+            }
         }
     }
 
-    fn gather(&self, Visit { columns, rows, .. }: Visit, batches: &mut Batches) {
-        if self.sifts.is_empty() {
-            return batches.push(&columns, Rows::Run(rows));
+    fn pick(&mut self, visit: &mut Visit) {
+        if self.sifts.is_empty() && self.sieves.is_empty() {
+            return;
         }
-        let mut picked: Vec<u32> = (rows.start as u32..rows.end as u32).collect();
-        self.sifts.iter().for_each(|(column, zone)| columns.get(*column).sift(zone, &mut picked));
-        batches
-            .push(&columns, if picked.len() == rows.len() { Rows::Run(rows) } else { Rows::Picked(&picked) });
+        let start = self.picked.len();
+        self.picked.extend(visit.rows.start as u32..visit.rows.end as u32);
+        let mut picked = &mut self.picked[start..];
+        for (column, zone) in &self.sifts {
+            let values = visit.columns.get(*column);
+            if values.nulls.is_some() || !zone.covers(&visit.group.columns[*column].0) {
+                let kept = values.sift(zone, picked);
+                picked = &mut picked[..kept];
+            }
+        }
+        for trial in &mut self.sieves {
+            let kept = visit.columns.get(trial.column).sieve(&trial.keys, picked);
+            (trial.seen, trial.kept) = (trial.seen + picked.len(), trial.kept + kept);
+            picked = &mut picked[..kept];
+        }
+        if let (Some(&first), Some(&last)) = (picked.first(), picked.last()) {
+            self.wanted
+                .columns()
+                .for_each(|column| visit.columns.get(column).prefetch(first as usize..last as usize + 1));
+        }
+        let end = start + picked.len();
+        visit.picked = (picked.len() < visit.rows.len()).then_some(start..end);
+        self.picked.truncate(end);
+        self.sieves.retain(|trial| trial.seen < TRIAL_ROWS || trial.kept * 4 <= trial.seen * 3);
+    }
+
+    fn gather(&self, Visit { columns, rows, picked, .. }: Visit, batches: &mut Batches) {
+        batches.push(&columns, picked.map_or(Rows::Run(rows), |picked| Rows::Picked(&self.picked[picked])));
     }
 }

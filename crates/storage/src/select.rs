@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use arrow::util::bit_util::get_bit;
+use berth_plan::KeySet;
 
-use crate::decoded::{Decoded, INLINE_BYTES, Values, each_width, long_string};
+use crate::decoded::{Decoded, INLINE_BYTES, Values, each_width, long_string, number};
 use crate::zone::Zone;
 
 /// Some rows of a row group.
@@ -77,23 +78,46 @@ impl Decoded {
         })
     }
 
-    /// Keeps those of `picked` that lie in `wanted`, or for text, that may.
-    pub fn sift(&self, wanted: &Zone, picked: &mut Vec<u32>) {
-        let mut kept = 0;
-        with_keys!(self, wanted, |items, key, bounds| {
-            // Without a branch, which would be mispredicted.
-            for index in 0..picked.len() {
-                let row = picked[index];
-                let key = key(items[row as usize]);
-                picked[kept] = row;
-                kept += usize::from((bounds.0 <= key) & (key <= bounds.1));
+    /// Moves to the front those of `picked` that lie in `wanted`, or for text, that may, and counts them.
+    pub fn sift(&self, wanted: &Zone, picked: &mut [u32]) -> usize {
+        let kept = match &self.values {
+            Values::Text { codes: Some(codes), views, data } if views.len() < picked.len() => {
+                let mut passes = [false; 256];
+                for (passes, view) in passes.iter_mut().zip(views) {
+                    *passes = (wanted.least..=wanted.greatest).contains(&rank(*view, data));
+                }
+                keep(picked, |row| passes[usize::from(codes[row])])
             }
-        });
-        picked.truncate(kept);
-        if let Some(nulls) = &self.nulls {
-            picked.retain(|row| get_bit(&nulls.valid, *row as usize));
-        }
+            _ => with_keys!(self, wanted, |items, key, bounds| {
+                keep(picked, |row| (bounds.0 <= key(items[row])) & (key(items[row]) <= bounds.1))
+            }),
+        };
+        self.without_nulls(&mut picked[..kept])
     }
+
+    /// Likewise for those that may be among `keys`.
+    pub fn sieve(&self, keys: &KeySet, picked: &mut [u32]) -> usize {
+        let Values::Numbers { base, offsets } = &self.values else { return picked.len() };
+        let base = *base;
+        let kept =
+            each_width!(offsets, offsets => keep(picked, |row| keys.may_hold(number(base, offsets[row]))));
+        self.without_nulls(&mut picked[..kept])
+    }
+
+    fn without_nulls(&self, picked: &mut [u32]) -> usize {
+        self.nulls.as_ref().map_or(picked.len(), |nulls| keep(picked, |row| get_bit(&nulls.valid, row)))
+    }
+}
+
+/// Without a branch, which would be mispredicted.
+fn keep(picked: &mut [u32], passes: impl Fn(usize) -> bool) -> usize {
+    let mut kept = 0;
+    for index in 0..picked.len() {
+        let row = picked[index];
+        picked[kept] = row;
+        kept += usize::from(passes(row as usize));
+    }
+    kept
 }
 
 fn as_u64(offset: impl Into<u64>) -> u64 {

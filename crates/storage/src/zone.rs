@@ -64,6 +64,10 @@ impl Zone {
         self.least.max(other.least) <= self.greatest.min(other.greatest)
     }
 
+    pub fn covers(&self, other: &Zone) -> bool {
+        self.least <= other.least && other.greatest <= self.greatest
+    }
+
     pub fn join(self, other: Zone) -> Zone {
         Zone { least: self.least.min(other.least), greatest: self.greatest.max(other.greatest) }
     }

@@ -172,6 +172,20 @@ fn random_range(fixture: &Fixture, random: &mut SmallRng) -> Option<ColumnRange>
     (!matches!(kind, ColumnType::Real | ColumnType::Double)).then_some(ColumnRange { column, low, high })
 }
 
+fn random_sieve(fixture: &Fixture, columns: &[usize], column: usize, random: &mut SmallRng) -> Option<Sieve> {
+    use ColumnType::*;
+    let kind = fixture.table.columns[columns[column]].kind;
+    if !matches!(kind, SmallInt | Integer | BigInt | Date | Timestamp | TimestampTz) || random.random() {
+        return None;
+    }
+    let share = random.random_range(0.0..1.0);
+    let keys = fixture.rows.iter().filter_map(|row| match row[columns[column]] {
+        Some(Value::Number(key)) if random.random_bool(share * share) => Some(key as i64),
+        _ => None,
+    });
+    Some(Sieve { column, keys: KeySet::of(&keys.collect::<Vec<_>>())?.into() })
+}
+
 fn check(seed: u64, most_rows: usize) {
     let (random, directory) = (&mut SmallRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
     let cache_bytes = [0, 3000, 1 << 30][random.random_range(0..3)];
@@ -187,15 +201,19 @@ fn check(seed: u64, most_rows: usize) {
                 .as_ref()
                 .is_some_and(|value| (range.low.as_ref(), range.high.as_ref()).contains(value))
         };
-        let select = |ranges: &[&ColumnRange]| {
-            let rows: Vec<&Row> =
-                rows.iter().filter(|row| ranges.iter().all(|range| within(row, range))).collect();
+        let sieves: Vec<_> = (0..columns.len())
+            .filter_map(|column| random_sieve(&fixture, &columns, column, random))
+            .collect();
+        let passes = |row: &Row, sieve: &Sieve| matches!(row[columns[sieve.column]], Some(Value::Number(key)) if sieve.keys.may_hold(key as i64));
+        let select = |ranges: &[&ColumnRange], sieves: &[Sieve]| {
+            let rows = rows.iter().filter(|row| ranges.iter().all(|range| within(row, range)));
+            let rows: Vec<&Row> = rows.filter(|row| sieves.iter().all(|sieve| passes(row, sieve))).collect();
             comparable([batch(table, &rows).project(&columns).unwrap()].into_iter())
         };
         let is_exact = |range: &&ColumnRange| table.columns[range.column].kind != ColumnType::Text;
         let (least, most) = (
-            select(&ranges.iter().collect::<Vec<_>>()),
-            select(&ranges.iter().filter(is_exact).collect::<Vec<_>>()),
+            select(&ranges.iter().collect::<Vec<_>>(), &sieves),
+            select(&ranges.iter().filter(is_exact).collect::<Vec<_>>(), &[]),
         );
 
         let scan = Scan {
@@ -205,7 +223,8 @@ fn check(seed: u64, most_rows: usize) {
             buckets: BucketSet::All,
             ranges,
         };
-        let batches = store.scan(store.read(table.id, heads).unwrap(), &scan).map(Result::unwrap);
+        let batches =
+            store.scan(store.read(table.id, heads).unwrap(), &scan).through(sieves).map(Result::unwrap);
         let found = comparable(batches.inspect(|batch| assert!((1..=8192).contains(&batch.num_rows()))));
         assert!(includes(&found, &least), "rows are missing from {scan:?} of {table:?}");
         assert!(includes(&most, &found), "rows are made up, or were not skipped, in {scan:?} of {table:?}");

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
-use berth_engine::{Batches, QueryMemory, Reservation, RunContext};
+use berth_engine::{Batches, QueryMemory, Request, Reservation, RunContext, Units};
 use berth_exchange::{Budget, Buffer, Builder, Room, Selection};
-use berth_plan::{Bucket, Code, Cut, Error, Head, Input, Result, Scan, Share, Unit};
+use berth_plan::{Bucket, Code, Cut, Error, Head, Input, Result, Scan, Share, Sieve, Unit};
 use berth_protocol::query::{Failure, Feed, Job, Product, Run};
 use berth_storage::Contents;
 use berth_telemetry::thread_cpu_time;
@@ -25,6 +25,8 @@ use crate::{Worker, fetch};
 
 /// Beyond this a lane's hash table gains nothing, and misses the processor's caches more.
 const LANE_BYTES_MAX: u64 = 64 << 20;
+/// A body reads this much at once before it knows how many rows its scans leave out.
+const FIRST_PART_BYTES: u64 = 8 << 20;
 /// A guess that is only used to size lanes.
 const BYTES_FOR_EACH_VALUE: u64 = 12;
 /// A reader takes in full pages at about this rate. Whatever more it spends is the price of many small ones.
@@ -67,6 +69,7 @@ struct Lanes {
     prepared: Arc<Prepared>,
     inputs: Vec<Ready>,
     is_only_lane: bool,
+    units_in_first_part: usize,
     /// The fewest units, from two up, with which a lane has run out of memory.
     too_many_units: AtomicUsize,
     output: Mutex<Option<Builder>>,
@@ -123,6 +126,9 @@ impl Attempt {
         }
         let received =
             inputs.iter().map(|input| if let Ready::Rows(rows) = input { rows.rows() } else { 0 }).collect();
+        let partitioned_bytes = bytes(&program.inputs, &inputs, true).max(1);
+        let units_in_first_part =
+            (self.run.share.whole.len() as u64 * FIRST_PART_BYTES / partitioned_bytes).max(1) as usize;
         let shares = self.divide(&program.inputs, &inputs);
         let count = shares.len();
         let output = Mutex::new(Some(self.builder(program.output.units().is_some())));
@@ -131,6 +137,7 @@ impl Attempt {
             prepared,
             inputs,
             is_only_lane: count == 1,
+            units_in_first_part,
             too_many_units: AtomicUsize::new(usize::MAX),
             output,
         });
@@ -216,15 +223,11 @@ impl Attempt {
     }
 
     fn divide(&self, inputs: &[Input], ready: &[Ready]) -> Vec<Share> {
-        let bytes = |partitioned: bool| -> u64 {
-            let of_kind = inputs.iter().zip(ready).filter(|(input, _)| input.is_partitioned() == partitioned);
-            of_kind.map(|(input, ready)| ready.bytes(input)).sum()
-        };
         let cpu = &self.worker.cpu;
         let outlook = Outlook {
             cost_us: self.run.cost_us,
-            partitioned_bytes: bytes(true),
-            repeated_bytes: bytes(false),
+            partitioned_bytes: bytes(inputs, ready, true),
+            repeated_bytes: bytes(inputs, ready, false),
             lane_bytes_max: (self.memory_bytes_max / 8 / cpu.threads() as u64).clamp(1 << 20, LANE_BYTES_MAX),
             threads: cpu.idle_threads() + 1,
         };
@@ -232,6 +235,12 @@ impl Attempt {
         let rows = |unit| partitioned().filter_map(|(_, ready)| ready.bucket(unit)).map(Contents::rows).sum();
         lanes::divide(&self.run.share, &outlook, rows)
     }
+}
+
+/// Of the inputs that are partitioned, or of the others.
+fn bytes(inputs: &[Input], ready: &[Ready], partitioned: bool) -> u64 {
+    let of_kind = inputs.iter().zip(ready).filter(|(input, _)| input.is_partitioned() == partitioned);
+    of_kind.map(|(input, ready)| ready.bytes(input)).sum()
 }
 
 impl Ready {
@@ -278,18 +287,27 @@ impl Lanes {
         Ok(())
     }
 
-    async fn run_once(&self, share: &Share, is_everything: bool) -> Result<Ran> {
+    async fn run_once(self: &Arc<Self>, share: &Share, is_everything: bool) -> Result<Ran> {
         let Prepared { program, body } = &*self.prepared;
         let read_bytes = Arc::new(AtomicU64::new(0));
-        let input = |index| {
-            let read_bytes = read_bytes.clone();
+        let units =
+            (share.pieces.is_empty() && share.whole.len() > self.units_in_first_part).then(|| Units {
+                count: share.whole.len(),
+                in_first_part: self.units_in_first_part,
+                partitioned: program.inputs.iter().map(Input::is_partitioned).collect(),
+            });
+        let (lanes, share, counter) = (self.clone(), share.clone(), read_bytes.clone());
+        let open = move |Request { index, part, sieves }| {
+            let counter = counter.clone();
             let count =
-                move |batch: &_| _ = read_bytes.fetch_add(berth_exchange::size_bytes(batch) as u64, Relaxed);
-            self.input(index, share, is_everything).inspect_ok(count).boxed()
+                move |batch: &_| _ = counter.fetch_add(berth_exchange::size_bytes(batch) as u64, Relaxed);
+            let part = part.map(|part| Share::of(share.whole[part].iter().copied()));
+            let rows =
+                lanes.input(index, part.as_ref().unwrap_or(&share), is_everything && part.is_none(), sieves);
+            rows.inspect_ok(count).boxed()
         };
-        let inputs = (0..program.inputs.len()).map(input).collect();
         let context = RunContext { memory: self.attempt.memory.clone(), cancel: self.attempt.cancel.clone() };
-        let (mut batches, mut has_output) = (body.run(inputs, &context)?, false);
+        let (mut batches, mut has_output) = (body.run(open, units, &context)?, false);
         let mut batches = stream::poll_fn(|context| match self.attempt.outgrown(read_bytes.load(Relaxed)) {
             Some(error) => Poll::Ready(Some(Err(error))),
             None => batches.poll_next_unpin(context),
@@ -308,7 +326,7 @@ impl Lanes {
         Ok(Ran::Whole)
     }
 
-    fn input(&self, index: usize, share: &Share, is_everything: bool) -> Batches {
+    fn input(&self, index: usize, share: &Share, is_everything: bool, sieves: Vec<Sieve>) -> Batches {
         let program = &self.prepared.program;
         match (&self.inputs[index], &program.inputs[index]) {
             (ready @ Ready::Buckets(buckets), Input::Scan(scan)) => {
@@ -319,8 +337,8 @@ impl Lanes {
                     }
                 };
                 let attempt = self.attempt.clone();
-                let batches =
-                    stream::iter(attempt.worker.replicas.scan(contents, scan)).inspect_ok(move |batch| {
+                let batches = stream::iter(attempt.worker.replicas.scan(contents, scan).through(sieves))
+                    .inspect_ok(move |batch| {
                         _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed)
                     });
                 match (share.pieces.as_slice(), program.cut(index).clone()) {

@@ -1,169 +1,308 @@
-//! A hash join of two batches, on keys that are whole numbers.
+//! A hash join on keys that are whole numbers. It holds its left side, and streams its right.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array, new_null_array};
-use arrow::buffer::{NullBuffer, ScalarBuffer};
-use arrow::compute::take;
-use arrow::datatypes::{DataType, Date32Type, Int16Type, Int32Type, Int64Type};
-use datafusion::common::{JoinSide, JoinType};
-use datafusion::physical_plan::joins::utils::{ColumnIndex, build_join_schema};
-use datafusion_proto::protobuf::{self, HashJoinExecNode, PhysicalExprNode};
+use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array, new_null_array};
+use arrow::compute::{concat_batches, take};
+use arrow::datatypes::SchemaRef;
+use berth_plan::{KeySet, Sieve};
+use datafusion::common::cast::as_boolean_array;
+use datafusion::common::{JoinSide, JoinType, resources_err};
+use datafusion::error::Result;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::physical_plan::joins::utils::build_join_schema;
+use datafusion_proto::protobuf::{self, HashJoinExecNode};
+use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Expr, MOST_ROWS, Step, batch, evaluate};
+use super::join_table::{JoinTable, Keys, Pairs, Probe, retain};
+use super::{
+    BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, decode, evaluate, evaluate_all, parts,
+    pass_down, without_slack,
+};
+use crate::meter::own_bytes;
+use crate::pace::pause;
 
-/// The end of a chain, or the side of a pair that has no row.
-const NONE: u32 = u32::MAX;
-/// 2^64 over the golden ratio. Being odd, it takes no two numbers to the same one.
-const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
+const LEFT: usize = 0;
+const RIGHT: usize = 1;
 
-/// The rows of the left side and of the right, pair by pair.
-type Pairs = [Vec<u32>; 2];
-
-struct Keys {
-    columns: Vec<ScalarBuffer<i64>>,
-    hashes: Vec<u64>,
-    nulls: Option<NullBuffer>,
+struct Join {
+    sides: [Side; 2],
+    /// What a pair with equal keys must also satisfy, and the columns that it reads.
+    condition: Option<(Expr, Columns)>,
+    output: Columns,
+    gives_pairs: bool,
 }
 
-pub(super) fn compile(node: &HashJoinExecNode, left: Step, right: Step) -> Option<Step> {
-    let kind = JoinType::from(protobuf::JoinType::try_from(node.join_type).ok()?);
-    let is_plain = node.filter.is_none() && node.fetch.is_none() && !node.null_aware;
+struct Side {
+    input: Arc<dyn Step>,
+    keys: Vec<Expr>,
+    /// Whether it gives by themselves its rows that have a match, or those that have none, or neither.
+    gives_alone: Option<bool>,
+}
+
+/// Columns of both sides.
+struct Columns {
+    schema: SchemaRef,
+    /// A side, and a position in it.
+    sources: Vec<(usize, usize)>,
+}
+
+struct Joining {
+    join: Arc<Join>,
+    left: Matched,
+    table: JoinTable,
+    /// `None` once it has ended.
+    right: Option<Flow>,
+    probing: Option<(Matched, Probe)>,
+    /// How many of the left side's rows have been considered for giving alone.
+    left_done: usize,
+    _reservation: MemoryReservation,
+}
+
+struct Matched {
+    rows: RecordBatch,
+    /// Empty unless the side gives rows alone.
+    has_match: Vec<bool>,
+}
+
+pub(super) fn compile(
+    node: &HashJoinExecNode,
+    left: Arc<dyn Step>,
+    right: Arc<dyn Step>,
+) -> Option<Arc<dyn Step>> {
     let nulls_match = node.null_equality != protobuf::NullEquality::NullEqualsNothing as i32;
-    if !is_plain || nulls_match || matches!(kind, JoinType::LeftMark | JoinType::RightMark) {
+    if nulls_match || node.null_aware || node.fetch.is_some() {
         return None;
     }
-    let left_keys = node.on.iter().map(|on| key(&left, on.left.as_ref()?)).collect::<Option<Vec<_>>>()?;
-    let right_keys = node.on.iter().map(|on| key(&right, on.right.as_ref()?)).collect::<Option<Vec<_>>>()?;
-    let (mut schema, mut sources) = build_join_schema(&left.schema, &right.schema, &kind);
-    if !node.projection.is_empty() {
+    let kind = JoinType::from(protobuf::JoinType::try_from(node.join_type).ok()?);
+    let (gives_pairs, alone) = match kind {
+        JoinType::Inner => (true, [None, None]),
+        JoinType::Left => (true, [Some(false), None]),
+        JoinType::Right => (true, [None, Some(false)]),
+        JoinType::Full => (true, [Some(false), Some(false)]),
+        JoinType::LeftSemi => (false, [Some(true), None]),
+        JoinType::LeftAnti => (false, [Some(false), None]),
+        JoinType::RightSemi => (false, [None, Some(true)]),
+        JoinType::RightAnti => (false, [None, Some(false)]),
+        JoinType::LeftMark | JoinType::RightMark => return None,
+    };
+    let output = output(node, kind, [&left, &right].map(|side| side.schema()))?;
+    let condition = node.filter.as_ref().map_or(Some(None), |filter| condition(filter).map(Some))?;
+    let side = |side: usize, input: Arc<dyn Step>| {
+        let keys = node.on.iter().map(|on| {
+            let key = decode([&on.left, &on.right][side].as_ref()?, input.schema())?;
+            Keys::supports(&key.data_type(input.schema()).ok()?).then_some(key)
+        });
+        Some(Side { keys: keys.collect::<Option<_>>()?, input, gives_alone: alone[side] })
+    };
+    Some(Arc::new(Join { sides: [side(LEFT, left)?, side(RIGHT, right)?], condition, output, gives_pairs }))
+}
+
+fn output(node: &HashJoinExecNode, kind: JoinType, sides: [&SchemaRef; 2]) -> Option<Columns> {
+    let (schema, sources) = build_join_schema(sides[LEFT], sides[RIGHT], &kind);
+    let kept: Vec<usize> = match node.projection[..] {
+        [] => (0..sources.len()).collect(),
         // No column at all is written as the one that cannot exist.
-        let kept =
-            node.projection.iter().filter(|column| **column != u32::MAX).map(|column| *column as usize);
-        let kept: Vec<usize> = kept.collect();
-        schema = schema.project(&kept).ok()?;
-        sources = kept.iter().map(|column| sources[*column].clone()).collect();
+        [u32::MAX] => Vec::new(),
+        _ => node.projection.iter().map(|column| *column as usize).collect(),
+    };
+    let source = |kept: &usize| (usize::from(sources[*kept].side == JoinSide::Right), sources[*kept].index);
+    Some(Columns {
+        schema: Arc::new(schema.project(&kept).ok()?),
+        sources: kept.iter().map(source).collect(),
+    })
+}
+
+fn condition(filter: &protobuf::JoinFilter) -> Option<(Expr, Columns)> {
+    let schema: SchemaRef = Arc::new(filter.schema.as_ref()?.try_into().ok()?);
+    let source = |column: &protobuf::ColumnIndex| {
+        (usize::from(column.side == protobuf::JoinSide::RightSide as i32), column.index as usize)
+    };
+    let sources = filter.column_indices.iter().map(source).collect();
+    Some((decode(filter.expression.as_ref()?, &schema)?, Columns { schema, sources }))
+}
+
+impl Step for Join {
+    fn schema(&self) -> &SchemaRef {
+        &self.output.schema
     }
-    Some(Step::new(Arc::new(schema), move |feed, schema| {
-        let built = left.run(feed)?;
-        // This spares the scan of the other side.
-        if built.num_rows() == 0 && kind.empty_build_side_produces_empty_result() {
-            return Some(RecordBatch::new_empty(schema.clone()));
+
+    fn reads_only(&self, inputs: &[bool]) -> bool {
+        self.sides.iter().all(|side| side.input.reads_only(inputs))
+    }
+
+    fn start(self: Arc<Self>, run: &Run, sieves: Vec<Sieve>) -> Flow {
+        parts::start(&self, run, &sieves)
+            .unwrap_or_else(|| stream::once(self.build(run.clone(), sieves)).try_flatten().boxed())
+    }
+}
+
+impl Join {
+    async fn build(self: Arc<Self>, run: Run, sieves: Vec<Sieve>) -> Result<Flow> {
+        let [left, right] = &self.sides;
+        let reservation = MemoryConsumer::new("join").register(&run.runtime.memory_pool);
+        let rows = hold(&left.input, &run, self.sieves_for(LEFT, &sieves), &reservation).await?;
+        let count = rows.num_rows();
+        let needs_match = right.gives_alone != Some(false);
+        if count == 0 && needs_match {
+            return Ok(stream::empty().boxed());
         }
-        let sides = [built, right.run(feed)?];
-        let pairs = matches(&Keys::of(&left_keys, &sides[0])?, &Keys::of(&right_keys, &sides[1])?)?;
-        let picks = arrange(pairs, kind, sides.each_ref().map(RecordBatch::num_rows));
-        let rows = picks[0].len().max(picks[1].len());
-        feed.charge(rows, schema)?;
-        let picks = picks.map(indices);
-        batch(
-            schema,
-            sources.iter().map(|source| gather(source, &sides, &picks)).collect::<Option<_>>()?,
-            rows,
-        )
-    }))
+        reservation.try_grow(JoinTable::bytes(count, left.keys.len()) + count)?;
+        let table = JoinTable::build(left.keys_of(&rows)?).await;
+
+        let mut sieves = self.sieves_for(RIGHT, &sieves);
+        for (key, values) in right.keys.iter().zip(&table.keys.columns).filter(|_| needs_match) {
+            if let Some(column) = column_of(key, right.input.schema())
+                && let Some(keys) = KeySet::of(values)
+                && reservation.try_grow(keys.bytes()).is_ok()
+            {
+                sieves.push(Sieve { column, keys: Arc::new(keys) });
+            }
+        }
+        let (left, right) = (left.unmatched(rows), Some(right.input.clone().start(&run, sieves)));
+        Ok(Joining { join: self, left, table, right, probing: None, left_done: 0, _reservation: reservation }
+            .flow())
+    }
+
+    /// None for a side whose missing rows would make the other side's appear alone.
+    fn sieves_for(&self, side: usize, sieves: &[Sieve]) -> Vec<Sieve> {
+        pass_down(sieves, |column| {
+            let (source, column) = self.output.sources[column];
+            (source == side && self.sides[1 - side].gives_alone.is_none()).then_some(column)
+        })
+    }
+
+    /// Those of `side`'s rows in `range` that it gives alone.
+    fn alone(
+        &self,
+        side: usize,
+        matched: &Matched,
+        range: std::ops::Range<usize>,
+    ) -> Result<Option<RecordBatch>> {
+        let Some(wanted) = self.sides[side].gives_alone else { return Ok(None) };
+        let (mut rows, mut count) = (vec![0; range.len()], 0);
+        for row in range {
+            rows[count] = row as u32;
+            count += usize::from(matched.has_match[row] == wanted);
+        }
+        rows.truncate(count);
+        let mut picks = [None, None];
+        picks[side] = Some((&matched.rows, rows));
+        (count > 0).then(|| self.output.gather(picks, count)).transpose()
+    }
 }
 
-fn key(side: &Step, node: &PhysicalExprNode) -> Option<Expr> {
-    let key = side.expr(node)?;
-    let kind = key.data_type(&side.schema).ok()?;
-    matches!(kind, DataType::Int16 | DataType::Int32 | DataType::Int64 | DataType::Date32).then_some(key)
+/// All of an input, in one batch.
+async fn hold(
+    input: &Arc<dyn Step>,
+    run: &Run,
+    sieves: Vec<Sieve>,
+    reservation: &MemoryReservation,
+) -> Result<RecordBatch> {
+    let (mut flow, mut held, mut count) = (input.clone().start(run, sieves), Vec::new(), 0);
+    while let Some(rows) = flow.try_next().await? {
+        let rows =
+            batch(input.schema(), rows.columns().iter().map(without_slack).collect(), rows.num_rows())?;
+        reservation.try_grow(own_bytes(&rows)?)?;
+        count += rows.num_rows();
+        held.push(rows);
+    }
+    if count >= u32::MAX as usize {
+        return resources_err!("a join cannot hold {count} rows on one node: filter earlier");
+    }
+    if held.len() == 1 {
+        return Ok(held.swap_remove(0));
+    }
+    let copy = reservation.new_empty();
+    copy.try_grow(reservation.size())?;
+    Ok(concat_batches(input.schema(), &held)?)
 }
 
-impl Keys {
-    fn of(keys: &[Expr], rows: &RecordBatch) -> Option<Keys> {
-        let mut all = Keys { columns: Vec::new(), hashes: vec![0; rows.num_rows()], nulls: None };
-        for key in keys {
-            let key = evaluate(key, rows)?;
-            let values = match key.data_type() {
-                DataType::Int16 => {
-                    key.as_primitive::<Int16Type>().values().iter().map(|n| i64::from(*n)).collect()
+impl Side {
+    fn keys_of(&self, rows: &RecordBatch) -> Result<Keys> {
+        let keys = if rows.num_rows() == 0 { Vec::new() } else { evaluate_all(&self.keys, rows)? };
+        Ok(Keys::of(&keys, rows.num_rows()))
+    }
+
+    fn unmatched(&self, rows: RecordBatch) -> Matched {
+        Matched { has_match: vec![false; self.gives_alone.map_or(0, |_| rows.num_rows())], rows }
+    }
+}
+
+impl Matched {
+    fn mark(&mut self, rows: &[u32]) {
+        if !self.has_match.is_empty() {
+            rows.iter().for_each(|row| self.has_match[*row as usize] = true);
+        }
+    }
+}
+
+impl Columns {
+    /// `count` picked rows of each side. A side without any is all NULL.
+    fn gather(&self, picks: [Option<(&RecordBatch, Vec<u32>)>; 2], count: usize) -> Result<RecordBatch> {
+        let picks = picks.map(|side| side.map(|(rows, picked)| (rows, UInt32Array::from(picked))));
+        let columns =
+            self.sources.iter().zip(self.schema.fields()).map(|((side, column), field)| {
+                match &picks[*side] {
+                    Some((rows, picked)) => Ok(take(rows.column(*column), picked, None)?),
+                    None => Ok(new_null_array(field.data_type(), count)),
                 }
-                DataType::Int32 => {
-                    key.as_primitive::<Int32Type>().values().iter().map(|n| i64::from(*n)).collect()
+            });
+        batch(&self.schema, columns.collect::<Result<Vec<ArrayRef>>>()?, count)
+    }
+
+    fn of_pairs(&self, sides: [&Matched; 2], [left, right]: Pairs) -> Result<RecordBatch> {
+        let count = left.len();
+        self.gather([Some((&sides[LEFT].rows, left)), Some((&sides[RIGHT].rows, right))], count)
+    }
+}
+
+impl Running for Joining {
+    async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        loop {
+            let rows = if self.probing.is_some() {
+                self.advance()?
+            } else if let Some(right) = &mut self.right {
+                let side = &self.join.sides[RIGHT];
+                match right.try_next().await? {
+                    Some(rows) => {
+                        let probe = self.table.probe(side.keys_of(&rows)?);
+                        self.probing = Some((side.unmatched(rows), probe));
+                    }
+                    None => self.right = None,
                 }
-                DataType::Date32 => {
-                    key.as_primitive::<Date32Type>().values().iter().map(|n| i64::from(*n)).collect()
-                }
-                _ => key.as_primitive_opt::<Int64Type>()?.values().clone(),
+                continue;
+            } else if self.left_done < self.left.has_match.len() {
+                let start = self.left_done;
+                self.left_done = self.left.has_match.len().min(start + BATCH_ROWS);
+                self.join.alone(LEFT, &self.left, start..self.left_done)?
+            } else {
+                return Ok(None);
             };
-            for (hash, value) in all.hashes.iter_mut().zip(values.iter()) {
-                *hash = (hash.rotate_left(32) ^ *value as u64).wrapping_mul(SPREAD);
+            pause().await;
+            if rows.is_some() {
+                return Ok(rows);
             }
-            all.nulls = NullBuffer::union(all.nulls.as_ref(), key.nulls());
-            all.columns.push(values);
-        }
-        Some(all)
-    }
-
-    fn is_null(&self, row: usize) -> bool {
-        self.nulls.as_ref().is_some_and(|nulls| nulls.is_null(row))
-    }
-}
-
-/// `None` if there are too many, or the chains are too long.
-fn matches(left: &Keys, right: &Keys) -> Option<Pairs> {
-    // Mostly empty, so that a row without a match is seldom compared with anything.
-    let slots = (left.hashes.len() * 4).next_power_of_two().max(2);
-    let shift = u64::BITS - slots.trailing_zeros();
-    let (mut first, mut next) = (vec![NONE; slots], vec![NONE; left.hashes.len()]);
-    for (row, hash) in left.hashes.iter().enumerate().rev().filter(|(row, _)| !left.is_null(*row)) {
-        next[row] = std::mem::replace(&mut first[(hash >> shift) as usize], row as u32);
-    }
-    // With the hashes and all other keys equal, the last one is too.
-    let others: Vec<_> = left.columns.iter().zip(&right.columns).rev().skip(1).collect();
-    let mut pairs = [(); 2].map(|()| Vec::with_capacity(right.hashes.len()));
-    let mut steps_left = 2 * MOST_ROWS;
-    for (row, hash) in right.hashes.iter().enumerate().filter(|(row, _)| !right.is_null(*row)) {
-        let mut candidate = first[(hash >> shift) as usize];
-        while candidate != NONE {
-            let at = candidate as usize;
-            if left.hashes[at] == *hash && others.iter().all(|(left, right)| left[at] == right[row]) {
-                pairs[0].push(candidate);
-                pairs[1].push(row as u32);
-            }
-            steps_left = steps_left.checked_sub(1)?;
-            candidate = next[at];
         }
     }
-    Some(pairs)
 }
 
-/// The rows that this kind of join puts out. A side whose columns it does not give has none.
-fn arrange(mut pairs: Pairs, kind: JoinType, rows: [usize; 2]) -> Pairs {
-    let those = |side: usize, matched: bool| -> Vec<u32> {
-        let mut has_match = vec![false; rows[side]];
-        pairs[side].iter().for_each(|row| has_match[*row as usize] = true);
-        (0..rows[side] as u32).filter(|row| has_match[*row as usize] == matched).collect()
-    };
-    let unmatched = match kind {
-        JoinType::LeftSemi | JoinType::LeftAnti => return [those(0, kind == JoinType::LeftSemi), Vec::new()],
-        JoinType::RightSemi | JoinType::RightAnti => {
-            return [Vec::new(), those(1, kind == JoinType::RightSemi)];
+impl Joining {
+    /// A bounded amount of work on the batch that is being probed.
+    fn advance(&mut self) -> Result<Option<RecordBatch>> {
+        if let Some((right, _)) = self.probing.take_if(|(_, probe)| probe.is_over()) {
+            return self.join.alone(RIGHT, &right, 0..right.has_match.len());
         }
-        JoinType::Left => [those(0, false), Vec::new()],
-        JoinType::Right => [Vec::new(), those(1, false)],
-        JoinType::Full => [those(0, false), those(1, false)],
-        _ => return pairs,
-    };
-    for (side, unmatched) in unmatched.into_iter().enumerate() {
-        pairs[1 - side].extend(std::iter::repeat_n(NONE, unmatched.len()));
-        pairs[side].extend(unmatched);
-    }
-    pairs
-}
-
-fn indices(rows: Vec<u32>) -> UInt32Array {
-    match rows.contains(&NONE) {
-        true => rows.into_iter().map(|row| (row != NONE).then_some(row)).collect(),
-        false => rows.into(),
-    }
-}
-
-fn gather(source: &ColumnIndex, sides: &[RecordBatch; 2], picks: &[UInt32Array; 2]) -> Option<ArrayRef> {
-    let side = usize::from(source.side == JoinSide::Right);
-    match sides[side].column(source.index) {
-        none if none.is_empty() => Some(new_null_array(none.data_type(), picks[side].len())),
-        values => take(values, &picks[side], None).ok(),
+        let (right, probe) = self.probing.as_mut().expect("a batch is being probed");
+        let mut pairs = self.table.advance(probe, BATCH_ROWS);
+        if let Some((condition, columns)) = self.join.condition.as_ref().filter(|_| !pairs[LEFT].is_empty()) {
+            let passes = evaluate(condition, &columns.of_pairs([&self.left, right], pairs.clone())?)?;
+            let passes = as_boolean_array(&passes)?;
+            retain(&mut pairs, |pair, _, _| passes.is_valid(pair) && passes.value(pair));
+        }
+        self.left.mark(&pairs[LEFT]);
+        right.mark(&pairs[RIGHT]);
+        let has_output = self.join.gives_pairs && !pairs[LEFT].is_empty();
+        has_output.then(|| self.join.output.of_pairs([&self.left, right], pairs)).transpose()
     }
 }

@@ -1,156 +1,158 @@
-//! Runs a body over a few thousand rows as plain function calls, one batch for each operator.
+//! Our own operators for what most bodies are made of: filter, projection, hash join, aggregate and sort.
 //!
-//! A dashboard's body runs on hundreds of workers with cold caches, where setting up DataFusion's
-//! operators costs more than the rows do (journal/running-a-body.md). Expressions, group keys and
-//! accumulators are still DataFusion's. Whatever goes wrong here, be it too many rows, an input that
-//! waits or an error, the rows are put back and DataFusion's operators run the body instead.
+//! They cost far less to set up than DataFusion's, and less for each row (journal/running-a-body.md and
+//! journal/own-operators.md). Expressions and accumulators are still DataFusion's. They never spill: a sort
+//! or an aggregate that outgrows its memory hands its input over to DataFusion's.
 
 mod aggregate;
-mod feed;
+mod groups;
 mod join;
+mod join_table;
+mod key_table;
+mod parts;
+mod rowwise;
+mod sort;
 
+use std::future::ready;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
-use arrow::compute::{SortColumn, SortOptions, filter_record_batch, lexsort_to_indices, take_record_batch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::cast::as_boolean_array;
-use datafusion::error::DataFusionError;
+use berth_plan::Sieve;
+use datafusion::error::Result;
+use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion_proto::protobuf::physical_expr_node::ExprType;
+use datafusion::physical_expr::expressions::{CastExpr, Column};
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion_proto::protobuf::physical_plan_node::PhysicalPlanType as Kind;
-use datafusion_proto::protobuf::{
-    FilterExecNode, PhysicalExprNode, PhysicalPlanNode, ProjectionExecNode, SortExecNode,
-};
+use datafusion_proto::protobuf::{PhysicalExprNode, PhysicalPlanNode};
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 
-pub(crate) use self::feed::Feed;
-use crate::codec;
+use crate::input::Open;
+use crate::operators::execute;
+use crate::pace::pace;
+use crate::{InputExec, Units, codec, error};
 
-/// For all inputs together, and for any one join. It is about a millisecond's work, so nothing here yields.
-const MOST_ROWS: usize = 32 << 10;
+const BATCH_ROWS: usize = 8192;
 
 type Expr = Arc<dyn PhysicalExpr>;
-type Run = Box<dyn Fn(&mut Feed) -> Option<RecordBatch> + Send + Sync>;
+/// No batch of it is empty, so `1 / 0` fails only where a row reaches it.
+pub(crate) type Flow = BoxStream<'static, Result<RecordBatch>>;
 
-/// An operator, with all those below it.
-pub(crate) struct Step {
-    schema: SchemaRef,
-    run: Run,
+/// An operator, with all those below it. It holds nothing of any one run.
+pub(crate) trait Step: Send + Sync {
+    fn schema(&self) -> &SchemaRef;
+
+    /// Whether all the inputs below it are among these.
+    fn reads_only(&self, inputs: &[bool]) -> bool;
+
+    /// Rows that any of `sieves` rejects may be left out.
+    fn start(self: Arc<Self>, run: &Run, sieves: Vec<Sieve>) -> Flow;
 }
 
-impl Step {
-    /// `None` if the plan has anything that only DataFusion's operators do.
-    pub(crate) fn compile(node: &PhysicalPlanNode) -> Option<Step> {
-        let child = |child: &Option<Box<PhysicalPlanNode>>| Step::compile(child.as_deref()?);
-        match node.physical_plan_type.as_ref()? {
-            Kind::Projection(node) => project(node, child(&node.input)?),
-            Kind::Sort(node) => sort(node, child(&node.input)?),
-            Kind::GlobalLimit(node) => Some(limit(node.skip as usize, node.fetch, child(&node.input)?)),
-            _ => Step::unordered(node),
-        }
-    }
+#[derive(Clone)]
+pub(crate) struct Run {
+    pub open: Arc<Open>,
+    /// `None` if the inputs cannot be read in parts.
+    pub units: Option<Arc<Units>>,
+    pub runtime: Arc<RuntimeEnv>,
+}
 
-    /// Joins and aggregates here promise no order, so a plan that might rely on one is not taken.
-    fn unordered(node: &PhysicalPlanNode) -> Option<Step> {
-        let child = |child: &Option<Box<PhysicalPlanNode>>| Step::unordered(child.as_deref()?);
-        match node.physical_plan_type.as_ref()? {
-            Kind::Extension(node) => {
-                let (index, schema) = codec::decode_input(&node.node)?;
-                Some(Step::new(schema, move |feed, schema| feed.read(index, schema)))
-            }
-            Kind::Filter(node) => filter(node, child(&node.input)?),
-            Kind::Projection(node) => project(node, child(&node.input)?),
-            Kind::HashJoin(node) => join::compile(node, child(&node.left)?, child(&node.right)?),
-            Kind::Aggregate(node) => aggregate::compile(node, child(&node.input)?),
-            _ => None,
-        }
-    }
-
-    fn new(
-        schema: SchemaRef,
-        run: impl Fn(&mut Feed, &SchemaRef) -> Option<RecordBatch> + Send + Sync + 'static,
-    ) -> Step {
-        Step { schema: schema.clone(), run: Box::new(move |feed| run(feed, &schema)) }
-    }
-
-    pub(crate) fn run(&self, feed: &mut Feed) -> Option<RecordBatch> {
-        (self.run)(feed)
-    }
-
-    fn expr(&self, node: &PhysicalExprNode) -> Option<Expr> {
-        codec::decode_expr(node, &self.schema).ok()
-    }
-
-    fn exprs(&self, nodes: &[PhysicalExprNode]) -> Option<Vec<Expr>> {
-        nodes.iter().map(|node| self.expr(node)).collect()
+/// `None` if the plan has anything that only DataFusion's operators do.
+pub(crate) fn compile(node: &PhysicalPlanNode) -> Option<Arc<dyn Step>> {
+    let child = |child: &Option<Box<PhysicalPlanNode>>| compile(child.as_deref()?);
+    match node.physical_plan_type.as_ref()? {
+        Kind::Projection(node) => rowwise::project(node, child(&node.input)?),
+        Kind::Sort(node) => sort::compile(node, child(&node.input)?),
+        Kind::GlobalLimit(node) => Some(rowwise::limit(node, child(&node.input)?)),
+        _ => compile_unordered(node),
     }
 }
 
-fn filter(node: &FilterExecNode, input: Step) -> Option<Step> {
-    let condition = input.expr(node.expr.as_ref()?).filter(|_| node.fetch.is_none())?;
-    let kept: Vec<usize> = node.projection.iter().map(|column| *column as usize).collect();
-    Some(Step::new(Arc::new(input.schema.project(&kept).ok()?), move |feed, schema| {
-        let rows = input.run(feed)?;
-        let wanted = evaluate(&condition, &rows)?;
-        let columns = kept.iter().map(|column| rows.column(*column).clone()).collect();
-        filter_record_batch(&batch(schema, columns, rows.num_rows())?, as_boolean_array(&wanted).ok()?).ok()
-    }))
-}
-
-fn project(node: &ProjectionExecNode, input: Step) -> Option<Step> {
-    let values = input.exprs(&node.expr)?;
-    let fields = values.iter().zip(&node.expr_name).map(|(value, name)| {
-        Ok::<_, DataFusionError>(value.return_field(&input.schema)?.as_ref().clone().with_name(name))
-    });
-    let schema = Arc::new(Schema::new(fields.collect::<Result<Vec<_>, _>>().ok()?));
-    Some(Step::new(schema, move |feed, schema| {
-        let rows = input.run(feed)?;
-        batch(schema, evaluate_all(&values, &rows)?, rows.num_rows())
-    }))
-}
-
-fn sort(node: &SortExecNode, input: Step) -> Option<Step> {
-    let key = |key: &PhysicalExprNode| match key.expr_type.as_ref()? {
-        ExprType::Sort(key) => {
-            let options = SortOptions { descending: !key.asc, nulls_first: key.nulls_first };
-            Some((input.expr(key.expr.as_ref()?)?, options))
-        }
+/// Joins and aggregates here promise no order, so a plan that might rely on one is not taken.
+pub(crate) fn compile_unordered(node: &PhysicalPlanNode) -> Option<Arc<dyn Step>> {
+    let child = |child: &Option<Box<PhysicalPlanNode>>| compile_unordered(child.as_deref()?);
+    match node.physical_plan_type.as_ref()? {
+        Kind::Extension(node) => rowwise::input(node),
+        Kind::Filter(node) => rowwise::filter(node, child(&node.input)?),
+        Kind::Projection(node) => rowwise::project(node, child(&node.input)?),
+        Kind::HashJoin(node) => join::compile(node, child(&node.left)?, child(&node.right)?),
+        Kind::Aggregate(node) => aggregate::compile(node, child(&node.input)?),
         _ => None,
-    };
-    let keys = node.expr.iter().map(key).collect::<Option<Vec<_>>>()?;
-    let fetch = usize::try_from(node.fetch).ok();
-    Some(Step::new(input.schema.clone(), move |feed, _| {
-        let rows = input.run(feed)?;
-        let column = |(key, options): &(Expr, _)| {
-            Some(SortColumn { values: evaluate(key, &rows)?, options: Some(*options) })
-        };
-        let columns = keys.iter().map(column).collect::<Option<Vec<_>>>()?;
-        take_record_batch(&rows, &lexsort_to_indices(&columns, fetch).ok()?).ok()
-    }))
-}
-
-/// A negative `fetch` means all.
-fn limit(skip: usize, fetch: i64, input: Step) -> Step {
-    Step::new(input.schema.clone(), move |feed, _| {
-        let rows = input.run(feed)?;
-        let skip = skip.min(rows.num_rows());
-        Some(rows.slice(skip, usize::try_from(fetch).unwrap_or(usize::MAX).min(rows.num_rows() - skip)))
-    })
-}
-
-/// With no rows nothing is evaluated, so that `1 / 0` fails only where DataFusion's operators would reach it.
-fn evaluate(expr: &Expr, rows: &RecordBatch) -> Option<ArrayRef> {
-    match rows.num_rows() {
-        0 => Some(arrow::array::new_empty_array(&expr.data_type(rows.schema_ref()).ok()?)),
-        count => expr.evaluate(rows).and_then(|value| value.into_array_of_size(count)).ok(),
     }
 }
 
-fn evaluate_all(exprs: &[Expr], rows: &RecordBatch) -> Option<Vec<ArrayRef>> {
+/// Runs one of DataFusion's operators, which `over` puts on a leaf, over the rows of a step.
+fn hand_over(
+    input: &Arc<dyn Step>,
+    rows: Flow,
+    run: &Run,
+    over: impl FnOnce(Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>>,
+) -> Result<Flow> {
+    let plan = pace(over(Arc::new(InputExec::new(0, input.schema().clone(), None)))?)?;
+    let rows = Mutex::new(Some(rows.map_err(error).boxed()));
+    let open = Arc::new(move |_| rows.lock().take().expect("a leaf opens its input once"));
+    let output = execute(&*plan, Run { open, units: None, runtime: run.runtime.clone() }, Vec::new())?;
+    Ok(output.try_filter(|rows| ready(rows.num_rows() > 0)).boxed())
+}
+
+/// The state of one run of a step.
+trait Running: Sized + Send + 'static {
+    fn next(&mut self) -> impl Future<Output = Result<Option<RecordBatch>>> + Send;
+
+    fn flow(self) -> Flow {
+        stream::try_unfold(self, async |mut running| Ok(running.next().await?.map(|rows| (rows, running))))
+            .boxed()
+    }
+}
+
+fn decode(node: &PhysicalExprNode, schema: &Schema) -> Option<Expr> {
+    codec::decode_expr(node, schema).ok()
+}
+
+fn decode_all(nodes: &[PhysicalExprNode], schema: &Schema) -> Option<Vec<Expr>> {
+    nodes.iter().map(|node| decode(node, schema)).collect()
+}
+
+fn evaluate(expr: &Expr, rows: &RecordBatch) -> Result<ArrayRef> {
+    expr.evaluate(rows)?.into_array_of_size(rows.num_rows())
+}
+
+fn evaluate_all(exprs: &[Expr], rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
     exprs.iter().map(|expr| evaluate(expr, rows)).collect()
 }
 
-fn batch(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Option<RecordBatch> {
+/// The column whose values `expr` gives unchanged, but for their width.
+fn column_of(expr: &Expr, schema: &Schema) -> Option<usize> {
+    let Some(cast) = expr.downcast_ref::<CastExpr>() else {
+        return expr.downcast_ref::<Column>().map(Column::index);
+    };
+    let kinds = [cast.expr().data_type(schema).ok()?, cast.cast_type().clone()];
+    let widens = kinds[0].primitive_width() <= kinds[1].primitive_width();
+    column_of(cast.expr(), schema).filter(|_| widens && kinds.iter().all(|kind| kind.is_signed_integer()))
+}
+
+/// Those of `sieves` whose column has a `source` in the step below, for that step.
+fn pass_down(sieves: &[Sieve], source: impl Fn(usize) -> Option<usize>) -> Vec<Sieve> {
+    let moved = |sieve: &Sieve| Some(Sieve { column: source(sieve.column)?, keys: sieve.keys.clone() });
+    sieves.iter().filter_map(moved).collect()
+}
+
+fn batch(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
-    RecordBatch::try_new_with_options(schema.clone(), columns, &options).ok()
+    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+}
+
+/// For a column that is to be held: a few views would keep alive all the text that they were picked from.
+fn without_slack(column: &ArrayRef) -> ArrayRef {
+    let is_sparse = |strings: &&arrow::array::StringViewArray| {
+        let held: usize = strings.data_buffers().iter().map(|buffer| buffer.capacity()).sum();
+        held > 0 && held > 2 * strings.total_buffer_bytes_used()
+    };
+    column
+        .as_string_view_opt()
+        .filter(is_sparse)
+        .map_or_else(|| column.clone(), |strings| Arc::new(strings.gc()))
 }

@@ -1,54 +1,108 @@
-//! A small run, computed directly, must give what DataFusion's operators give.
+//! Our own operators must give what DataFusion's give.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{ArrayRef, Int32Array, Int64Array, RecordBatch, StringViewArray};
+use arrow::buffer::NullBuffer;
+use berth_plan::Code;
 use berth_plan::hash::mix;
 
 use crate::harness::{Query, limited};
 
-/// Like table `t`, with NULLs and repeated keys.
-fn rows(count: u64, keys: u64, seed: u64) -> RecordBatch {
-    let draws = |salt: u64| {
-        (0..count).map(move |row| mix(mix(seed + salt) ^ row)).map(|n| (n % 9 > 0).then_some(n >> 8))
+/// Like table `t`, with repeated keys, and NULLs that have values under them.
+pub fn rows(count: u64, keys: u64, seed: u64) -> RecordBatch {
+    let draws = |salt: u64| (0..count).map(move |row| mix(mix(seed + salt) ^ row) >> 8);
+    let nulls = |salt| Some(NullBuffer::from_iter(draws(salt).map(|n| n % 9 > 0)));
+    let k: ArrayRef =
+        Arc::new(Int32Array::new(draws(100).map(|n| (n % keys) as i32 - 2).collect(), nulls(101)));
+    let v: ArrayRef =
+        Arc::new(Int64Array::new(draws(200).map(|n| (n % 3) as i64 * (1 << 32)).collect(), nulls(201)));
+    let text = |n: u64| match n % 7 {
+        0 => String::new(),
+        1..4 => format!("just twelve{}", n % 7),
+        _ => format!("longer than a view holds inline {}", n % 7),
     };
-    let k: ArrayRef = Arc::new(Int32Array::from_iter(draws(100).map(|n| Some((n? % keys) as i32 - 2))));
-    let v: ArrayRef = Arc::new(Int64Array::from_iter(draws(200).map(|n| Some((n? % 3) as i64 * (1 << 32)))));
-    let text = |n: Option<u64>| Some(format!("longer than a view holds inline {}", n? % 4));
-    let s: ArrayRef = Arc::new(StringViewArray::from_iter(draws(300).map(text)));
+    let (views, data, _) = StringViewArray::from_iter_values(draws(300).map(text)).into_parts();
+    let s: ArrayRef = Arc::new(StringViewArray::new(views, data, nulls(301)));
     RecordBatch::try_from_iter([("k", k), ("v", v), ("s", s)]).unwrap()
 }
 
-async fn compare(sql: &str, sizes: &[[u64; 2]], is_direct: bool) {
-    let (context, _dir) = limited(1 << 30);
+/// The rows of two inputs, and how many keys they have. A third input is like the first.
+type Size = [u64; 3];
+
+const SIZES: &[Size] =
+    &[[0, 0, 30], [0, 9, 30], [9, 0, 30], [1, 1, 1], [7, 40, 30], [40, 7, 30], [300, 500, 30]];
+/// Several batches in and out, and with few keys, several for each one that probes.
+const LARGE: &[Size] = &[[20_000, 30_000, 25_000], [3, 20_000, 2], [20_000, 3, 2]];
+
+async fn compare(sql: &str, sizes: &[Size], memory_bytes: usize) -> Query {
+    let (context, _dir) = limited(memory_bytes);
     let mut query = Query::plan(sql).await.unwrap();
-    for (seed, sizes) in sizes.iter().enumerate() {
-        query.tables = [0, 1].map(|side| rows(sizes[side], 30, (2 * seed + side) as u64)).into();
-        let output = query.start(&context, false).unwrap();
-        // A direct run is over by now, and so knows how many batches it has.
-        assert_eq!(futures::Stream::size_hint(&output).1.is_some(), is_direct, "{sql} {sizes:?}");
-        let answers = [query.rows(&context, false).await.unwrap(), query.rows(&context, true).await.unwrap()];
-        let [direct, general] = answers.map(|mut rows| {
+    for (seed, size) in sizes.iter().enumerate() {
+        query.tables =
+            (0..3).map(|input| rows(size[input % 2], size[2], (3 * seed + input) as u64)).collect();
+        let answers =
+            [query.rows(&context, seed % 2 == 1).await.unwrap(), query.expected_rows().await.unwrap()];
+        let [ours, expected] = answers.map(|mut rows| {
             if !sql.contains("ORDER BY") {
                 rows.sort();
             }
             rows
         });
-        assert!(direct == general, "{sql} {sizes:?}");
+        let differing = ours.iter().zip(&expected).find(|(ours, expected)| ours != expected);
+        assert_eq!((differing, ours.len()), (None, expected.len()), "{sql} {size:?}");
+        assert_eq!(context.memory.used_bytes(), 0);
     }
+    query
 }
 
-const SIZES: &[[u64; 2]] = &[[0, 0], [0, 9], [9, 0], [1, 1], [7, 40], [40, 7], [300, 500]];
+async fn compare_direct(sql: &str, sizes: &[Size]) {
+    assert!(compare(sql, sizes, 1 << 30).await.body.is_direct(), "{sql}");
+}
+
+const JOINS: [&str; 8] =
+    ["INNER", "LEFT", "RIGHT", "FULL", "LEFT SEMI", "LEFT ANTI", "RIGHT SEMI", "RIGHT ANTI"];
 
 #[tokio::test]
 async fn joins() {
-    for kind in ["INNER", "LEFT", "RIGHT", "FULL", "LEFT SEMI", "LEFT ANTI", "RIGHT SEMI", "RIGHT ANTI"] {
-        for on in ["a.k = b.k", "a.k = b.k AND a.v = b.v", "a.v = b.v AND a.k + 1 = b.k"] {
-            for columns in ["*", "count(*)"] {
-                compare(&format!("SELECT {columns} FROM t a {kind} JOIN t b ON {on}"), SIZES, true).await;
+    for kind in JOINS {
+        for on in ["a.k = b.k", "a.k = b.k AND a.v = b.v", "a.k = b.k AND a.s < b.s"] {
+            let sql = format!("SELECT * FROM t a {kind} JOIN t b ON {on}");
+            compare_direct(&sql, &[SIZES, LARGE].concat()).await;
+        }
+        for on in [
+            "a.v = b.v AND a.k + 1 = b.k",
+            "a.v = b.k",
+            "a.k::smallint = b.k::smallint",
+            "a.k::date = b.k::date",
+        ] {
+            compare_direct(&format!("SELECT count(*) FROM t a {kind} JOIN t b ON {on}"), SIZES).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn keys_that_are_passed_down_lose_no_row() {
+    for outer in JOINS {
+        for inner in &JOINS[..4] {
+            for (key, from) in [("b.k", "b.v = c.v"), ("c.k", "b.k = c.k"), ("coalesce(c.k, 1)", "b.k = c.k")]
+            {
+                let below = format!(
+                    "SELECT {key} AS k, count(*) AS n FROM t b {inner} JOIN t c ON {from} GROUP BY 1"
+                );
+                let sql = format!("SELECT * FROM t a {outer} JOIN ({below}) g ON a.k = g.k");
+                compare_direct(&sql, SIZES).await;
             }
         }
     }
+}
+
+#[tokio::test]
+async fn a_join_spares_its_other_side_the_rows_that_cannot_match() {
+    let sql = "SELECT * FROM t a JOIN (SELECT k, count(*) FROM t GROUP BY k) g ON a.k = g.k WHERE a.v = 0";
+    let query = compare(sql, &[[10, 10_000, 100]], 1 << 30).await;
+    assert!(query.given.load(Relaxed) < 2000);
 }
 
 #[tokio::test]
@@ -57,20 +111,37 @@ async fn aggregates_and_sorts() {
         "SELECT count(*), count(k), sum(v), avg(k), min(s), count(DISTINCT k), sum(k) FILTER (WHERE v > 0) FROM t",
         "SELECT s, count(*), sum(k), avg(v::numeric(20, 2)), max(s), sum(k) FILTER (WHERE v > 0) FROM t GROUP BY s",
         "SELECT k, s, v, count(*) FROM t WHERE k > 3 OR v = 0 GROUP BY 1, 2, 3",
+        "SELECT (k % 9)::smallint, k::date, -k, v::timestamp, s, s || k, count(*) FROM t GROUP BY 1, 2, 3, 4, 5, 6",
+        "SELECT k / 2.0, v > 0, count(*) FROM t GROUP BY 1, 2",
         "SELECT s, count(DISTINCT k) FROM t GROUP BY s",
         "SELECT k * 2 AS n, s FROM t ORDER BY n DESC NULLS LAST, s LIMIT 5 OFFSET 3",
         "SELECT s FROM t ORDER BY s NULLS FIRST",
     ] {
-        compare(sql, SIZES, true).await;
+        compare_direct(sql, &[SIZES, &[[100_000, 0, 5_000_000]]].concat()).await;
     }
 }
 
 #[tokio::test]
-async fn large_inputs_and_large_joins_are_put_back() {
-    compare(
-        "SELECT count(*), sum(b.v) FROM t a JOIN t b USING (k)",
-        &[[40_000, 5], [5, 40_000], [3000, 3000]],
-        false,
-    )
-    .await;
+async fn our_operators_run_below_those_of_datafusion() {
+    let groups = "SELECT a.k, a.s, count(*) AS n FROM t a JOIN t b USING (k) GROUP BY 1, 2";
+    let sql = format!("SELECT k, s, rank() OVER (PARTITION BY s ORDER BY n) FROM ({groups}) g ORDER BY k, s");
+    let query = compare(&sql, &[[10, 10_000, 100]], 1 << 30).await;
+    assert!(!query.body.is_direct() && query.given.load(Relaxed) < 2000);
+}
+
+#[tokio::test]
+async fn groups_that_do_not_fit_are_spilled_and_a_join_fails() {
+    let (size, memory_bytes) = ([1_000_000, 1_000_000, 2_000_000], 16 << 20);
+    let groups = "SELECT k, count(*) AS n FROM t GROUP BY k";
+    for sql in [
+        format!("SELECT count(*), max(n), sum(k) FROM ({groups}) g"),
+        format!("SELECT count(*), max(n), sum(k) FROM ({groups} UNION ALL SELECT 1, 1) g"),
+    ] {
+        let query = compare(&sql, &[size], memory_bytes).await;
+        assert_eq!(query.given.load(Relaxed), 2_000_000, "it starts again once");
+    }
+    let mut query = Query::plan("SELECT count(*) FROM t a JOIN t b USING (k, v)").await.unwrap();
+    query.tables = vec![rows(size[0], size[2], 0); 2];
+    let (context, _dir) = limited(memory_bytes);
+    assert_eq!(query.answer(&context).await.unwrap_err().code, Code::OutOfMemory);
 }

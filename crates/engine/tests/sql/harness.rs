@@ -1,15 +1,25 @@
 //! Runs a query as one body, with a scan of table `t` as each of its inputs.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use arrow::array::{ArrayRef, Int32Array, Int64Array, RecordBatch, StringViewArray};
+use arrow::array::{
+    ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray,
+};
+use arrow::compute::{cast, filter_record_batch};
+use arrow::datatypes::{DataType, Int64Type};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use berth_engine::{Batches, Body, InputNode, Memory, RunContext, encode, error, physical, session};
-use berth_plan::{Code, Result};
+use berth_engine::{
+    Batches, Body, InputExec, InputNode, Memory, Request, RunContext, encode, error, physical, session,
+};
+use berth_plan::{Code, Result, Sieve};
 use datafusion::catalog::MemTable;
-use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::Dialect;
+use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::execution_plan::reset_plan_states;
+use datafusion::physical_plan::{ExecutionPlan, collect};
 use datafusion::prelude::SessionContext;
 use datafusion::sql::parser::Statement;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -17,10 +27,13 @@ use tokio_util::sync::CancellationToken;
 
 pub struct Query {
     pub body: Body,
+    plan: Arc<dyn ExecutionPlan>,
     /// The columns that each input reads.
     inputs: Vec<Vec<usize>>,
     /// The rows for each input, if not those of [`table`].
     pub tables: Vec<RecordBatch>,
+    /// How many rows inputs have given so far.
+    pub given: Arc<AtomicUsize>,
 }
 
 /// (1, 10, 'a'), (2, 20, 'b'), (2, NULL, 'b'), (NULL, 40, NULL)
@@ -52,26 +65,35 @@ impl Query {
             }
             other => Ok(Transformed::no(other)),
         });
-        let body = Body::decode(&encode(physical(&plan.data().map_err(error)?).await?)?)?;
-        Ok(Query { body, inputs, tables: Vec::new() })
+        let plan = physical(&plan.data().map_err(error)?).await?;
+        let body = Body::decode(&encode(plan.clone())?)?;
+        Ok(Query { body, plan, inputs, tables: Vec::new(), given: Arc::default() })
     }
 
-    /// Inputs that first make the body wait keep it from being run directly.
+    fn input(&self, index: usize) -> RecordBatch {
+        self.tables.get(index).cloned().unwrap_or_else(table).project(&self.inputs[index]).unwrap()
+    }
+
+    /// Inputs come in several batches, leave out all that they may, and may make the body wait for each.
     pub fn start(&self, context: &RunContext, waits: bool) -> Result<Batches> {
-        let input = |(index, columns): (usize, &Vec<usize>)| {
-            let rows = self.tables.get(index).cloned().unwrap_or_else(table).project(columns).unwrap();
-            let half = rows.num_rows() / 2;
-            let halves = stream::iter([rows.slice(0, half), rows.slice(half, rows.num_rows() - half)]);
-            halves
-                .then(move |batch| async move {
-                    if waits {
-                        tokio::task::yield_now().await;
-                    }
-                    Ok(batch)
-                })
-                .boxed()
+        let inputs: Vec<_> = (0..self.inputs.len()).map(|index| self.input(index)).collect();
+        let given = self.given.clone();
+        let open = move |Request { index, sieves, .. }| {
+            let rows = sieves.iter().fold(inputs[index].clone(), sieved);
+            let count = rows.num_rows();
+            given.fetch_add(count, Relaxed);
+            let step = count.div_ceil(2).clamp(1, 8192);
+            let batches =
+                (0..=count).step_by(step).map(move |start| rows.slice(start, step.min(count - start)));
+            let wait = move |batch| async move {
+                if waits {
+                    tokio::task::yield_now().await;
+                }
+                Ok(batch)
+            };
+            stream::iter(batches).then(wait).boxed()
         };
-        self.body.run(self.inputs.iter().enumerate().map(input).collect(), context)
+        self.body.run(open, None, context)
     }
 
     /// Rows are joined by `; `, and their values by `,`.
@@ -80,19 +102,43 @@ impl Query {
     }
 
     pub async fn rows(&self, context: &RunContext, waits: bool) -> Result<Vec<String>> {
-        let options = FormatOptions::new().with_null("NULL");
-        let mut rows = Vec::new();
-        for batch in self.start(context, waits)?.try_collect::<Vec<_>>().await? {
-            let columns =
-                batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap());
-            let columns: Vec<_> = columns.collect();
-            for row in 0..batch.num_rows() {
-                let values: Vec<_> = columns.iter().map(|column| column.value(row).to_string()).collect();
-                rows.push(values.join(","));
-            }
-        }
-        Ok(rows)
+        Ok(spelled(self.start(context, waits)?.try_collect().await?))
     }
+
+    /// What DataFusion gives by itself, for the plan as it was before it was encoded.
+    pub async fn expected_rows(&self) -> Result<Vec<String>> {
+        let plan = self.plan.clone().transform_up(|node| {
+            let Some(input) = node.downcast_ref::<InputExec>() else { return Ok(Transformed::no(node)) };
+            let rows = self.input(input.index());
+            let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
+            let rows = RecordBatch::try_new_with_options(node.schema(), rows.columns().to_vec(), &options)?;
+            Ok(Transformed::yes(MemorySourceConfig::try_new_exec(&[vec![rows]], node.schema(), None)? as _))
+        });
+        collect(plan.data().and_then(reset_plan_states).map_err(error)?, session().task_ctx())
+            .await
+            .map(spelled)
+            .map_err(error)
+    }
+}
+
+fn sieved(rows: RecordBatch, sieve: &Sieve) -> RecordBatch {
+    let keys = cast(rows.column(sieve.column), &DataType::Int64).unwrap();
+    let passes = BooleanArray::from_unary(keys.as_primitive::<Int64Type>(), |key| sieve.keys.may_hold(key));
+    filter_record_batch(&rows, &passes).unwrap()
+}
+
+fn spelled(batches: Vec<RecordBatch>) -> Vec<String> {
+    let options = FormatOptions::new().with_null("NULL");
+    let mut rows = Vec::new();
+    for batch in batches {
+        let columns = batch.columns().iter().map(|column| ArrayFormatter::try_new(column, &options).unwrap());
+        let columns: Vec<_> = columns.collect();
+        for row in 0..batch.num_rows() {
+            let values: Vec<_> = columns.iter().map(|column| column.value(row).to_string()).collect();
+            rows.push(values.join(","));
+        }
+    }
+    rows
 }
 
 pub fn limited(query_limit_bytes: usize) -> (RunContext, tempfile::TempDir) {
@@ -101,7 +147,7 @@ pub fn limited(query_limit_bytes: usize) -> (RunContext, tempfile::TempDir) {
     (RunContext { memory, cancel: CancellationToken::new() }, dir)
 }
 
-/// Runs it also twice on DataFusion's operators, which must keep nothing from one run to the next.
+/// Runs it three times, since a body must keep nothing from one run to the next.
 pub async fn answer(sql: &str) -> Result<String> {
     let (context, _dir) = limited(1 << 30);
     let query = Query::plan(sql).await?;

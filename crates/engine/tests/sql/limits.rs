@@ -6,6 +6,7 @@ use berth_engine::Memory;
 use berth_plan::Code;
 use futures::{StreamExt, poll, stream};
 
+use crate::direct::rows;
 use crate::harness::{Query, limited};
 
 const MIB: usize = 1 << 20;
@@ -75,6 +76,7 @@ async fn a_nested_loop_join_does_not_spill_an_input_that_it_has_half_read() {
 /// Each would run for hours without a row. One poll that did not return would hang the test.
 #[tokio::test]
 async fn endless_work_yields_and_can_be_cancelled() {
+    let large = rows(1_000_000, 2, 0);
     let side = "(SELECT value % 2 AS k, value AS v FROM range(3000000))";
     for sql in [
         format!("SELECT * FROM {side} a JOIN {side} b ON a.v + b.v < 0"),
@@ -85,9 +87,14 @@ async fn endless_work_yields_and_can_be_cancelled() {
         format!("SELECT max(a.v + b.v) FROM {side} a, {side} b"),
         "SELECT max(value) FROM range(1000000000000000)".into(),
         "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT max(n) FROM r".into(),
+        "SELECT * FROM t a JOIN t b ON a.k = b.k AND a.v + b.v < 0".into(),
+        "SELECT * FROM t a LEFT ANTI JOIN t b ON a.k = b.k".into(),
+        "SELECT max(a.v + b.v) FROM t a JOIN t b ON a.k = b.k".into(),
     ] {
         let (context, _dir) = limited(1024 * MIB);
-        let mut output = Query::plan(&sql).await.unwrap().start(&context, false).unwrap();
+        let mut query = Query::plan(&sql).await.unwrap();
+        query.tables = vec![large.clone(); 2];
+        let mut output = query.start(&context, false).unwrap();
         for _ in 0..200 {
             assert!(poll!(output.next()).is_pending(), "{sql}");
             tokio::task::yield_now().await;
@@ -103,13 +110,14 @@ async fn errors_and_panics_of_inputs_end_the_run() {
     let (context, _dir) = limited(MIB);
     let query = Query::plan("SELECT count(*) FROM t a JOIN t b USING (k)").await.unwrap();
     let lost = Code::Unavailable.error("bucket 7 is lost");
-    let failing = || stream::iter([Err(lost.clone())]).boxed();
-    let output: Vec<_> = query.body.run(vec![failing(), failing()], &context).unwrap().collect().await;
+    let cause = lost.clone();
+    let failing = move |_| stream::iter([Err(cause.clone())]).boxed();
+    let output: Vec<_> = query.body.run(failing, None, &context).unwrap().collect().await;
     assert_eq!(output, [Err(lost)]);
 
-    let panicking = || stream::once(tokio::task::yield_now()).map(|()| panic!("a bug")).boxed();
-    let output: Vec<_> = query.body.run(vec![panicking(), panicking()], &context).unwrap().collect().await;
+    let panicking = |_| stream::once(tokio::task::yield_now()).map(|()| panic!("a bug")).boxed();
+    let output: Vec<_> = query.body.run(panicking, None, &context).unwrap().collect().await;
     assert!(matches!(&output[..], [Err(cause)] if cause.code == Code::Internal));
-    let at_once = || stream::poll_fn(|_| panic!("a bug")).boxed();
-    assert_eq!(query.body.run(vec![at_once(), at_once()], &context).err().unwrap().code, Code::Internal);
+    let query = Query::plan("SELECT k FROM t").await.unwrap();
+    assert_eq!(query.body.run(|_| panic!("a bug"), None, &context).err().unwrap().code, Code::Internal);
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use berth_engine::{Body, Memory, RunContext};
+use berth_engine::{Body, Memory, Request, RunContext};
 use berth_freight::{Class, Generator};
 use berth_plan::{Fragment, Input, Output, Partitioning, hash};
 use berth_planner::{Options, Tables};
@@ -136,8 +136,9 @@ impl Bench {
 }
 
 async fn run(body: &Body, feed: &Feed, context: &RunContext) -> Vec<RecordBatch> {
-    let inputs = feed.iter().map(|batches| stream::iter(batches.clone()).map(Ok).boxed());
-    body.run(inputs.collect(), context).unwrap().try_collect().await.unwrap()
+    let feed = feed.clone();
+    let open = move |request: Request| stream::iter(feed[request.index].clone()).map(Ok).boxed();
+    body.run(open, None, context).unwrap().try_collect().await.unwrap()
 }
 
 /// One for each run.

@@ -2,16 +2,18 @@
 
 use std::collections::BTreeSet;
 use std::ops::RangeBounds;
+use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::compute::{cast, concat_batches, take};
 use arrow::datatypes::{DataType, Decimal128Type};
-use berth_engine::{Batches, Body, RunContext};
+use berth_engine::{Body, Request, RunContext, Units};
 use berth_plan::{
     Cut, Fragment, Graph, Input, Layout, Output, Partitioning, Piece, Result, Scan, Unit, Value, hash,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::RngExt;
+use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
@@ -33,13 +35,20 @@ pub async fn run(graph: &Graph, data: &Data, context: &RunContext, rng: &mut Std
                 routed(&outputs[from.index()], &graph.fragment(*from).program.output)
             }
         };
-        let inputs: Vec<Rows> = fragment.program.inputs.iter().map(read).collect();
+        let inputs: Arc<[Rows]> = fragment.program.inputs.iter().map(read).collect();
         let body = Body::decode(&fragment.program.body)?;
         let mut output = Vec::new();
         for lane in lanes(fragment, &inputs, rng) {
-            let share = |(index, rows)| stream_of(rows, &lane, fragment.program.cut(index), rng);
-            let streams = inputs.iter().enumerate().map(share).collect();
-            output.extend(body.run(streams, context)?.try_collect::<Vec<_>>().await?);
+            let partitioned: Vec<_> = fragment.program.inputs.iter().map(Input::is_partitioned).collect();
+            let units = Units { count: lane.len(), in_first_part: rng.random_range(1..4), partitioned };
+            let (inputs, program, seed) = (inputs.clone(), fragment.program.clone(), rng.random());
+            let open = move |Request { index, part, .. }| {
+                let part = &lane[part.unwrap_or(0..lane.len())];
+                let batches =
+                    batches_of(&inputs[index], part, program.cut(index), &mut StdRng::seed_from_u64(seed));
+                stream::iter(batches).map(Ok).boxed()
+            };
+            output.extend(body.run(open, Some(units), context)?.try_collect::<Vec<_>>().await?);
         }
         outputs.push(concat_batches(&fragment.schema, &output).unwrap());
     }
@@ -67,7 +76,7 @@ fn lanes(fragment: &Fragment, inputs: &[Rows], rng: &mut StdRng) -> Vec<Vec<Piec
     if lanes.is_empty() { vec![vec![]] } else { lanes }
 }
 
-fn stream_of(rows: &Rows, lane: &[Piece], cut: &Cut, rng: &mut StdRng) -> Batches {
+fn batches_of(rows: &Rows, lane: &[Piece], cut: &Cut, rng: &mut StdRng) -> Vec<RecordBatch> {
     let cut_by = match cut {
         Cut::By(columns) => Some(hashes(&rows.batch, columns)),
         Cut::Repeat => None,
@@ -81,9 +90,7 @@ fn stream_of(rows: &Rows, lane: &[Piece], cut: &Cut, rng: &mut StdRng) -> Batche
     };
     let mut chosen: Vec<usize> = (0..rows.batch.num_rows()).filter(is_here).collect();
     chosen.shuffle(rng);
-    let batches: Vec<_> =
-        chosen.chunks(rng.random_range(3..100)).map(|chunk| Ok(taken(&rows.batch, chunk))).collect();
-    stream::iter(batches).boxed()
+    chosen.chunks(rng.random_range(3..100)).map(|chunk| taken(&rows.batch, chunk)).collect()
 }
 
 /// Skips all that it may.

@@ -1,0 +1,190 @@
+//! The hash table of a join on whole numbers.
+//!
+//! Rows with the same slot are chained. A batch is probed in rounds, each of which takes every probing row one
+//! link along its chain. No step in a round depends on another or branches on the data, so the processor
+//! overlaps their cache misses and mispredicts nothing, and a round's output is no larger than the batch.
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::datatypes::{
+    DataType, Date32Type, Int16Type, Int32Type, Int64Type, TimeUnit, TimestampMicrosecondType,
+};
+
+use crate::pace::pause;
+
+/// 2^64 over the golden ratio. Being odd, it takes no two numbers to the same one.
+const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
+/// Mostly empty, so that a row without a match is seldom compared with anything.
+const SLOTS_FOR_EACH_ROW: usize = 3;
+const ROWS_BETWEEN_PAUSES: usize = 64 << 10;
+
+/// The keys of some rows, widened to 64 bits.
+pub(super) struct Keys {
+    pub columns: Vec<ScalarBuffer<i64>>,
+    hashes: Vec<u64>,
+    nulls: Option<NullBuffer>,
+}
+
+/// A link is a row's number plus one, and zero ends a chain.
+pub(super) struct JoinTable {
+    pub keys: Keys,
+    first: Vec<u32>,
+    next: Vec<u32>,
+}
+
+/// One batch's way through the table.
+pub(super) struct Probe {
+    keys: Keys,
+    /// The rows that have not reached the end of their chains, and the link that each is at.
+    walking: Vec<(u32, u32)>,
+}
+
+/// The rows of the table and of the probing batch, pair by pair.
+pub(super) type Pairs = [Vec<u32>; 2];
+
+impl Keys {
+    pub fn supports(kind: &DataType) -> bool {
+        use DataType::*;
+        matches!(kind, Int16 | Int32 | Int64 | Date32 | Timestamp(TimeUnit::Microsecond, _))
+    }
+
+    pub fn of(keys: &[ArrayRef], rows: usize) -> Keys {
+        let columns: Vec<_> = keys.iter().map(widen).collect();
+        let mut hashes = vec![0u64; rows];
+        for column in &columns {
+            for (hash, value) in hashes.iter_mut().zip(column.iter()) {
+                *hash = (hash.rotate_left(32) ^ *value as u64).wrapping_mul(SPREAD);
+            }
+        }
+        let nulls = keys.iter().fold(None, |nulls, key| NullBuffer::union(nulls.as_ref(), key.nulls()));
+        Keys { columns, hashes, nulls }
+    }
+}
+
+fn widen(key: &ArrayRef) -> ScalarBuffer<i64> {
+    match key.data_type() {
+        DataType::Int16 => key.as_primitive::<Int16Type>().values().iter().map(|n| i64::from(*n)).collect(),
+        DataType::Int32 => key.as_primitive::<Int32Type>().values().iter().map(|n| i64::from(*n)).collect(),
+        DataType::Date32 => key.as_primitive::<Date32Type>().values().iter().map(|n| i64::from(*n)).collect(),
+        DataType::Int64 => key.as_primitive::<Int64Type>().values().clone(),
+        _ => key.as_primitive::<TimestampMicrosecondType>().values().clone(),
+    }
+}
+
+impl JoinTable {
+    /// At most what a table of this many rows takes, with its keys.
+    pub fn bytes(rows: usize, keys: usize) -> usize {
+        rows * (keys + 1) * size_of::<u64>() + (rows + slots(rows)) * size_of::<u32>()
+    }
+
+    /// There must be fewer than `u32::MAX` rows. Those with a NULL key are in no chain.
+    pub async fn build(keys: Keys) -> JoinTable {
+        let rows = keys.hashes.len();
+        let mut table = JoinTable { keys, first: vec![0; slots(rows)], next: vec![0; rows] };
+        for start in (0..rows).step_by(ROWS_BETWEEN_PAUSES) {
+            table.link(start..rows.min(start + ROWS_BETWEEN_PAUSES));
+            pause().await;
+        }
+        table
+    }
+
+    fn link(&mut self, rows: std::ops::Range<usize>) {
+        let shift = self.shift();
+        for row in rows.filter(|row| self.keys.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*row))) {
+            let first = &mut self.first[(self.keys.hashes[row] >> shift) as usize];
+            self.next[row] = std::mem::replace(first, row as u32 + 1);
+        }
+    }
+
+    fn shift(&self) -> u32 {
+        u64::BITS - self.first.len().trailing_zeros()
+    }
+
+    pub fn probe(&self, keys: Keys) -> Probe {
+        let (mut walking, mut count, shift) = (vec![(0, 0); keys.hashes.len()], 0, self.shift());
+        for (row, hash) in keys.hashes.iter().enumerate() {
+            let link = self.first[(hash >> shift) as usize];
+            walking[count] = (row as u32, link);
+            count += usize::from(link != 0);
+        }
+        walking.truncate(count);
+        if let Some(nulls) = &keys.nulls {
+            walking.retain(|(row, _)| nulls.is_valid(*row as usize));
+        }
+        Probe { keys, walking }
+    }
+
+    /// Some more of the pairs with equal keys, after about `steps` comparisons. There may be none.
+    pub fn advance(&self, probe: &mut Probe, steps: usize) -> Pairs {
+        let (mut pairs, mut taken) = (Pairs::default(), 0);
+        while !probe.is_over() && pairs[0].len() < steps / 2 && taken < 4 * steps {
+            taken += probe.walking.len();
+            self.round(probe, &mut pairs);
+        }
+        // With the hashes and all other keys equal, the last one is too.
+        for (held, probing) in self.keys.columns.iter().zip(&probe.keys.columns).rev().skip(1) {
+            retain(&mut pairs, |_, left, right| held[left as usize] == probing[right as usize]);
+        }
+        pairs
+    }
+
+    fn round(&self, Probe { keys, walking }: &mut Probe, pairs: &mut Pairs) {
+        let (mut found, mut still) = (pairs[0].len(), 0);
+        let [held, probing] = pairs.each_mut().map(|rows| {
+            rows.resize(found + walking.len(), 0);
+            &mut rows[..]
+        });
+        let walks = &mut walking[..];
+        for index in 0..walks.len() {
+            let (row, candidate) = (walks[index].0, walks[index].1 - 1);
+            (held[found], probing[found]) = (candidate, row);
+            found += usize::from(self.keys.hashes[candidate as usize] == keys.hashes[row as usize]);
+            let link = self.next[candidate as usize];
+            walks[still] = (row, link);
+            still += usize::from(link != 0);
+        }
+        walking.truncate(still);
+        pairs.iter_mut().for_each(|rows| rows.truncate(found));
+    }
+}
+
+impl Probe {
+    pub fn is_over(&self) -> bool {
+        self.walking.is_empty()
+    }
+}
+
+fn slots(rows: usize) -> usize {
+    (rows * SLOTS_FOR_EACH_ROW).next_power_of_two().max(2)
+}
+
+/// `keep` is given each pair's position, and its rows.
+pub(super) fn retain([left, right]: &mut Pairs, keep: impl Fn(usize, u32, u32) -> bool) {
+    let mut kept = 0;
+    for index in 0..left.len() {
+        let pair = (left[index], right[index]);
+        (left[kept], right[kept]) = pair;
+        kept += usize::from(keep(index, pair.0, pair.1));
+    }
+    left.truncate(kept);
+    right.truncate(kept);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn keys_with_the_same_hash_are_told_apart() {
+        let keys = |row: [i64; 2]| Keys::of(&row.map(|key| Arc::new(Int64Array::from(vec![key])) as _), 1);
+        let twin = [1, SPREAD.rotate_left(32) as i64];
+        assert_eq!(keys([0, 0]).hashes, keys(twin).hashes);
+        let table = JoinTable::build(keys([0, 0])).await;
+        let matches = |row| table.advance(&mut table.probe(keys(row)), 8)[0].len();
+        assert_eq!((matches([0, 0]), matches(twin)), (1, 0));
+    }
+}
