@@ -20,6 +20,7 @@ use rustc_hash::FxHashMap;
 
 use crate::delivery::Rows;
 use crate::forward::Forwarder;
+use crate::gate::Permit;
 use crate::ledger::{FIXED_COST_US, Reservation};
 use crate::plans::Planned;
 use crate::records::Live;
@@ -48,7 +49,8 @@ pub struct Driver {
     pub(crate) forwarder: Forwarder,
     supervisor: Supervisor,
     sizes: Sizes,
-    is_heavy: bool,
+    /// Kept until the last row has been read.
+    permit: Permit,
     calls: FuturesUnordered<BoxFuture<'static, (AttemptId, Result<Report, Unreachable>)>>,
     reservations: FxHashMap<AttemptId, Reservation>,
     /// The attempts that are running or whose output is held.
@@ -56,7 +58,7 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(workers: Workers, live: Arc<Live>, planned: Arc<Planned>, is_heavy: bool) -> Driver {
+    pub fn new(workers: Workers, live: Arc<Live>, planned: Arc<Planned>, permit: Permit) -> Driver {
         let sizes = planned.sizes(&workers.snapshot);
         Driver {
             supervisor: Supervisor::new(planned.graph.clone(), sizes.clone(), workers.settings.supervisor),
@@ -65,7 +67,7 @@ impl Driver {
             planned,
             forwarder: Forwarder::default(),
             sizes,
-            is_heavy,
+            permit,
             calls: FuturesUnordered::new(),
             reservations: FxHashMap::default(),
             on_workers: FxHashMap::default(),
@@ -126,7 +128,7 @@ impl Driver {
             terms: Terms {
                 inline_bytes_max,
                 memory_bytes_max: self.workers.settings.query_memory_bytes,
-                background: self.is_heavy,
+                urgency: self.permit.urgency(age),
                 patience: age.clamp(FETCH_PATIENCE, PATIENCE_MAX),
             },
         };

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use berth_plan::{Incarnation, Result};
 use berth_protocol::coordinators::InFlight;
+use berth_protocol::query::Urgency;
 use berth_supervisor::admission::{Admission, Capacity, Claim, Class, Rules, Ticket, Verdict};
+use berth_supervisor::slack::{Crowd, slack};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -23,6 +25,8 @@ pub struct Limits {
     pub statement_timeout: Duration,
     /// What a session gets if it asks for more, or for none.
     pub statement_timeout_max: Duration,
+    /// In a crowd, queries that are too costly to be answered in this time give way to those that can be.
+    pub latency_goal: Duration,
     /// The estimated work in flight, over all coordinators, may keep the workers busy for this long.
     pub work_in_flight: Duration,
     /// On this coordinator.
@@ -47,6 +51,7 @@ impl Default for Limits {
         Limits {
             statement_timeout: Duration::from_secs(300),
             statement_timeout_max: Duration::from_secs(24 * 3600),
+            latency_goal: Duration::from_secs(3),
             work_in_flight: Duration::from_secs(2),
             running_max: 512,
             waiting_max: 512,
@@ -65,7 +70,7 @@ pub struct Gate {
 struct State {
     admission: Admission,
     waiters: FxHashMap<Ticket, oneshot::Sender<Result<()>>>,
-    others: BTreeMap<Incarnation, (Instant, u64)>,
+    others: BTreeMap<Incarnation, (Instant, InFlight)>,
     cores: f64,
 }
 
@@ -73,7 +78,8 @@ struct State {
 pub struct Permit {
     gate: Arc<Gate>,
     ticket: Ticket,
-    pub class: Class,
+    class: Class,
+    slack: Duration,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -107,17 +113,19 @@ impl Gate {
         let permit = {
             let mut state = self.state.lock();
             let class = state.class_of(cost_us);
+            // The other half of the wait is for the queue.
+            let slack = slack(cost_us, state.crowd(), self.limits.latency_goal, self.limits.wait_max / 2);
             state.waiters.insert(ticket, tell);
             let verdicts =
-                state.admission.arrive(self.began.elapsed(), ticket, Claim { class, cost_us, group });
+                state.admission.arrive(self.began.elapsed(), ticket, Claim { class, cost_us, slack, group });
             state.announce(verdicts);
-            Permit { gate: self.clone(), ticket, class }
+            Permit { gate: self.clone(), ticket, class, slack }
         };
         verdict.await.expect("a waiter is kept until its verdict").map(|()| permit)
     }
 
     pub fn hear(&self, news: InFlight) {
-        self.state.lock().others.insert(news.coordinator, (Instant::now(), news.cost_us));
+        self.state.lock().others.insert(news.coordinator, (Instant::now(), news));
     }
 
     pub fn tick(&self, effective_cores: f64) {
@@ -126,7 +134,7 @@ impl Gate {
         state.others.retain(|_, (heard, _)| heard.elapsed() < NEWS_LASTS);
         let capacity = Capacity {
             total_us: (self.limits.work_in_flight.as_micros() as f64 * state.cores) as u64,
-            others_us: state.others.values().map(|(_, cost_us)| cost_us).sum(),
+            others_us: state.others.values().map(|(_, news)| news.cost_us).sum(),
             coordinators: state.others.len() as u64 + 1,
         };
         let verdicts = state.admission.tick(self.began.elapsed(), capacity);
@@ -154,12 +162,25 @@ impl State {
         }
     }
 
+    fn crowd(&self) -> Crowd {
+        let elsewhere: usize = self.others.values().map(|(_, news)| news.queries).sum();
+        Crowd { queries: self.admission.running() + self.admission.waiting() + elsewhere, cores: self.cores }
+    }
+
     fn announce(&mut self, verdicts: Vec<Verdict>) {
         for (ticket, verdict) in verdicts {
             if let Some(waiter) = self.waiters.remove(&ticket) {
                 let _ = waiter.send(verdict);
             }
         }
+    }
+}
+
+impl Permit {
+    /// A query is due when it has given way for its slack.
+    pub fn urgency(&self, age: Duration) -> Urgency {
+        let due_in_us = self.slack.as_micros() as i64 - age.as_micros() as i64;
+        Urgency { due_in_us, is_background: self.class == Class::Heavy }
     }
 }
 

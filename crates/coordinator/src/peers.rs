@@ -13,6 +13,7 @@ use berth_transport::{Call, Peer, Router};
 use futures::future::{join_all, ready};
 
 use crate::Coordinator;
+use crate::gate::Occupancy;
 
 const TELL_EVERY: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_millis(700);
@@ -77,8 +78,9 @@ impl Coordinator {
     pub(crate) async fn share_admission(self: Arc<Self>) {
         loop {
             self.gate.tick(self.ledger.effective_cores());
+            let Occupancy { running, waiting, in_flight_us } = self.gate.occupancy();
             let news =
-                InFlight { coordinator: self.incarnation, cost_us: self.gate.occupancy().in_flight_us };
+                InFlight { coordinator: self.incarnation, cost_us: in_flight_us, queries: running + waiting };
             for other in self.others() {
                 // A call and not a notice, so that the transport finds out when the connection is dead.
                 tokio::spawn(other.call(&news, PATIENCE));

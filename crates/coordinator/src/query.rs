@@ -10,7 +10,6 @@ use berth_engine::Batches;
 use berth_plan::{Code, Error, Result, Table, Version};
 use berth_planner::Description;
 use berth_protocol::coordinators::QueryState;
-use berth_supervisor::admission::Class;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
@@ -20,7 +19,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::delivery::{Pages, Rows};
 use crate::driver::{Driver, Workers};
-use crate::gate::Permit;
 use crate::ledger::FIXED_COST_US;
 use crate::plans::Planned;
 use crate::records::Live;
@@ -76,7 +74,6 @@ struct Bounds {
 struct Admitted {
     driver: Driver,
     _pinned: Option<Pinned>,
-    _permit: Permit,
 }
 
 impl Coordinator {
@@ -201,13 +198,8 @@ impl Coordinator {
             record.version = Some(snapshot.version);
             record.fragments = explain::fragments(&planned.graph);
         }
-        let driver = Driver::new(
-            self.workers(snapshot, settings),
-            live.clone(),
-            planned,
-            permit.class == Class::Heavy,
-        );
-        Ok(Admitted { driver, _pinned: pinned, _permit: permit })
+        let driver = Driver::new(self.workers(snapshot, settings), live.clone(), planned, permit);
+        Ok(Admitted { driver, _pinned: pinned })
     }
 
     fn workers(self: &Arc<Self>, snapshot: Arc<Snapshot>, settings: &Settings) -> Workers {

@@ -11,6 +11,8 @@ use crate::query::Usage;
 pub struct InFlight {
     pub coordinator: Incarnation,
     pub cost_us: u64,
+    /// Running or waiting.
+    pub queries: usize,
 }
 call!(10, Control, InFlight => ());
 

@@ -40,10 +40,17 @@ pub struct Terms {
     pub inline_bytes_max: u32,
     /// For all of the query's attempts on this worker together.
     pub memory_bytes_max: Option<u64>,
-    /// Known to be heavy, so it gives way to others from the start.
-    pub background: bool,
+    pub urgency: Urgency,
     /// How long to wait for a silent holder of an input.
     pub patience: Duration,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Urgency {
+    /// Work that is due sooner runs first. It is negative for a query that is overdue.
+    pub due_in_us: i64,
+    /// Known to be heavy, so it gives way to others from the start.
+    pub is_background: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

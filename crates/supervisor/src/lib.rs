@@ -13,6 +13,7 @@ mod preview;
 mod query;
 mod recovery;
 mod relaying;
+pub mod slack;
 mod stage;
 mod vocabulary;
 

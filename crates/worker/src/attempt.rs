@@ -147,11 +147,9 @@ impl Attempt {
                 lanes.clone().run(share).await?;
             }
         } else {
-            let _waiting = cpu.waiting();
             let running =
                 stream::iter(shares).map(|share| cpu.spawn(self.account.clone(), lanes.clone().run(share)));
-            let ended =
-                running.buffer_unordered(cpu.threads()).map(|ended| ended.map_err(Error::internal)?);
+            let ended = running.buffer_unordered(cpu.threads()).map(Result::flatten);
             ended.try_collect::<()>().await?;
         }
         let output = lanes.output.lock().take().expect("the output is taken once");
@@ -188,7 +186,6 @@ impl Attempt {
             builder.push(berth_exchange::decode(rows.clone())?)?;
         }
         if !held.is_empty() {
-            let _waiting = self.worker.cpu.waiting();
             self.worker.metrics.streams.inc_by(held.len() as u64);
             let part = cut.map(|cut| (self.run.share.clone(), cut.clone()));
             let wanted = fetch::Wanted {

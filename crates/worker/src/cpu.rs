@@ -1,67 +1,71 @@
-//! The threads that run bodies, apart from the one that does I/O, so that a busy worker still answers.
+//! Who gets the cores. Bodies run apart from the thread that does I/O, so that a busy worker still answers.
 //!
-//! Work starts in the foreground. Once its query has used enough CPU time here, it moves to threads of a
-//! lower priority: the kernel then favours short queries, and never starves long ones.
+//! The query that is due first goes first, so a second stage does not queue behind younger queries. Using CPU
+//! time makes a query due later. Once it has used much, it moves to threads of a lower priority: the kernel
+//! then favours short queries, and never starves long ones.
 
+use std::panic::AssertUnwindSafe;
+use std::pin::{Pin, pin};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
-use std::task::Poll;
-use std::time::{Duration, Instant};
+use std::task::{Context, Poll};
+use std::time::Instant;
 
+use async_task::{Runnable, Task};
+use berth_plan::{Error, Result};
+use berth_protocol::query::Urgency;
 use berth_telemetry::thread_cpu_time;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rustix::process::{getpid, getpriority_process, setpriority_process};
-use tokio::runtime::{Builder, Handle};
-use tokio_util::task::AbortOnDropHandle;
+use tokio::runtime::Handle;
 
-const FOREGROUND_FOR_EACH_THREAD: Duration = Duration::from_millis(150);
+use crate::meter::Meter;
+use crate::run_queue::{Place, RunQueue};
+
+const FOREGROUND_US_FOR_EACH_THREAD: u64 = 150_000;
+/// However early it was due, a query gets one part in so many of the cores while others wait.
+const DUE_LATER_BY: u64 = 30;
 /// Below the I/O thread, and below a coordinator or etcd on the same host, whose waits hold up everyone.
 const FOREGROUND_NICENESS: i32 = 3;
 /// About a fifth of a core that it has to share with the foreground.
 const BACKGROUND_NICENESS: i32 = 10;
-/// Plans are trees, and DataFusion recurses over them.
-const STACK_BYTES: usize = 16 << 20;
-const SLOWDOWN_HALF_LIFE: Duration = Duration::from_secs(2);
-/// A worker with little recent work is taken for a normal one, so that a slow one is tried again.
-const SLOWDOWN_PRIOR_S: f64 = 0.02;
 
 pub struct Cpu {
     threads: usize,
-    foreground: Handle,
-    background: OnceLock<Handle>,
-    meter: Mutex<Meter>,
+    began: Instant,
+    runtime: Handle,
+    last_job: AtomicU64,
+    foreground: OnceLock<Arc<RunQueue>>,
+    background: OnceLock<Arc<RunQueue>>,
+    meter: Arc<Mutex<Meter>>,
 }
 
-/// The CPU time of one attempt, which counts toward its query's.
+/// One attempt's claim on the cores, and its CPU time, which counts toward its query's.
 pub struct Account {
+    due_us: i64,
+    is_background: bool,
     own_us: AtomicU64,
     query_us: Arc<AtomicU64>,
-    is_background: bool,
 }
 
-/// Recent time with work to do, and the CPU time that was got for it.
-struct Meter {
-    runnable: usize,
-    updated: Instant,
-    busy_s: f64,
-    cpu_s: f64,
-}
-
-/// Adds to the count of runnable tasks until it is dropped.
-pub struct Runnable {
+/// Work that is under way, and stops when this is dropped. A panic in it is an error.
+pub struct Job<T> {
     cpu: Arc<Cpu>,
-    count: isize,
+    number: u64,
+    task: Option<Task<Result<T>>>,
 }
 
 impl Cpu {
+    /// On the runtime that does the worker's I/O.
     pub fn new(threads: usize) -> Arc<Cpu> {
-        let meter = Mutex::new(Meter { runnable: 0, updated: Instant::now(), busy_s: 0.0, cpu_s: 0.0 });
         Arc::new(Cpu {
             threads,
-            foreground: pool("foreground", threads, FOREGROUND_NICENESS),
+            began: Instant::now(),
+            runtime: Handle::current(),
+            last_job: AtomicU64::new(0),
+            foreground: OnceLock::new(),
             background: OnceLock::new(),
-            meter,
+            meter: Arc::new(Mutex::new(Meter::new(threads))),
         })
     }
 
@@ -70,124 +74,151 @@ impl Cpu {
     }
 
     pub fn idle_threads(&self) -> usize {
-        self.threads.saturating_sub(self.meter.lock().runnable)
+        self.meter.lock().idle_threads()
     }
 
     pub fn slowdown(&self) -> f32 {
-        let meter = self.update(0, Duration::ZERO);
-        ((meter.busy_s + SLOWDOWN_PRIOR_S) / (meter.cpu_s + SLOWDOWN_PRIOR_S)).max(1.0) as f32
+        self.meter.lock().slowdown()
     }
 
-    /// A short job that belongs to no attempt.
-    pub fn spawn_short<T: Send + 'static>(
-        &self,
-        job: impl FnOnce() -> T + Send + 'static,
-    ) -> AbortOnDropHandle<T> {
-        AbortOnDropHandle::new(self.foreground.spawn(async move { job() }))
+    pub fn open_account(&self, urgency: Urgency, query_us: Arc<AtomicU64>) -> Arc<Account> {
+        Arc::new(Account {
+            due_us: self.began.elapsed().as_micros() as i64 + urgency.due_in_us,
+            is_background: urgency.is_background,
+            own_us: AtomicU64::new(0),
+            query_us,
+        })
     }
 
     pub fn spawn<T: Send + 'static>(
         self: &Arc<Self>,
         account: Arc<Account>,
         work: impl Future<Output = T> + Send + 'static,
-    ) -> AbortOnDropHandle<T> {
-        let mut work = self.metered(account.clone(), work).boxed();
-        if self.is_demoted(&account) {
-            return AbortOnDropHandle::new(self.background().spawn(work));
-        }
-        let cpu = self.clone();
-        AbortOnDropHandle::new(self.foreground.spawn(async move {
-            let while_short = std::future::poll_fn(|context| match cpu.is_demoted(&account) {
-                true => Poll::Ready(None),
-                false => work.poll_unpin(context).map(Some),
-            });
-            if let Some(output) = while_short.await {
-                return output;
-            }
-            let moved = AbortOnDropHandle::new(cpu.background().spawn(work));
-            moved.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-        }))
+    ) -> Job<T> {
+        let number = self.last_job.fetch_add(1, Relaxed);
+        let (cpu, work) = (self.clone(), metered(self.meter.clone(), account.clone(), work));
+        let (first_turn, task) = async_task::spawn(work, move |turn| cpu.enqueue(&account, number, turn));
+        first_turn.schedule();
+        Job { cpu: self.clone(), number, task: Some(task) }
     }
 
-    /// A task holds this while it waits for the network or for others, which is not slowness.
-    pub fn waiting(self: &Arc<Self>) -> Runnable {
-        self.runnable(-1)
+    fn enqueue(&self, account: &Account, job: u64, turn: Runnable) {
+        let used_us = account.query_us.load(Relaxed) / self.threads as u64;
+        let queue = match account.is_background || used_us > FOREGROUND_US_FOR_EACH_THREAD {
+            true => self.background.get_or_init(|| self.start("background", BACKGROUND_NICENESS)),
+            false => self.foreground(),
+        };
+        self.meter.lock().turn_waits();
+        queue.push(Place { due_us: account.due_us + (used_us * DUE_LATER_BY) as i64, job }, turn);
     }
 
-    fn runnable(self: &Arc<Self>, count: isize) -> Runnable {
-        drop(self.update(count, Duration::ZERO));
-        Runnable { cpu: self.clone(), count }
-    }
-
-    fn metered<F: Future>(
-        self: &Arc<Self>,
-        account: Arc<Account>,
-        work: F,
-    ) -> impl Future<Output = F::Output> + use<F> {
-        let runnable = self.runnable(1);
-        async move {
-            let cpu = runnable;
-            let mut work = std::pin::pin!(work);
-            std::future::poll_fn(|context| {
-                let before = thread_cpu_time();
-                let poll = work.as_mut().poll(context);
-                let used = thread_cpu_time() - before;
-                account.own_us.fetch_add(used.as_micros() as u64, Relaxed);
-                account.query_us.fetch_add(used.as_micros() as u64, Relaxed);
-                drop(cpu.cpu.update(0, used));
-                poll
-            })
-            .await
+    /// A stopped job is freed in its next turn, which must not wait behind work that goes on.
+    fn hasten(&self, job: u64) {
+        let mut queues = [self.foreground.get(), self.background.get()].into_iter().flatten();
+        if let Some(turn) = queues.find_map(|queue| queue.remove(job)) {
+            self.foreground().push(Place { due_us: i64::MIN, job }, turn);
         }
     }
 
-    fn update(&self, runnable_change: isize, used: Duration) -> parking_lot::MutexGuard<'_, Meter> {
-        let mut meter = self.meter.lock();
-        let now = Instant::now();
-        let elapsed = now - std::mem::replace(&mut meter.updated, now);
-        let kept = 0.5f64.powf(elapsed.div_duration_f64(SLOWDOWN_HALF_LIFE));
-        meter.busy_s = meter.busy_s * kept + meter.runnable.min(self.threads) as f64 * elapsed.as_secs_f64();
-        meter.cpu_s = meter.cpu_s * kept + used.as_secs_f64();
-        meter.runnable = meter.runnable.saturating_add_signed(runnable_change);
-        meter
+    fn foreground(&self) -> &Arc<RunQueue> {
+        self.foreground.get_or_init(|| self.start("foreground", FOREGROUND_NICENESS))
     }
 
-    fn is_demoted(&self, account: &Account) -> bool {
-        let used = Duration::from_micros(account.query_us.load(Relaxed));
-        account.is_background || used > FOREGROUND_FOR_EACH_THREAD * self.threads as u32
-    }
-
-    fn background(&self) -> &Handle {
-        self.background.get_or_init(|| pool("background", self.threads, BACKGROUND_NICENESS))
+    fn start(&self, name: &str, niceness: i32) -> Arc<RunQueue> {
+        let meter = self.meter.clone();
+        RunQueue::start(name, self.threads, niceness, &self.runtime, move || meter.lock().turn_ended())
     }
 }
 
-impl Account {
-    pub fn new(query_us: Arc<AtomicU64>, is_background: bool) -> Arc<Account> {
-        Arc::new(Account { own_us: AtomicU64::new(0), query_us, is_background })
-    }
+async fn metered<F: Future>(meter: Arc<Mutex<Meter>>, account: Arc<Account>, work: F) -> Result<F::Output> {
+    let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
+    let ended = std::future::poll_fn(|context| {
+        let before = thread_cpu_time();
+        let poll = work.as_mut().poll(context);
+        let used = thread_cpu_time() - before;
+        account.own_us.fetch_add(used.as_micros() as u64, Relaxed);
+        account.query_us.fetch_add(used.as_micros() as u64, Relaxed);
+        meter.lock().got(used);
+        poll
+    });
+    ended.await.map_err(|panic| {
+        let text = panic.downcast_ref::<String>().map(String::as_str);
+        Error::internal(format!(
+            "a panic: {}",
+            text.or(panic.downcast_ref().copied()).unwrap_or("see the log")
+        ))
+    })
+}
 
+impl Account {
     pub fn used_us(&self) -> u64 {
         self.own_us.load(Relaxed)
     }
 }
 
-impl Drop for Runnable {
-    fn drop(&mut self) {
-        drop(self.cpu.update(-self.count, Duration::ZERO));
+impl<T> Future for Job<T> {
+    type Output = Result<T>;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Result<T>> {
+        self.task.as_mut().expect("the task stays until the drop").poll_unpin(context)
     }
 }
 
-/// The pool lasts as long as the process.
-fn pool(name: &str, threads: usize, niceness: i32) -> Handle {
-    let process_niceness = getpriority_process(Some(getpid())).unwrap_or(0);
-    let runtime = Builder::new_multi_thread()
-        .worker_threads(threads)
-        .thread_name(name)
-        .thread_stack_size(STACK_BYTES)
-        // On Linux this is the calling thread's priority alone.
-        .on_thread_start(move || _ = setpriority_process(None, process_niceness + niceness))
-        .enable_time()
-        .build();
-    Box::leak(Box::new(runtime.expect("threads can be started"))).handle().clone()
+impl<T> Drop for Job<T> {
+    fn drop(&mut self) {
+        if self.task.take().is_some_and(|task| !task.is_finished()) {
+            self.cpu.hasten(self.number);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use super::*;
+
+    fn account(cpu: &Cpu, due_in_s: i64, used_us: u64) -> Arc<Account> {
+        let urgency = Urgency { due_in_us: due_in_s * 1_000_000, is_background: false };
+        cpu.open_account(urgency, Arc::new(AtomicU64::new(used_us)))
+    }
+
+    /// Keeps the only thread until the sender is dropped.
+    fn occupy(cpu: &Arc<Cpu>) -> (mpsc::Sender<()>, Job<()>) {
+        let (release, released) = mpsc::channel();
+        (release, cpu.spawn(account(cpu, -1000, 0), async move { _ = released.recv() }))
+    }
+
+    #[tokio::test]
+    async fn jobs_run_as_they_are_due_and_cpu_time_makes_them_due_later() {
+        let (cpu, order) = (Cpu::new(1), Arc::new(Mutex::new(Vec::new())));
+        let (release, _occupier) = occupy(&cpu);
+        let claims = [("young", 600, 0), ("old but greedy", -601, 140_000), ("old", -600, 0)];
+        let jobs = claims.map(|(name, due_in_s, used_us)| {
+            let order = order.clone();
+            cpu.spawn(account(&cpu, due_in_s, used_us), async move { order.lock().push(name) })
+        });
+        drop(release);
+        futures::future::try_join_all(jobs).await.unwrap();
+        assert_eq!(*order.lock(), ["old", "old but greedy", "young"]);
+    }
+
+    #[tokio::test]
+    async fn a_stopped_job_is_freed_before_others_get_their_turn() {
+        let (cpu, held) = (Cpu::new(1), Arc::new(()));
+        let (release, _occupier) = occupy(&cpu);
+        let watcher = Arc::downgrade(&held);
+        let urgent = cpu.spawn(account(&cpu, -100, 0), async move { watcher.strong_count() });
+        drop(cpu.spawn(account(&cpu, 100, 0), async move { drop(held) }));
+        drop(release);
+        assert_eq!(urgent.await.unwrap(), 0);
+    }
+
+    #[tokio::test]
+    async fn a_panic_is_an_error_and_the_thread_lives() {
+        let cpu = Cpu::new(1);
+        let error = cpu.spawn(account(&cpu, 0, 0), async { panic!("on purpose") }).await.unwrap_err();
+        assert!(error.message.contains("on purpose"), "{error}");
+        assert_eq!(cpu.spawn(account(&cpu, 0, 0), async { 7 }).await.unwrap(), 7);
+    }
 }

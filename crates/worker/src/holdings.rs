@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::RwLock;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
+use crate::cpu::Account;
 use crate::listing::Listed;
 
 pub struct Holdings {
@@ -42,6 +43,8 @@ enum Slot {
 
 pub struct Held {
     pub buffer: Buffer,
+    /// Serving it is work of the query that made it, and no more urgent than the rest.
+    pub account: Arc<Account>,
     pub _listed: Listed,
 }
 

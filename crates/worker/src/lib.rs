@@ -8,8 +8,10 @@ mod holdings;
 mod http;
 mod lanes;
 mod listing;
+mod meter;
 mod metrics;
 mod programs;
+mod run_queue;
 mod worker;
 
 pub use worker::{Config, Worker};

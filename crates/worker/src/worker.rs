@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use berth_engine::Memory;
-use berth_plan::{Code, Error, Incarnation, Result};
+use berth_plan::{Code, Incarnation, Result};
 use berth_protocol::query::{Abort, Done, Failure, Fetch, Load, Page, Release, Renew, Report, Run, Usage};
 use berth_replication::Replicas;
 use berth_supervisor::lease::RENEW_EVERY;
@@ -17,7 +17,7 @@ use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
 use crate::attempt::{Attempt, Finished, Kept};
-use crate::cpu::{Account, Cpu};
+use crate::cpu::Cpu;
 use crate::fetch;
 use crate::holdings::{Held, Holdings, Tenancy};
 use crate::listing::{Entry, Kind, Listing};
@@ -208,7 +208,7 @@ impl Worker {
             memory: tenancy.shared.memory.clone(),
             memory_bytes_max,
             room: tenancy.shared.room.clone(),
-            account: Account::new(tenancy.shared.cpu_us.clone(), run.terms.background),
+            account: self.cpu.open_account(run.terms.urgency, tenancy.shared.cpu_us.clone()),
             cancel: tenancy.cancel.clone(),
             scanned_rows: AtomicU64::new(0),
             streams_us: AtomicU64::new(0),
@@ -226,13 +226,13 @@ impl Worker {
         // A body that saw the cancel ends in an error, which is no fault of the query's.
         let stopped = || self.refusal("stopped the attempt: it was aborted, or its lease ran out");
         let ended = ended.filter(|_| !attempt.cancel.is_cancelled()).ok_or_else(stopped)?;
-        let Finished { product, output, lanes } = ended.map_err(Error::internal)??;
+        let Finished { product, output, lanes } = ended??;
         let inline = match output {
             Kept::Inline(rows) => rows,
             Kept::Held(buffer) => {
                 let kind = Kind::Buffer { rows: product.rows, bytes: product.bytes };
-                let is_kept =
-                    tenancy.keep(Held { buffer, _listed: self.listing.add(Entry { kind, ..entry }) });
+                let _listed = self.listing.add(Entry { kind, ..entry });
+                let is_kept = tenancy.keep(Held { buffer, account: attempt.account.clone(), _listed });
                 is_kept.then_some(None).ok_or_else(stopped)?
             }
         };
@@ -248,7 +248,8 @@ impl Worker {
 
     async fn fetch(self: Arc<Self>, fetch: Fetch) -> Option<Page> {
         let held = self.holdings.held(fetch.query, fetch.attempt)?;
-        let page = self.cpu.spawn_short(move || fetch::serve(&held.buffer, &fetch)).await;
+        let page =
+            self.cpu.spawn(held.account.clone(), async move { fetch::serve(&held.buffer, &fetch) }).await;
         page.ok()?.inspect_err(|error| tracing::warn!(%error, "a held output cannot be read")).ok()
     }
 

@@ -19,6 +19,9 @@ pub struct Args {
     /// What a session gets if it asks for more, or for none
     #[arg(long, default_value_t = Limits::default().statement_timeout_max.into())]
     statement_timeout_max: Span,
+    /// In a crowd, queries that are too costly to be answered in this time give way to those that can be
+    #[arg(long, default_value_t = Limits::default().latency_goal.into())]
+    latency_goal: Span,
     /// Queries wait while the work already admitted, by all coordinators, would keep the workers busy this long
     #[arg(long, default_value_t = Limits::default().work_in_flight.into())]
     work_in_flight: Span,
@@ -53,6 +56,7 @@ impl Args {
         Limits {
             statement_timeout: self.statement_timeout.into(),
             statement_timeout_max: self.statement_timeout_max.into(),
+            latency_goal: self.latency_goal.into(),
             work_in_flight: self.work_in_flight.into(),
             running_max: self.running_max.get(),
             waiting_max: self.waiting_max,

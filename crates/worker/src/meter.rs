@@ -1,0 +1,53 @@
+//! How slow this worker is: recent time with work to do, over the CPU time that was got for it.
+
+use std::time::{Duration, Instant};
+
+const HALF_LIFE: Duration = Duration::from_secs(2);
+/// A worker with little recent work is taken for a normal one, so that a slow one is tried again.
+const PRIOR_S: f64 = 0.02;
+
+pub struct Meter {
+    threads: usize,
+    /// The turns that wait or run. A job that waits for the network or for others has none.
+    runnable: usize,
+    updated: Instant,
+    busy_s: f64,
+    cpu_s: f64,
+}
+
+impl Meter {
+    pub fn new(threads: usize) -> Meter {
+        Meter { threads, runnable: 0, updated: Instant::now(), busy_s: 0.0, cpu_s: 0.0 }
+    }
+
+    pub fn turn_waits(&mut self) {
+        self.catch_up();
+        self.runnable += 1;
+    }
+
+    pub fn turn_ended(&mut self) {
+        self.catch_up();
+        self.runnable -= 1;
+    }
+
+    pub fn got(&mut self, cpu_time: Duration) {
+        self.cpu_s += cpu_time.as_secs_f64();
+    }
+
+    pub fn idle_threads(&self) -> usize {
+        self.threads.saturating_sub(self.runnable)
+    }
+
+    pub fn slowdown(&mut self) -> f32 {
+        self.catch_up();
+        ((self.busy_s + PRIOR_S) / (self.cpu_s + PRIOR_S)).max(1.0) as f32
+    }
+
+    fn catch_up(&mut self) {
+        let now = Instant::now();
+        let elapsed = now - std::mem::replace(&mut self.updated, now);
+        let kept = 0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE));
+        self.busy_s = self.busy_s * kept + self.runnable.min(self.threads) as f64 * elapsed.as_secs_f64();
+        self.cpu_s *= kept;
+    }
+}
