@@ -280,6 +280,7 @@ impl Driver {
         for (fragment, (estimated_us, observed_us)) in (0..).map(FragmentId).zip(estimated_and_observed_us) {
             if estimated_us >= 1.0 {
                 self.planned
+                    .costs
                     .learn(fragment, self.sizes.ns_per_row[fragment.index()] * observed_us / estimated_us);
             }
         }

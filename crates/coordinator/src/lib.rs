@@ -2,6 +2,7 @@
 //! supervisor with real clocks, sockets and load. It keeps nothing that another coordinator would miss.
 
 mod coordinator;
+mod costs;
 mod delivery;
 mod driver;
 mod explain;

@@ -5,23 +5,21 @@ use std::sync::Arc;
 use arrow::datatypes::{Schema, SchemaRef};
 use berth_catalog::Snapshot;
 use berth_engine::Body;
-use berth_plan::{Error, FragmentId, Graph, Partitioning, Result, Table};
+use berth_plan::{Error, Graph, Partitioning, Result, Table};
 use berth_planner::Options;
 use berth_supervisor::Sizes;
 use bytes::Bytes;
-use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Source;
+use crate::costs::{Costs, Shapes};
 
 const CACHE_BYTES: u64 = 256 << 20;
 /// A decoded plan is about this many times the size of its encoding.
 const DECODED_OVER_ENCODED: u64 = 8;
-/// How much one run moves a fragment's cost toward what was observed.
-const LEARNING_RATE: f64 = 0.3;
 
 pub struct Planned {
     pub graph: Arc<Graph>,
@@ -32,15 +30,15 @@ pub struct Planned {
     pub programs: Vec<Bytes>,
     /// The result's body, if a coordinator may run it.
     pub merge: Option<Arc<Body>>,
+    pub costs: Costs,
     /// With the rows that each had at the time.
     tables: Vec<(Arc<Table>, u64)>,
     is_reusable: bool,
-    /// For each fragment, once a run has shown it.
-    observed_ns_per_row: Mutex<Vec<Option<f64>>>,
 }
 
 pub struct Plans {
     cache: Cache<(Source, Options), Arc<Planned>, ByBytes>,
+    shapes: Arc<Shapes>,
     compute: Handle,
 }
 
@@ -49,7 +47,11 @@ struct ByBytes;
 
 impl Plans {
     pub fn new(compute: Handle) -> Plans {
-        Plans { cache: Cache::with_weighter(8192, CACHE_BYTES, ByBytes), compute }
+        Plans {
+            cache: Cache::with_weighter(8192, CACHE_BYTES, ByBytes),
+            shapes: Arc::new(Shapes::new()),
+            compute,
+        }
     }
 
     /// The query's fragments, as the JSON of a plan that can be submitted.
@@ -83,8 +85,9 @@ impl Plans {
         if let Some(planned) = self.cache.get(&key).filter(|planned| planned.is_still_good(&snapshot)) {
             return Ok(planned);
         }
-        let (source, options) = key.clone();
-        let planning = self.compute.spawn(async move { Planned::new(&source, &options, &snapshot).await });
+        let ((source, options), shapes) = (key.clone(), self.shapes.clone());
+        let planning =
+            self.compute.spawn(async move { Planned::new(&source, &options, &snapshot, &shapes).await });
         let planned = Arc::new(AbortOnDropHandle::new(planning).await.map_err(Error::internal)??);
         if planned.is_reusable && planned.insert_into.is_none() {
             self.cache.insert(key, planned.clone());
@@ -94,7 +97,12 @@ impl Plans {
 }
 
 impl Planned {
-    async fn new(source: &Source, options: &Options, snapshot: &Snapshot) -> Result<Planned> {
+    async fn new(
+        source: &Source,
+        options: &Options,
+        snapshot: &Snapshot,
+        shapes: &Shapes,
+    ) -> Result<Planned> {
         let plan = match source {
             Source::Sql { text, parameters } => {
                 berth_planner::plan(text, parameters, &snapshot.tables, options).await?
@@ -127,7 +135,7 @@ impl Planned {
                 .map(|table| (table.clone(), rows(table)))
                 .collect(),
             is_reusable: plan.reusable,
-            observed_ns_per_row: Mutex::new(vec![None; graph.fragments.len()]),
+            costs: shapes.costs(source.text(), &graph),
             insert_into: plan.insert_into,
             graph: Arc::new(graph),
         })
@@ -160,19 +168,10 @@ impl Planned {
             }
             _ => None,
         });
-        let observed = self.observed_ns_per_row.lock();
-        let rates = self.graph.fragments.iter().zip(observed.iter());
         Sizes {
             tables: named.chain(of_groups).map(|state| (state.table.id, state.clone())).collect(),
-            ns_per_row: rates
-                .map(|(fragment, observed)| observed.unwrap_or(fragment.cost_ns_per_row).max(0.1))
-                .collect(),
+            ns_per_row: self.costs.ns_per_row(),
         }
-    }
-
-    pub fn learn(&self, fragment: FragmentId, ns_per_row: f64) {
-        let known = &mut self.observed_ns_per_row.lock()[fragment.index()];
-        *known = Some(known.map_or(ns_per_row, |known| known + LEARNING_RATE * (ns_per_row - known)));
     }
 }
 
