@@ -14,8 +14,8 @@ import sys
 import time
 from collections import Counter, defaultdict
 
+import duckdb
 import numpy as np
-from matplotlib.figure import Figure
 
 import lab
 
@@ -69,20 +69,25 @@ def best_possible(reads: Counter, holders: dict[int, list[str]]) -> float:
     return float(np.ceil(best))
 
 
+def busiest_over_mean(work: np.ndarray) -> float:
+    return work.max() / work.mean()
+
+
 def burst(cluster, clients, options) -> None:
     holders = defaultdict(list)
     for bucket, worker in cluster.sql(
         "SELECT bucket, worker FROM system.replicas WHERE table_name = 'facts'"
     ):
         holders[bucket].append(worker)
-    lookups = [[popular_keys() for _ in range(CLIENTS)] for _ in range(2)]
+    lookups = [[popular_keys() for _ in range(CLIENTS)] for _ in range(options.rounds)]
     rows = []
     for name, settings in options.policies.items():
         clients.use(settings)
         clients.send(at_once([ALL_BUCKETS] * 100_000), 8)
-        (cpu, scanned, instances), seconds = work_of(
-            cluster, lambda: clients.send(at_once([ALL_BUCKETS] * CLIENTS))
-        )
+        send = lambda: clients.send(at_once([ALL_BUCKETS] * CLIENTS))
+        trials = [work_of(cluster, send) for _ in range(options.rounds)]
+        trials.sort(key=lambda trial: busiest_over_mean(trial[0][1]))
+        (cpu, scanned, instances), seconds = trials[len(trials) // 2]
         copies, over_best = (round(cluster.coordinators[0].metric("berth_guest_copies")), [])
         for keys in lookups:
             (*_, runs), _ = work_of(cluster, lambda: clients.send(at_once([lookup(each) for each in keys])))
@@ -91,8 +96,9 @@ def burst(cluster, clients, options) -> None:
         rows.append(
             {
                 "policy": name,
-                "busiest / mean, CPU": cpu.max() / cpu.mean(),
-                "busiest / mean, rows": scanned.max() / scanned.mean(),
+                "busiest / mean, CPU": busiest_over_mean(cpu),
+                "busiest / mean, rows": busiest_over_mean(scanned),
+                "worst round": busiest_over_mean(trials[-1][0][1]),
                 "instances a query": round(instances.sum() / CLIENTS),
                 "guests": 0 if settings.get("guests") == "off" else copies,
                 "p95 s": np.percentile(seconds, 95),
@@ -100,14 +106,16 @@ def burst(cluster, clients, options) -> None:
                 "rows over mean": sorted((scanned / scanned.mean()).round(2).tolist(), reverse=True),
             }
         )
-    figure = Figure(figsize=(8, 4), layout="constrained")
+    lab.report(options.out, "herding-burst", rows, draw_burst)
+
+
+def draw_burst(figure, rows: list[dict]) -> None:
     axes = figure.subplots()
     for row in rows:
-        axes.plot(range(1, len(cluster.workers) + 1), row["rows over mean"], label=row["policy"])
+        axes.plot(range(1, len(row["rows over mean"]) + 1), row["rows over mean"], label=row["policy"])
     axes.set(xlabel="workers, busiest first", ylabel="rows scanned over the mean", xscale="log")
     axes.set_title("150 scans at once, with one bucket at 50 times the rest")
     axes.legend()
-    lab.report(options.out, "herding-burst", rows, figure)
 
 
 def guests(cluster, clients, options) -> None:
@@ -134,18 +142,20 @@ def guests(cluster, clients, options) -> None:
                     "queries a second": len(seconds) // 2,
                 }
             )
-    figure = Figure(figsize=(8, 5), layout="constrained")
+    lab.report(options.out, "herding-guests", rows, draw_guests)
+
+
+def draw_guests(figure, rows: list[dict]) -> None:
     for axes, column in zip(figure.subplots(2, sharex=True), ["guests", "queries a second"]):
         axes.step([row["s"] for row in rows], [row[column] for row in rows])
         axes.set(xlabel="seconds (in the first busy spell, guests are chosen but not used)", ylabel=column)
         axes.label_outer()
-    lab.report(options.out, "herding-guests", rows, figure)
 
 
 @contextlib.contextmanager
-def slowed(worker):
+def slowed(pid: int):
     """Nine busy loops share its core."""
-    spin = f"import os; os.sched_setaffinity(0, {os.sched_getaffinity(worker.pid)})\nwhile True: pass"
+    spin = f"import os; os.sched_setaffinity(0, {os.sched_getaffinity(pid)})\nwhile True: pass"
     loops = [subprocess.Popen([sys.executable, "-c", spin]) for _ in range(9)]
     try:
         yield
@@ -172,7 +182,7 @@ def latency(cluster, clients, options) -> None:
         for name, settings in options.policies.items():
             clients.use(settings | {"racing": options.racing})
             for is_slow in (False, True):
-                with slowed(cluster.workers[-1]) if is_slow else contextlib.nullcontext():
+                with slowed(options.slow_pid or cluster.workers[-1].pid) if is_slow else contextlib.nullcontext():
                     clients.send(arrivals(options.settle), options.settle)
                     p95s_ms[name, is_slow].append(round(1000 * np.percentile(clients.send(schedule, 6), 95)))
     rows = [
@@ -184,15 +194,17 @@ def latency(cluster, clients, options) -> None:
         }
         for name in options.policies
     ]
-    figure = Figure(figsize=(8, 4), layout="constrained")
+    lab.report(options.out, "herding-latency", rows, draw_latency)
+
+
+def draw_latency(figure, rows: list[dict]) -> None:
     axes = figure.subplots()
     for shift, column in [(-0.2, "p95 ms"), (0.2, "with a slow worker")]:
         axes.bar_label(
             axes.bar(np.arange(len(rows)) + shift, [row[column] for row in rows], 0.4, label=column)
         )
-    axes.set(xticks=range(len(rows)), xticklabels=list(options.policies), ylabel="p95 (ms)", yscale="log")
+    axes.set(xticks=range(len(rows)), xticklabels=[row["policy"] for row in rows], ylabel="p95 (ms)", yscale="log")
     axes.legend()
-    lab.report(options.out, "herding-latency", rows, figure)
 
 
 def width(cluster, clients, options) -> None:
@@ -234,16 +246,18 @@ def main() -> None:
         "--settle", type=float, default=6, help="latency: seconds from a change until it is measured"
     )
     parser.add_argument("--racing", choices=["auto", "off"], default="auto")
+    parser.add_argument("--slow-pid", type=int, help="latency with --url: a worker on this host, pinned to a core")
     options = parser.parse_args()
+    if options.url and "latency" in options.experiments and not options.slow_pid:
+        parser.error("latency needs --slow-pid with --url")
     options.policies = {
         name: settings for name, settings in POLICIES.items() if re.search(options.only, name)
     }
-    workers = options.workers or (600 if "burst" in options.experiments else 12)
-    with lab.cluster(options.dir, workers, coordinators=3) as cluster:
+    with lab.cluster(options, 600 if "burst" in options.experiments else 12, coordinators=3) as cluster:
         if not (loaded := cluster.dir / "loaded").exists():
-            buckets, ids = round(workers * 8192 / 600), np.arange(options.rows)
-            columns = {"k": lab.keys(options.rows, buckets, "one key"), "id": ids, "v": ids * 7919 % 1000}
-            lab.load(cluster, "facts", columns, buckets, "facts")
+            db, buckets = duckdb.connect(), lab.buckets_for(cluster)
+            rows = lab.keyed_rows(db, options.rows, buckets, "one key")
+            lab.load(cluster, db, "facts", f"SELECT k, id, id * 7919 % 1000 AS v FROM {rows}", buckets, "facts")
             loaded.touch()
         clients = lab.Clients(cluster, CLIENTS)
         for name in options.experiments:

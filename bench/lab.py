@@ -1,7 +1,8 @@
-"""What the herding and skew experiments share: a cluster, skewed tables, and many queries at once."""
+"""What the herding, skew and fan-out experiments share: a cluster, skewed tables, and many queries at once."""
 
 import argparse
 import contextlib
+import importlib.util
 import json
 import os
 import selectors
@@ -11,14 +12,14 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from urllib.parse import urlsplit
 
+import duckdb
 import numpy as np
-import pyarrow as pa
-import pyarrow.parquet as pq
 from psycopg import pq as libpq
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests"))
-from cluster import Cluster, berth  # noqa: E402
+from cluster import Cluster, Node, berth  # noqa: E402
 
 HOT_KEY = 0
 SKEW = 50
@@ -28,6 +29,9 @@ def arguments(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--workers", type=int)
     parser.add_argument(
+        "--url", help="use a running cluster: its coordinators' URLs, with commas"
+    )
+    parser.add_argument(
         "--dir", type=Path, help="keep the cluster's files here, so that the next run loads nothing"
     )
     parser.add_argument("--out", type=Path, default=Path("."), help="the folder for the plot and the figures")
@@ -35,19 +39,42 @@ def arguments(description: str) -> argparse.ArgumentParser:
     return parser
 
 
+def found_at(urls: list[str], folder: Path) -> Cluster:
+    """HTTP ports must be as by default: 7400 on coordinators, and one below the node port on workers."""
+
+    def node(role: str, host: str, port: int, url: str | None = None) -> Node:
+        return Node(host, role, 0, host, f"http://{host}:{port}", folder, [], folder, url)
+
+    folder.mkdir(parents=True, exist_ok=True)
+    running = Cluster(folder)
+    running.nodes = [node("coordinator", urlsplit(url).hostname, 7400, url) for url in urls]
+    for (address,) in running.sql("SELECT address FROM system.workers"):
+        host, _, port = address.rpartition(":")
+        running.nodes.append(node("worker", host, int(port) - 1))
+    return running
+
+
 @contextlib.contextmanager
-def cluster(folder: Path | None, workers: int, coordinators: int):
-    """Workers have one thread each, and a core of their own if the host has enough."""
-    kept, folder = (folder is not None, folder or Path(tempfile.mkdtemp(prefix="berth-lab-")))
+def cluster(options: argparse.Namespace, workers: int, coordinators: int):
+    """Workers that it starts have one thread each, and a core of their own if the host has enough."""
+    workers, folder = (options.workers or workers, options.dir or Path(tempfile.mkdtemp(prefix="berth-lab-")))
     is_pinned = workers < len(os.sched_getaffinity(0))
     is_new = not (folder / "cluster.json").exists()
     flags = ["--worker-set", "threads=1"] + ["--pin-workers"] * (is_new and is_pinned)
     try:
-        with Cluster(folder, workers, coordinators, flags) as running:
-            yield running
+        if options.url:
+            yield found_at(options.url.split(","), folder)
+        else:
+            with Cluster(folder, workers, coordinators, flags) as running:
+                yield running
     finally:
-        if not kept:
+        if not options.dir:
             shutil.rmtree(folder)
+
+
+def buckets_for(running: Cluster) -> int:
+    """As many for each worker as 600 have of 8,192."""
+    return round(len(running.workers) * 8192 / 600)
 
 
 def bucket_of(keys: np.ndarray, buckets: int) -> np.ndarray:
@@ -59,29 +86,30 @@ def bucket_of(keys: np.ndarray, buckets: int) -> np.ndarray:
     return ((value >> np.uint64(32)) * np.uint64(buckets) >> np.uint64(32)).astype(np.int64)
 
 
-def keys(rows: int, buckets: int, shape: str) -> np.ndarray:
-    """About 100 rows a key. Unless `shape` is even, one bucket is 50 times the others' size."""
-    random = np.random.default_rng(1)
-    column = random.integers(0, rows // 100, rows)
+def keyed_rows(db: duckdb.DuckDBPyConnection, rows: int, buckets: int, shape: str) -> str:
+    """SQL for `id` and `k`, with about 100 rows a key. Unless `shape` is even, one bucket is 50 times the others' size."""
     hot_rows = 0 if shape == "even" else rows * (SKEW - 1) // (buckets + SKEW - 1)
+    usual = f"SELECT id, CAST(hash(id) % {rows // 100} AS BIGINT) AS k FROM range({hot_rows}, {rows}) ids(id)"
+    hot = np.array([HOT_KEY])
     if shape == "many keys":
         candidates = np.arange(hot_rows // 100 * buckets)
-        hot = candidates[bucket_of(candidates, buckets) == bucket_of(np.array([HOT_KEY]), buckets)]
-        column[:hot_rows] = random.choice(hot, hot_rows)
-    else:
-        column[:hot_rows] = HOT_KEY
-    return column
+        hot = candidates[bucket_of(candidates, buckets) == bucket_of(hot, buckets)]
+    db.execute("CREATE OR REPLACE TABLE hot AS SELECT unnest($1::BIGINT[]) AS k", [str(hot.tolist())])
+    return f"""({usual} UNION ALL SELECT id, k FROM range({hot_rows}) ids(id)
+                JOIN hot ON hot.rowid = CAST(hash(id) % {len(hot)} AS BIGINT))"""
 
 
-def load(running: Cluster, name: str, columns: dict[str, np.ndarray], buckets: int, group: str) -> None:
-    """A table of BIGINT columns, bucketed by `k`."""
-    definition = ", ".join(f"{column} BIGINT NOT NULL" for column in columns)
+def load(running: Cluster, db: duckdb.DuckDBPyConnection, name: str, query: str, buckets: int, group: str) -> None:
+    """The rows of DuckDB's `query`, as a table of BIGINT columns that is bucketed by `k`."""
+    definition = ", ".join(f"{column} BIGINT NOT NULL" for column in db.sql(query).columns)
     layout = f"bucket_by = 'k', buckets = {buckets}, replicas = 3, colocate_with = '{group}'"
     running.sql(f"DROP TABLE IF EXISTS {name}")
     running.sql(f"CREATE TABLE {name} ({definition}) WITH ({layout})")
-    with tempfile.NamedTemporaryFile(suffix=".parquet") as file:
-        pq.write_table(pa.table(columns), file.name)
-        berth("load", "--url", running.url, "--table", name, file.name)
+    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
+        db.execute(f"COPY ({query}) TO '{folder}/rows' (FORMAT parquet, PER_THREAD_OUTPUT)")
+        files, urls = list(Path(folder).glob("rows/*")), 2 * [node.url for node in running.coordinators]
+        send = lambda part: berth("load", "--url", urls[part], "--table", name, *files[part :: len(urls)])
+        list(pool.map(send, range(min(len(urls), len(files)))))
 
 
 def per_worker(running: Cluster, *metrics: str) -> np.ndarray:
@@ -133,8 +161,8 @@ class Clients:
         return np.array(seconds)
 
 
-def report(out: Path, name: str, rows: list[dict], figure=None) -> None:
-    """Prints the rows as a table, and saves them and the plot. Lists are saved but not printed."""
+def report(out: Path, name: str, rows: list[dict], draw=None) -> None:
+    """Prints the rows as a table, and saves them, and their plot if matplotlib is there. Lists are not printed."""
     columns = [column for column, value in rows[0].items() if not isinstance(value, list)]
     print(f"\n| {' | '.join(columns)} |\n|{'---|' * len(columns)}")
     for row in rows:
@@ -142,5 +170,9 @@ def report(out: Path, name: str, rows: list[dict], figure=None) -> None:
         print(f"| {' | '.join(cells)} |", flush=True)
     out.mkdir(parents=True, exist_ok=True)
     (out / f"{name}.json").write_text(json.dumps(rows) + "\n")
-    if figure:
+    if draw and importlib.util.find_spec("matplotlib"):
+        from matplotlib.figure import Figure
+
+        figure = Figure(figsize=(8, 5), layout="constrained")
+        draw(figure, rows)
         figure.savefig(out / f"{name}.png", dpi=110)

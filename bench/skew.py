@@ -9,8 +9,6 @@ import time
 
 import duckdb
 import numpy as np
-import pyarrow as pa
-from matplotlib.figure import Figure
 
 import lab
 
@@ -26,34 +24,50 @@ QUERIES = {
     "group by the key": "SELECT k, max(md5(CAST(id AS VARCHAR))) AS m FROM {facts} GROUP BY k ORDER BY m DESC LIMIT 5",
     "group by key and more": "SELECT k, id / 2 AS pair, sum(v) AS s FROM {facts} GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 5",
 }
+# Run as a shuffle join. In the second, the hot key's rows have no key.
+SHUFFLED = "SELECT count(o.w), sum(f.v) FROM {{facts}} f LEFT JOIN {{owners}} o ON o.k = {} WHERE f.v < 250"
+QUERIES["shuffle join"] = SHUFFLED.format("f.k")
+QUERIES["shuffle join with NULLs"] = SHUFFLED.format(f"nullif(f.k, {lab.HOT_KEY})")
+# Submitted as the first fragment of a plan, with this `split`.
+SPLITS = {"plan split by a column": '{{"by": ["id"]}}', "plan split by a table": '{{"rows_of": "{facts}"}}'}
+QUERIES["plan split by a column"] = f"SELECT sum(f.v + e.w) AS n FROM {{facts}} f JOIN {{events}} e ON {MATCH}"
+QUERIES["plan split by a table"] = (
+    "SELECT sum(f.v + o.w) AS n FROM {facts} f JOIN {owners} o ON o.k = f.k WHERE CAST(f.id AS VARCHAR) LIKE '%7%'"
+)
 SLOWEST = """SELECT max(i.cpu_ms) FROM system.instances i
-             WHERE i.query_id = (SELECT id FROM system.queries WHERE sql = %s ORDER BY started_at DESC LIMIT 1)"""
+             WHERE i.query_id = (SELECT id FROM system.queries WHERE sql LIKE %s ORDER BY started_at DESC LIMIT 1)"""
 
 
 def tables_of(shape: str) -> dict[str, str]:
     return {table: f"{table}_{shape.replace(' ', '_')}" for table in ("facts", "events", "owners")}
 
 
-def load(cluster, rows: int, buckets: int) -> dict[str, list]:
-    """Returns DuckDB's answer to each query."""
-    answers = {}
+def statement(name: str, shape: str) -> str:
+    sql = QUERIES[name].format(**tables_of(shape))
+    if name not in SPLITS:
+        return sql
+    split = json.loads(SPLITS[name].format(**tables_of(shape)))
+    part = {"id": "part", "sql": sql, "output": "gather", "split": split}
+    total = {"id": "total", "sql": "SELECT sum(n) FROM fragment.part", "output": "result"}
+    return "SUBMIT '{}'".format(json.dumps({"fragments": [part, total]}).replace("'", "''"))
+
+
+def load(cluster, rows: int, with_answers: bool) -> dict[str, list]:
+    """Returns DuckDB's answer to each statement."""
+    answers, db, buckets = {}, duckdb.connect(config={"integer_division": True}), lab.buckets_for(cluster)
     for shape in SHAPES:
-        k, ids, names = (lab.keys(rows, buckets, shape), np.arange(rows), tables_of(shape))
-        owners = np.unique(k)
+        keyed, names = lab.keyed_rows(db, rows, buckets, shape), tables_of(shape)
         contents = {
-            "facts": {"k": k, "id": ids, "v": ids * 7919 % 1000},
+            "facts": f"SELECT k, id, id * 7919 % 1000 AS v FROM {keyed}",
             # Half of the facts have an event, and a few events have no fact.
-            "events": {"k": k[::2], "id": ids[::2] + (ids[::2] % 100 == 0) * rows, "w": ids[::2] % 97},
-            "owners": {"k": owners, "w": owners % 7},
+            "events": f"SELECT k, id + if(id % 100 = 0, {rows}, 0) AS id, id % 97 AS w FROM {keyed} WHERE id % 2 = 0",
+            "owners": f"SELECT k, k % 7 AS w FROM (SELECT range AS k FROM range({rows // 100}) UNION FROM hot)",
         }
-        for table, columns in contents.items():
-            lab.load(cluster, names[table], columns, buckets, "skew")
-            duckdb.register(names[table], pa.table(columns))
-        duckdb.sql("SET integer_division = true")
-        for sql in (query.format(**names) for query in QUERIES.values()):
-            answers[sql] = rows_as_text(duckdb.sql(sql).fetchall())
-        for name in names.values():
-            duckdb.unregister(name)
+        for table, query in contents.items():
+            lab.load(cluster, db, names[table], query, buckets, "skew")
+            db.execute(f"CREATE VIEW {names[table]} AS {query}")
+        for name in QUERIES if with_answers else []:
+            answers[statement(name, shape)] = rows_as_text(db.sql(QUERIES[name].format(**names)).fetchall())
     return answers
 
 
@@ -61,23 +75,24 @@ def rows_as_text(rows: list[tuple]) -> list[list[str]]:
     return sorted([str(value) for value in row] for row in rows)
 
 
-def measure(connection, sql: str, cutting: str, expected: list) -> tuple[float, float]:
+def measure(connection, sql: str, cutting: str, answers: dict) -> tuple[float, float]:
     """The query's seconds, and its slowest instance's CPU seconds."""
     connection.execute(f"SET berth.cutting = '{cutting}'")
     began = time.monotonic()
     rows = connection.execute(sql).fetchall()
     seconds = time.monotonic() - began
-    assert rows_as_text(rows) == expected, f"a wrong answer with cutting {cutting}: {sql}"
-    return seconds, connection.execute(SLOWEST, [sql]).fetchone()[0] / 1000
+    assert rows_as_text(rows) == answers.setdefault(sql, rows_as_text(rows)), f"a wrong answer with cutting {cutting}: {sql}"
+    return seconds, connection.execute(SLOWEST, ["%fragments%" if sql.startswith("SUBMIT") else sql]).fetchone()[0] / 1000
 
 
 def compare(connection, name: str, answers: dict, rounds: int) -> list[dict]:
     cases = [("even", "auto")] + [(shape, cutting) for shape in SHAPES[1:] for cutting in ("auto", "off")]
-    sqls = {shape: QUERIES[name].format(**tables_of(shape)) for shape in SHAPES}
-    run = lambda shape, cutting: measure(connection, sqls[shape], cutting, answers[sqls[shape]])
-    # The first rounds teach the coordinator the costs, and give the guests their copies.
-    trials = np.array([[run(*case) for case in cases] for _ in range(2 + rounds)])
-    medians = dict(zip(cases, np.median(trials[2:], axis=0)))
+    connection.execute(f"SET berth.join = '{'shuffle' if name.startswith('shuffle') else 'auto'}'")
+    run = lambda shape, cutting: measure(connection, statement(name, shape), cutting, answers)
+    # These teach the coordinator the costs, and give the guests their copies.
+    for shape in 2 * SHAPES:
+        run(shape, "auto")
+    medians = dict(zip(cases, np.median([[run(*case) for case in cases] for _ in range(rounds)], axis=0)))
     even_s, even_cpu_s = medians["even", "auto"]
     return [
         {
@@ -94,8 +109,8 @@ def compare(connection, name: str, answers: dict, rounds: int) -> list[dict]:
     ]
 
 
-def plot(rows: list[dict]) -> Figure:
-    figure = Figure(figsize=(8, 6), layout="constrained")
+def draw(figure, rows: list[dict]) -> None:
+    figure.set_figheight(8)
     axes = figure.subplots()
     for shift, column in [(-0.2, "uncut / even"), (0.2, "cut / even")]:
         axes.barh(np.arange(len(rows)) + shift, [row[column] for row in rows], 0.4, label=column.split()[0])
@@ -104,22 +119,23 @@ def plot(rows: list[dict]) -> Figure:
     axes.set(yticks=range(len(rows)), yticklabels=labels, xlabel="time over that on even data")
     axes.invert_yaxis()
     axes.legend()
-    return figure
 
 
 def main() -> None:
     parser = lab.arguments(__doc__)
     parser.add_argument("--rows", type=int, default=60_000_000)
     parser.add_argument("--rounds", type=int, default=5)
+    parser.add_argument(
+        "--no-duckdb", action="store_true", help="for data too large for it: compare cut and uncut answers only"
+    )
     options = parser.parse_args()
-    workers = options.workers or 24
-    with lab.cluster(options.dir, workers, coordinators=1) as cluster:
+    with lab.cluster(options, workers=24, coordinators=1) as cluster:
         if not (saved := cluster.dir / "answers.json").exists():
-            saved.write_text(json.dumps(load(cluster, options.rows, round(workers * 8192 / 600))))
+            saved.write_text(json.dumps(load(cluster, options.rows, not options.no_duckdb)))
         answers, connection = json.loads(saved.read_text()), cluster.connect()
         names = [name for name in QUERIES if re.search(options.only, name)]
         rows = [row for name in names for row in compare(connection, name, answers, options.rounds)]
-    lab.report(options.out, "skew", rows, plot(rows))
+    lab.report(options.out, "skew", rows, draw)
 
 
 if __name__ == "__main__":
