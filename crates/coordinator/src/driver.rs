@@ -39,6 +39,8 @@ pub struct Workers {
     pub coordinator: Arc<Coordinator>,
     pub snapshot: Arc<Snapshot>,
     pub settings: Settings,
+    /// Instances with pieces that the present event has placed, so that its other fragments make way for them.
+    pub just_cut: Vec<(WorkerId, u64)>,
 }
 
 /// Dropping it frees all that the query has on workers.
@@ -82,6 +84,7 @@ impl Driver {
             let now = Duration::from_micros(self.live.elapsed_us());
             let mut undelivered = None;
             let mut placed = None;
+            self.workers.just_cut.clear();
             for action in self.supervisor.handle(now, event, &mut self.workers) {
                 match action {
                     Action::Run(order) => {
@@ -315,7 +318,11 @@ impl Cluster for Workers {
 
     fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable> {
         let Settings { policy, no_guests, .. } = self.settings;
-        self.coordinator.ledger.place(demand, &self.snapshot, policy, !no_guests)
+        let solution =
+            self.coordinator.ledger.place(demand, &self.snapshot, policy, !no_guests, &self.just_cut)?;
+        let cut = solution.instances.iter().filter(|instance| !instance.share.pieces.is_empty());
+        self.just_cut.extend(cut.map(|instance| (instance.worker, instance.cost_us)));
+        Ok(solution)
     }
 
     fn may_race(&mut self, why: Race, cost_us: u64) -> bool {

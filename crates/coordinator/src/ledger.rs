@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use berth_catalog::{Member, MemberState, Snapshot};
 use berth_placement::{Choice, Health, Home, Policy, Popularity, Problem, Solution, Unplaceable, WorkerView};
-use berth_plan::{Version, WorkerId};
+use berth_plan::{Bucket, Version, WorkerId};
 use berth_protocol::query::Load;
 use berth_supervisor::Demand;
 use berth_transport::{Network, Peer};
@@ -20,6 +20,7 @@ use crate::suspicion::Suspicion;
 pub const FIXED_COST_US: f32 = 500.0;
 /// Workers of one kind differ by this much from moment to moment.
 const SLOWDOWN_NOTICED: f32 = 2.0;
+const RECENT_HALF_LIFE: Duration = Duration::from_secs(2);
 const CHOOSE_GUESTS_EVERY: Duration = Duration::from_millis(500);
 
 pub struct Ledger {
@@ -44,6 +45,8 @@ struct Book {
 pub struct Account {
     pub peer: Peer,
     pub intended_us: u64,
+    /// All that this coordinator has given it, fading with age.
+    recent_us: f32,
     pub observed: Load,
     /// Its whole backlog at the last renewal, which is all that the least-loaded baseline may know.
     reported_us: u64,
@@ -82,6 +85,7 @@ impl Ledger {
                     book.accounts.push(Account {
                         peer,
                         intended_us: 0,
+                        recent_us: 0.0,
                         observed,
                         reported_us: 0,
                         is_unreachable: false,
@@ -94,14 +98,17 @@ impl Ledger {
         }
     }
 
+    /// `unreserved` is work that has been placed, but not yet reserved.
     pub fn place(
         &self,
         demand: &Demand,
         snapshot: &Snapshot,
         policy: Policy,
         has_guests: bool,
+        unreserved: &[(WorkerId, u64)],
     ) -> Result<Solution, Unplaceable> {
         let mut workers = self.book.lock().views.clone();
+        unreserved.iter().for_each(|(worker, cost_us)| workers[worker.index()].backlog_us += cost_us);
         // Every query that uses a slow worker waits for it. Giving it too little wastes part of one machine,
         // and giving it too much sets everyone's latency.
         workers.iter_mut().for_each(|view| view.slowdown *= view.slowdown);
@@ -140,6 +147,7 @@ impl Ledger {
         let (peer, backlog_us) = self.change(worker, |account| {
             let before_us = account.intended_us + account.observed.others_us;
             account.intended_us += cost_us;
+            account.recent_us += cost_us as f32;
             (account.peer.clone(), before_us)
         });
         Reservation { ledger: self.clone(), worker, cost_us, peer, backlog_us }
@@ -176,7 +184,9 @@ impl Ledger {
             let silences: Vec<Duration> = accounts.iter().map(|account| account.peer.silence()).collect();
             let alive = views.iter().zip(&silences).filter(|(view, _)| view.health != Health::Down);
             let limit = suspicion.limit(elapsed, alive.map(|(view, silence)| (view.zone, *silence)));
+            let kept = 0.5f32.powf(elapsed.div_duration_f32(RECENT_HALF_LIFE));
             for (index, silence) in silences.into_iter().enumerate() {
+                book.accounts[index].recent_us *= kept;
                 book.accounts[index].is_silent = silence >= limit;
                 book.derive(index);
             }
@@ -190,9 +200,14 @@ impl Ledger {
             let views: Vec<_> = book.views.iter().map(real).collect();
             (std::mem::take(&mut book.since_guests_chosen), views)
         };
+        let bytes = |group, bucket: Bucket| {
+            let tables = snapshot.tables.values().filter(|state| state.table.group == group);
+            tables.map(|state| state.buckets[bucket as usize].bytes).max().unwrap_or(0)
+        };
         self.popularity.write().tick(
             elapsed,
             |group| snapshot.groups.get(&group).map(|group| &group.map),
+            bytes,
             &views,
         );
     }
@@ -255,6 +270,7 @@ impl Book {
             cores: member.cores,
             health,
             backlog_us: account.intended_us + account.observed.others_us,
+            recent_us: account.recent_us,
             slowdown: if slowdown < SLOWDOWN_NOTICED { 1.0 } else { slowdown },
         };
     }

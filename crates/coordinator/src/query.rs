@@ -204,7 +204,7 @@ impl Coordinator {
 
     fn workers(self: &Arc<Self>, snapshot: Arc<Snapshot>, settings: &Settings) -> Workers {
         self.ledger.follow(&snapshot);
-        Workers { coordinator: self.clone(), snapshot, settings: settings.clone() }
+        Workers { coordinator: self.clone(), snapshot, settings: settings.clone(), just_cut: Vec::new() }
     }
 }
 

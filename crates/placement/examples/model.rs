@@ -50,7 +50,7 @@ impl Cluster {
         let mut popularity = Popularity::default();
         for _ in 0..5 {
             (0..count).for_each(|_| popularity.observe(GroupId(0), &query(), WORKERS as usize, FIXED_US));
-            popularity.tick(Duration::from_secs(1), |_| Some(&self.map), &self.reports);
+            popularity.tick(Duration::from_secs(1), |_| Some(&self.map), |_, _| 0, &self.reports);
         }
         self.extra = popularity.extra(GroupId(0)).clone();
     }
@@ -64,6 +64,7 @@ impl Cluster {
             for instance in self.place(work, ledger, policy, random.random()).instances {
                 if policy.choice == Choice::Ledger {
                     ledger[instance.worker.index()].backlog_us += instance.cost_us;
+                    ledger[instance.worker.index()].recent_us += instance.cost_us as f32;
                 }
                 done_us[instance.worker.index()] += instance.cost_us as f64;
                 instances += 1;

@@ -1,9 +1,10 @@
 //! Which units are cut, into how many pieces, and which guests may help with them.
 
 use berth_plan::hash::mix;
-use berth_plan::{Piece, Unit, WorkerId};
+use berth_plan::{Piece, Unit, WorkerId, Zone};
+use rustc_hash::FxHashMap;
 
-use crate::{Cutting, Health, Problem, Work};
+use crate::{Cutting, Health, Problem, Work, WorkerView};
 
 /// Every piece reads the whole unit to find its own rows. This is the part of the unit's cost that it
 /// repeats, and the reason why more than [`MOST_PIECES`] gain nothing.
@@ -88,22 +89,31 @@ impl<'a> Knife<'a> {
 
     pub fn guests(&self, unit: Unit, count: usize, holders: &[WorkerId]) -> Vec<WorkerId> {
         let up = |worker: &WorkerId| self.problem.health(*worker) == Health::Up && !holders.contains(worker);
-        rendezvous(unit, count, self.problem.everyone().filter(up))
+        rendezvous(unit, count, self.problem.everyone().filter(up), self.problem.workers)
     }
 }
 
 /// The first `count` of `workers` in an order that depends on `unit` alone. Every query of every
 /// coordinator therefore asks the same guests, and finds the copy that the first one made.
-pub fn rendezvous(unit: Unit, count: usize, workers: impl Iterator<Item = WorkerId>) -> Vec<WorkerId> {
+///
+/// Zones take turns, since a query that keeps to one can only use the copies that are in it.
+pub fn rendezvous(
+    unit: Unit,
+    count: usize,
+    workers: impl Iterator<Item = WorkerId>,
+    views: &[WorkerView],
+) -> Vec<WorkerId> {
     if count == 0 {
         return Vec::new();
     }
     let mut ranked: Vec<_> =
         workers.map(|worker| (mix(u64::from(unit) << 32 | u64::from(worker.0)), worker)).collect();
-    if count < ranked.len() {
-        ranked.select_nth_unstable(count);
-        ranked.truncate(count);
-    }
     ranked.sort_unstable();
-    ranked.into_iter().map(|(_, worker)| worker).collect()
+    let mut turns = FxHashMap::<Zone, u64>::default();
+    for (rank, worker) in &mut ranked {
+        let turn = turns.entry(views[worker.index()].zone).or_default();
+        (*rank, *turn) = (*turn, *turn + 1);
+    }
+    ranked.sort_by_key(|(turn, _)| *turn);
+    ranked.into_iter().take(count).map(|(_, worker)| worker).collect()
 }

@@ -14,13 +14,17 @@ use crate::{Health, Work, WorkerView};
 const MEMORY: Duration = Duration::from_secs(5);
 
 /// A bucket gets guests until it gives each copy no more than this part of a worker's mean load...
-const MEAN_PART: f64 = 0.2;
+const MEAN_PART: f64 = 0.15;
 /// ...or until it keeps no more than this part of each copy's cores busy. That is low because a coordinator
-/// sees only its own queries.
-const BUSY_PART: f64 = 0.04;
+/// sees only its own queries, and none of their fixed costs.
+const BUSY_PART: f64 = 0.008;
 
 /// A guest stays until the rest would be this far under the limit without it.
 const HYSTERESIS: f64 = 0.5;
+
+/// What a copy costs at both ends. A bucket has no more guests than its demand so far would have paid for, so
+/// that copying at worst doubles what it has cost.
+const COPY_US_A_BYTE: f64 = 0.005;
 
 const MOST_GUESTS: usize = 29;
 const MOST_BUCKETS: usize = 64;
@@ -40,6 +44,8 @@ pub struct Popularity {
 #[derive(Debug, Default)]
 struct Demand {
     since_tick_us: f64,
+    /// Since it was last forgotten.
+    total_us: f64,
     cores: f64,
     guests: usize,
 }
@@ -47,6 +53,7 @@ struct Demand {
 impl Demand {
     fn tick(&mut self, elapsed: Duration) {
         let kept = (-elapsed.div_duration_f64(MEMORY)).exp();
+        self.total_us += self.since_tick_us;
         let cores = std::mem::take(&mut self.since_tick_us) / (elapsed.as_secs_f64() * 1e6);
         self.cores = kept * self.cores + (1.0 - kept) * cores;
     }
@@ -77,11 +84,12 @@ impl Popularity {
     }
 
     /// Takes in the charges of the last `elapsed`, and chooses the guests anew. `maps` gives none for a group
-    /// that has been dropped.
+    /// that has been dropped. `bytes` is a bucket's size in the largest table of its group.
     pub fn tick<'a>(
         &mut self,
         elapsed: Duration,
         maps: impl Fn(GroupId) -> Option<&'a BucketMap>,
+        bytes: impl Fn(GroupId, Bucket) -> u64,
         workers: &[WorkerView],
     ) {
         if elapsed.is_zero() {
@@ -103,10 +111,12 @@ impl Popularity {
         for (rank, (&(group, bucket), demand)) in hottest.into_iter().enumerate() {
             let holders = maps(group).expect("dropped groups are forgotten").holders(bucket);
             let needed = |limit: f64| ((demand.cores / limit).ceil() as usize).saturating_sub(holders.len());
-            let most = if rank < MOST_BUCKETS { MOST_GUESTS } else { 0 };
+            let paid_for =
+                || (demand.total_us / (COPY_US_A_BYTE * bytes(group, bucket).max(1) as f64)) as usize;
+            let most = if rank < MOST_BUCKETS { MOST_GUESTS.min(paid_for()) } else { 0 };
             demand.guests = demand.guests.clamp(needed(limit), needed(HYSTERESIS * limit)).min(most);
             let others = up().map(|(worker, _)| worker).filter(|worker| !holders.contains(worker));
-            let guests = rendezvous(bucket, demand.guests, others);
+            let guests = rendezvous(bucket, demand.guests, others, workers);
             if !guests.is_empty() {
                 self.extra.entry(group).or_default().insert(bucket, guests);
             }
@@ -127,9 +137,9 @@ mod tests {
         let mut popularity = Popularity::default();
         let mut run = |seconds: u32, cost_us: f32| {
             for _ in 0..seconds {
-                popularity.charge(GroupId(0), 0, cost_us / 2.0);
-                popularity.charge(GroupId(0), 1, 50_000.0);
-                popularity.tick(Duration::from_secs(1), |_| Some(&map), &workers);
+                popularity.charge(GroupId(0), 0, cost_us / 10.0);
+                popularity.charge(GroupId(0), 1, 10_000.0);
+                popularity.tick(Duration::from_secs(1), |_| Some(&map), |_, _| 1 << 20, &workers);
             }
             assert!(!popularity.extra(GroupId(0)).contains_key(&1));
             popularity.extra(GroupId(0)).get(&0).cloned().unwrap_or_default()
@@ -141,5 +151,23 @@ mod tests {
         assert_eq!(run(20, 0.7e6), guests, "a dip moves no copy");
         assert!(run(20, 1.5e6).starts_with(&guests), "new guests join the old ones");
         assert_eq!(run(30, 0.0), []);
+    }
+
+    #[test]
+    fn a_huge_bucket_waits_until_it_has_paid_for_each_guest_and_zones_take_turns() {
+        let map = BucketMap::new(3, (0..3).map(WorkerId).collect());
+        let workers: Vec<_> = (0..60).map(|id| WorkerView::idle(Zone(id % 3), 1)).collect();
+        let mut popularity = Popularity::default();
+        let mut run = |seconds: u32| {
+            for _ in 0..seconds {
+                popularity.charge(GroupId(0), 0, 1e6);
+                popularity.tick(Duration::from_secs(1), |_| Some(&map), |_, _| 10_000_000_000, &workers);
+            }
+            let guests = popularity.extra(GroupId(0)).get(&0).cloned().unwrap_or_default();
+            [0, 1, 2].map(|zone| guests.iter().filter(|guest| guest.0 % 3 == zone).count())
+        };
+        assert_eq!(run(40), [0; 3]);
+        assert_eq!(run(120), [1; 3]);
+        assert_eq!(run(450), [4; 3]);
     }
 }

@@ -7,6 +7,9 @@ use berth_plan::{Bucket, BucketMap, Piece, Share, Unit, WorkerId, Zone};
 
 use crate::Policy;
 
+/// A quarter of its recent work counts against a worker. Counting all of it did no better (journal/herding.md).
+const RECENT_WEIGHT: f32 = 0.25;
+
 /// One fragment's work, or the part of it that must be done again.
 #[derive(Debug, Clone, Copy)]
 pub struct Problem<'a> {
@@ -49,6 +52,8 @@ pub struct WorkerView {
     pub health: Health,
     /// Work in flight from all coordinators, as CPU time on a worker of normal speed.
     pub backlog_us: u64,
+    /// Work that it was given in the last few seconds, done or not.
+    pub recent_us: f32,
     /// How many times longer than normal its work takes.
     pub slowdown: f32,
 }
@@ -122,12 +127,18 @@ impl Problem<'_> {
 
 impl WorkerView {
     pub fn idle(zone: Zone, cores: u32) -> WorkerView {
-        WorkerView { zone, cores, health: Health::Up, backlog_us: 0, slowdown: 1.0 }
+        WorkerView { zone, cores, health: Health::Up, backlog_us: 0, recent_us: 0.0, slowdown: 1.0 }
     }
 
     /// How many normal cores it is worth.
     pub(crate) fn speed(&self) -> f32 {
         self.cores.max(1) as f32 / self.slowdown.max(0.01)
+    }
+
+    /// Backlogs say nothing while queues are short or the news is old. So that work still evens out over time, a
+    /// worker that has had much of it is treated as being this much later.
+    pub(crate) fn lately_us(&self) -> f32 {
+        RECENT_WEIGHT * self.recent_us / self.cores.max(1) as f32
     }
 
     /// How long its backlog will take.

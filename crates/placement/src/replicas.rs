@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use crate::cutting::Knife;
 use crate::tally::{Seat, Tally, largest_first};
 use crate::width::{self, PAYBACK, Span};
-use crate::{Choice, Health, Problem, Reason, Solution, Unplaceable, Width, Work};
+use crate::{Choice, Health, Problem, Reason, Solution, Unplaceable, Width, Work, WorkerView};
 
 /// Among many buckets, one that costs this many times their mean is placed by itself, guests included.
 const OUTLIER: f32 = 8.0;
@@ -156,7 +156,12 @@ impl Solver<'_> {
             let candidates = self.copies(work.unit).into_iter();
             let is_popular = candidates.len() > holders.len();
             let cold_us = if is_popular { 0.0 } else { self.problem.fixed_cost_us / 2.0 };
-            let candidates = candidates.map(|worker| (worker, if worker == warm { 0.0 } else { cold_us }));
+            let workers = self.problem.workers;
+            let handicap_us = |worker: WorkerId| {
+                let lately_us = workers.get(worker.index()).map_or(0.0, WorkerView::lately_us);
+                lately_us + if worker == warm { 0.0 } else { cold_us }
+            };
+            let candidates = candidates.map(|worker| (worker, handicap_us(worker)));
             self.tally.best(candidates, work.cost_us, salt)
         };
         self.tally.give(position, seat.ok_or(Unplaceable { unit: Some(work.unit) })?);

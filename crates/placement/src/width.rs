@@ -17,6 +17,7 @@ pub struct Pool {
     pub workers: usize,
     pub speed: f32,
     backlog_us: f32,
+    lately_us: f32,
 }
 
 pub enum Span {
@@ -36,6 +37,7 @@ impl Pool {
         self.workers += 1;
         self.speed += view.speed();
         self.backlog_us += view.backlog_us as f32;
+        self.lately_us += view.lately_us();
     }
 
     pub fn wait_us(&self) -> f32 {
@@ -62,7 +64,9 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
     }
     let finish_us = |zone: usize| {
         let tie_break = (berth_plan::hash::mix(!problem.seed ^ zone as u64) >> 54) as f32 / 1024.0;
-        zones[zone].wait_us() + zones[zone].run_us(cost_us) + tie_break * problem.fixed_cost_us
+        let pool = &zones[zone];
+        let handicap_us = pool.lately_us / pool.workers as f32 + tie_break * problem.fixed_cost_us;
+        pool.wait_us() + pool.run_us(cost_us) + handicap_us
     };
     let usable = (0..zones.len()).filter(|zone| zones[*zone].workers > 0);
     let Some(zone) = usable.min_by(|a, b| finish_us(*a).total_cmp(&finish_us(*b))) else {

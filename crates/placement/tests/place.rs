@@ -74,6 +74,7 @@ fn worker() -> impl Strategy<Value = WorkerView> {
             cores,
             health,
             backlog_us,
+            recent_us: backlog_us as f32,
             slowdown,
         },
     )
@@ -197,6 +198,20 @@ fn a_zone_spills_only_the_buckets_of_a_worker_in_trouble() {
         let instances = case.place();
         assert!(instances.iter().all(|instance| instance.worker.0 >= 3));
         assert!((200..=210).contains(&instances.len()), "{}", instances.len());
+    }
+}
+
+#[test]
+fn with_no_queue_to_see_recent_work_decides() {
+    for (buckets, cost_us) in [(1, 5_000.0), (8192, 10.0)] {
+        let mut case = Case::even(600, 8192, cost_us);
+        case.work.truncate(buckets);
+        for rested in 0..3 {
+            for view in &mut case.workers {
+                view.recent_us = if view.zone == Zone(rested) { 50_000.0 } else { 100_000.0 };
+            }
+            assert!(case.place().iter().all(|i| case.workers[i.worker.index()].zone == Zone(rested)));
+        }
     }
 }
 

@@ -40,6 +40,7 @@ pub fn partition(hash: u64) -> Unit {
 }
 
 /// By the half that no bucket looks at, or the rows of one unit would all fall into one piece.
+#[inline]
 pub fn piece(hash: u64, of: u16) -> u16 {
     bucket(hash << 32, u32::from(of)) as u16
 }
