@@ -87,9 +87,21 @@ impl<'a> Knife<'a> {
         (of > 1).then_some(Pieces { unit: work.unit, of, each_us, guests })
     }
 
-    pub fn guests(&self, unit: Unit, count: usize, holders: &[WorkerId]) -> Vec<WorkerId> {
+    /// The next `count` in the order that gave the unit those `copies` that are not on its `holders`.
+    pub fn guests(
+        &self,
+        unit: Unit,
+        count: usize,
+        holders: &[WorkerId],
+        copies: &[WorkerId],
+    ) -> Vec<WorkerId> {
+        if count == 0 {
+            return Vec::new();
+        }
         let up = |worker: &WorkerId| self.problem.health(*worker) == Health::Up && !holders.contains(worker);
-        rendezvous(unit, count, self.problem.everyone().filter(up), self.problem.workers)
+        let order =
+            rendezvous(unit, count + copies.len(), self.problem.everyone().filter(up), self.problem.workers);
+        order.into_iter().filter(|guest| !copies.contains(guest)).take(count).collect()
     }
 }
 

@@ -14,6 +14,9 @@ use crate::{Choice, Health, Problem, Reason, Solution, Unplaceable, Width, Work,
 /// Among many buckets, one that costs this many times their mean is placed by itself, guests included.
 const OUTLIER: f32 = 8.0;
 
+/// In fixed costs.
+const LARGE_FOR_A_GUEST: f32 = 20.0;
+
 /// A worker is overloaded if it would finish this much later than the middle one of its zone.
 const OVERLOAD: f32 = 1.1;
 
@@ -156,10 +159,13 @@ impl Solver<'_> {
             let candidates = self.copies(work.unit).into_iter();
             let is_popular = candidates.len() > holders.len();
             let cold_us = if is_popular { 0.0 } else { self.problem.fixed_cost_us / 2.0 };
+            // A guest may first have to copy the bucket or decode it, which for a large one takes as long again.
+            let guest_us = (work.cost_us - LARGE_FOR_A_GUEST * self.problem.fixed_cost_us).max(0.0);
             let workers = self.problem.workers;
             let handicap_us = |worker: WorkerId| {
                 let lately_us = workers.get(worker.index()).map_or(0.0, WorkerView::lately_us);
-                lately_us + if worker == warm { 0.0 } else { cold_us }
+                let away_us = if holders.contains(&worker) { cold_us } else { guest_us };
+                lately_us + if worker == warm { 0.0 } else { away_us }
             };
             let candidates = candidates.map(|worker| (worker, handicap_us(worker)));
             self.tally.best(candidates, work.cost_us, salt)
@@ -181,12 +187,18 @@ impl Solver<'_> {
         let Some(wait_us) = views.clone().map(|view| view.wait_us()).reduce(f32::min) else { return false };
         let cores = views.map(|view| view.cores).sum();
         let Some(pieces) = self.knife.cut(work, rank, cores, wait_us) else { return false };
-        let guests = self.knife.guests(work.unit, pieces.guests, &copies);
+        // Pieces keep to the first copies that have cores enough, whose caches are then warm.
+        let (mut candidates, mut cores_before) = (Vec::new(), 0);
+        for &worker in &copies {
+            candidates.push((worker, if cores_before < u32::from(pieces.of) { 0.0 } else { pieces.each_us }));
+            cores_before += problem.workers[worker.index()].cores;
+        }
+        let guests = self.knife.guests(work.unit, pieces.guests, self.map.holders(work.unit), &copies);
+        candidates.extend(guests.into_iter().map(|guest| (guest, pieces.each_us / 4.0)));
         for piece in pieces.iter() {
-            let at_home = copies.iter().map(|worker| (*worker, 0.0));
-            let candidates = at_home.chain(guests.iter().map(|guest| (*guest, pieces.each_us / 4.0)));
             let salt = u64::from(piece.index) << 32 | u64::from(work.unit);
-            let seat = self.tally.best(candidates, pieces.each_us, salt).expect("a holder is up");
+            let seat =
+                self.tally.best(candidates.iter().copied(), pieces.each_us, salt).expect("a holder is up");
             self.tally.give_piece(piece, pieces.each_us, seat);
         }
         true

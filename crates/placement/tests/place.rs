@@ -235,8 +235,18 @@ fn a_bucket_of_fifty_times_the_mean_is_cut_onto_the_same_guests_each_time() {
     };
     assert!(helpers(&case).len() > 3);
     assert_eq!(helpers(&case), helpers(&Case { seed: 8, ..case.clone() }));
+
+    // Further copies are cold, and an idle cluster has no need of them.
+    let (first, holders) = (helpers(&case), case.map.holders(17).to_vec());
+    let mut guests: Vec<_> = (0..60).map(WorkerId).filter(|worker| !holders.contains(worker)).collect();
+    guests.sort_by_key(|guest| !first.contains(guest));
+    case.extra.insert(17, guests);
+    first.iter().for_each(|worker| case.workers[worker.index()].recent_us = 1e6);
+    assert_eq!(helpers(&case), first);
+
     case.policy.cutting = Cutting::Off;
     assert!(costliest_us(&case.place()) > 3.0 * mean_us);
+    assert!(case.place().iter().all(|i| !i.share.whole.contains(&17) || holders.contains(&i.worker)));
 }
 
 #[test]
