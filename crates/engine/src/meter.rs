@@ -80,6 +80,7 @@ pub(crate) fn own_bytes(batch: &RecordBatch) -> Result<usize> {
     let mut bytes = 0;
     for column in batch.columns() {
         bytes += match arrow::array::AsArray::as_string_view_opt(column) {
+            Some(strings) if strings.data_buffers().is_empty() => size_of_val(&strings.views()[..]),
             Some(strings) => size_of_val(&strings.views()[..]) + strings.total_buffer_bytes_used(),
             None => match column.data_type().primitive_width() {
                 Some(width) => width * column.len(),

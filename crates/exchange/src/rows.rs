@@ -87,6 +87,7 @@ pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
 /// Of these rows alone, not of the allocations that they share with others.
 pub fn size_bytes(batch: &RecordBatch) -> usize {
     let size = |column: &ArrayRef| match column.data_type() {
+        DataType::Utf8View if column.as_string_view().data_buffers().is_empty() => 16 * column.len(),
         DataType::Utf8View => 16 * column.len() + column.as_string_view().total_buffer_bytes_used(),
         other => match other.primitive_width() {
             Some(width) => width * column.len(),

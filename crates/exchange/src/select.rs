@@ -31,11 +31,18 @@ impl Selection {
     /// `block` is routed, and sorted by unit.
     pub(crate) fn apply(&self, block: &RecordBatch) -> Result<RecordBatch> {
         let units = rows::units(block);
+        let wanted = self.between(units[0], units[units.len() - 1]);
+        if let (&[first, .., last], []) = (wanted, &self.pieces[..])
+            && (last - first) as usize + 1 == wanted.len()
+        {
+            let start = units.partition_point(|unit| *unit < first);
+            return Ok(block.slice(start, units.partition_point(|unit| *unit <= last) - start));
+        }
         let mut picked: Vec<u32> = Vec::new();
         let mut end = 0;
-        for &unit in self.between(units[0], units[units.len() - 1]) {
-            let start = end + units[end..].partition_point(|other| *other < unit);
-            end = start + units[start..].partition_point(|other| *other == unit);
+        for &unit in wanted {
+            let start = end + count_while(&units[end..], |other| other < unit);
+            end = start + count_while(&units[start..], |other| other == unit);
             let mut pieces = self.pieces.iter().filter(|piece| piece.unit == unit).peekable();
             if start == end || pieces.peek().is_none() {
                 picked.extend(start as u32..end as u32);
@@ -53,6 +60,15 @@ impl Selection {
             (first, _) => Ok(block.slice(first.map_or(0, |first| *first as usize), picked.len())),
         }
     }
+}
+
+/// As `partition_point`, for a point that is likely near the start.
+fn count_while(units: &[Unit], holds: impl Fn(Unit) -> bool) -> usize {
+    let mut reach = 1;
+    while units.get(reach).is_some_and(|unit| holds(*unit)) {
+        reach *= 4;
+    }
+    units[..reach.min(units.len())].partition_point(|unit| holds(*unit))
 }
 
 /// The rows of `batch`, which all lie in the piece's unit, that are the piece's.

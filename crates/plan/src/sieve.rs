@@ -33,8 +33,9 @@ impl KeySet {
         let span = greatest.abs_diff(least);
         let bits = span.saturating_add(1).min(keys.len() as u64 * BITS_FOR_EACH_KEY).clamp(64, BITS_MAX);
         let mut set = KeySet { least, span, words: vec![0; bits.next_power_of_two() as usize / 64].into() };
+        let place = set.placer();
         for key in keys {
-            let (word, bit) = set.place(key.wrapping_sub(least) as u64);
+            let (word, bit) = place(key.wrapping_sub(least) as u64);
             set.words[word] |= 1 << bit;
         }
         Some(set)
@@ -52,18 +53,25 @@ impl KeySet {
         size_of_val(&*self.words)
     }
 
+    /// Says whether it may hold a key. The function has all it needs by value, so a loop keeps that in registers.
     #[inline]
-    pub fn may_hold(&self, key: i64) -> bool {
-        let offset = key.wrapping_sub(self.least) as u64;
-        let (word, bit) = self.place(offset);
-        (offset <= self.span) & (self.words[word] >> bit & 1 == 1)
+    pub fn tester(&self) -> impl Fn(i64) -> bool {
+        let (least, span, words, place) = (self.least, self.span, &*self.words, self.placer());
+        move |key| {
+            let offset = key.wrapping_sub(least) as u64;
+            let (word, bit) = place(offset);
+            (offset <= span) & (words[word] >> bit & 1 == 1)
+        }
     }
 
     /// The bits that do not fit are folded in, or keys with a round stride would share a few places.
     #[inline]
-    fn place(&self, offset: u64) -> (usize, u64) {
-        let place = offset ^ (offset >> 6 >> self.words.len().trailing_zeros());
-        ((place >> 6) as usize & self.words.len().wrapping_sub(1), place & 63)
+    fn placer(&self) -> impl Fn(u64) -> (usize, u64) + use<> {
+        let (mask, fitting) = (self.words.len() - 1, self.words.len().ilog2() + 6);
+        move |offset| {
+            let place = offset ^ offset.wrapping_shr(fitting);
+            ((place >> 6) as usize & mask, place & 63)
+        }
     }
 }
 
@@ -78,12 +86,12 @@ mod tests {
         for (span, strays_max) in [(1000, 0), (1 << 40, 400), (i64::MAX as u64, 400)] {
             let keys: Vec<i64> = spread(100, span).collect();
             let set = KeySet::of(&keys).unwrap();
-            assert!(keys.iter().all(|key| set.may_hold(*key)));
-            let strays = spread(10_000, span).filter(|key| set.may_hold(*key) && !keys.contains(key));
+            assert!(keys.iter().all(|key| set.tester()(*key)));
+            let strays = spread(10_000, span).filter(|key| set.tester()(*key) && !keys.contains(key));
             assert!(strays.count() <= strays_max);
         }
         let ends = KeySet::of(&[i64::MAX, i64::MIN]).unwrap();
-        assert!(ends.may_hold(i64::MIN) && ends.may_hold(i64::MAX));
+        assert!(ends.tester()(i64::MIN) && ends.tester()(i64::MAX));
         assert_eq!((ends.least(), ends.greatest()), (i64::MIN, i64::MAX));
     }
 }

@@ -125,7 +125,7 @@ impl Replicas {
     }
 
     /// Blocks. A damaged segment ends it with [`Code::Unavailable`], and is then repaired.
-    pub fn scan(&self, contents: Vec<Contents>, scan: &Scan) -> Scanner {
+    pub fn scan(&self, contents: impl Into<Arc<[Contents]>>, scan: &Scan) -> Scanner {
         self.store.scan(contents, scan)
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 
+use crate::prefetch::{prefetch, prefetch_line};
 use crate::stored::Segment;
 use crate::zone::Zone;
 
@@ -50,6 +51,14 @@ impl Contents {
         let rows = self.rows() + parts.iter().map(|part| part.segment.rows).sum::<u64>();
         let bytes = self.bytes() + parts.iter().map(|part| part.segment.arrow_bytes).sum::<u64>();
         Contents(Some(Arc::new(Layer { parts, below: self.clone(), rows, bytes })))
+    }
+
+    /// Its top layer, and the count of references that lies just before it.
+    pub(crate) fn prefetch(&self) {
+        if let Some(layer) = self.top() {
+            prefetch_line(std::ptr::from_ref(layer).cast::<u8>().wrapping_sub(size_of::<[usize; 2]>()));
+            prefetch(layer);
+        }
     }
 
     pub(crate) fn top(&self) -> Option<&Layer> {

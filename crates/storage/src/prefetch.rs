@@ -14,7 +14,7 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
 }
 
 #[allow(unsafe_code, unused_variables)]
-fn prefetch_line(address: *const u8) {
+pub(crate) fn prefetch_line(address: *const u8) {
     // SAFETY: a prefetch is a hint, which never faults whatever the address, and every x86-64 has SSE.
     #[cfg(target_arch = "x86_64")]
     unsafe {

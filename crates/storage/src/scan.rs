@@ -31,10 +31,17 @@ const TRIAL_ROWS: usize = 512;
 /// The rows of some buckets, in no order. After an error it yields nothing more.
 pub struct Scanner {
     store: Arc<Store>,
-    contents: Vec<Contents>,
+    buckets: Buckets,
     position: Position,
     /// None if there are no rows.
     reader: Option<(Filter, Batches)>,
+}
+
+/// Those to read, of a list that scans share: counting a reference to each would be a cache miss for each.
+struct Buckets {
+    contents: Arc<[Contents]>,
+    /// Positions in it, unless all are wanted.
+    only: Option<Vec<usize>>,
 }
 
 /// The next row group to consider.
@@ -54,6 +61,8 @@ struct Filter {
     search: Option<(usize, Zone)>,
     /// The other columns that it restricts.
     sifts: Vec<(usize, Zone)>,
+    /// From the least to the greatest of a join's keys.
+    spans: Vec<(usize, Zone)>,
     sieves: Vec<Trial>,
     /// The rows of a window that have passed, row group after row group.
     picked: Vec<u32>,
@@ -79,16 +88,28 @@ struct Visit<'a> {
 }
 
 impl Store {
-    pub fn scan(self: &Arc<Self>, contents: Vec<Contents>, scan: &Scan) -> Scanner {
+    pub fn scan(self: &Arc<Self>, contents: impl Into<Arc<[Contents]>>, scan: &Scan) -> Scanner {
+        let contents = contents.into();
         let shape = contents.iter().flat_map(Contents::segments).next().map(|segment| segment.shape.clone());
         let rows_hint = contents.iter().take(WINDOW_GROUPS).map(Contents::rows).sum::<u64>() as usize;
         let reader =
             shape.map(|shape| (Filter::new(&shape, scan), Batches::new(&shape, &scan.columns, rows_hint)));
-        Scanner { store: self.clone(), contents, position: Position::default(), reader }
+        Scanner {
+            store: self.clone(),
+            buckets: Buckets { contents, only: None },
+            position: Position::default(),
+            reader,
+        }
     }
 }
 
 impl Scanner {
+    /// Reads only the buckets at these positions.
+    pub fn only(mut self, positions: Vec<usize>) -> Scanner {
+        self.buckets.only = Some(positions);
+        self
+    }
+
     /// Leaves out the rows that `sieves` reject, as far as that pays.
     pub fn through(mut self, sieves: Vec<Sieve>) -> Scanner {
         if let Some((filter, batches)) = &mut self.reader {
@@ -103,8 +124,8 @@ impl Iterator for Scanner {
 
     fn next(&mut self) -> Option<Result<RecordBatch>> {
         let (filter, batches) = self.reader.as_mut()?;
-        while !batches.is_ready() && self.position.bucket < self.contents.len() {
-            let window = self.position.advance(&self.contents, filter);
+        while !batches.is_ready() && self.buckets.get(self.position.bucket).is_some() {
+            let window = self.position.advance(&self.buckets, filter);
             if let Err(error) = filter.read(&self.store, window, batches) {
                 self.reader = None;
                 return Some(Err(error));
@@ -114,8 +135,14 @@ impl Iterator for Scanner {
     }
 }
 
+impl Buckets {
+    fn get(&self, index: usize) -> Option<&Contents> {
+        self.contents.get(self.only.as_ref().map_or(Some(&index), |only| only.get(index)).copied()?)
+    }
+}
+
 impl Position {
-    fn advance<'a>(&mut self, contents: &'a [Contents], filter: &Filter) -> Window<'a> {
+    fn advance<'a>(&mut self, contents: &'a Buckets, filter: &Filter) -> Window<'a> {
         let (mut window, mut rows) = (Window::new(), 0);
         while let Some(bucket) = contents.get(self.bucket) {
             let ahead = |buckets| contents.get(self.bucket + buckets).and_then(Contents::top);
@@ -153,13 +180,14 @@ impl Filter {
         let wanted = Wanted::new(scan.columns.iter().copied().chain(sifts.iter().map(|(column, _)| *column)));
         let sorted_by = shape.sort_by.first().copied();
         let search = sifts.extract_if(.., |(column, _)| sorted_by == Some(*column)).next();
-        Filter { wanted, sorted_by, search, sifts, sieves: Vec::new(), picked: Vec::new() }
+        Filter { wanted, sorted_by, search, sifts, spans: Vec::new(), sieves: Vec::new(), picked: Vec::new() }
     }
 
     fn add(&mut self, column: usize, keys: Arc<KeySet>) {
-        if self.sorted_by == Some(column) {
-            let zone = Zone { least: keys.least().into(), greatest: keys.greatest().into() };
-            self.search = Some((column, self.search.map_or(zone, |(_, before)| before.meet(zone))));
+        let zone = Zone { least: keys.least().into(), greatest: keys.greatest().into() };
+        match self.sorted_by == Some(column) {
+            true => self.search = Some((column, self.search.map_or(zone, |(_, before)| before.meet(zone)))),
+            false => self.spans.push((column, zone)),
         }
         self.sieves.push(Trial { column, keys, seen: 0, kept: 0 });
     }
@@ -168,7 +196,7 @@ impl Filter {
         for &(segment, index) in &window {
             self.sifts.iter().for_each(|(column, _)| prefetch(&segment.groups[index].columns[*column].0));
         }
-        window.retain(|(segment, index)| self.may_match(&segment.groups[*index]));
+        window.retain(|(segment, index)| self.may_match(segment, &segment.groups[*index]));
         self.picked.clear();
 
         let mut visits = SmallVec::<[Visit; WINDOW_GROUPS]>::new();
@@ -200,9 +228,12 @@ impl Filter {
         Ok(())
     }
 
-    fn may_match(&self, group: &Group) -> bool {
+    fn may_match(&self, segment: &Segment, group: &Group) -> bool {
+        let overlaps = |(column, zone): &(usize, Zone)| zone.overlaps(&group.columns[*column].0);
         self.search.is_none_or(|(_, zone)| zone.overlaps(&group.sort_zone))
-            && self.sifts.iter().all(|(column, zone)| zone.overlaps(&group.columns[*column].0))
+            && self.sifts.iter().all(overlaps)
+            // A whole segment seldom lies outside them, and looking would cost a cache miss.
+            && (segment.groups.len() == 1 || self.spans.iter().all(overlaps))
     }
 
     fn visit<'a>(&self, group: &'a Group, columns: Columns<'a>) -> Visit<'a> {

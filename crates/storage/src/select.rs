@@ -89,7 +89,8 @@ impl Decoded {
                 keep(picked, |row| passes[usize::from(codes[row])])
             }
             _ => with_keys!(self, wanted, |items, key, bounds| {
-                keep(picked, |row| (bounds.0 <= key(items[row])) & (key(items[row]) <= bounds.1))
+                let items = &items[..];
+                keep(picked, move |row| (bounds.0 <= key(items[row])) & (key(items[row]) <= bounds.1))
             }),
         };
         self.without_nulls(&mut picked[..kept])
@@ -98,9 +99,11 @@ impl Decoded {
     /// Likewise for those that may be among `keys`.
     pub fn sieve(&self, keys: &KeySet, picked: &mut [u32]) -> usize {
         let Values::Numbers { base, offsets } = &self.values else { return picked.len() };
-        let base = *base;
-        let kept =
-            each_width!(offsets, offsets => keep(picked, |row| keys.may_hold(number(base, offsets[row]))));
+        let (base, may_hold) = (*base, keys.tester());
+        let kept = each_width!(offsets, offsets => {
+            let offsets = &offsets[..];
+            keep(picked, move |row| may_hold(number(base, offsets[row])))
+        });
         self.without_nulls(&mut picked[..kept])
     }
 
@@ -110,12 +113,13 @@ impl Decoded {
 }
 
 /// Without a branch, which would be mispredicted.
+#[inline(always)]
 fn keep(picked: &mut [u32], passes: impl Fn(usize) -> bool) -> usize {
-    let mut kept = 0;
+    let mut kept = 0usize;
     for index in 0..picked.len() {
         let row = picked[index];
         picked[kept] = row;
-        kept += usize::from(passes(row as usize));
+        kept = kept.wrapping_add(usize::from(passes(row as usize)));
     }
     kept
 }

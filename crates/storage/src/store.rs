@@ -10,14 +10,18 @@ use berth_plan::{Bucket, Code, CommitId, Error, Head, Link, ReplicaKey, Result, 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
+use smallvec::SmallVec;
 
 use crate::Contents;
 use crate::cache::Cache;
 use crate::frame::{self, Manifest};
 use crate::log::{Log, Place, Tail};
+use crate::prefetch::prefetch;
 use crate::replica::Replica;
 use crate::segment::{Shape, Summary};
 use crate::stored::{Label, Segment};
+
+const READ_TOGETHER: usize = 32;
 
 /// How many changes are made before readers, who are on the I/O thread, get the lock back.
 pub(crate) const CHANGES_PER_LOCK: usize = 256;
@@ -122,12 +126,26 @@ impl Store {
     pub fn read(&self, table: TableId, heads: &[(Bucket, Head)]) -> Result<Vec<Contents>, Vec<Bucket>> {
         let replicas = self.replicas.read();
         let (mut found, mut missing) = (Vec::with_capacity(heads.len()), Vec::new());
-        for &(bucket, head) in heads {
-            let replica = replicas.get(&ReplicaKey { table, bucket }).inspect(|replica| replica.touch());
-            match replica.and_then(|replica| replica.contents(head)) {
-                Some(contents) => found.push(contents),
-                None if head == Head::EMPTY => found.push(Contents::default()),
-                None => missing.push(bucket),
+        // In passes, so that the cache misses of many buckets overlap. Counting a reference waits for all before it.
+        for heads in heads.chunks(READ_TOGETHER) {
+            let held: SmallVec<[_; READ_TOGETHER]> =
+                heads.iter().map(|&(bucket, _)| replicas.get(&ReplicaKey { table, bucket })).collect();
+            for replica in held.iter().flatten() {
+                replica.touch();
+                replica.entries.last().map(prefetch);
+            }
+            let proved = held
+                .iter()
+                .zip(heads)
+                .map(|(replica, (_, head))| (*replica)?.entry(*head)?.contents.as_ref());
+            let proved: SmallVec<[_; READ_TOGETHER]> =
+                proved.inspect(|contents| _ = contents.map(Contents::prefetch)).collect();
+            for (contents, &(bucket, head)) in proved.into_iter().zip(heads) {
+                match contents {
+                    _ if head == Head::EMPTY => found.push(Contents::default()),
+                    Some(contents) => found.push(contents.clone()),
+                    None => missing.push(bucket),
+                }
             }
         }
         if missing.is_empty() { Ok(found) } else { Err(missing) }

@@ -204,7 +204,7 @@ fn check(seed: u64, most_rows: usize) {
         let sieves: Vec<_> = (0..columns.len())
             .filter_map(|column| random_sieve(&fixture, &columns, column, random))
             .collect();
-        let passes = |row: &Row, sieve: &Sieve| matches!(row[columns[sieve.column]], Some(Value::Number(key)) if sieve.keys.may_hold(key as i64));
+        let passes = |row: &Row, sieve: &Sieve| matches!(row[columns[sieve.column]], Some(Value::Number(key)) if sieve.keys.tester()(key as i64));
         let select = |ranges: &[&ColumnRange], sieves: &[Sieve]| {
             let rows = rows.iter().filter(|row| ranges.iter().all(|range| within(row, range)));
             let rows: Vec<&Row> = rows.filter(|row| sieves.iter().all(|sieve| passes(row, sieve))).collect();

@@ -58,8 +58,8 @@ pub enum Kept {
 
 /// An input that is wholly on this worker.
 enum Ready {
-    /// Ascending.
-    Buckets(Vec<(Bucket, Contents)>),
+    /// Ascending, and what each holds.
+    Buckets(Vec<Bucket>, Arc<[Contents]>),
     Rows(Arc<Buffer>),
 }
 
@@ -118,7 +118,7 @@ impl Attempt {
         let mut inputs = Vec::with_capacity(program.inputs.len());
         for (index, (input, feed)) in program.inputs.iter().zip(&self.run.feeds).enumerate() {
             inputs.push(match (input, feed) {
-                (Input::Scan(scan), Feed::Heads(heads)) => Ready::Buckets(self.read(scan, heads).await?),
+                (Input::Scan(scan), Feed::Heads(heads)) => self.read(scan, heads).await?,
                 _ => Ready::Rows(Arc::new(
                     self.collect(feed, input.is_partitioned().then(|| program.cut(index))).await?,
                 )),
@@ -156,9 +156,11 @@ impl Attempt {
         Ok((output.finish()?, received, count))
     }
 
-    async fn read(&self, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<Vec<(Bucket, Contents)>> {
+    async fn read(&self, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<Ready> {
         match self.worker.replicas.read(self.run.coordinator, scan.table, heads).await {
-            Ok(contents) => Ok(heads.iter().map(|(bucket, _)| *bucket).zip(contents).collect()),
+            Ok(contents) => {
+                Ok(Ready::Buckets(heads.iter().map(|(bucket, _)| *bucket).collect(), contents.into()))
+            }
             Err(missing) => Err(Code::Unavailable.error(format!(
                 "{} cannot get {} buckets of {} at the query's version, such as {}",
                 self.worker.name,
@@ -243,18 +245,18 @@ fn bytes(inputs: &[Input], ready: &[Ready], partitioned: bool) -> u64 {
 impl Ready {
     fn bytes(&self, input: &Input) -> u64 {
         match (self, input) {
-            (Ready::Buckets(buckets), Input::Scan(scan)) => {
-                let rows: u64 = buckets.iter().map(|(_, contents)| contents.rows()).sum();
+            (Ready::Buckets(_, contents), Input::Scan(scan)) => {
+                let rows: u64 = contents.iter().map(Contents::rows).sum();
                 rows * scan.columns.len().max(1) as u64 * BYTES_FOR_EACH_VALUE
             }
             (Ready::Rows(rows), _) => rows.bytes(),
-            (Ready::Buckets(_), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
+            (Ready::Buckets(..), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
         }
     }
 
     fn bucket(&self, unit: Unit) -> Option<&Contents> {
-        let Ready::Buckets(buckets) = self else { return None };
-        buckets.binary_search_by_key(&unit, |(bucket, _)| *bucket).ok().map(|index| &buckets[index].1)
+        let Ready::Buckets(buckets, contents) = self else { return None };
+        Some(&contents[buckets.binary_search(&unit).ok()?])
     }
 }
 
@@ -326,18 +328,17 @@ impl Lanes {
     fn input(&self, index: usize, share: &Share, is_everything: bool, sieves: Vec<Sieve>) -> Batches {
         let program = &self.prepared.program;
         match (&self.inputs[index], &program.inputs[index]) {
-            (ready @ Ready::Buckets(buckets), Input::Scan(scan)) => {
-                let contents = match scan.replicated || is_everything {
-                    true => buckets.iter().map(|(_, contents)| contents.clone()).collect(),
-                    false => {
-                        share.units().into_iter().filter_map(|unit| ready.bucket(unit).cloned()).collect()
-                    }
-                };
+            (Ready::Buckets(buckets, contents), Input::Scan(scan)) => {
                 let attempt = self.attempt.clone();
-                let batches = stream::iter(attempt.worker.replicas.scan(contents, scan).through(sieves))
-                    .inspect_ok(move |batch| {
-                        _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed)
-                    });
+                let mut scanner = attempt.worker.replicas.scan(contents.clone(), scan).through(sieves);
+                if !scan.replicated && !is_everything {
+                    scanner = scanner.only(
+                        share.units().iter().filter_map(|unit| buckets.binary_search(unit).ok()).collect(),
+                    );
+                }
+                let batches = stream::iter(scanner).inspect_ok(move |batch| {
+                    _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed)
+                });
                 match (share.pieces.as_slice(), program.cut(index).clone()) {
                     (&[piece], Cut::By(by)) if !scan.replicated => {
                         batches.map(move |batch| berth_exchange::keep_piece(&batch?, &by, piece)).boxed()
@@ -350,7 +351,7 @@ impl Lanes {
                 stream::iter(rows.clone().read(selection)).map_ok(berth_exchange::without_units).boxed()
             }
             (Ready::Rows(rows), _) => stream::iter(rows.clone().read(None)).boxed(),
-            (Ready::Buckets(_), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
+            (Ready::Buckets(..), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
         }
     }
 }

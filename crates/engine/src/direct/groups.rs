@@ -32,6 +32,8 @@ pub(super) enum Groups {
 
 pub(super) struct Packed {
     columns: Vec<Column>,
+    /// Keys have no bits for NULL numbers until there is one, which often saves a word.
+    has_null_bits: bool,
     table: KeyTable,
     /// The keys of one batch.
     words: Vec<u64>,
@@ -52,7 +54,7 @@ struct Column {
 impl Groups {
     pub fn new(keys: &[FieldRef]) -> Result<Groups> {
         match keys.iter().map(|key| bits(key.data_type())).collect::<Option<Vec<_>>>() {
-            Some(bits) => Ok(Groups::Packed(Packed::new(&bits))),
+            Some(bits) => Ok(Groups::Packed(Packed::new(&bits, false))),
             None => any(keys).map(Groups::Any),
         }
     }
@@ -83,10 +85,8 @@ impl Groups {
 
     /// There must be a group.
     pub fn into_keys(self) -> Result<Vec<ArrayRef>> {
-        let whole =
-            |column: Column| Ok(concat(&column.firsts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?);
         match self {
-            Groups::Packed(packed) => packed.columns.into_iter().map(whole).collect(),
+            Groups::Packed(packed) => packed.keys(),
             Groups::Any(mut any) => any.emit(EmitTo::All),
         }
     }
@@ -107,7 +107,7 @@ fn bits(kind: &DataType) -> Option<usize> {
 }
 
 impl Packed {
-    fn new(bits: &[usize]) -> Packed {
+    fn new(bits: &[usize], has_null_bits: bool) -> Packed {
         let column =
             |_| Column { value_at: 0, null_at: 0, long_strings: None, firsts: Vec::new(), firsts_bytes: 0 };
         let mut columns: Vec<Column> = bits.iter().map(column).collect();
@@ -119,14 +119,28 @@ impl Packed {
             columns[index].value_at = used;
             used += bits[index];
         }
-        for index in order.into_iter().filter(|index| bits[*index] <= 64) {
+        for index in order.into_iter().filter(|index| has_null_bits && bits[*index] <= 64) {
             columns[index].null_at = used;
             used += 1;
         }
-        Packed { columns, table: KeyTable::new(used.div_ceil(64)), words: Vec::new() }
+        Packed { columns, has_null_bits, table: KeyTable::new(used.div_ceil(64)), words: Vec::new() }
+    }
+
+    fn keys(self) -> Result<Vec<ArrayRef>> {
+        let whole =
+            |column: Column| Ok(concat(&column.firsts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?);
+        self.columns.into_iter().map(whole).collect()
     }
 
     fn number(&mut self, keys: &[ArrayRef], numbers: &mut Vec<usize>) -> Result<()> {
+        let has_null_number = |key: &ArrayRef| key.null_count() > 0 && key.data_type().is_primitive();
+        if !self.has_null_bits && keys.iter().any(has_null_number) {
+            let bits: Vec<usize> = keys.iter().filter_map(|key| bits(key.data_type())).collect();
+            let before = std::mem::replace(self, Packed::new(&bits, true));
+            if before.table.count() > 0 {
+                self.number(&before.keys()?, numbers)?;
+            }
+        }
         let width = self.table.width();
         self.words.clear();
         self.words.resize(keys[0].len() * width, 0);
@@ -169,7 +183,7 @@ impl Column {
     ) {
         let (word, shift) = (self.value_at / 64, self.value_at % 64);
         let rows = words.chunks_exact_mut(width).zip(key.as_primitive::<T>().values().iter());
-        let Some(nulls) = key.nulls() else {
+        let Some(nulls) = key.nulls().filter(|nulls| nulls.null_count() > 0) else {
             return rows.for_each(|(packed, value)| packed[word] |= bits(*value) << shift);
         };
         for ((packed, value), is_valid) in rows.zip(nulls) {

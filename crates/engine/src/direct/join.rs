@@ -221,7 +221,7 @@ async fn hold(
 impl Side {
     fn keys_of(&self, rows: &RecordBatch) -> Result<Keys> {
         let keys = if rows.num_rows() == 0 { Vec::new() } else { evaluate_all(&self.keys, rows)? };
-        Ok(Keys::of(&keys, rows.num_rows()))
+        Ok(Keys::of(&keys))
     }
 
     fn unmatched(&self, rows: RecordBatch) -> Matched {
@@ -232,7 +232,8 @@ impl Side {
 impl Matched {
     fn mark(&mut self, rows: &[u32]) {
         if !self.has_match.is_empty() {
-            rows.iter().for_each(|row| self.has_match[*row as usize] = true);
+            let has_match = &mut self.has_match[..];
+            rows.iter().for_each(|row| has_match[*row as usize] = true);
         }
     }
 }

@@ -48,10 +48,11 @@ impl Keys {
         matches!(kind, Int16 | Int32 | Int64 | Date32 | Timestamp(TimeUnit::Microsecond, _))
     }
 
-    pub fn of(keys: &[ArrayRef], rows: usize) -> Keys {
+    pub fn of(keys: &[ArrayRef]) -> Keys {
         let columns: Vec<_> = keys.iter().map(widen).collect();
-        let mut hashes = vec![0u64; rows];
-        for column in &columns {
+        let first = columns.first().map_or(&[][..], |first| first);
+        let mut hashes: Vec<u64> = first.iter().map(|value| (*value as u64).wrapping_mul(SPREAD)).collect();
+        for column in columns.iter().skip(1) {
             for (hash, value) in hashes.iter_mut().zip(column.iter()) {
                 *hash = (hash.rotate_left(32) ^ *value as u64).wrapping_mul(SPREAD);
             }
@@ -89,10 +90,10 @@ impl JoinTable {
     }
 
     fn link(&mut self, rows: std::ops::Range<usize>) {
-        let shift = self.shift();
-        for row in rows.filter(|row| self.keys.nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*row))) {
-            let first = &mut self.first[(self.keys.hashes[row] >> shift) as usize];
-            self.next[row] = std::mem::replace(first, row as u32 + 1);
+        let (shift, first, next) = (self.shift(), &mut self.first[..], &mut self.next[..]);
+        let Keys { hashes, nulls, .. } = &self.keys;
+        for row in rows.filter(|row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*row))) {
+            next[row] = std::mem::replace(&mut first[(hashes[row] >> shift) as usize], row as u32 + 1);
         }
     }
 
@@ -123,7 +124,8 @@ impl JoinTable {
         }
         // With the hashes and all other keys equal, the last one is too.
         for (held, probing) in self.keys.columns.iter().zip(&probe.keys.columns).rev().skip(1) {
-            retain(&mut pairs, |_, left, right| held[left as usize] == probing[right as usize]);
+            let (held, probing) = (&held[..], &probing[..]);
+            retain(&mut pairs, move |_, left, right| held[left as usize] == probing[right as usize]);
         }
         pairs
     }
@@ -134,12 +136,13 @@ impl JoinTable {
             rows.resize(found + walking.len(), 0);
             &mut rows[..]
         });
-        let walks = &mut walking[..];
+        let (walks, next) = (&mut walking[..], &self.next[..]);
+        let hashes = (&self.keys.hashes[..], &keys.hashes[..]);
         for index in 0..walks.len() {
             let (row, candidate) = (walks[index].0, walks[index].1 - 1);
             (held[found], probing[found]) = (candidate, row);
-            found += usize::from(self.keys.hashes[candidate as usize] == keys.hashes[row as usize]);
-            let link = self.next[candidate as usize];
+            found += usize::from(hashes.0[candidate as usize] == hashes.1[row as usize]);
+            let link = next[candidate as usize];
             walks[still] = (row, link);
             still += usize::from(link != 0);
         }
@@ -159,15 +162,15 @@ fn slots(rows: usize) -> usize {
 }
 
 /// `keep` is given each pair's position, and its rows.
-pub(super) fn retain([left, right]: &mut Pairs, keep: impl Fn(usize, u32, u32) -> bool) {
+pub(super) fn retain(pairs: &mut Pairs, keep: impl Fn(usize, u32, u32) -> bool) {
+    let [left, right] = pairs.each_mut().map(|rows| &mut rows[..]);
     let mut kept = 0;
     for index in 0..left.len() {
         let pair = (left[index], right[index]);
         (left[kept], right[kept]) = pair;
         kept += usize::from(keep(index, pair.0, pair.1));
     }
-    left.truncate(kept);
-    right.truncate(kept);
+    pairs.iter_mut().for_each(|rows| rows.truncate(kept));
 }
 
 #[cfg(test)]
@@ -180,7 +183,7 @@ mod tests {
 
     #[tokio::test]
     async fn keys_with_the_same_hash_are_told_apart() {
-        let keys = |row: [i64; 2]| Keys::of(&row.map(|key| Arc::new(Int64Array::from(vec![key])) as _), 1);
+        let keys = |row: [i64; 2]| Keys::of(&row.map(|key| Arc::new(Int64Array::from(vec![key])) as _));
         let twin = [1, SPREAD.rotate_left(32) as i64];
         assert_eq!(keys([0, 0]).hashes, keys(twin).hashes);
         let table = JoinTable::build(keys([0, 0])).await;

@@ -2,23 +2,24 @@
 
 /// 2^64 over the golden ratio.
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
-const SLOTS_MIN: usize = 1024;
-/// Every collision is a mispredicted branch, so the table is kept mostly empty.
-const SLOTS_FOR_EACH_KEY: usize = 4;
-/// A larger table no longer grows fourfold, to spare memory.
-const SMALL_SLOTS_MAX: usize = 1 << 18;
+const SLOTS_MIN: usize = 512;
+/// A table up to this size is kept three quarters empty and grows fourfold. A larger one spares memory.
+const SMALL_SLOTS_MAX: usize = 1 << 16;
+/// Their slots and keys are still in the nearest cache when they are looked at again.
+const ROWS_TOGETHER: usize = 128;
 
 pub(super) struct KeyTable {
     width: usize,
-    /// One after another, by number.
+    /// One after another, after one that stands for no key.
     keys: Vec<u64>,
-    /// A key's number plus one, or zero. A key whose slot is taken has the next free one.
+    /// A key's position among them, or zero. A key whose slot is taken has the next free one.
     slots: Vec<u32>,
+    count: usize,
 }
 
 impl KeyTable {
     pub fn new(width: usize) -> KeyTable {
-        KeyTable { width, keys: Vec::new(), slots: vec![0; SLOTS_MIN] }
+        KeyTable { width, keys: vec![0; width], slots: vec![0; SLOTS_MIN], count: 0 }
     }
 
     pub fn width(&self) -> usize {
@@ -26,7 +27,7 @@ impl KeyTable {
     }
 
     pub fn count(&self) -> usize {
-        self.keys.len() / self.width
+        self.count
     }
 
     pub fn bytes(&self) -> usize {
@@ -48,48 +49,62 @@ impl KeyTable {
 
     #[inline(always)]
     fn number_as(&mut self, width: usize, keys: &[u64], numbers: &mut [usize]) -> Vec<u32> {
-        let mut firsts = Vec::new();
-        for (row, (key, number)) in keys.chunks_exact(width).zip(numbers).enumerate() {
-            let mut slot = hash(key);
-            *number = loop {
-                slot &= self.slots.len() - 1;
-                let Some(known) = (self.slots[slot] as usize).checked_sub(1) else {
-                    firsts.push(row as u32);
-                    break self.insert(width, key, slot);
-                };
-                let held = &self.keys[known * width..][..width];
-                if held.iter().zip(key).fold(0, |differing, (held, word)| differing | (held ^ word)) == 0 {
-                    break known;
-                }
-                slot += 1;
-            };
+        let (mut firsts, mut missed) = (Vec::new(), [0; ROWS_TOGETHER]);
+        let chunks = keys.chunks(ROWS_TOGETHER * width).zip(numbers.chunks_mut(ROWS_TOGETHER));
+        for (start, (keys, numbers)) in (0..).step_by(ROWS_TOGETHER).zip(chunks) {
+            // First those that are in their own slot. With no branch, the cache misses of many rows overlap.
+            let (slots, held, mut misses) = (&self.slots[..], &self.keys[..], 0);
+            for (row, (key, number)) in keys.chunks_exact(width).zip(&mut *numbers).enumerate() {
+                let position = slots[hash(key) & slots.len().wrapping_sub(1)] as usize;
+                *number = position.wrapping_sub(1);
+                missed[misses % ROWS_TOGETHER] = row as u8;
+                misses += usize::from((position == 0) | differ(&held[position * width..][..width], key));
+            }
+            for row in missed[..misses].iter().map(|row| usize::from(*row)) {
+                let count = self.count;
+                numbers[row] = self.find_or_insert(width, &keys[row * width..][..width]);
+                firsts.extend((self.count > count).then_some(start + row as u32));
+            }
         }
         firsts
     }
 
     #[inline(always)]
-    fn insert(&mut self, width: usize, key: &[u64], slot: usize) -> usize {
-        self.keys.extend_from_slice(key);
-        let count = self.keys.len() / width;
-        self.slots[slot] = u32::try_from(count).expect("no query has the memory for 2^32 groups");
-        if count * SLOTS_FOR_EACH_KEY > self.slots.len() {
-            self.grow();
+    fn find_or_insert(&mut self, width: usize, key: &[u64]) -> usize {
+        let mask = self.slots.len() - 1;
+        let mut slot = hash(key) & mask;
+        while let position @ 1.. = self.slots[slot] as usize {
+            if !differ(&self.keys[position * width..][..width], key) {
+                return position - 1;
+            }
+            slot = (slot + 1) & mask;
         }
-        count - 1
+        self.keys.extend_from_slice(key);
+        self.count += 1;
+        self.slots[slot] = u32::try_from(self.count).expect("no query has the memory for 2^32 groups");
+        let room = if self.slots.len() <= SMALL_SLOTS_MAX { 4 } else { 2 };
+        if self.count * room > self.slots.len() {
+            self.grow(self.slots.len() * room);
+        }
+        self.count - 1
     }
 
     #[cold]
-    fn grow(&mut self) {
-        self.slots = vec![0; self.slots.len() * if self.slots.len() <= SMALL_SLOTS_MAX { 4 } else { 2 }];
-        let mask = self.slots.len() - 1;
-        for (key, number) in self.keys.chunks_exact(self.width).zip(1..) {
-            let mut slot = hash(key) & mask;
+    fn grow(&mut self, slots: usize) {
+        self.slots = vec![0; slots];
+        for (key, position) in self.keys.chunks_exact(self.width).zip(0..).skip(1) {
+            let mut slot = hash(key) & (slots - 1);
             while self.slots[slot] != 0 {
-                slot = (slot + 1) & mask;
+                slot = (slot + 1) & (slots - 1);
             }
-            self.slots[slot] = number;
+            self.slots[slot] = position;
         }
     }
+}
+
+#[inline(always)]
+fn differ(a: &[u64], b: &[u64]) -> bool {
+    a.iter().zip(b).fold(0, |bits, (a, b)| bits | (a ^ b)) != 0
 }
 
 /// Folding each product's halves lets every bit of a word reach the low bits.

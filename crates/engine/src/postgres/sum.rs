@@ -99,7 +99,9 @@ impl<T: ArrowNumericType + Send> GroupsAccumulator for GroupSums<T> {
         let (sums, mut overflowed) = (&mut self.sums[..], false);
         self.nulls.accumulate(groups, columns[0].as_primitive::<T>(), filter, group_count, |group, value| {
             let (before, after) = (sums[group], sums[group].add_wrapping(value));
-            overflowed |= after.is_lt(before) != value.is_lt(T::Native::ZERO);
+            if after.is_lt(before) != value.is_lt(T::Native::ZERO) {
+                overflowed = true;
+            }
             sums[group] = after;
         });
         if overflowed {

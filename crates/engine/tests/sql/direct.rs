@@ -112,6 +112,7 @@ async fn aggregates_and_sorts() {
         "SELECT s, count(*), sum(k), avg(v::numeric(20, 2)), max(s), sum(k) FILTER (WHERE v > 0) FROM t GROUP BY s",
         "SELECT k, s, v, count(*) FROM t WHERE k > 3 OR v = 0 GROUP BY 1, 2, 3",
         "SELECT (k % 9)::smallint, k::date, -k, v::timestamp, s, s || k, count(*) FROM t GROUP BY 1, 2, 3, 4, 5, 6",
+        "SELECT CASE WHEN coalesce(k, 1) % 30011 <> 0 THEN coalesce(k, 1) % 5000 END, coalesce(v, 0), count(*) FROM t GROUP BY 1, 2",
         "SELECT k / 2.0, v > 0, count(*) FROM t GROUP BY 1, 2",
         "SELECT s, count(DISTINCT k) FROM t GROUP BY s",
         "SELECT k * 2 AS n, s FROM t ORDER BY n DESC NULLS LAST, s LIMIT 5 OFFSET 3",

@@ -123,7 +123,7 @@ impl Query {
 
 fn sieved(rows: RecordBatch, sieve: &Sieve) -> RecordBatch {
     let keys = cast(rows.column(sieve.column), &DataType::Int64).unwrap();
-    let passes = BooleanArray::from_unary(keys.as_primitive::<Int64Type>(), |key| sieve.keys.may_hold(key));
+    let passes = BooleanArray::from_unary(keys.as_primitive::<Int64Type>(), sieve.keys.tester());
     filter_record_batch(&rows, &passes).unwrap()
 }
 
