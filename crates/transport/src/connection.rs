@@ -2,8 +2,9 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,6 +14,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::client::Dialler;
 use crate::frame::{self, Kind};
+use crate::stream;
 
 /// Silence is counted in ticks and not by the clock, so that a node that was itself paused or starved
 /// does not blame its peers.
@@ -20,6 +22,9 @@ const TICK: Duration = Duration::from_millis(100);
 const QUIET_TICKS_BEFORE_PROBE: u32 = 2;
 /// After a partition heals, a new connection is quicker than waiting out TCP's back-off.
 const SILENCE_BEFORE_HANGING_UP: Duration = Duration::from_secs(2);
+/// If the peer's kernel has taken all that was sent, the path is sound and the process is paused or starved.
+/// A new connection would only cost it another handshake.
+const SILENCE_OF_A_PROCESS_BEFORE_HANGING_UP: Duration = Duration::from_secs(20);
 const IDLE_BEFORE_HANGING_UP: Duration = Duration::from_secs(60);
 const QUEUED_BYTES_MAX: usize = 1 << 30;
 
@@ -104,10 +109,11 @@ impl Connection {
     }
 
     async fn serve(self: Arc<Self>, mut frames: mpsc::UnboundedReceiver<Vec<u8>>) {
+        let socket = OnceLock::new();
         let ended = tokio::select! {
             biased;
-            ended = self.exchange(&mut frames) => ended,
-            () = self.watch() => return,
+            ended = self.exchange(&socket, &mut frames) => ended,
+            () = self.watch(&socket) => return,
         };
         let reason = ended.err().map_or("the connection closed".into(), |error| error.to_string());
         for (_, waiting) in self.hang_up(&mut self.state.lock()) {
@@ -120,8 +126,15 @@ impl Connection {
         std::mem::take(state).waiting
     }
 
-    async fn exchange(&self, frames: &mut mpsc::UnboundedReceiver<Vec<u8>>) -> io::Result<()> {
-        let stream = self.dialler.security.dial(self.dialler.from, self.address).await?;
+    async fn exchange(
+        &self,
+        socket: &OnceLock<RawFd>,
+        frames: &mut mpsc::UnboundedReceiver<Vec<u8>>,
+    ) -> io::Result<()> {
+        let tcp = stream::connect(self.dialler.from, self.address).await?;
+        socket.get_or_init(|| tcp.as_raw_fd());
+        let stream = self.dialler.security.introduce(tcp).await?;
+        self.hear();
         let (source, sink) = tokio::io::split(stream);
         let read = async {
             let mut reader = frame::Reader::new(source);
@@ -148,7 +161,7 @@ impl Connection {
     }
 
     /// Probes while calls wait, and fails those whose patience runs out. Returns once it has hung up.
-    async fn watch(self: &Arc<Self>) {
+    async fn watch(self: &Arc<Self>, socket: &OnceLock<RawFd>) {
         let mut silent_ticks = 0;
         loop {
             let is_idle = self.state.lock().waiting.is_empty()
@@ -168,11 +181,26 @@ impl Connection {
                 fail_impatient(&mut state, silent_ticks.saturating_sub(QUIET_TICKS_BEFORE_PROBE));
             }
             if state.waiting.is_empty() && (is_idle || TICK * silent_ticks >= SILENCE_BEFORE_HANGING_UP) {
-                self.hang_up(&mut state);
-                return;
+                if is_idle || !self.is_worth_keeping(socket) {
+                    self.hang_up(&mut state);
+                    return;
+                }
+                silent_ticks = 0;
             }
         }
     }
+
+    fn is_worth_keeping(&self, socket: &OnceLock<RawFd>) -> bool {
+        self.silence() < SILENCE_OF_A_PROCESS_BEFORE_HANGING_UP
+            && socket.get().and_then(|socket| unacknowledged_bytes(*socket)) == Some(0)
+    }
+}
+
+#[expect(unsafe_code)]
+fn unacknowledged_bytes(socket: RawFd) -> Option<libc::c_int> {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: this request writes one int, and changes nothing.
+    (unsafe { libc::ioctl(socket, libc::TIOCOUTQ, &raw mut bytes) } == 0).then_some(bytes)
 }
 
 fn fail_impatient(state: &mut State, silent_ticks: u32) {

@@ -38,12 +38,7 @@ impl Security {
         Ok(Security { tls: Some(tls), ..Security::plain(build) })
     }
 
-    pub(crate) async fn dial(&self, from: IpAddr, to: SocketAddr) -> io::Result<Box<dyn Stream>> {
-        let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        if !from.is_unspecified() {
-            socket.bind(SocketAddr::new(from, 0))?;
-        }
-        let tcp = socket.connect(to).await?;
+    pub(crate) async fn introduce(&self, tcp: TcpStream) -> io::Result<Box<dyn Stream>> {
         tcp.set_nodelay(true)?;
         let name = ServerName::try_from(Self::NODE_NAME).expect("a valid name");
         self.greet(match &self.tls {
@@ -82,6 +77,14 @@ impl Security {
         }
         Ok(stream)
     }
+}
+
+pub(crate) async fn connect(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+    let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    if !from.is_unspecified() {
+        socket.bind(SocketAddr::new(from, 0))?;
+    }
+    socket.connect(to).await
 }
 
 type AnyError = Box<dyn std::error::Error + Send + Sync>;

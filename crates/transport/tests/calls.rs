@@ -61,6 +61,17 @@ async fn a_silent_peer_fails_the_call() {
 }
 
 #[tokio::test]
+async fn a_peer_that_is_only_slow_to_accept_is_not_dialled_again() {
+    let starved = std::net::TcpListener::bind((LOCAL, 0)).unwrap();
+    let peer = Network::new(LOCAL.into(), Security::plain("a")).peer(starved.local_addr().unwrap());
+    for _ in 0..2 {
+        assert!(peer.call(&echo(0, 1), Duration::from_millis(2500)).await.is_err());
+    }
+    starved.set_nonblocking(true).unwrap();
+    assert_eq!(starved.incoming().map_while(Result::ok).count(), 1);
+}
+
+#[tokio::test]
 async fn a_panicking_handler_fails_the_call_and_the_next_one_dials_again() {
     let (peer, _server) = start("a");
     assert!(peer.call(&echo(u64::MAX, 1), PATIENT).await.is_err());
