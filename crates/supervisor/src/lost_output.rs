@@ -18,14 +18,27 @@ impl Supervisor {
         source: AttemptId,
         cluster: &mut dyn Cluster,
     ) -> Result<()> {
-        assert!(self.is_accepted(source), "readers are dropped with the outputs that they read");
+        if !self.is_accepted(source) {
+            assert_ne!(
+                self.attempts[source].task.role,
+                Role::Body,
+                "readers are dropped with a body's output"
+            );
+            return self.replace(reader, cluster);
+        }
         let (here, holder) = (self.attempts[reader].worker, self.attempts[source].worker);
         let is_witness = |(other, about): &(AttemptId, WorkerId)| {
             *about == holder
                 && (self.attempts[*other].worker != here || self.attempts[reader].parent == Some(*other))
         };
         if here == holder || cluster.is_silent(holder) || self.trouble.complaints.iter().any(is_witness) {
-            return self.lose_output(source, cluster);
+            self.lose_output(source, cluster)?;
+            // Unless its whole stage has started again.
+            return if self.attempts[reader].state == State::Running {
+                self.replace(reader, cluster)
+            } else {
+                Ok(())
+            };
         }
         self.trouble.complaints.push((reader, holder));
         self.trouble.shunned.push(here);
@@ -70,15 +83,16 @@ impl Supervisor {
             })
     }
 
-    /// A second run may not give the same rows to the same units, so nothing that was made from the lost
-    /// output can be mixed with what will be made from the new one. Every reader starts again.
+    /// A body's second run may not give the same rows to the same units, so nothing that was made from the lost
+    /// output can be mixed with what will be made from the new one. Every reader starts again. A relay
+    /// collects the same rows every time, so only the readers that still needed it do.
     fn make_again(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
         let task = self.attempts[id].task.clone();
-        self.reset_readers(task.fragment);
         if task.role != Role::Body {
-            self.reset(task.fragment);
-            return Ok(());
+            self.stages[task.fragment.index()].has_lost_a_relay = true;
+            return self.replace(id, cluster);
         }
+        self.reset_readers(task.fragment);
         let stage = &mut self.stages[task.fragment.index()];
         stage.phase = Phase::Running;
         stage.pace.uncovered += usize::from(self.attempts.is_root_covered(id));

@@ -226,7 +226,11 @@ impl Supervisor {
     fn accept(&mut self, attempt: AttemptId, product: Product, cluster: &mut dyn Cluster) -> Result<()> {
         let id = self.attempts[attempt].task.fragment;
         let stage = &mut self.stages[id.index()];
-        if !self.attempts.accept(attempt, product, &mut self.actions) || !stage.pace.cover_one(self.now) {
+        let replaces_a_relay = stage.has_lost_a_relay && self.attempts[attempt].task.role != Role::Body;
+        if !self.attempts.accept(attempt, product, &mut self.actions)
+            || replaces_a_relay
+            || !stage.pace.cover_one(self.now)
+        {
             return Ok(());
         }
         if let Phase::Relaying(instances) = std::mem::replace(&mut stage.phase, Phase::Running) {

@@ -7,7 +7,7 @@ use berth_plan::{AttemptId, Code, Error, FragmentId, Result, WorkerId};
 use berth_protocol::query::Failure;
 
 use crate::attempts::State;
-use crate::{Cause, Cluster, Demand, Race, Role, Supervisor, Task, cost, query};
+use crate::{Cause, Cluster, Demand, Feeds, Race, Role, Supervisor, Task, cost, query};
 
 /// Long enough for a worker to restart, and short enough to tell a dashboard the truth.
 const WAIT_FOR_WORKERS_MAX: Duration = Duration::from_secs(4);
@@ -25,6 +25,7 @@ pub(crate) struct Trouble {
     /// The workers that were blamed for exchanges that failed.
     pub shunned: Vec<WorkerId>,
     /// Attempts that are out and could not be given stand-ins yet, each with the time of its next try.
+    /// One that waits for a relay, and not for workers, is due at once.
     unplaced: Vec<(AttemptId, Duration)>,
     /// While, at every tick, something has had nowhere to run.
     stuck: Option<Spell>,
@@ -53,7 +54,7 @@ impl Supervisor {
             }
         }
         self.start_ready_stages(cluster)?;
-        if self.trouble.unplaced.is_empty() {
+        if self.trouble.unplaced.iter().all(|(_, due)| *due <= self.now) {
             self.trouble.stuck.take_if(|stuck| stuck.last_seen < self.now);
         }
         for id in self.attempts.ids() {
@@ -106,8 +107,12 @@ impl Supervisor {
         if self.attempts.line(id).count() >= TRIES_OF_ONE_SHARE_MAX || self.attempts.len() >= ATTEMPTS_MAX {
             return Err(self.give_up(fragment, "every worker that was tried has failed it"));
         }
+        let Some(feeds) = self.current_feeds(id) else {
+            self.trouble.unplaced.push((id, self.now));
+            return Ok(());
+        };
         match self.place_again(id, avoid, cluster) {
-            Ok(instances) => self.stand_in(Cause::Redo { of: id }, id, instances),
+            Ok(instances) => self.stand_in(Cause::Redo { of: id }, id, instances, &feeds),
             Err(unplaceable) => {
                 self.trouble.unplaced.push((id, self.now + RETRY_PAUSE));
                 self.wait_for_workers(fragment, unplaceable)?;
@@ -136,12 +141,13 @@ impl Supervisor {
     pub(crate) fn race(&mut self, id: AttemptId, why: Race, cluster: &mut dyn Cluster) {
         let has_tries_left =
             self.attempts.line(id).count() < TRIES_OF_ONE_SHARE_MAX && self.attempts.len() < ATTEMPTS_MAX;
+        let Some(feeds) = self.current_feeds(id) else { return };
         if !has_tries_left || !cluster.may_race(why, self.attempts[id].task.cost_us) {
             return;
         }
         self.attempts[id].times_raced += 1;
         if let Ok(instances) = self.place_again(id, &self.tried(id), cluster) {
-            self.stand_in(Cause::Race { of: id, why }, id, instances);
+            self.stand_in(Cause::Race { of: id, why }, id, instances, &feeds);
         }
     }
 
@@ -157,21 +163,23 @@ impl Supervisor {
     ) -> Result<Vec<Instance>, Unplaceable> {
         let task = &self.attempts[id].task;
         let stage = &self.stages[task.fragment.index()];
-        if task.role == Role::Body {
+        let Role::Relay { input, row, column, .. } = task.role else {
             let work = cost::work_in(&stage.work, &task.share);
             let demand =
                 Demand { avoid, ..query::demand(self.graph.fragment(task.fragment), &work, &stage.prefer) };
             return Ok(self.place(&demand, cluster)?.instances);
-        }
-        let anywhere = Demand { work: &[], group: None, prefer: &stage.prefer, avoid, may_cut: false };
+        };
+        // The other worker at its crossing already has connections to the same sources and readers.
+        let prefer = &stage.summary.grids[input].expect("a relay's input has a grid").crossing(row, column);
+        let anywhere = Demand { work: &[], group: None, prefer, avoid, may_cut: false };
         let worker = self.place(&anywhere, cluster)?.instances[0].worker;
         Ok(vec![Instance { worker, share: task.share.clone(), cost_us: task.cost_us }])
     }
 
-    fn stand_in(&mut self, cause: Cause, of: AttemptId, instances: Vec<Instance>) {
+    fn stand_in(&mut self, cause: Cause, of: AttemptId, instances: Vec<Instance>, feeds: &Feeds) {
         let task = self.attempts[of].task.clone();
         for Instance { worker, share, cost_us } in instances {
-            self.run(Task { share, cost_us, feeds: task.feeds.clone(), ..*task }, worker, cause);
+            self.run(Task { share, cost_us, feeds: feeds.clone(), ..*task }, worker, cause);
         }
     }
 

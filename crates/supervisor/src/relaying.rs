@@ -38,7 +38,7 @@ impl Supervisor {
                 for (row, feeds) in &rows {
                     let worker =
                         self.relay_site(&grid.crossing(*row, column), cluster).unwrap_or(members[0].worker);
-                    let role = Role::Relay { input, column, partitioned };
+                    let role = Role::Relay { input, row: *row, column, partitioned };
                     let task =
                         Task { fragment: id, role, share: share.clone(), feeds: feeds.clone(), cost_us };
                     relays.push(self.run(task, worker, Cause::First));
@@ -61,15 +61,40 @@ impl Supervisor {
         let stage = &self.stages[id.index()];
         let mut relayed: Vec<_> =
             stage.summary.grids.iter().map(|grid| Some(((*grid)?, Columns::new()))).collect();
-        let role = |relay: &AttemptId| self.attempts[*relay].task.role;
-        for relays in stage.relays.chunk_by(|one, other| role(one) == role(other)) {
-            let Role::Relay { input, column, .. } = role(&relays[0]) else {
-                unreachable!("a body among relays")
-            };
+        for relays in stage.relays.chunk_by(|one, other| self.column(*one) == self.column(*other)) {
+            let (input, column) = self.column(relays[0]);
             let (_, columns) = relayed[input].as_mut().expect("a relay's input has a grid");
             columns.insert(column, Arc::new(self.sources(relays)));
         }
         relayed
+    }
+
+    /// The feeds for a stand-in of `id`. Its column's relays may have been replaced since it started, and
+    /// while one is being replaced there are none.
+    pub(crate) fn current_feeds(&self, id: AttemptId) -> Option<Feeds> {
+        let task = &self.attempts[id].task;
+        let stage = &self.stages[task.fragment.index()];
+        if task.role != Role::Body || !stage.has_lost_a_relay {
+            return Some(task.feeds.clone());
+        }
+        let first_worker = self.attempts.line(id).last().expect("a line has a root").worker;
+        let feed = |(input, grid): (usize, &Option<Grid>)| {
+            let Some(grid) = grid else { return Some(task.feeds[input].clone()) };
+            let column = (input, grid.column_of(first_worker));
+            let relays: Vec<_> =
+                stage.relays.iter().copied().filter(|id| self.column(*id) == column).collect();
+            let is_whole = relays.iter().all(|relay| self.attempts.is_root_covered(*relay));
+            is_whole.then(|| Some(Arc::new(self.sources(&relays))))
+        };
+        stage.summary.grids.iter().enumerate().map(feed).collect()
+    }
+
+    /// A relay's input, and its column in that input's grid.
+    fn column(&self, relay: AttemptId) -> (usize, usize) {
+        let Role::Relay { input, column, .. } = self.attempts[relay].task.role else {
+            unreachable!("a body among relays")
+        };
+        (input, column)
     }
 }
 

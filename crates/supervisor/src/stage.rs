@@ -3,7 +3,7 @@
 //! ```text
 //! Waiting ─ inputs complete ─► Relaying ─► Running ─ covered ─► Complete
 //!    ▲                                        ▲──── an output of it is lost ────┤
-//!    └────────────── an output that it read, or reads, is lost ─────────────────┘
+//!    └────────────── a body's output that it read, or reads, is lost ───────────┘
 //! ```
 
 use std::sync::Arc;
@@ -22,6 +22,7 @@ pub(crate) struct Stage {
     pub prefer: Vec<WorkerId>,
     /// Input by input, and within a grid column by column.
     pub relays: Vec<AttemptId>,
+    pub has_lost_a_relay: bool,
     pub roots: Vec<AttemptId>,
     pub pace: Pace,
     pub summary: Summary,

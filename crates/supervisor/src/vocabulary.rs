@@ -91,6 +91,7 @@ pub enum Role {
     /// Collects part of this input of the fragment, for one column of its grid.
     Relay {
         input: usize,
+        row: usize,
         column: usize,
         partitioned: bool,
     },
