@@ -43,6 +43,20 @@ def test_a_query_outlives_its_relay_or_the_holder_of_a_piece(start_cluster, vict
         assert answer.result() == [(KEYS * (ROWS // KEYS) ** 2 // 2,)]
 
 
+def test_a_shuffle_is_answered_though_no_worker_can_reach_another(start_cluster):
+    cluster = start_cluster(workers=12)
+    cluster.sql("CREATE TABLE pairs (k BIGINT, other BIGINT, body TEXT) WITH (buckets = 48)")
+    rows = 200_000
+    cluster.sql(f"INSERT INTO pairs SELECT n, {rows} - n AS other, md5(n::TEXT) FROM generate_series(0, {rows}) t(n)")
+    wait_until(lambda: not any(node.metric("berth_replicas_lagging") for node in cluster.workers), "all replicas")
+    join = "SELECT count(*), count(DISTINCT a.body) FROM pairs a JOIN pairs b ON a.other = b.other"
+    with cluster.connect() as db, machines.cut(cluster.workers, cluster.workers):
+        for setting in [*STYLES["held"], "berth.join = shuffle"]:
+            db.execute(f"SET {setting}")
+        assert db.execute(join).fetchall() == [(rows + 1, rows + 1)]
+    assert sum(node.metric("berth_detoured_pages_total") for node in cluster.workers) > 0
+
+
 def outcome(db, sql):
     try:
         return db.execute(sql).fetchall()

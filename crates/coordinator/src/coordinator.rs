@@ -106,6 +106,7 @@ impl Coordinator {
         let mut router = Router::default();
         coordinator.keeper.route(&mut router);
         coordinator.route_peers(&mut router);
+        crate::detours::route(coordinator.ledger.clone(), &mut router);
         tokio::spawn(server.serve(router));
         tokio::spawn(coordinator.keeper.clone().run());
         tokio::spawn(coordinator.clone().watch_workers());

@@ -186,7 +186,7 @@ impl Driver {
         let held = sources
             .held
             .iter()
-            .map(|&(worker, attempt)| Source { address: address(worker), attempt })
+            .map(|&(worker, attempt)| Source { worker, address: address(worker), attempt })
             .collect();
         Ok(Feed::Rows { inline, held })
     }

@@ -4,6 +4,7 @@
 mod coordinator;
 mod costs;
 mod delivery;
+mod detours;
 mod driver;
 mod explain;
 mod forward;

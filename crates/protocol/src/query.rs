@@ -3,7 +3,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use berth_plan::{AttemptId, Bucket, Cut, Error, FragmentId, Head, Incarnation, QueryId, Share, Unit};
+use berth_plan::{
+    AttemptId, Bucket, Cut, Error, FragmentId, Head, Incarnation, QueryId, Share, Unit, WorkerId,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +17,7 @@ pub struct Run {
     pub query: QueryId,
     pub fragment: FragmentId,
     pub attempt: AttemptId,
-    /// Where to ask for the whereabouts of a bucket.
+    /// Where to ask for the whereabouts of a bucket, or for a [`Detour`].
     pub coordinator: SocketAddr,
     pub job: Job,
     pub share: Share,
@@ -63,6 +65,7 @@ pub enum Feed {
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Source {
+    pub worker: WorkerId,
     pub address: SocketAddr,
     pub attempt: AttemptId,
 }
@@ -134,6 +137,15 @@ pub struct Fetch {
 }
 // No page means that the output is gone, which is never the same as empty.
 call!(2, Bulk, Fetch => Option<Page>);
+
+/// Asks the query's coordinator to make a fetch, for a reader that gets no answer from the holder.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Detour {
+    pub holder: WorkerId,
+    pub fetch: Fetch,
+    pub patience: Duration,
+}
+call!(6, Bulk, Detour => Option<Page>);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Page {

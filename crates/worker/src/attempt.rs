@@ -192,12 +192,13 @@ impl Attempt {
             let part = cut.map(|cut| (self.run.share.clone(), cut.clone()));
             let wanted = fetch::Wanted {
                 query: self.run.query,
+                coordinator: self.run.coordinator,
                 part,
                 held,
                 turn: self.run.attempt.0 as usize,
                 patience: self.run.terms.patience,
             };
-            fetch::collect(&self.worker.network, wanted, &mut builder).await?;
+            fetch::collect(&self.worker, wanted, &mut builder).await?;
         }
         Ok(builder.finish()?)
     }

@@ -1,21 +1,31 @@
 //! Both ends of an exchange between workers.
 
+use std::net::SocketAddr;
+use std::pin::pin;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use berth_exchange::{Buffer, Builder, Selection};
 use berth_plan::{Cut, QueryId, Share};
-use berth_protocol::query::{Failure, Fetch, Page, Source};
-use berth_transport::Network;
+use berth_protocol::query::{Detour, Failure, Fetch, Page, Source};
 use bytes::Bytes;
+use futures::future::{Either, select};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
+
+use crate::Worker;
 
 /// Together these bound the rows that are on their way to one reader.
 const PAGE_BYTES: usize = 512 << 10;
 const SOURCES_AT_ONCE: usize = 24;
+/// Of a holder's silence. Then the coordinator is asked for the page as well, and the first to bring it wins.
+const DETOUR_AFTER: Duration = Duration::from_millis(600);
+/// After so many sources needed a detour, the trouble is at this end: it is cut off, or too starved to dial.
+const DETOURS_BEFORE_SUSPECTING_SELF: usize = 8;
 
 /// What one reader wants of one exchange.
 pub struct Wanted<'a> {
     pub query: QueryId,
+    pub coordinator: SocketAddr,
     pub part: Option<(Share, Cut)>,
     pub held: &'a [Source],
     /// Readers start at different sources, or all would queue at the first.
@@ -23,15 +33,27 @@ pub struct Wanted<'a> {
     pub patience: Duration,
 }
 
+struct Reader<'a> {
+    worker: &'a Worker,
+    wanted: Wanted<'a>,
+    detoured_sources: AtomicUsize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Way {
+    Direct,
+    /// For a first page. A source that has more is worth a try at a connection.
+    DetourOnce,
+    Detour,
+}
+
 /// Succeeds only when every source has sent its last page.
-pub async fn collect(network: &Network, wanted: Wanted<'_>, into: &mut Builder) -> Result<(), Failure> {
+pub async fn collect(worker: &Worker, wanted: Wanted<'_>, into: &mut Builder) -> Result<(), Failure> {
     let (later, sooner) = wanted.held.split_at(wanted.turn % wanted.held.len());
     let sources: Vec<Source> = [sooner, later].concat();
-    let mut pages = stream::iter(sources).flat_map_unordered(SOURCES_AT_ONCE, |source| {
-        let first =
-            Fetch { query: wanted.query, attempt: source.attempt, part: wanted.part.clone(), cursor: 0 };
-        pages(network, source, first, wanted.patience).boxed()
-    });
+    let reader = Reader { worker, wanted, detoured_sources: AtomicUsize::new(0) };
+    let mut pages =
+        stream::iter(sources).flat_map_unordered(SOURCES_AT_ONCE, |source| reader.pages(source).boxed());
     while let Some(page) = pages.try_next().await? {
         if let Some(rows) = page {
             into.push(berth_exchange::decode(rows)?)?;
@@ -40,18 +62,52 @@ pub async fn collect(network: &Network, wanted: Wanted<'_>, into: &mut Builder) 
     Ok(())
 }
 
-fn pages(
-    network: &Network,
-    source: Source,
-    first: Fetch,
-    patience: Duration,
-) -> impl Stream<Item = Result<Option<Bytes>, Failure>> {
-    stream::try_unfold(Some(first), move |fetch| async move {
-        let Some(fetch) = fetch else { return Ok(None) };
-        let reply = network.peer(source.address).call(&fetch, patience).await;
-        let page = reply.ok().flatten().ok_or(Failure::Source(source.attempt))?;
-        Ok(Some((page.rows, page.next.map(|cursor| Fetch { cursor, ..fetch }))))
-    })
+impl Reader<'_> {
+    fn pages(&self, source: Source) -> impl Stream<Item = Result<Option<Bytes>, Failure>> {
+        let Wanted { query, ref part, .. } = self.wanted;
+        let first = Fetch { query, attempt: source.attempt, part: part.clone(), cursor: 0 };
+        let suspects_itself = self.detoured_sources.load(Relaxed) >= DETOURS_BEFORE_SUSPECTING_SELF;
+        let way = if suspects_itself { Way::DetourOnce } else { Way::Direct };
+        stream::try_unfold(Some((first, way)), move |next| async move {
+            let Some((fetch, way)) = next else { return Ok(None) };
+            let (page, way) = self.page(source, &fetch, way).await.ok_or(Failure::Source(source.attempt))?;
+            Ok(Some((page.rows, page.next.map(|cursor| (Fetch { cursor, ..fetch }, way)))))
+        })
+    }
+
+    /// Also says which way to try first for the next page. It gives up only when both have failed.
+    async fn page(&self, source: Source, fetch: &Fetch, way: Way) -> Option<(Page, Way)> {
+        let holder = self.worker.network.peer(source.address);
+        let direct =
+            async || holder.call(fetch, self.wanted.patience).await.ok()?.map(|page| (page, Way::Direct));
+        if way != Way::Direct {
+            return match self.detour(source, fetch).await {
+                Some(page) => Some((page, if way == Way::Detour { way } else { Way::Direct })),
+                None => direct().await,
+            };
+        }
+        if let Ok(page) = holder.call(fetch, DETOUR_AFTER).await {
+            return Some((page?, Way::Direct));
+        }
+        let detour = async {
+            let page = self.detour(source, fetch).await?;
+            self.detoured_sources.fetch_add(1, Relaxed);
+            Some((page, Way::Detour))
+        };
+        match select(pin!(direct()), pin!(detour)).await {
+            Either::Left((None, detour)) => detour.await,
+            Either::Right((None, direct)) => direct.await,
+            Either::Left((page, _)) | Either::Right((page, _)) => page,
+        }
+    }
+
+    async fn detour(&self, source: Source, fetch: &Fetch) -> Option<Page> {
+        let Wanted { coordinator, patience, .. } = self.wanted;
+        let detour = Detour { holder: source.worker, fetch: fetch.clone(), patience };
+        let page = self.worker.network.peer(coordinator).call(&detour, patience).await.ok()??;
+        self.worker.metrics.detoured_pages.inc();
+        Some(page)
+    }
 }
 
 pub fn serve(buffer: &Buffer, fetch: &Fetch) -> berth_plan::Result<Page> {

@@ -11,6 +11,7 @@ pub struct Metrics {
     pub cpu_seconds: Counter<f64, AtomicU64>,
     pub scanned_rows: Counter,
     pub streams: Counter,
+    pub detoured_pages: Counter,
     pub expired: Counter,
 }
 
@@ -20,6 +21,11 @@ impl Metrics {
         registry.register("berth_instance_cpu_seconds", "CPU time of attempts", self.cpu_seconds.clone());
         registry.register("berth_scanned_rows", "Rows that scans gave to bodies", self.scanned_rows.clone());
         registry.register("berth_streams", "Held outputs read from workers", self.streams.clone());
+        registry.register(
+            "berth_detoured_pages",
+            "Pages read by way of a coordinator",
+            self.detoured_pages.clone(),
+        );
         registry.register(
             "berth_expired_queries",
             "Queries freed because a lease ran out",
