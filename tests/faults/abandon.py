@@ -76,8 +76,11 @@ def trial(cluster, way, join):
         connection.execute("SET berth.inline_bytes = 0")
         connection.pgconn.send_query(ENDLESS[join].encode())
         if way == "timeout":
-            since, busy = now() + TIMEOUT_S, cluster.workers
-            time.sleep(TIMEOUT_S)
+            since = now() + TIMEOUT_S
+            time.sleep(TIMEOUT_S / 2)
+            # Beforehand, since it takes a second to ask 600 workers, which is no part of the time to free them.
+            busy = [cluster.node(name) for name in holdings(cluster.workers)]
+            time.sleep(max(0, since - now()))
         else:
             busy = wait_until(lambda: _workers_in_the_join(cluster), "the join to run")
             since = now()
