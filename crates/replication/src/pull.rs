@@ -24,7 +24,8 @@ use crate::Replicas;
 const PAGE_BYTES: usize = 4 << 20;
 pub(crate) const SEGMENTS_PER_PAGE_MAX: usize = 4096;
 pub(crate) const KEYS_PER_PULL: usize = 256;
-/// A peer may compact, or find its own copy damaged, between describing a head and sending it.
+/// A peer may compact, or find its own copy damaged, between describing a head and sending it. And the holders
+/// of a replicated table may be slow to greet all the workers that want it at once.
 const ROUNDS: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// For a peer that answers probes while its disk hangs.
@@ -210,19 +211,23 @@ impl Pull {
         let ask = |(peer, keys): (_, Vec<_>)| {
             let heads = keys.into_iter().map(|key| (key, lacking[&key])).collect();
             let describe = Describe { cluster, heads };
-            async move { (peer, self.replicas.call(peer, &describe).await.unwrap_or_default(), describe.heads) }
+            async move { (peer, self.replicas.call(peer, &describe).await, describe.heads) }
         };
         let mut replies: FuturesUnordered<_> = asks.into_iter().map(ask).collect();
-        let mut was_offered = false;
+        let mut may_get_more = false;
         while !lacking.is_empty()
             && let Some((peer, chains, heads)) = replies.next().await
         {
-            let offers = heads.iter().zip(chains).filter_map(|(&(key, _), chain)| Some((key, chain?)));
+            may_get_more |= chains.is_err();
+            let offers = heads
+                .iter()
+                .zip(chains.unwrap_or_default())
+                .filter_map(|(&(key, _), chain)| Some((key, chain?)));
             let offers: Vec<_> = offers.filter(|(key, _)| lacking.contains_key(key)).collect();
             if offers.is_empty() {
                 continue;
             }
-            was_offered = true;
+            may_get_more = true;
             match self.copy(cluster, peer, offers).await {
                 Err(error) if error.code == Code::DiskFull => return Err(error),
                 Err(error) => tracing::debug!(%error, %peer, "cannot fetch from a peer"),
@@ -230,7 +235,7 @@ impl Pull {
             }
             lacking = store.lacking(lacking).into_iter().collect();
         }
-        Ok(was_offered && !lacking.is_empty())
+        Ok(may_get_more && !lacking.is_empty())
     }
 
     async fn copy(
