@@ -131,7 +131,7 @@ impl Credentials {
         node.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         node.use_authority_key_identifier_extension = true;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = node.signed_by(&key, &self.authority()?)?;
         files::write_private(&self.key_path(), &key.serialize_pem())?;
         files::write_private(&self.certificate_path(), &certificate.pem())?;
@@ -154,10 +154,15 @@ impl Credentials {
         authority.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         let key_path = self.0.join("authority.key");
         if !self.authority_path().exists() {
-            let key = KeyPair::generate()?;
+            let key = new_key()?;
             files::write_private(&key_path, &key.serialize_pem())?;
             files::write_private(&self.authority_path(), &authority.self_signed(&key)?.pem())?;
         }
         Ok(Issuer::new(authority, KeyPair::from_pem(&files::read(&key_path)?)?))
     }
+}
+
+/// Not the library's default, P-384, with which a handshake costs several times as much. Nodes make thousands.
+fn new_key() -> Result<KeyPair> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
