@@ -13,6 +13,8 @@ use crate::{Buffer, rows};
 
 /// A longer run gives each reader fewer and larger slices, but is memory that no budget has granted yet.
 const RUN_BYTES: usize = 2 << 20;
+/// Beyond this, batches are copied as they come. The few rows of a top N each keep a whole page of text alive.
+const RUN_KEEPS_ALIVE_BYTES_MAX: usize = 4 * RUN_BYTES;
 const BLOCK_ROWS: usize = 8192;
 /// A reader of a few units loads a whole spilled block from every run, and its page keeps those in memory.
 const SPILLED_BLOCK_BYTES: usize = 64 << 10;
@@ -38,6 +40,7 @@ pub struct Builder {
     room: Option<Room>,
     run: Vec<RecordBatch>,
     run_bytes: usize,
+    run_keeps_alive_bytes: usize,
     heavy: BTreeMap<Unit, u64>,
     buffer: Buffer,
 }
@@ -49,6 +52,7 @@ impl Builder {
             room,
             run: Vec::new(),
             run_bytes: 0,
+            run_keeps_alive_bytes: 0,
             heavy: BTreeMap::new(),
             buffer: Buffer::default(),
         }
@@ -59,7 +63,9 @@ impl Builder {
         if batch.num_rows() > 0 {
             // Rows without columns take no room, but the list of their batches does.
             self.run_bytes += rows::size_bytes(&batch) + size_of::<RecordBatch>();
-            self.run.push(batch);
+            self.run_keeps_alive_bytes += rows::text_kept_alive_bytes(&batch);
+            let must_copy = self.run_keeps_alive_bytes > RUN_KEEPS_ALIVE_BYTES_MAX;
+            self.run.push(if must_copy { rows::compact(&batch)? } else { batch });
         }
         if self.run_bytes >= RUN_BYTES { self.end_run() } else { Ok(()) }
     }
@@ -77,7 +83,7 @@ impl Builder {
             return Ok(());
         }
         let mut run = rows::concat(&std::mem::take(&mut self.run))?;
-        self.run_bytes = 0;
+        (self.run_bytes, self.run_keeps_alive_bytes) = (0, 0);
         if self.is_routed {
             run = sort_by_unit(run)?;
             self.note_heavy(rows::units(&run));
@@ -143,4 +149,24 @@ fn sort_by_unit(run: RecordBatch) -> Result<RecordBatch> {
         *place += 1;
     }
     rows::take(&run, order)
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::{ArrayRef, StringViewArray};
+
+    use super::*;
+
+    #[test]
+    fn a_few_rows_of_many_large_batches_do_not_keep_them_all_alive() {
+        let mut builder = Builder::new(false, None);
+        for _ in 0..64 {
+            let text = StringViewArray::from_iter_values(std::iter::repeat_n("x".repeat(1000), 1000));
+            let batch = RecordBatch::try_from_iter([("text", Arc::new(text) as ArrayRef)]).unwrap();
+            builder.push(batch.slice(0, 1)).unwrap();
+        }
+        let alive_bytes: usize = builder.run.iter().map(RecordBatch::get_array_memory_size).sum();
+        assert!(alive_bytes < 2 * RUN_KEEPS_ALIVE_BYTES_MAX, "{alive_bytes}");
+        assert_eq!(builder.finish().unwrap().rows(), 64);
+    }
 }

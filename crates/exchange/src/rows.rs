@@ -84,6 +84,12 @@ pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
     assemble(batch.schema(), batch.columns().iter().map(compact).collect(), batch.num_rows())
 }
 
+/// What [`compact`] would let go of, if nothing else refers to it.
+pub(crate) fn text_kept_alive_bytes(batch: &RecordBatch) -> usize {
+    let views = batch.columns().iter().filter_map(|column| column.as_string_view_opt());
+    views.flat_map(|strings| strings.data_buffers().iter()).map(|buffer| buffer.len()).sum()
+}
+
 /// Of these rows alone, not of the allocations that they share with others.
 pub fn size_bytes(batch: &RecordBatch) -> usize {
     let size = |column: &ArrayRef| match column.data_type() {
