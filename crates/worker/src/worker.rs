@@ -264,7 +264,12 @@ impl Worker {
 
     async fn expire_leases(self: Arc<Self>) {
         loop {
+            let began = Instant::now();
             tokio::time::sleep(EXPIRE_EVERY).await;
+            if began.elapsed() > EXPIRE_EVERY.mul_f32(1.5) {
+                // This process was starved or paused, and renewals may be waiting in its sockets.
+                tokio::time::sleep(EXPIRE_EVERY).await;
+            }
             let queries = self.holdings.expire();
             if queries > 0 {
                 self.metrics.expired.inc_by(queries as u64);
