@@ -113,7 +113,12 @@ impl Supervisor {
     }
 
     fn reset(&mut self, id: FragmentId) {
-        let Stage { relays, roots, .. } = std::mem::take(&mut self.stages[id.index()]);
+        let stage = &mut self.stages[id.index()];
+        let Stage { relays, roots, former_workers, .. } = std::mem::take(stage);
+        stage.former_workers = match roots.is_empty() {
+            true => former_workers,
+            false => roots.iter().map(|root| self.attempts[*root].worker).collect(),
+        };
         for root in relays.into_iter().chain(roots) {
             self.attempts.drop_tree(root, &mut self.actions);
         }

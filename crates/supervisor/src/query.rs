@@ -111,7 +111,9 @@ impl Supervisor {
         }
         let (shuffled, prefer) = self.survey_inputs(fragment);
         let work = cost::work(fragment, self.sizes.ns_per_row[id.index()], &self.sizes, &shuffled);
-        let solution = match self.place(&demand(fragment, &work, &prefer), cluster) {
+        let former_workers = &self.stages[id.index()].former_workers;
+        let first_choice = if former_workers.is_empty() { &prefer } else { former_workers };
+        let solution = match self.place(&demand(fragment, &work, first_choice), cluster) {
             Ok(solution) => solution,
             Err(unplaceable) => return self.wait_for_workers(id, unplaceable),
         };

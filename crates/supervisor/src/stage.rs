@@ -20,6 +20,8 @@ pub(crate) struct Stage {
     pub work: Vec<Work>,
     /// The workers of its widest input.
     pub prefer: Vec<WorkerId>,
+    /// Where it ran before it had to start again. Those workers have dialled its sources already.
+    pub former_workers: Vec<WorkerId>,
     /// Input by input, and within a grid column by column.
     pub relays: Vec<AttemptId>,
     pub has_lost_a_relay: bool,
