@@ -3,8 +3,8 @@
     python3 tests/fuzz/fuzz.py CLUSTER_DIR 0-999999    # inputs by number; one number prints that input too
 
 An input's number is its seed. A finding is a hang, a node that has died or panicked, an internal error, or a
-coordinator that is still at work afterwards or has grown by more than a GiB. One kind of panic is not:
-datafusion-substrait unwraps fields that a plan may lack, and the planner catches that and refuses the plan.
+coordinator that is still at work afterwards or has grown by more than a GiB. Only the panics in KNOWN_PANICS
+are not.
 """
 
 import base64
@@ -31,6 +31,19 @@ from raw_client import PATIENCE_S, RawClient, dial, message, sasl_start, send_an
 
 MOST_GROWTH_BYTES = 1 << 30
 BATCH = 500
+# Here datafusion-substrait unwraps a field that a plan may lack. The planner catches that, and refuses the plan.
+KNOWN_PANICS = {
+    f"datafusion-substrait-55.2.0/src/logical_plan/consumer/{place}"
+    for place in [
+        "expr/if_then.rs:47",
+        "plan.rs:54",
+        "rel/aggregate_rel.rs:147",
+        "rel/join_rel.rs:37",
+        "rel/join_rel.rs:40",
+        "utils.rs:511",
+        "utils.rs:541",
+    ]
+}
 
 
 class Fuzzer:
@@ -207,8 +220,8 @@ def fuzz(nodes, numbers, processes=8):
         for counted, found in pool.starmap(run_batch, batches, chunksize=1):
             outcomes, findings = outcomes + counted, findings + found
     findings += [f"{node.name} has died" for node in nodes if not node.is_running()]
-    panics = (re.findall(r"panicked at \S*?([\w.-]+/src/\S+?):\\n", node.log.read_text()) for node in nodes)
-    findings += [f"a panic at {place}" for place in sorted(set().union(*panics)) if "/datafusion-substrait-" not in place]
+    panics = (re.findall(r"panicked at (?:\S*/registry/src/[^/]+/)?(\S+?:\d+)", node.log.read_text()) for node in nodes)
+    findings += [f"a panic at {place}" for place in sorted(set().union(*panics) - KNOWN_PANICS)]
     if coordinator.is_running() and (growth := peak_bytes(coordinator) - before) > MOST_GROWTH_BYTES:
         findings.append(f"the coordinator's memory grew by {growth >> 20} MiB")
     if coordinator.is_running() and not comes_to_rest(coordinator):
