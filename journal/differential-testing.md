@@ -20,7 +20,7 @@ queries, and compare a real cluster with DuckDB.
 ## What it found
 
 Our guess was wrong. TPC-H and TPC-DS passed on their first run, and **no failure of a random query was caused by
-distribution**. Every wrong answer came from DataFusion's binder or logical optimiser, or from how we used them:
+distribution**. Every wrong answer came from DataFusion's binder, optimiser or beliefs about order, or from how we used them:
 
 | Wrong answer | What we do |
 |---|---|
@@ -31,11 +31,14 @@ distribution**. Every wrong answer came from DataFusion's binder or logical opti
 | Two IN lists were intersected as sets, NULLs or not (found by reading the rule) | hide one from the simplifier |
 | `CAST(x AS t)` has the name of `x`, which merged two keys of a ROLLUP | bind casts under names of their own |
 | EXISTS over a join took two correlated columns of one name for the same | decorrelate it ourselves |
+| A projection took a count for a grouping's unique key, and a sort that began with it was skipped | hide its input's order from every sort |
 | In a subquery, a USING column or an ORDER BY name bound to the outer query | write the name out |
 
 The first generator gave 6 wrong answers in 6,000 queries, and none in 10,000 once those were fixed. Each time that we
 widened it (deeper nesting, USING, LATERAL, more functions), it found more. So a clean run says much about what the
-generator makes, and little about the rest of SQL.
+generator makes, and little about the rest of SQL: [dashboard SQL](dashboard-sql.md) tells what was there. Nor does it
+say all about the generator: 18,000 queries from new seeds gave 2 wrong answers, the skipped sort and a list that our
+guard did not see behind `<> false`.
 
 ## Guard the rules, or drop them?
 

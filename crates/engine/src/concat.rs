@@ -31,6 +31,12 @@ pub fn concat(plan: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
     if plan.output_partitioning().partition_count() == 1 { plan } else { ConcatExec::over(plan) }
 }
 
+/// The plan, with no claim to an order. Through a projection DataFusion takes the wrong columns for unique,
+/// and then believes that rows in the order of those are in any order that starts with them.
+pub fn unordered(plan: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+    if plan.output_ordering().is_some() { ConcatExec::over(plan) } else { plan }
+}
+
 impl ConcatExec {
     pub(crate) fn over(child: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
         Arc::new(ConcatExec { properties: one_stream(child.schema()), child })

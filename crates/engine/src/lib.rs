@@ -22,11 +22,11 @@ mod wrapper;
 
 pub use body::{Batches, Body, Request, RunContext, Units};
 pub use codec::encode;
-pub use concat::concat;
+pub use concat::{concat, unordered};
 pub use error::error;
 pub use input::{InputExec, InputNode};
 pub use memory::{Memory, QueryMemory, Reservation};
 pub use only_row::only_row;
 pub use physical::physical;
-pub use postgres::{syntax, type_planner};
+pub use postgres::{print, syntax, type_planner};
 pub use session::session;

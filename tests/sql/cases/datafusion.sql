@@ -146,3 +146,12 @@ SELECT max(octet_length({concat(s, n)|concat_ws(s, n, n)})) FROM (SELECT repeat(
 
 -- A LATERAL subquery is joined with USING.
 SELECT k, n FROM sparse {JOIN|LEFT JOIN} LATERAL (SELECT 3 AS k, 1 AS n) s USING (k);
+
+-- A count is taken for the unique column, and a sort that starts with it is skipped.
+SELECT n, rank() OVER (PARTITION BY n ORDER BY k) AS r FROM (SELECT k, count(*) AS n FROM orders GROUP BY k) t ORDER BY n, r DESC;
+
+-- A window is over the result of another.
+SELECT n, rank() OVER (PARTITION BY n ORDER BY n) FROM (SELECT count(*) AS n FROM orders GROUP BY k) t INTERSECT ALL SELECT v, v FROM lines;
+
+-- A list that is compared with a truth value meets another list.
+SELECT k FROM orders WHERE (k NOT IN (0, 4, 2, 11) OR (k NOT IN (7, 0, 12, NULL)) {<> false|= true}) IS NOT TRUE;

@@ -6,8 +6,8 @@ use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::{
-    BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, TryCast,
-    WindowFunctionDefinition, cast,
+    BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, SortExpr, TryCast,
+    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
@@ -15,6 +15,8 @@ use datafusion::scalar::ScalarValue;
 use super::aggregates::{SQL_SUM, SUM};
 use super::arithmetic::Arithmetic;
 use super::concatenation::CONCATENATE;
+use super::intervals::{DURATION, IN_DAYS, SPAN};
+use super::print::AS_TEXT;
 use super::{decimal, functions, rewrite_node, time, windows};
 
 /// Runs after coercion, when operands have their final types.
@@ -28,10 +30,10 @@ impl AnalyzerRule for Checks {
 
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         plan.transform_up_with_subqueries(|mut node| {
-            if let LogicalPlan::Sort(sort) = &mut node
-                && let [leading @ .., _] = &mut sort.expr[..]
-            {
-                merge_zeros(leading.iter_mut().map(|key| &mut key.expr), sort.input.schema())?;
+            if let LogicalPlan::Sort(sort) = &mut node {
+                by_spans(&mut sort.expr, sort.input.schema())?;
+                let leading = sort.expr.iter_mut().rev().skip(1);
+                merge_zeros(leading.map(|key| &mut key.expr), sort.input.schema())?;
             }
             rewrite_node(node, |expr, schema| rewrite(expr, schema).map(Transformed::yes))
         })
@@ -49,20 +51,16 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             call.func = functions::checked(call.func);
             Expr::ScalarFunction(call)
         }
-        Expr::Cast(mut cast) if matches!(cast.field.data_type(), DataType::Timestamp(..)) => {
-            time::add_seconds(&mut cast.expr);
-            Expr::Cast(cast)
-        }
         Expr::BinaryExpr(binary) => checked(binary, schema)?,
         Expr::Negative(operand) => match operand.get_type(schema)? {
             kind if kind.is_signed_integer() || kind.is_floating() => Arithmetic::Negate.call(vec![*operand]),
             _ => Expr::Negative(operand),
         },
-        Expr::Cast(Cast { expr, field }) if field.data_type().is_integer() => {
-            Expr::Cast(Cast { expr: Box::new(rounded(*expr, schema)?), field })
+        Expr::Cast(Cast { expr, field }) => {
+            Expr::Cast(Cast { expr: Box::new(before_cast(*expr, field.data_type(), schema)?), field })
         }
-        Expr::TryCast(TryCast { expr, field }) if field.data_type().is_integer() => {
-            Expr::TryCast(TryCast { expr: Box::new(rounded(*expr, schema)?), field })
+        Expr::TryCast(TryCast { expr, field }) => {
+            Expr::TryCast(TryCast { expr: Box::new(before_cast(*expr, field.data_type(), schema)?), field })
         }
         Expr::InList(mut list) => {
             merge_zeros(list.list.iter_mut().chain([list.expr.as_mut()]), schema)?;
@@ -82,6 +80,13 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             if call.fun == WindowFunctionDefinition::AggregateUDF(SQL_SUM.clone()) {
                 call.fun = WindowFunctionDefinition::AggregateUDF(SUM.clone());
                 widen(&mut call.params.args[0], schema)?;
+            }
+            let is_free = |end: &WindowFrameBound| end.is_unbounded() || *end == WindowFrameBound::CurrentRow;
+            let frame = &call.params.window_frame;
+            if frame.units != WindowFrameUnits::Range
+                || [&frame.start_bound, &frame.end_bound].into_iter().all(is_free)
+            {
+                by_spans(&mut call.params.order_by, schema)?;
             }
             let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
             merge_zeros(order.chain(&mut call.params.partition_by), schema)?;
@@ -118,15 +123,39 @@ fn widen(summand: &mut Expr, schema: &DFSchema) -> Result<()> {
     Ok(())
 }
 
-/// Arrow's casts to an integer truncate.
-fn rounded(number: Expr, schema: &DFSchema) -> Result<Expr> {
-    Ok(match number.get_type(schema)? {
-        DataType::Decimal128(_, 1..) => cast(number, DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0)),
-        kind if kind.is_floating() => {
-            Arithmetic::RoundToEven.call(vec![number.cast_to(&DataType::Float64, schema)?])
+/// Does the part of a cast that Arrow would do otherwise: it truncates to an integer, and prints in its own way.
+fn before_cast(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
+    Ok(match (value.get_type(schema)?, to) {
+        (DataType::Decimal128(_, 1..), _) if to.is_integer() => {
+            cast(value, DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0))
         }
-        _ => number,
+        (from, _) if from.is_floating() && to.is_integer() => {
+            Arithmetic::RoundToEven.call(vec![value.cast_to(&DataType::Float64, schema)?])
+        }
+        (ref from, _)
+            if to.is_string()
+                && let Some(taken) = (AS_TEXT.takes)(std::slice::from_ref(from)) =>
+        {
+            AS_TEXT.call(vec![value.cast_to(&taken[0], schema)?])
+        }
+        (DataType::Duration(_), DataType::Interval(_)) => {
+            IN_DAYS.call(vec![value.cast_to(&DURATION, schema)?])
+        }
+        (_, DataType::Timestamp(_, zone)) => {
+            time::repair_literal(&mut value, zone.is_some());
+            value
+        }
+        _ => value,
     })
+}
+
+fn by_spans(order: &mut [SortExpr], schema: &DFSchema) -> Result<()> {
+    for key in order {
+        if matches!(key.expr.get_type(schema)?, DataType::Interval(_)) {
+            key.expr = SPAN.call(vec![std::mem::take(&mut key.expr)]);
+        }
+    }
+    Ok(())
 }
 
 /// Comparisons, joins and groups take -0 for 0, but sorts, windows, DISTINCT aggregates and IN lists do not.

@@ -8,16 +8,25 @@
 mod aggregates;
 mod arithmetic;
 mod checks;
+mod coalesce;
 mod concatenation;
 mod decimal;
 mod dependencies;
+mod distributions;
+mod extract;
 mod floats;
 mod functions;
+mod intervals;
 mod operators;
 mod optimiser;
 mod peers;
+pub mod print;
+mod rows;
+mod scalar;
+mod similar;
 mod sum;
 pub mod syntax;
+mod templates;
 mod time;
 mod types;
 mod windows;
@@ -37,17 +46,37 @@ use datafusion::optimizer::Analyzer;
 pub(crate) use floats::with_one_nan;
 pub use types::type_planner;
 
+/// The casts make values of any Arrow type, of any size. `to_char` has another name, which ours must not get.
+const LEFT_OUT: [&str; 3] = ["arrow_cast", "arrow_try_cast", "to_char"];
+const OWN_SCALARS: &[scalar::Scalar] = &[
+    distributions::INTERPOLATE,
+    distributions::MODE,
+    distributions::PERCENTILE,
+    distributions::WIDTH_BUCKET,
+    intervals::ADD_DAYS,
+    intervals::AGE,
+    intervals::DIVIDE,
+    intervals::IN_DAYS,
+    intervals::MULTIPLY,
+    intervals::SPAN,
+    print::AS_TEXT,
+    similar::TO_REGEX,
+    templates::PARSE,
+    templates::TO_CHAR,
+];
+
 pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     let mut planners = SessionStateDefaults::default_expr_planners();
     planners.push(Arc::new(operators::Operators));
 
     // Of two functions with one name, the later wins.
     let scalars = SessionStateDefaults::default_scalar_functions().into_iter().map(functions::checked);
-    // These make values of any Arrow type, of any size, and most have no name in PostgreSQL.
-    let scalars = scalars.filter(|function| !["arrow_cast", "arrow_try_cast"].contains(&function.name()));
+    let scalars = scalars.filter(|function| !LEFT_OUT.contains(&function.name()));
     let scalars =
         scalars.chain(arithmetic::functions()).chain([time::now(), zone::function(), crate::only_row()]);
-    let scalars = scalars.chain([concatenation::CONCATENATE.clone()]);
+    let scalars =
+        scalars.chain([concatenation::CONCATENATE.clone(), coalesce::function(), extract::function()]);
+    let scalars = scalars.chain(OWN_SCALARS.iter().map(|scalar| scalar.function()));
     let mut aggregates = SessionStateDefaults::default_aggregate_functions();
     aggregates.extend(aggregates::functions());
     let windows = SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible);

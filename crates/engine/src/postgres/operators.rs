@@ -8,30 +8,43 @@ use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr,
 };
-use datafusion::logical_expr::{Expr, ExprSchemable, WindowFunctionDefinition, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, Operator, WindowFunctionDefinition, cast};
 use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::aggregates::{SQL_SUM, SUM};
 use super::arithmetic::Arithmetic;
+use super::intervals::{ADD_DAYS, DIVIDE, INTERVAL, MULTIPLY, is_interval};
 
 #[derive(Debug)]
 pub(super) struct Operators;
 
 impl ExprPlanner for Operators {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+        let is_null = |operand: &Expr| operand.get_type(schema).is_ok_and(|kind| kind.is_null());
         let operation = match raw.op {
             BinaryOperator::Plus => Arithmetic::Add,
             BinaryOperator::Minus => Arithmetic::Subtract,
             BinaryOperator::Multiply => Arithmetic::Multiply,
             BinaryOperator::Divide => Arithmetic::Divide,
             BinaryOperator::Modulo => Arithmetic::Remainder,
+            BinaryOperator::StringConcat if is_null(&raw.left) && is_null(&raw.right) => {
+                let left = cast(raw.left, DataType::Utf8View);
+                return Ok(PlannerResult::Original(RawBinaryExpr { left, ..raw }));
+            }
+            Eq | NotEq | Lt | LtEq | Gt | GtEq => {
+                return Ok(PlannerResult::Original(with_typed_text(raw, schema)));
+            }
             _ => return Ok(PlannerResult::Original(raw)),
         };
         // An unknown column is reported later, and better.
         let (Ok(left_type), Ok(right_type)) = (raw.left.get_type(schema), raw.right.get_type(schema)) else {
             return Ok(PlannerResult::Original(raw));
         };
+        if let Some(call) = on_time(operation, [&raw.left, &raw.right], [&left_type, &right_type]) {
+            return Ok(PlannerResult::Planned(call));
+        }
         let (left, left_type) = operand(raw.left, left_type, &right_type, operation);
         let (right, right_type) = operand(raw.right, right_type, &left_type, operation);
         let exact = |kind: &DataType| kind.is_integer() || matches!(kind, DataType::Decimal128(..));
@@ -67,9 +80,63 @@ impl ExprPlanner for Operators {
     }
 }
 
+/// A quoted constant takes the type of what it is compared with. DataFusion does that for all but these.
+fn with_typed_text(mut raw: RawBinaryExpr, schema: &DFSchema) -> RawBinaryExpr {
+    if raw.right.as_literal().is_some_and(|value| value.data_type().is_string()) {
+        match raw.left.get_type(schema) {
+            Ok(DataType::Boolean) => raw.right = cast(raw.right, DataType::Boolean),
+            Ok(DataType::Duration(_)) => raw.right = cast(raw.right, INTERVAL),
+            _ => {}
+        }
+    }
+    raw
+}
+
+/// An interval and a number, or a date and a number of days.
+fn on_time(operation: Arithmetic, operands: [&Expr; 2], kinds: [&DataType; 2]) -> Option<Expr> {
+    let commutes = matches!(operation, Arithmetic::Add | Arithmetic::Multiply);
+    let is_time = |side: &usize| is_interval(kinds[*side]) || *kinds[*side] == DataType::Date32;
+    let side = (0..=usize::from(commutes)).find(is_time)?;
+    let (time, number) = (operands[side].clone(), operands[1 - side].clone());
+    let (is_date, is_whole) = (!is_interval(kinds[side]), kinds[1 - side].is_integer());
+    // Cast here, so that a parameter gets its type.
+    let factor = |number| if kinds[1 - side].is_null() { cast(number, DataType::Float64) } else { number };
+    Some(match operation {
+        Arithmetic::Multiply if !is_date => MULTIPLY.call(vec![time, factor(number)]),
+        Arithmetic::Divide if !is_date => DIVIDE.call(vec![time, factor(number)]),
+        Arithmetic::Add if is_date && is_whole => ADD_DAYS.call(vec![time, number]),
+        Arithmetic::Subtract if is_date && is_whole => {
+            ADD_DAYS.call(vec![time, Expr::Negative(Box::new(cast(number, DataType::Int64)))])
+        }
+        _ => return None,
+    })
+}
+
+/// Whether PostgreSQL has a numeric where we have an integer: it comes from `extract` or `round`.
+fn stands_for_numeric(expr: &Expr) -> bool {
+    match expr {
+        Expr::ScalarFunction(call) if call.name() == "abs" => call.args.iter().any(stands_for_numeric),
+        Expr::ScalarFunction(call) => ["date_part", "round"].contains(&call.name()),
+        Expr::AggregateFunction(call) if ["sum", "min", "max"].contains(&call.func.name()) => {
+            call.params.args.iter().any(stands_for_numeric)
+        }
+        Expr::BinaryExpr(binary) if Arithmetic::of(binary.op).is_some() => {
+            [&binary.left, &binary.right].into_iter().any(|operand| match operand.as_ref() {
+                Expr::Cast(widened)
+                    if binary.op == Operator::Multiply && *widened.field.data_type() == DataType::Int64 =>
+                {
+                    stands_for_numeric(&widened.expr)
+                }
+                other => stands_for_numeric(other),
+            })
+        }
+        Expr::Negative(operand) => stands_for_numeric(operand),
+        _ => false,
+    }
+}
+
 /// Gives one operand the type that PostgreSQL would compute with.
 fn operand(expr: Expr, kind: DataType, other: &DataType, operation: Arithmetic) -> (Expr, DataType) {
-    let is_extract = matches!(&expr, Expr::ScalarFunction(call) if call.name() == "date_part");
     let to = match (&expr, &kind, other) {
         // A small literal is an integer, not a bigint, so `n + 1` can overflow where `n` does.
         (Expr::Literal(ScalarValue::Int64(Some(value)), _), _, DataType::Int16 | DataType::Int32) => {
@@ -78,11 +145,16 @@ fn operand(expr: Expr, kind: DataType, other: &DataType, operation: Arithmetic) 
                 Err(_) => return (expr, kind),
             }
         }
-        // `extract` gives a numeric, which neither truncates nor overflows.
-        (_, DataType::Int32, _) if is_extract && operation == Arithmetic::Divide => {
+        // A numeric neither truncates nor overflows.
+        (_, DataType::Int32, _) if operation == Arithmetic::Divide && stands_for_numeric(&expr) => {
             DataType::Decimal128(10, 0)
         }
-        (_, DataType::Int32, _) if is_extract && operation == Arithmetic::Multiply => DataType::Int64,
+        (_, DataType::Int64, _) if operation == Arithmetic::Divide && stands_for_numeric(&expr) => {
+            DataType::Decimal128(20, 0)
+        }
+        (_, DataType::Int32, _) if operation == Arithmetic::Multiply && stands_for_numeric(&expr) => {
+            DataType::Int64
+        }
         // PostgreSQL has no unsigned numbers, whose differences could not be negative.
         (_, DataType::UInt64, _) => DataType::Int64,
         (_, DataType::Date32, DataType::Interval(_) | DataType::Duration(_)) => ColumnType::Timestamp.arrow(),

@@ -149,14 +149,18 @@ fn may_join_lists(expr: &Expr) -> bool {
         if may_become_list(right) && !left.column_refs().is_disjoint(&right.column_refs()))
 }
 
+/// It may first take away what is round a list, as in `NOT (...)` and `(...) <> false`.
 fn may_become_list(expr: &Expr) -> bool {
-    match expr {
+    let is_chain = |part: &Expr| match part {
         Expr::InList(_) => true,
-        Expr::Not(inner) => may_become_list(inner),
         Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }) => {
-            expr.column_refs().len() == 1
+            part.column_refs().len() == 1
         }
         _ => false,
+    };
+    match expr {
+        Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }) => is_chain(expr),
+        _ => expr.exists(|part| Ok(is_chain(part))).unwrap_or(true),
     }
 }
 

@@ -1,7 +1,8 @@
 //! The common type of values that are compared, or chosen between.
 //!
 //! DataFusion would turn a float beside a decimal into a decimal, and a date or a string beside a
-//! timestamp into nanoseconds. Both overflow on good values.
+//! timestamp into nanoseconds. Both overflow on good values. It would find no duration longer than a day
+//! that is written as an interval.
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, Proje
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
+use super::intervals::SPAN;
 use super::rewrite_node;
 
 /// Runs before DataFusion's own coercion, which then has nothing to do.
@@ -38,6 +40,8 @@ impl AnalyzerRule for Peers {
 }
 
 fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let is_comparison = matches!(expr, Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_));
+    let is_choice = matches!(&expr, Expr::ScalarFunction(call) if call.name() != "coalesce");
     let peers: Vec<&mut Expr> = match &mut expr {
         Expr::InSubquery(test) => {
             let set = &mut test.subquery.subquery;
@@ -75,7 +79,14 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         }
         _ => Vec::new(),
     };
-    let changed = unify(peers, schema);
+    let kinds: Vec<_> = peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
+    // What is chosen keeps its months, unless a duration is among the choices.
+    let is_span = |kind: &DataType| match kind {
+        DataType::Duration(_) => is_comparison || is_choice,
+        DataType::Interval(_) => is_comparison,
+        _ => false,
+    };
+    let changed = if kinds.iter().any(is_span) { as_spans(peers, &kinds) } else { unify(peers, &kinds) };
     Ok(Transformed::new_transformed(expr, changed))
 }
 
@@ -120,13 +131,16 @@ fn compares(operator: Operator) -> bool {
     matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
 }
 
-fn unify(peers: Vec<&mut Expr>, schema: &DFSchema) -> bool {
-    let kinds: Vec<DataType> =
-        peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
+fn as_spans(peers: Vec<&mut Expr>, kinds: &[DataType]) -> bool {
+    let others = peers.into_iter().zip(kinds).filter(|(_, kind)| !matches!(kind, DataType::Duration(_)));
+    others.map(|(peer, _)| *peer = SPAN.call(vec![std::mem::take(peer)])).count() > 0
+}
+
+fn unify(peers: Vec<&mut Expr>, kinds: &[DataType]) -> bool {
     let has_float = kinds.iter().any(DataType::is_floating);
     let timestamp = kinds.iter().find(|kind| matches!(kind, DataType::Timestamp(TimeUnit::Microsecond, _)));
     let mut changed = false;
-    for (peer, kind) in peers.into_iter().zip(&kinds) {
+    for (peer, kind) in peers.into_iter().zip(kinds) {
         let to = match timestamp {
             Some(timestamp) if *kind == DataType::Date32 || kind.is_string() => timestamp.clone(),
             _ if has_float && kind.is_decimal() => DataType::Float64,

@@ -4,18 +4,67 @@ use std::ops::ControlFlow;
 
 use arrow::datatypes::DECIMAL128_MAX_PRECISION;
 use datafusion::sql::sqlparser::ast::{
-    CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, Statement, Value, visit_expressions_mut,
+    BinaryOperator, CastKind, CharacterLength, DataType, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArgumentList, FunctionArguments, Ident, ObjectNamePart, OrderByExpr, Statement, TimezoneInfo,
+    Value, ValueWithSpan, Visit, visit_expressions, visit_expressions_mut,
 };
+
+use super::distributions::{INTERPOLATE, MODE, PERCENTILE};
+use super::rows;
+use super::similar::TO_REGEX;
+use super::templates::PARSE;
+
+/// PostgreSQL's name for a function, and DataFusion's.
+const SYNONYMS: [(&str, &str); 4] =
+    [("ceiling", "ceil"), ("every", "bool_and"), ("sign", "signum"), ("variance", "var_samp")];
+/// The functions that [`respelt_call`] writes in other terms. The arguments of the rest are not copied.
+const REWRITTEN: [&str; 9] = [
+    "age",
+    "date",
+    "localtimestamp",
+    "mod",
+    "mode",
+    "percentile_cont",
+    "percentile_disc",
+    "to_date",
+    "to_timestamp",
+];
 
 /// The name that an identifier stands for: in lower case, unless it is quoted.
 pub fn folded(name: &Ident) -> String {
     if name.quote_style.is_some() { name.value.clone() } else { name.value.to_ascii_lowercase() }
 }
 
-pub fn call<const N: usize>(name: &str, arguments: [Expr; N]) -> Expr {
-    let args = arguments.map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).to_vec();
-    Expr::Function(Function {
+/// Whether any expression in `tree` passes the test.
+pub fn has_part(tree: &impl Visit, test: impl Fn(&Expr) -> bool) -> bool {
+    visit_expressions(
+        tree,
+        |part| if test(part) { ControlFlow::Break(()) } else { ControlFlow::Continue(()) },
+    )
+    .is_break()
+}
+
+pub fn is_name(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(_) | Expr::CompoundIdentifier(_))
+}
+
+/// The arguments of a call, if none is named or is `*`.
+pub fn plain_arguments(arguments: &[FunctionArg]) -> Option<Vec<Expr>> {
+    let plain = |argument: &FunctionArg| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Some(expr.clone()),
+        _ => None,
+    };
+    arguments.iter().map(plain).collect()
+}
+
+pub fn call(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+    Expr::Function(function(name, arguments))
+}
+
+fn function(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Function {
+    let args =
+        arguments.into_iter().map(|argument| FunctionArg::Unnamed(FunctionArgExpr::Expr(argument))).collect();
+    Function {
         name: Ident::new(name).into(),
         args: FunctionArguments::List(FunctionArgumentList {
             duplicate_treatment: None,
@@ -28,36 +77,106 @@ pub fn call<const N: usize>(name: &str, arguments: [Expr; N]) -> Expr {
         null_treatment: None,
         over: None,
         within_group: Vec::new(),
-    })
+    }
 }
 
-/// Call this on a statement before planning it. DataFusion gives `1e18` a negative scale, on which its
-/// optimiser panics, and refuses `1e300`. Such numbers are written out in full, or become doubles if no
-/// decimal holds them. `AT TIME ZONE` becomes a function.
+/// Call this on a statement before planning it. It writes what DataFusion lacks, or would misread, in terms
+/// of what it has.
 pub fn respell(statement: &mut Statement) {
     let _ = visit_expressions_mut(statement, |expr| {
-        if let Expr::AtTimeZone { timestamp, time_zone } = expr {
-            let take = |part: &mut Expr| std::mem::replace(part, Expr::value(Value::Null));
-            *expr = call("timezone", [take(time_zone), take(timestamp)]);
-        }
-        if let Expr::Value(literal) = expr
-            && let Value::Number(text, _) = &mut literal.value
-        {
-            match in_full(text) {
-                Some(plain) => *text = plain,
-                None => {
-                    *expr = Expr::Cast {
-                        kind: CastKind::Cast,
-                        expr: Box::new(Expr::value(Value::SingleQuotedString(text.clone()))),
-                        data_type: DataType::DoublePrecision,
-                        array: false,
-                        format: None,
-                    }
-                }
-            }
-        }
+        *expr = respelt(std::mem::replace(expr, Expr::value(Value::Null)));
         ControlFlow::<()>::Continue(())
     });
+}
+
+fn respelt(expr: Expr) -> Expr {
+    match expr {
+        Expr::AtTimeZone { timestamp, time_zone } => call("timezone", [*time_zone, *timestamp]),
+        Expr::Extract { field, expr, .. } => call("date_part", [text(field.to_string()), *expr]),
+        Expr::SimilarTo { negated, expr, pattern, escape_char } => {
+            let regex = call(TO_REGEX.name, [*pattern, escape_char.map_or(text("\\"), Expr::Value)]);
+            let op = if negated { BinaryOperator::PGRegexNotMatch } else { BinaryOperator::PGRegexMatch };
+            Expr::BinaryOp { left: expr, op, right: Box::new(regex) }
+        }
+        Expr::Substring { expr, substring_from: Some(pattern), substring_for: None, .. }
+            if matches!(
+                &*pattern,
+                Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(_), .. })
+            ) =>
+        {
+            call("array_element", [call("regexp_match", [*expr, *pattern]), whole(1)])
+        }
+        Expr::Cast {
+            data_type:
+                DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
+                | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. })),
+            ..
+        } => call("left", [expr, whole(length)]),
+        // DataFusion gives `1e18` a negative scale, on which its optimiser panics, and refuses `1e300`.
+        Expr::Value(ValueWithSpan { value: Value::Number(number, long), span }) => match in_full(&number) {
+            Some(plain) => Expr::Value(Value::Number(plain, long).with_span(span)),
+            None => cast(text(number), DataType::DoublePrecision),
+        },
+        // Between its brackets DataFusion does not see the columns of outer queries.
+        Expr::Array(array) if has_part(&array, is_name) => call("make_array", array.elem),
+        Expr::Function(function) => respelt_call(function),
+        other => rows::field_by_field(&other).unwrap_or(other),
+    }
+}
+
+fn respelt_call(mut function: Function) -> Expr {
+    let [ObjectNamePart::Identifier(name)] = &function.name.0[..] else { return Expr::Function(function) };
+    let name = folded(name);
+    if let Some((_, known)) = SYNONYMS.iter().find(|(synonym, _)| *synonym == name) {
+        function.name = Ident::new(*known).into();
+    }
+    let given = match &function.args {
+        FunctionArguments::List(list) if REWRITTEN.contains(&&*name) => &list.args[..],
+        FunctionArguments::None if REWRITTEN.contains(&&*name) => &[],
+        _ => return Expr::Function(function),
+    };
+    let Some(arguments) = plain_arguments(given) else {
+        return Expr::Function(function);
+    };
+    let timestamp = DataType::Timestamp(None, TimezoneInfo::None);
+    match (&*name, &arguments[..], &function.within_group[..]) {
+        ("localtimestamp", [], []) => cast(call("now", []), timestamp),
+        ("date", [value], []) => cast(value.clone(), DataType::Date),
+        ("age", [since], []) => call("age", [call("current_date", []), since.clone()]),
+        ("mod", [left, right], []) => rows::binary(left.clone(), BinaryOperator::Modulo, right.clone()),
+        ("to_timestamp", [text, template], []) => call(PARSE.name, [text.clone(), template.clone()]),
+        ("to_date", [text, template], []) => {
+            cast(call(PARSE.name, [text.clone(), template.clone()]), DataType::Date)
+        }
+        ("percentile_disc" | "percentile_cont", [fraction], [order]) => {
+            let pick = if name == "percentile_disc" { PERCENTILE } else { INTERPOLATE };
+            call(pick.name, [values(order, &function), is_descending(order), fraction.clone()])
+        }
+        ("mode", [], [order]) => call(MODE.name, [values(order, &function), is_descending(order)]),
+        _ => Expr::Function(function),
+    }
+}
+
+/// Those that an ordered-set aggregate is given, as an array.
+fn values(order: &OrderByExpr, aggregate: &Function) -> Expr {
+    let (filter, over) = (aggregate.filter.clone(), aggregate.over.clone());
+    Expr::Function(Function { filter, over, ..function("array_agg", [order.expr.clone()]) })
+}
+
+fn is_descending(order: &OrderByExpr) -> Expr {
+    Expr::value(Value::Boolean(order.options.asc == Some(false)))
+}
+
+fn text(text: impl Into<String>) -> Expr {
+    Expr::value(Value::SingleQuotedString(text.into()))
+}
+
+fn whole(number: u64) -> Expr {
+    Expr::value(Value::Number(number.to_string(), false))
+}
+
+fn cast(value: Expr, data_type: DataType) -> Expr {
+    Expr::Cast { kind: CastKind::Cast, expr: Box::new(value), data_type, array: false, format: None }
 }
 
 fn in_full(number: &str) -> Option<String> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use berth_plan::ColumnType;
 use datafusion::common::tree_node::Transformed;
@@ -11,7 +11,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ExprSchemable, LogicalPlan, Operator, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl,
-    Signature, Volatility, binary_expr,
+    Signature, Volatility, binary_expr, lit,
 };
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::scalar::ScalarValue;
@@ -51,18 +51,28 @@ impl ScalarUDFImpl for Now {
     }
 }
 
-/// Arrow cannot read '2026-01-01 10:00', with or without a zone after it.
-pub(super) fn add_seconds(literal: &mut Expr) {
+/// Arrow cannot read '2026-01-01 10:00'. And it applies an offset that PostgreSQL ignores, unless `is_zoned`.
+pub(super) fn repair_literal(literal: &mut Expr, is_zoned: bool) {
     const MINUTES_END: usize = "2026-01-01 10:00".len();
-    if let Expr::Literal(ScalarValue::Utf8(Some(text)) | ScalarValue::Utf8View(Some(text)), _) = literal
-        && let Some(([.., b':', b'0'..=b'9', b'0'..=b'9'], [] | [b' ' | b'+' | b'-' | b'Z', ..])) =
-            text.as_bytes().split_at_checked(MINUTES_END)
-    {
+    let Expr::Literal(ScalarValue::Utf8(Some(text)) | ScalarValue::Utf8View(Some(text)), _) = literal else {
+        return;
+    };
+    let Some(([.., b':', b'0'..=b'9', b'0'..=b'9'], rest)) = text.as_bytes().split_at_checked(MINUTES_END)
+    else {
+        return;
+    };
+    let lacks_seconds = matches!(rest, [] | [b' ' | b'+' | b'-' | b'Z', ..]);
+    let offset = rest.iter().position(|byte| !matches!(byte, b'0'..=b'9' | b':' | b'.' | b' '));
+    if let Some(offset) = offset.filter(|at| !is_zoned && matches!(rest[*at], b'+' | b'-')) {
+        text.truncate(text[..MINUTES_END + offset].trim_end().len());
+    }
+    if lacks_seconds {
         text.insert_str(MINUTES_END, ":00");
     }
 }
 
-/// Takes the cast off the column in `day < DATE '...' + INTERVAL '...'`, so that scans can skip by it.
+/// Takes the cast off the column in `day < DATE '...' + INTERVAL '...'` and in `instant::date = '...'`, so
+/// that scans can skip by it.
 #[derive(Debug)]
 pub(super) struct CompareAsDates;
 
@@ -80,24 +90,51 @@ impl OptimizerRule for CompareAsDates {
             return Ok(Transformed::no(plan));
         }
         rewrite_node(plan, |expr, schema| {
-            Ok(as_dates(&expr, schema).map_or(Transformed::no(expr), Transformed::yes))
+            Ok(without_cast(&expr, schema).map_or(Transformed::no(expr), Transformed::yes))
         })
     }
 }
 
-fn as_dates(comparison: &Expr, schema: &DFSchema) -> Option<Expr> {
+fn without_cast(comparison: &Expr, schema: &DFSchema) -> Option<Expr> {
     let Expr::BinaryExpr(binary) = comparison else { return None };
     let (cast, operator, instant) = match (binary.left.as_ref(), binary.right.as_ref()) {
         (Expr::Cast(cast), Expr::Literal(instant, _)) => (cast, binary.op, instant),
         (Expr::Literal(instant, _), Expr::Cast(cast)) => (cast, binary.op.swap()?, instant),
         _ => return None,
     };
-    let ScalarValue::TimestampMicrosecond(Some(micros), zone) = instant else { return None };
-    if cast.expr.get_type(schema).ok()? != DataType::Date32
-        || zone.as_deref().is_some_and(|zone| zone != "+00:00")
-    {
-        return None;
+    let is_utc = |zone: &Option<Arc<str>>| zone.as_deref().is_none_or(|zone| zone == "+00:00");
+    match (cast.expr.get_type(schema).ok()?, instant) {
+        (DataType::Date32, ScalarValue::TimestampMicrosecond(Some(micros), zone)) if is_utc(zone) => {
+            as_dates(&cast.expr, operator, *micros)
+        }
+        (DataType::Timestamp(TimeUnit::Microsecond, zone), ScalarValue::Date32(Some(day)))
+            if is_utc(&zone) =>
+        {
+            as_instants(&cast.expr, operator, *day, &zone)
+        }
+        _ => None,
     }
+}
+
+fn as_instants(instant: &Expr, operator: Operator, day: i32, zone: &Option<Arc<str>>) -> Option<Expr> {
+    let midnight = |day: i64| {
+        Some(lit(ScalarValue::TimestampMicrosecond(
+            Some(day.checked_mul(MICROSECONDS_IN_DAY)?),
+            zone.clone(),
+        )))
+    };
+    let (start, end, instant) = (midnight(day.into())?, midnight(i64::from(day) + 1)?, instant.clone());
+    Some(match operator {
+        Operator::Eq if !instant.is_volatile() => instant.clone().gt_eq(start).and(instant.lt(end)),
+        Operator::Lt => instant.lt(start),
+        Operator::LtEq => instant.lt(end),
+        Operator::Gt => instant.gt_eq(end),
+        Operator::GtEq => instant.gt_eq(start),
+        _ => return None,
+    })
+}
+
+fn as_dates(date: &Expr, operator: Operator, micros: i64) -> Option<Expr> {
     let at_midnight = micros % MICROSECONDS_IN_DAY == 0;
     let operator = match operator {
         Operator::Eq | Operator::NotEq | Operator::Lt | Operator::GtEq if at_midnight => operator,
@@ -106,5 +143,5 @@ fn as_dates(comparison: &Expr, schema: &DFSchema) -> Option<Expr> {
         _ => return None,
     };
     let day = ScalarValue::Date32(Some(micros.div_euclid(MICROSECONDS_IN_DAY) as i32));
-    Some(binary_expr(cast.expr.as_ref().clone(), operator, Expr::Literal(day, None)))
+    Some(binary_expr(date.clone(), operator, Expr::Literal(day, None)))
 }

@@ -1,16 +1,13 @@
 //! Writes a column's values in PostgreSQL's text or binary form.
 
-use std::fmt::{Display, LowerExp};
-use std::io::Write;
-
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use berth_engine::print::{clock, date, decimal, double, duration, interval, real, show, timestamp};
 use berth_plan::{Code, Error, Result};
 use bytes::BufMut;
-use chrono::{Datelike, NaiveDate, TimeDelta};
 
 use super::types::{canonical, pg_type};
 use super::{EPOCH_DAYS, EPOCH_US, numeric};
@@ -66,10 +63,6 @@ fn each<T: ArrowPrimitiveType>(
     Box::new(move |row, out| write(values[row], out))
 }
 
-fn show(value: impl Display, out: &mut Vec<u8>) {
-    write!(out, "{value}").expect("a Vec takes all that is written");
-}
-
 fn text_form(column: &ArrayRef) -> Result<WriteValue> {
     Ok(match column.data_type().clone() {
         DataType::Boolean => {
@@ -79,8 +72,8 @@ fn text_form(column: &ArrayRef) -> Result<WriteValue> {
         DataType::Int16 => each::<Int16Type>(column, show),
         DataType::Int32 => each::<Int32Type>(column, show),
         DataType::Int64 => each::<Int64Type>(column, show),
-        DataType::Float32 => each::<Float32Type>(column, |value, out| float(value, 1e6, out)),
-        DataType::Float64 => each::<Float64Type>(column, |value, out| float(value, 1e15, out)),
+        DataType::Float32 => each::<Float32Type>(column, real),
+        DataType::Float64 => each::<Float64Type>(column, double),
         DataType::Decimal128(_, scale) => {
             each::<Decimal128Type>(column, move |value, out| decimal(value, scale, out))
         }
@@ -94,17 +87,13 @@ fn text_form(column: &ArrayRef) -> Result<WriteValue> {
                 values.value(row).iter().for_each(|byte| show(format_args!("{byte:02x}"), out));
             })
         }
-        DataType::Date32 => each::<Date32Type>(column, |days, out| date(days.into(), |_| {}, out)),
+        DataType::Date32 => each::<Date32Type>(column, date),
         DataType::Time64(_) => each::<Time64MicrosecondType>(column, |us, out| clock(us.unsigned_abs(), out)),
         DataType::Timestamp(_, zone) => {
             each::<TimestampMicrosecondType>(column, move |us, out| timestamp(us, zone.is_some(), out))
         }
-        DataType::Interval(_) => each::<IntervalMonthDayNanoType>(column, |value, out| {
-            interval(value.months, value.days.into(), value.nanoseconds / 1000, out)
-        }),
-        DataType::Duration(_) => {
-            each::<DurationMicrosecondType>(column, |us, out| interval(0, us / DAY_US, us % DAY_US, out))
-        }
+        DataType::Interval(_) => each::<IntervalMonthDayNanoType>(column, interval),
+        DataType::Duration(_) => each::<DurationMicrosecondType>(column, duration),
         DataType::List(_) => text_array(column.as_list().clone())?,
         _ => {
             let values = strings(column)?;
@@ -166,88 +155,6 @@ fn strings(column: &ArrayRef) -> Result<StringViewArray> {
     }
     let formatter = ArrayFormatter::try_new(column, &FormatOptions::default()).map_err(unsendable)?;
     (0..column.len()).map(|row| formatter.value(row).try_to_string().map(Some).map_err(unsendable)).collect()
-}
-
-/// The shortest digits that read back the same, with an exponent where PostgreSQL uses one.
-fn float<T: Display + LowerExp + Copy + Into<f64>>(value: T, exponent_from: f64, out: &mut Vec<u8>) {
-    let size = value.into().abs();
-    if size.is_infinite() {
-        out.extend(if value.into() < 0.0 { "-Infinity" } else { "Infinity" }.as_bytes());
-    } else if size >= exponent_from || (size > 0.0 && size < 1e-4) {
-        let text = format!("{value:e}");
-        let (digits, exponent) = text.split_once('e').expect("it was written with an exponent");
-        let (sign, exponent) = exponent.strip_prefix('-').map_or(('+', exponent), |exponent| ('-', exponent));
-        show(format_args!("{digits}e{sign}{exponent:0>2}"), out);
-    } else {
-        show(value, out);
-    }
-}
-
-fn decimal(unscaled: impl Display, scale: i8, out: &mut Vec<u8>) {
-    let start = out.len();
-    show(unscaled, out);
-    let digits_at = start + usize::from(out[start] == b'-');
-    let places = usize::from(scale.unsigned_abs());
-    if scale > 0 {
-        let missing = (places + 1).saturating_sub(out.len() - digits_at);
-        out.splice(digits_at..digits_at, std::iter::repeat_n(b'0', missing));
-        out.insert(out.len() - places, b'.');
-    } else if out[digits_at] != b'0' {
-        out.put_bytes(b'0', places);
-    }
-}
-
-/// `time` writes what stands between the date and its era.
-fn date(days: i64, time: impl FnOnce(&mut Vec<u8>), out: &mut Vec<u8>) {
-    let Some(date) = NaiveDate::default().checked_add_signed(TimeDelta::days(days)) else {
-        return out.extend(if days < 0 { "-infinity" } else { "infinity" }.as_bytes());
-    };
-    let (common_era, year) = date.year_ce();
-    show(format_args!("{year:04}-{:02}-{:02}", date.month(), date.day()), out);
-    time(out);
-    if !common_era {
-        out.extend(b" BC");
-    }
-}
-
-fn timestamp(us: i64, zoned: bool, out: &mut Vec<u8>) {
-    let time = |out: &mut Vec<u8>| {
-        out.push(b' ');
-        clock(us.rem_euclid(DAY_US) as u64, out);
-        if zoned {
-            out.extend(b"+00");
-        }
-    };
-    date(us.div_euclid(DAY_US), time, out);
-}
-
-fn clock(us: u64, out: &mut Vec<u8>) {
-    let (seconds, fraction) = (us / 1_000_000, us % 1_000_000);
-    show(format_args!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60), out);
-    if fraction != 0 {
-        show(format_args!(".{fraction:06}"), out);
-        while out.pop_if(|digit| *digit == b'0').is_some() {}
-    }
-}
-
-fn interval(months: i32, days: i64, us: i64, out: &mut Vec<u8>) {
-    let start = out.len();
-    let mut after_negative = false;
-    for (amount, unit) in [(i64::from(months / 12), "year"), (i64::from(months % 12), "mon"), (days, "day")] {
-        if amount != 0 {
-            let sign = if after_negative && amount > 0 { "+" } else { "" };
-            show(format_args!("{sign}{amount} {unit}{} ", if amount == 1 { "" } else { "s" }), out);
-            after_negative = amount < 0;
-        }
-    }
-    if us == 0 && out.len() > start {
-        out.pop();
-        return;
-    }
-    if us < 0 || after_negative {
-        out.push(if us < 0 { b'-' } else { b'+' });
-    }
-    clock(us.unsigned_abs(), out);
 }
 
 fn item_range(lists: &ListArray, row: usize) -> std::ops::Range<usize> {

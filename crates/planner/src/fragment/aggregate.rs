@@ -18,7 +18,10 @@ use crate::tree::{Aggregate, Col, Node, Phase};
 
 impl Lowering<'_> {
     pub(super) fn aggregate(&mut self, node: &Node, aggregate: &Aggregate) -> Result<Lowered> {
-        let input = self.lower(&node.inputs[0])?;
+        let mut input = self.lower(&node.inputs[0])?;
+        if aggregate.calls.iter().any(|(_, call)| has_order(call)) {
+            input.exec = berth_engine::unordered(input.exec);
+        }
         let columns = node.op.columns(&node.inputs);
         // A merge never reads the calls' arguments, but it must know their types.
         let arguments = match aggregate.phase {
@@ -83,4 +86,8 @@ impl Lowering<'_> {
         };
         calls.iter().map(call).collect()
     }
+}
+
+fn has_order(call: &Expr) -> bool {
+    matches!(call, Expr::AggregateFunction(call) if !call.params.order_by.is_empty())
 }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_engine::{InputExec, InputNode};
+use berth_engine::{InputExec, InputNode, unordered};
 use berth_plan::{Fragment, Input};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, DFSchema, Result, internal_datafusion_err};
@@ -200,7 +200,7 @@ impl<'a> Lowering<'a> {
             order.iter().map(|key| PhysicalSortExpr::new(self.column(key.column, &input), key.options));
         let exec: Exec = match (LexOrdering::new(keys), fetch) {
             (_, Some(0)) | (None, Some(_)) => Arc::new(GlobalLimitExec::new(input.exec, 0, fetch)),
-            (Some(ordering), _) => Arc::new(SortExec::new(ordering, input.exec).with_fetch(fetch)),
+            (Some(ordering), _) => Arc::new(SortExec::new(ordering, unordered(input.exec)).with_fetch(fetch)),
             (None, None) => input.exec,
         };
         Lowered { exec, columns: input.columns }

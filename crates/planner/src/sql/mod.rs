@@ -5,9 +5,11 @@ mod distinct_on;
 mod lateral;
 mod membership;
 mod multiset;
+mod named_windows;
 mod nesting;
 mod parameters;
 mod provider;
+mod series;
 mod shared;
 mod subquery;
 mod syntax;
@@ -88,7 +90,7 @@ fn resolve(mut statement: Statement, provider: &Provider) -> Result<(LogicalPlan
         |inner: &ast::Statement| matches!(inner, ast::Statement::Query(_) | ast::Statement::Insert(_));
     match &mut statement {
         Statement::Statement(inner) if is_ours(inner) => {
-            *provider.with_names.borrow_mut() = syntax::repair(inner)
+            *provider.with_names.borrow_mut() = syntax::repair(inner)?
         }
         other => return not_impl_err!("{}", other.to_string().split_whitespace().next().unwrap_or_default()),
     }

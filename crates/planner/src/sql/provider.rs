@@ -17,7 +17,7 @@ use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, Ta
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
 use super::casts::NAMED_CAST;
-use super::{SESSION, is_stable, using};
+use super::{SESSION, is_stable, series, using};
 use crate::Tables;
 
 /// One of our tables, in a logical plan.
@@ -101,7 +101,7 @@ impl ContextProvider for Provider<'_> {
             self.folded_time.set(self.folded_time.get() || is_stable(&arg)?);
             simplifier.simplify(simplifier.coerce(arg, &DFSchema::empty())?)
         };
-        let args = args.into_iter().map(constant).collect::<Result<Vec<_>>>()?;
+        let args = series::with_their_types(args.into_iter().map(constant).collect::<Result<_>>()?)?;
         Ok(provider_as_source(
             function.create_table_provider_with_args(TableFunctionArgs::new(&args, &*SESSION))?,
         ))

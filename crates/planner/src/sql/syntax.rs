@@ -3,28 +3,34 @@
 use std::mem::replace;
 use std::ops::ControlFlow;
 
-use berth_engine::syntax::{folded, respell};
+use berth_engine::syntax::{folded, has_part, is_name, respell};
+use datafusion::common::{Result, not_impl_err};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, Ident, OrderBy, OrderByKind, Query, Select, SelectItem, SetExpr, Statement,
-    TableFactor, UnaryOperator, Value, VisitMut, VisitorMut,
+    BinaryOperator, Expr, GroupByExpr, Ident, LimitClause, OrderBy, OrderByExpr, OrderByKind, Query, Select,
+    SelectItem, SetExpr, Statement, TableFactor, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
 };
 
-use super::using;
+use super::{named_windows, series, using};
 
 /// DataFusion needs a query's columns to have different names. What follows this in a name only makes it so.
 const SUFFIX: char = '\u{1}';
 
 /// Returns the names of its WITH queries, which a bound plan no longer tells from other aliases.
-pub fn repair(statement: &mut Statement) -> Vec<String> {
-    respell(statement);
+pub fn repair(statement: &mut Statement) -> Result<Vec<String>> {
     if let Statement::Query(query) = statement
         && let SetExpr::Select(select) = query.body.as_mut()
     {
+        if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
+            uncover_inputs(select, keys);
+        }
         name_columns(select, true);
     }
     let mut repairs = Repairs { with_names: Vec::new() };
-    let _ = statement.visit(&mut repairs);
-    repairs.with_names
+    if let ControlFlow::Break(feature) = statement.visit(&mut repairs) {
+        return not_impl_err!("{feature}");
+    }
+    respell(statement);
+    Ok(repairs.with_names)
 }
 
 /// The name that the client sees.
@@ -37,37 +43,92 @@ struct Repairs {
 }
 
 impl VisitorMut for Repairs {
-    type Break = ();
+    /// A feature that DataFusion would pass over.
+    type Break = &'static str;
 
-    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
         let with_queries = query.with.iter().flat_map(|with| &with.cte_tables);
         self.with_names.extend(with_queries.map(|with| folded(&with.alias.name)));
+        fetch_as_limit(query);
         qualify_outputs_in_order(query);
         using::qualify_order(query);
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
+        named_windows::in_order(query);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        write_out_positions(select);
         name_columns(select, false);
         ControlFlow::Continue(())
     }
 
-    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        named_windows::in_select(select);
         using::qualify(select);
         select.from.iter_mut().for_each(using::bracket);
         ControlFlow::Continue(())
     }
 
-    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
-        if let TableFactor::NestedJoin { table_with_joins, .. } = factor {
-            using::bracket(table_with_joins);
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Self::Break> {
+        match factor {
+            TableFactor::NestedJoin { table_with_joins, .. } => using::bracket(table_with_joins),
+            TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
+                return ControlFlow::Break("TABLESAMPLE");
+            }
+            TableFactor::Table { with_ordinality: true, .. }
+            | TableFactor::Function { with_ordinality: true, .. } => {
+                return ControlFlow::Break("WITH ORDINALITY");
+            }
+            _ => series::in_from(factor),
         }
         ControlFlow::Continue(())
     }
 
-    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         *expr = regrouped(replace(expr, Expr::value(Value::Null)));
+        series::in_expression(expr);
         ControlFlow::Continue(())
+    }
+}
+
+/// DataFusion refuses `FETCH FIRST`, as it still will `WITH TIES`.
+fn fetch_as_limit(query: &mut Query) {
+    let offset = match &query.limit_clause {
+        None => None,
+        Some(LimitClause::LimitOffset { limit: None, offset, .. }) => offset.clone(),
+        Some(_) => return,
+    };
+    if let Some(fetch) = query.fetch.take_if(|fetch| !fetch.with_ties && !fetch.percent) {
+        let limit = fetch.quantity.unwrap_or(Expr::value(Value::Number("1".into(), false)));
+        query.limit_clause = Some(LimitClause::LimitOffset { limit: Some(limit), offset, limit_by: vec![] });
+    }
+}
+
+/// In `ROLLUP (1, 2)` and the like, which DataFusion would group by constants.
+fn write_out_positions(select: &mut Select) {
+    let GroupByExpr::Expressions(groups, _) = &mut select.group_by else { return };
+    for group in groups {
+        let (Expr::Rollup(sets) | Expr::Cube(sets) | Expr::GroupingSets(sets)) = group else { continue };
+        for key in sets.iter_mut().flatten() {
+            if let Expr::Value(ValueWithSpan { value: Value::Number(position, _), .. }) = key
+                && let Some(items) =
+                    position.parse().ok().and_then(|count: usize| select.projection.get(..count))
+                && items
+                    .iter()
+                    .all(|item| matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. }))
+                && let Some(SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) =
+                    items.last()
+                && !has_part(expr, |part| {
+                    matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
+                })
+            {
+                *key = expr.clone();
+            }
+        }
     }
 }
 
@@ -160,6 +221,26 @@ fn qualify_outputs_in_order(query: &mut Query) {
     }
 }
 
+/// In `SELECT f(x) AS x ... ORDER BY g(x)`, that last `x` is the input's. DataFusion would take the output.
+fn uncover_inputs(select: &mut Select, keys: &mut [OrderByExpr]) {
+    let is_bare = |expr: &Expr| matches!(expr, Expr::Identifier(_));
+    for (position, item) in select.projection.iter_mut().enumerate() {
+        let SelectItem::ExprWithAlias { expr, alias } = item else { continue };
+        let name = folded(alias);
+        let is_it = |part: &Expr| is_name(part) && default_name(part) == name;
+        let mentions = |expr: &Expr| has_part(expr, is_it);
+        if select.distinct.is_none()
+            && mentions(expr)
+            && keys.iter().any(|key| !is_it(&key.expr) && mentions(&key.expr))
+        {
+            *alias = Ident::with_quote('"', format!("{name}{SUFFIX}{position}"));
+            for key in keys.iter_mut().filter(|key| is_bare(&key.expr) && is_it(&key.expr)) {
+                key.expr = Expr::Identifier(alias.clone());
+            }
+        }
+    }
+}
+
 fn default_name(expr: &Expr) -> String {
     let name = match expr {
         Expr::Identifier(name) => Some(folded(name)),
@@ -171,6 +252,7 @@ fn default_name(expr: &Expr) -> String {
             Some(SelectItem::UnnamedExpr(inner)) => Some(default_name(inner)),
             _ => None,
         },
+        Expr::AtTimeZone { .. } => Some("timezone".into()),
         Expr::Case { .. } => Some("case".into()),
         Expr::Exists { .. } => Some("exists".into()),
         Expr::Extract { .. } => Some("extract".into()),

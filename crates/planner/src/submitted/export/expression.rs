@@ -39,9 +39,6 @@ impl Printer<'_> {
             Expr::IsFalse(inner) => format!("({} IS FALSE)", self.sql(inner)?),
             Expr::IsNotTrue(inner) => format!("({} IS NOT TRUE)", self.sql(inner)?),
             Expr::IsNotFalse(inner) => format!("({} IS NOT FALSE)", self.sql(inner)?),
-            Expr::Cast(to) if matches!(to.field.data_type(), DataType::Duration(_)) => {
-                return Err(unsupported("a date plus a number that is no constant"));
-            }
             Expr::Cast(to) => cast_sql(&self.sql(&to.expr)?, to.field.data_type())?,
             Expr::TryCast(to) => format!("TRY_{}", cast_sql(&self.sql(&to.expr)?, to.field.data_type())?),
             Expr::InList(test) => {

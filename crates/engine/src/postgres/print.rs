@@ -1,0 +1,161 @@
+//! Values as PostgreSQL prints them, for clients and for casts to text.
+
+use std::fmt::{Display, LowerExp};
+use std::io::Write;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, StringViewBuilder};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, DurationMicrosecondType, Float32Type, Float64Type, IntervalMonthDayNano,
+    IntervalMonthDayNanoType, TimestampMicrosecondType,
+};
+use arrow::temporal_conversions::MICROSECONDS_IN_DAY as DAY_US;
+use berth_plan::ColumnType;
+use chrono::{Datelike, NaiveDate, TimeDelta};
+
+use super::intervals::{DURATION, INTERVAL};
+use super::scalar::Scalar;
+
+/// It takes the types that Arrow's cast would print otherwise.
+pub(super) const AS_TEXT: Scalar = Scalar {
+    name: "as_text",
+    takes: |kinds| {
+        Some(vec![match kinds {
+            [kind @ (DataType::Float32 | DataType::Float64)] => kind.clone(),
+            [DataType::Timestamp(_, None)] => ColumnType::Timestamp.arrow(),
+            [DataType::Timestamp(..)] => ColumnType::TimestampTz.arrow(),
+            [DataType::Interval(_)] => INTERVAL,
+            [DataType::Duration(_)] => DURATION,
+            _ => return None,
+        }])
+    },
+    gives: |_| DataType::Utf8View,
+    compute: |arguments| {
+        let column = &arguments[0];
+        Ok(match column.data_type() {
+            DataType::Float32 => texts::<Float32Type>(column, real),
+            DataType::Float64 => texts::<Float64Type>(column, double),
+            DataType::Timestamp(_, zone) => {
+                texts::<TimestampMicrosecondType>(column, |us, out| timestamp(us, zone.is_some(), out))
+            }
+            DataType::Interval(_) => texts::<IntervalMonthDayNanoType>(column, interval),
+            _ => texts::<DurationMicrosecondType>(column, duration),
+        })
+    },
+};
+
+fn texts<T: ArrowPrimitiveType>(column: &ArrayRef, write: impl Fn(T::Native, &mut Vec<u8>)) -> ArrayRef {
+    let (mut texts, mut text) = (StringViewBuilder::with_capacity(column.len()), Vec::new());
+    for value in column.as_primitive::<T>() {
+        text.clear();
+        value.inspect(|value| write(*value, &mut text));
+        texts.append_option(value.map(|_| String::from_utf8_lossy(&text)));
+    }
+    Arc::new(texts.finish())
+}
+
+pub fn show(value: impl Display, out: &mut Vec<u8>) {
+    write!(out, "{value}").expect("a Vec takes all that is written");
+}
+
+pub fn real(value: f32, out: &mut Vec<u8>) {
+    float(value, 1e6, out);
+}
+
+pub fn double(value: f64, out: &mut Vec<u8>) {
+    float(value, 1e15, out);
+}
+
+/// The shortest digits that read back the same, with an exponent where PostgreSQL uses one.
+fn float<T: Display + LowerExp + Copy + Into<f64>>(value: T, exponent_from: f64, out: &mut Vec<u8>) {
+    let size = value.into().abs();
+    if size.is_infinite() {
+        out.extend(if value.into() < 0.0 { "-Infinity" } else { "Infinity" }.as_bytes());
+    } else if size >= exponent_from || (size > 0.0 && size < 1e-4) {
+        let text = format!("{value:e}");
+        let (digits, exponent) = text.split_once('e').expect("it was written with an exponent");
+        let (sign, exponent) = exponent.strip_prefix('-').map_or(('+', exponent), |exponent| ('-', exponent));
+        show(format_args!("{digits}e{sign}{exponent:0>2}"), out);
+    } else {
+        show(value, out);
+    }
+}
+
+pub fn decimal(unscaled: impl Display, scale: i8, out: &mut Vec<u8>) {
+    let start = out.len();
+    show(unscaled, out);
+    let digits_at = start + usize::from(out[start] == b'-');
+    let places = usize::from(scale.unsigned_abs());
+    if scale > 0 {
+        let missing = (places + 1).saturating_sub(out.len() - digits_at);
+        out.splice(digits_at..digits_at, std::iter::repeat_n(b'0', missing));
+        out.insert(out.len() - places, b'.');
+    } else if out[digits_at] != b'0' {
+        out.resize(out.len() + places, b'0');
+    }
+}
+
+pub fn date(days: i32, out: &mut Vec<u8>) {
+    dated(days.into(), |_| {}, out);
+}
+
+/// `time` writes what stands between the date and its era.
+fn dated(days: i64, time: impl FnOnce(&mut Vec<u8>), out: &mut Vec<u8>) {
+    let Some(date) = NaiveDate::default().checked_add_signed(TimeDelta::days(days)) else {
+        return out.extend(if days < 0 { "-infinity" } else { "infinity" }.as_bytes());
+    };
+    let (common_era, year) = date.year_ce();
+    show(format_args!("{year:04}-{:02}-{:02}", date.month(), date.day()), out);
+    time(out);
+    if !common_era {
+        out.extend(b" BC");
+    }
+}
+
+pub fn timestamp(us: i64, zoned: bool, out: &mut Vec<u8>) {
+    let time = |out: &mut Vec<u8>| {
+        out.push(b' ');
+        clock(us.rem_euclid(DAY_US) as u64, out);
+        if zoned {
+            out.extend(b"+00");
+        }
+    };
+    dated(us.div_euclid(DAY_US), time, out);
+}
+
+pub fn clock(us: u64, out: &mut Vec<u8>) {
+    let (seconds, fraction) = (us / 1_000_000, us % 1_000_000);
+    show(format_args!("{:02}:{:02}:{:02}", seconds / 3600, seconds / 60 % 60, seconds % 60), out);
+    if fraction != 0 {
+        show(format_args!(".{fraction:06}"), out);
+        while out.pop_if(|digit| *digit == b'0').is_some() {}
+    }
+}
+
+pub fn interval(value: IntervalMonthDayNano, out: &mut Vec<u8>) {
+    fields(value.months, value.days.into(), value.nanoseconds / 1000, out);
+}
+
+pub fn duration(us: i64, out: &mut Vec<u8>) {
+    fields(0, us / DAY_US, us % DAY_US, out);
+}
+
+fn fields(months: i32, days: i64, us: i64, out: &mut Vec<u8>) {
+    let start = out.len();
+    let mut after_negative = false;
+    for (amount, unit) in [(i64::from(months / 12), "year"), (i64::from(months % 12), "mon"), (days, "day")] {
+        if amount != 0 {
+            let sign = if after_negative && amount > 0 { "+" } else { "" };
+            show(format_args!("{sign}{amount} {unit}{} ", if amount == 1 { "" } else { "s" }), out);
+            after_negative = amount < 0;
+        }
+    }
+    if us == 0 && out.len() > start {
+        out.pop();
+        return;
+    }
+    if us < 0 || after_negative {
+        out.push(if us < 0 { b'-' } else { b'+' });
+    }
+    clock(us.unsigned_abs(), out);
+}

@@ -1,0 +1,50 @@
+-- The first rows of each group.
+SELECT k, v, r FROM (
+  SELECT k, v, {row_number|rank|dense_rank}() OVER ({PARTITION BY v|} ORDER BY k DESC, v) AS r
+  FROM {orders|(SELECT * FROM orders UNION ALL SELECT * FROM visits) u}) t
+WHERE {r <= 3|r = 2|r < 1};
+
+-- A second window sees the rows that a rank leaves out.
+SELECT * FROM (SELECT v, rank() OVER w AS r, sum(k) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING) FROM orders WINDOW w AS (PARTITION BY v ORDER BY k)) t WHERE r = 1;
+
+-- A calendar is joined to events.
+SELECT day / 2, count(*), count(o.k), sum(o.k), min(o.k), max(o.k)
+FROM {generate_series(-2, 9) AS g (day)|(SELECT k AS day FROM everywhere) g} LEFT JOIN {orders|nothing} o ON {o.v = day|o.v + 1 = day AND day <> 3}
+GROUP BY {1|ROLLUP (day / 2)};
+
+-- An empty calendar counts nothing.
+SELECT count(*), count(o.k), sum(o.k) FROM orders o RIGHT JOIN nothing n ON o.v = n.v;
+
+-- A trailing period is joined by a range.
+SELECT e.v, count(o.k) FROM everywhere e {JOIN|LEFT JOIN} orders o ON o.v + 1 BETWEEN e.v - 2 AND e.v * 2 GROUP BY 1;
+
+-- Percentiles and the most common value.
+SELECT v, percentile_cont(0.95) WITHIN GROUP (ORDER BY k {|DESC}), percentile_disc(0.33) WITHIN GROUP (ORDER BY k) FROM orders GROUP BY v;
+
+-- Rows have a NULL field.
+-- rows: [(2, 4, 1)]
+SELECT count(*) FILTER (WHERE (k, v) NOT IN ((1, 1), (3, 2), (9, 5))), count(*) FILTER (WHERE (k, v) IS NOT NULL), count(*) FILTER (WHERE (k, v) > (3, 3)) FROM sparse;
+
+-- An alias hides the column that the order is computed from.
+-- rows: [(-1,), (-2,)]
+SELECT -v AS v FROM sparse ORDER BY v + 0 FETCH FIRST 2 ROWS ONLY;
+
+-- A series is in the select list, or its ends are queried.
+-- rows: [(1,), (2,), (3,), (4,), (5,)]
+SELECT {generate_series(min(v), max(v)) FROM sparse|n FROM generate_series((SELECT min(v) FROM sparse), 5) n|n FROM unnest(ARRAY[1, 2, 3, 4, 5]) n};
+
+-- An unnest refers to a table beside it or outside it.
+-- error: 0A000
+SELECT {n FROM sparse, unnest(ARRAY[k, v]) AS u (n)|(SELECT sum(n) FROM unnest(ARRAY[k, v]) AS u (n)) FROM sparse};
+
+-- A window builds on a named one.
+-- rows: [(1, 1), (2, 2), (3, 5), (4, 4), (5, 5)]
+SELECT v, sum(v) OVER {(w ORDER BY v)|later|(later)} FROM sparse WINDOW w AS (PARTITION BY k), later AS (w ORDER BY v);
+
+-- A rollup names its keys by position.
+-- rows: [(None, 1), (1, 4), (None, 5)]
+SELECT k / k, count(*) FROM sparse GROUP BY {ROLLUP (1)|GROUPING SETS ((1), ())};
+
+-- A clause would be passed over.
+-- error: 0A000
+SELECT * FROM {orders TABLESAMPLE BERNOULLI (10)|generate_series(1, 2) WITH ORDINALITY};
