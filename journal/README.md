@@ -40,5 +40,6 @@ One file for each design decision: the problem, what was tried, what it measured
 - [The baseline](baseline.md): the commit that later figures are compared with.
 - [Simulation](simulation.md): the query protocol under faults, on one thread and by seed.
 - [Differential testing](differential-testing.md): random queries against DuckDB, and the wrong answers that they found.
+- [Dashboard SQL](dashboard-sql.md): what was wrong or slow in SQL that no generator or benchmark had written.
 - [Faults](faults.md): checking the guarantees from outside, on real processes, and what that found.
 - [The check from outside](outside-check.md): every promise, held against a record made without reading the code.

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan};
 
 use super::apart::large_and_rest;
@@ -28,7 +29,9 @@ impl Distributor<'_> {
         if aggregate.keys().is_empty() && aggregate.calls.is_empty() {
             return one_row();
         }
-        if let Some(rewritten) = self.without_distinct(&aggregate, input) {
+        if let Some(rewritten) =
+            self.without_distinct(&aggregate, input).or_else(|| self.before_outer_join(&aggregate, input))
+        {
             return self.place(&rewritten, needed, wanted);
         }
         let by = if aggregate.sets.is_none() { preferred(&aggregate.groups, wanted, input) } else { vec![] };
@@ -36,7 +39,7 @@ impl Distributor<'_> {
         used.extend(&aggregate.groups);
         let input = self.place(input, &used, &by);
         let whole = Op::Aggregate(aggregate.clone());
-        let has_phases = !aggregate.calls.iter().any(|(_, call)| needs_sorted_rows(call));
+        let has_phases = !aggregate.calls.iter().any(|(_, call)| keeps_all_rows(call));
 
         if aggregate.sets.is_none() && input.spread.groups_by(&aggregate.groups) {
             let local = input.clone().then(whole.clone());
@@ -111,6 +114,11 @@ impl Distributor<'_> {
 }
 
 /// Such a call's state is all its rows, so a first phase would save nothing.
+fn keeps_all_rows(call: &Expr) -> bool {
+    let is_array = |call: &AggregateFunction| call.func.name() == "array_agg" && !call.params.distinct;
+    needs_sorted_rows(call) || matches!(call, Expr::AggregateFunction(call) if is_array(call))
+}
+
 pub fn needs_sorted_rows(call: &Expr) -> bool {
     let Expr::AggregateFunction(call) = call else { return false };
     let sensitivity = call.func.order_sensitivity();

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, Operator};
+use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
 use super::cost::Load;
 use super::spread::Pairing;
@@ -80,7 +80,17 @@ impl Distributor<'_> {
     /// Computes the keys that are expressions, so that rows can be routed by them.
     fn with_plain_keys(&mut self, join: &mut Join, [left, right]: [Placed; 2]) -> [Placed; 2] {
         let mut values = [Vec::new(), Vec::new()];
-        for (side, key) in join.keys.iter_mut().flat_map(|(left, right)| [(0, left), (1, right)]) {
+        let mut keys: Vec<_> =
+            join.keys.iter_mut().flat_map(|(left, right)| [(0, left), (1, right)]).collect();
+        if keys.is_empty() {
+            // What a nested loop compares is computed for each row, and not for each pair of rows.
+            for operand in join.conditions.iter_mut().flat_map(compared) {
+                let used = Col::used_by([&*operand]);
+                let side = [&left, &right].iter().position(|side| !used.is_empty() && side.tree.has(&used));
+                keys.extend(side.map(|side| (side, operand)));
+            }
+        }
+        for (side, key) in keys {
             if Col::of(key).is_none() {
                 let column = self.columns.add_for(key).expect("the key was typed when it was bound");
                 values[side].push((column, std::mem::replace(key, column.expr())));
@@ -113,6 +123,14 @@ impl Distributor<'_> {
             true => Placed { spread: input.spread.clone(), ..fewer },
             false => input,
         }
+    }
+}
+
+fn compared(condition: &mut Expr) -> Vec<&mut Expr> {
+    use Operator::{Gt, GtEq, Lt, LtEq};
+    match (condition.is_volatile(), condition) {
+        (false, Expr::BinaryExpr(BinaryExpr { left, op: Lt | LtEq | Gt | GtEq, right })) => vec![left, right],
+        _ => vec![],
     }
 }
 

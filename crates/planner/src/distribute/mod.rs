@@ -5,12 +5,14 @@ mod aggregate;
 mod apart;
 mod cost;
 mod distinct;
+mod eager;
 mod join;
 mod join_filter;
 mod join_graph;
 mod join_order;
 mod scan;
 mod spread;
+mod window;
 
 use std::collections::HashMap;
 use std::rc::Rc;
@@ -23,7 +25,7 @@ use cost::{Costs, Load};
 pub use spread::{Route, Space, Spread};
 
 use crate::Options;
-use crate::tree::{Col, ColSet, Columns, Node, Op, SortKey, Tree, Window};
+use crate::tree::{Col, ColSet, Columns, Node, Op, SortKey, Tree};
 
 /// Larger literal tables are not sent to every instance inside its body.
 const MOST_LITERAL_ROWS_EVERYWHERE: f64 = 1000.0;
@@ -125,6 +127,9 @@ impl Distributor<'_> {
             Op::Filter(conditions) if let Op::Scan(scan) = &tree.inputs[0].op => {
                 self.filtered_scan(scan, conditions, needed)
             }
+            Op::Filter(conditions) if let Op::Window(window) = &tree.inputs[0].op => {
+                self.filtered_window(window, conditions, &tree.inputs[0].inputs[0], needed, wanted)
+            }
             Op::Join(_) | Op::Filter(_) if join_graph::starts_at(tree) => self.joins(tree, needed),
             Op::Join(join) => {
                 let [left, right] =
@@ -146,7 +151,7 @@ impl Distributor<'_> {
                 self.compute(input, &values)
             }
             Op::Aggregate(aggregate) => self.aggregate(aggregate, &tree.inputs[0], needed, wanted),
-            Op::Window(window) => self.window(window, &tree.inputs[0], needed, wanted),
+            Op::Window(window) => self.window(window, None, &tree.inputs[0], needed, wanted),
             Op::Sort { order, fetch, .. } => self.sort(order, *fetch, &tree.inputs[0], needed),
             Op::Limit { skip, fetch, .. } => {
                 let input = self.place(&tree.inputs[0], needed, &[]);
@@ -201,21 +206,6 @@ impl Distributor<'_> {
             }
             _ => placed,
         }
-    }
-
-    fn window(&mut self, window: &Window, input: &Tree, needed: &ColSet, wanted: &[Col]) -> Placed {
-        let mut window = window.clone();
-        window.calls.retain(|(column, _)| needed.contains(column));
-        if window.calls.is_empty() {
-            return self.place(input, needed, wanted);
-        }
-        let by = preferred(&window.partition, wanted, input);
-        let input = self.place(input, &(needed | &window.uses()), &by);
-        let input = match input.spread.groups_by(&window.partition) {
-            true => input,
-            false => self.bring_together(input, by),
-        };
-        input.then(Op::Window(window))
     }
 
     fn sort(&mut self, order: &[SortKey], fetch: Option<usize>, input: &Tree, needed: &ColSet) -> Placed {

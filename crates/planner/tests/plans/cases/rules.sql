@@ -57,3 +57,11 @@ SELECT count(*), count(DISTINCT shipment_id) FROM charges
 -- A WITH query that is used twice is run once.
 WITH busy AS (SELECT origin_port, count(*) AS n FROM shipments GROUP BY origin_port)
 SELECT origin_port FROM busy WHERE n = (SELECT max(n) FROM busy)
+
+-- Only the first rows of each partition are sent.
+SELECT * FROM (SELECT shipment_id, rank() OVER (PARTITION BY origin_port ORDER BY shipment_id) AS r FROM shipments) t
+WHERE r <= 3
+
+-- Events are grouped before a calendar is joined to them.
+SELECT day, count(charged_on), sum(amount)
+FROM (VALUES (DATE '2026-12-01'), (DATE '2026-12-02')) calendar (day) LEFT JOIN charges ON charged_on = day GROUP BY day

@@ -1,0 +1,100 @@
+//! Aggregates over an outer join whose keys have few values, as with `calendar LEFT JOIN events`.
+//!
+//! A preserved side cannot be broadcast, so every event would be sent to one of a few runs. Instead the events
+//! are grouped by the keys where they are, and the aggregate above the join adds those groups up.
+
+use datafusion::common::JoinType;
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{Expr, cast, lit, when};
+
+use super::Distributor;
+use crate::sql::SESSION;
+use crate::tree::{Aggregate, Col, Node, Op, Tree};
+
+/// With more keys than this a shuffle is even, and grouping in each run first saves little.
+const MOST_KEYS: f64 = 10_000.0;
+const LEAST_ROWS_PER_KEY: f64 = 100.0;
+
+/// The calls below the join and above it, and the values that give the original columns.
+#[derive(Default)]
+struct Levels {
+    below: Vec<(Col, Expr)>,
+    above: Vec<(Col, Expr)>,
+    results: Vec<(Col, Expr)>,
+}
+
+impl Distributor<'_> {
+    pub(super) fn before_outer_join(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
+        let (values, joined) = match &input.op {
+            Op::Compute(values) => (values.clone(), &input.inputs[0]),
+            _ => (vec![], input),
+        };
+        let (mut join, kept, events) = match &joined.op {
+            Op::Join(join) if join.kind == JoinType::Left => {
+                (join.clone(), &joined.inputs[0], &joined.inputs[1])
+            }
+            Op::Join(join) if join.kind == JoinType::Right => {
+                (join.swapped(), &joined.inputs[1], &joined.inputs[0])
+            }
+            _ => return None,
+        };
+        let others = || values.iter().map(|(_, value)| value).chain(&join.conditions);
+        let is_apart =
+            Col::used_by(others()).iter().chain(&aggregate.groups).all(|used| !events.output.contains(used));
+        let keys: f64 = join.keys.iter().map(|(_, key)| events.estimate.value(key).distinct).product();
+        let pays = keys <= MOST_KEYS && keys * LEAST_ROWS_PER_KEY <= events.rows();
+        if !is_apart
+            || !pays && !self.options.always_split
+            || others().any(Expr::is_volatile)
+            || join.keys.is_empty()
+            || matches!(events.op, Op::Aggregate(_))
+        {
+            return None;
+        }
+        let mut levels = Levels::default();
+        for (column, call) in &aggregate.calls {
+            self.in_two_levels(*column, call, events, &mut levels)?;
+        }
+        let mut key_values = Vec::new();
+        for (_, key) in &mut join.keys {
+            let column = self.columns.add_for(key).ok()?;
+            key_values.push((column, std::mem::replace(key, column.expr())));
+        }
+        let below = Aggregate::new(key_values.iter().map(|(column, _)| *column).collect(), levels.below);
+        let grouped = Node::new(Op::Aggregate(below), vec![Node::compute(events.clone(), key_values)]);
+        let joined = Node::compute(Node::new(Op::Join(join), vec![kept.clone(), grouped]), values);
+        let above = Aggregate { calls: levels.above, ..aggregate.clone() };
+        Some(Node::compute(Node::new(Op::Aggregate(above), vec![joined]), levels.results))
+    }
+
+    /// Only for calls that skip the NULLs of an unmatched row, and for `count(*)`, which counts it once.
+    fn in_two_levels(&mut self, column: Col, call: &Expr, events: &Node, levels: &mut Levels) -> Option<()> {
+        let Expr::AggregateFunction(AggregateFunction { func, params }) = call else { return None };
+        let [argument] = &params.args[..] else { return None };
+        let is_count = func.name() == "count";
+        let counts_rows = is_count && argument.as_literal().is_some_and(|value| !value.is_null());
+        let is_of_events = self.columns.unchanged(argument).is_some_and(|used| events.output.contains(&used));
+        if params.distinct || params.filter.is_some() || !counts_rows && !is_of_events {
+            return None;
+        }
+        let merge = match func.name() {
+            "count" | "sum" => SESSION.aggregate_functions().get("sum")?,
+            "min" | "max" => func,
+            _ => return None,
+        };
+        let or =
+            |value: Expr, default: i64| when(value.clone().is_null(), lit(default)).otherwise(value).ok();
+        let part = self.columns.add_copy(column);
+        let merged = merge.call(vec![if counts_rows { or(part.expr(), 1)? } else { part.expr() }]);
+        let whole = self.columns.add_for(&merged).ok()?;
+        let result = if is_count {
+            or(whole.expr(), 0)?
+        } else {
+            cast(whole.expr(), self.columns.kind(column).clone())
+        };
+        levels.below.push((part, call.clone()));
+        levels.above.push((whole, merged));
+        levels.results.push((column, result));
+        Some(())
+    }
+}

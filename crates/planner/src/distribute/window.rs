@@ -1,0 +1,97 @@
+//! Windows: each partition's rows meet in one run. Where only its first few are wanted, only those travel.
+
+use std::rc::Rc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, Operator, lit};
+
+use super::{Distributor, Placed, preferred};
+use crate::prune::comparison;
+use crate::tree::{Col, ColSet, Op, Tree, Window};
+
+/// Rows that are left are sorted twice, so most must go the first time.
+const MOST_KEPT_EARLY: f64 = 0.25;
+
+impl Distributor<'_> {
+    pub(super) fn filtered_window(
+        &mut self,
+        window: &Window,
+        conditions: &[Expr],
+        input: &Tree,
+        needed: &ColSet,
+        wanted: &[Col],
+    ) -> Placed {
+        let last_rank = conditions.iter().filter_map(|condition| self.last_rank(window, condition)).min();
+        let ranked = self.window(window, last_rank, input, &(needed | &Col::used_by(conditions)), wanted);
+        let filtered =
+            ranked.each(|arm| self.once_if_unrepeatable(arm.then(Op::Filter(conditions.to_vec()))));
+        match last_rank {
+            Some(last) => with_rows(
+                filtered,
+                (input.estimate.groups(&window.partition) * last as f64).min(input.rows()),
+            ),
+            None => filtered,
+        }
+    }
+
+    /// Rows whose rank is beyond `last_rank` may be left out.
+    pub(super) fn window(
+        &mut self,
+        window: &Window,
+        last_rank: Option<u64>,
+        input: &Tree,
+        needed: &ColSet,
+        wanted: &[Col],
+    ) -> Placed {
+        let mut window = window.clone();
+        window.calls.retain(|(column, _)| needed.contains(column));
+        if window.calls.is_empty() {
+            return self.place(input, needed, wanted);
+        }
+        let by = preferred(&window.partition, wanted, input);
+        let mut input = self.place(input, &(needed | &window.uses()), &by);
+        if !input.spread.groups_by(&window.partition) {
+            if let Some(last) = last_rank {
+                input = input.each(|arm| self.first_rows(arm, &window, last));
+            }
+            input = self.bring_together(input, by);
+        }
+        input.then(Op::Window(window))
+    }
+
+    /// For `rank <= n` and the like, where that rank is all that the window computes.
+    fn last_rank(&self, window: &Window, condition: &Expr) -> Option<u64> {
+        let [(rank, Expr::WindowFunction(call))] = &window.calls[..] else { return None };
+        let (subject, operator, bound) = comparison(condition)?;
+        let is_rank = ["row_number", "rank", "dense_rank"].contains(&call.fun.name());
+        if !is_rank || self.columns.unchanged(subject) != Some(*rank) || !bound.data_type().is_integer() {
+            return None;
+        }
+        match (operator, bound.cast_to(&DataType::UInt64).ok()?) {
+            (Operator::Eq | Operator::LtEq, ScalarValue::UInt64(bound)) => bound,
+            (Operator::Lt, ScalarValue::UInt64(bound)) => bound?.checked_sub(1),
+            _ => None,
+        }
+    }
+
+    /// A row's rank among some of its partition is never later than its rank among all.
+    fn first_rows(&mut self, input: Placed, window: &Window, last: u64) -> Placed {
+        let rows = input.tree.rows();
+        let partitions = input.tree.estimate.groups(&window.partition);
+        let kept = self.costs.after_partial(&input.spread, rows, partitions) * last as f64;
+        if kept > MOST_KEPT_EARLY * rows && !self.options.always_split {
+            return input;
+        }
+        let (rank, call) = (self.columns.add_copy(window.calls[0].0), window.calls[0].1.clone());
+        let output = input.tree.output.iter().copied().collect();
+        let ranked = input.then(Op::Window(Window { calls: vec![(rank, call)], ..window.clone() }));
+        with_rows(ranked.then(Op::Filter(vec![rank.expr().lt_eq(lit(last))])).keep(&output), kept.min(rows))
+    }
+}
+
+fn with_rows(mut placed: Placed, rows: f64) -> Placed {
+    let node = Rc::make_mut(&mut placed.tree);
+    node.estimate = node.estimate.clone().with_rows(rows);
+    placed
+}
