@@ -16,6 +16,8 @@ const RUN_BYTES: usize = 2 << 20;
 /// Beyond this, batches are copied as they come. The few rows of a top N each keep a whole page of text alive.
 const RUN_KEEPS_ALIVE_BYTES_MAX: usize = 4 * RUN_BYTES;
 const BLOCK_ROWS: usize = 8192;
+/// A large page of another buffer is a few of its runs. They are kept as they are, and not sorted again.
+const SORTED_STRETCHES_MAX: usize = 4;
 /// A reader of a few units loads a whole spilled block from every run, and its page keeps those in memory.
 const SPILLED_BLOCK_BYTES: usize = 64 << 10;
 /// A unit is heavy if it has one in this many of a run's rows, and enough of them to be worth reporting.
@@ -60,6 +62,14 @@ impl Builder {
 
     /// `batch` comes from [`route`](crate::route), or from another buffer.
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        if self.is_routed && batch.num_rows() >= BLOCK_ROWS {
+            let stretches = rows::units(&batch).chunk_by(|a, b| a <= b).map(<[Unit]>::len);
+            let stretches: Vec<usize> = stretches.take(SORTED_STRETCHES_MAX).collect();
+            if stretches.iter().sum::<usize>() == batch.num_rows() {
+                let keep = |start, rows| self.keep(&batch.slice(start, rows)).map(|()| start + rows);
+                return stretches.into_iter().try_fold(0, keep).map(drop);
+            }
+        }
         if batch.num_rows() > 0 {
             // Rows without columns take no room, but the list of their batches does.
             self.run_bytes += rows::size_bytes(&batch) + size_of::<RecordBatch>();
@@ -82,13 +92,17 @@ impl Builder {
         if self.run.is_empty() {
             return Ok(());
         }
-        let mut run = rows::concat(&std::mem::take(&mut self.run))?;
+        let run = rows::concat(&std::mem::take(&mut self.run))?;
         (self.run_bytes, self.run_keeps_alive_bytes) = (0, 0);
+        self.keep(&if self.is_routed { sort_by_unit(run)? } else { run })
+    }
+
+    /// `run` is sorted by unit, if it is routed.
+    fn keep(&mut self, run: &RecordBatch) -> Result<()> {
         if self.is_routed {
-            run = sort_by_unit(run)?;
-            self.note_heavy(rows::units(&run));
+            self.note_heavy(rows::units(run));
         }
-        let run = rows::compact(&run)?;
+        let run = rows::compact(run)?;
         let bytes = rows::size_bytes(&run);
         self.buffer.rows += run.num_rows() as u64;
         self.buffer.bytes += bytes as u64;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray};
 use arrow::datatypes::{Int64Type, Schema};
 use berth_exchange::{Budget, Buffer, Builder, Room, Selection, decode, encode, route};
-use berth_plan::{Cut, GroupId, Output, Piece, Share};
+use berth_plan::{Cut, GroupId, Output, Piece, Share, hash};
 use proptest::prelude::*;
 
 struct Bytes(usize);
@@ -84,4 +84,24 @@ fn rows_without_columns_are_still_counted() {
     let sent =
         Arc::new(builder.finish().unwrap()).read(None).map(|batch| decode(encode(&batch.unwrap()).unwrap()));
     assert_eq!(sent.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 18_000);
+}
+
+#[test]
+fn a_reader_selects_again_from_the_pages_that_it_was_sent() {
+    let (sender, mut reader) =
+        (fill(150_000, 150_000, &Output::Hash { by: vec![0] }, usize::MAX), Builder::new(true, None));
+    let mut cursor = Some(0);
+    while let Some(page) = cursor.map(|cursor| sender.page(None, cursor, 1 << 20).unwrap()) {
+        reader.push(page.rows.unwrap()).unwrap();
+        cursor = page.next;
+    }
+    let reader = Arc::new(reader.finish().unwrap());
+    for share in [Share::of(0..700), Share::of((0..2400).step_by(7)), Share::of(2399..2400)] {
+        let selection = Selection::new(&share, &Cut::Repeat);
+        let [mut sent, mut read] = [&sender, &reader].map(|buffer| ids(buffer, Some(selection.clone())));
+        [&mut sent, &mut read].into_iter().for_each(|ids| ids.sort_unstable());
+        let hashes = hash::rows(&[Arc::new(Int64Array::from_iter_values(0..150_000))], 150_000).unwrap();
+        let wanted = (0..).zip(hashes).filter(|(_, hash)| share.whole.contains(&hash::partition(*hash)));
+        assert!(wanted.map(|(id, _)| id).eq(sent.iter().copied()) && sent == read);
+    }
 }
