@@ -110,7 +110,12 @@ impl Decoded {
         match &self.values {
             Values::Numbers { offsets, .. } => each_width!(offsets, slice => prefetch(&slice[rows.clone()])),
             Values::Wide(values) => prefetch(&values[rows.clone()]),
-            Values::Text { codes: None, views, .. } => prefetch(&views[rows.clone()]),
+            Values::Text { codes: None, views, data } => {
+                prefetch(&views[rows.clone()]);
+                // Where their text would be if all strings were as long.
+                let [start, end] = [rows.start, rows.end].map(|row| data.len() * row / views.len());
+                prefetch(&data[start..end]);
+            }
             Values::Text { codes: Some(codes), views, .. } => {
                 prefetch(&codes[rows.clone()]);
                 prefetch(&**views);

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::compute::{concat, take};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Field, FieldRef, Int16Type, Int32Type, Int64Type, Schema,
@@ -21,6 +21,8 @@ use super::without_slack;
 
 /// The longest string that a view holds by itself.
 const INLINE_BYTES: u32 = 12;
+/// A string up to this long goes into its key whole, after four bytes for its length.
+const PACKED_BYTES_MAX: u32 = 44;
 /// In place of a string's length, for a NULL and for a string that is known by its number.
 const NULL_TEXT: u64 = u32::MAX as u64;
 const LONG_TEXT: u64 = NULL_TEXT - 1;
@@ -31,17 +33,25 @@ pub(super) enum Groups {
 }
 
 pub(super) struct Packed {
+    shapes: Vec<Shape>,
     columns: Vec<Column>,
-    /// Keys have no bits for NULL numbers until there is one, which often saves a word.
-    has_null_bits: bool,
     table: KeyTable,
     /// The keys of one batch.
     words: Vec<u64>,
 }
 
+/// The room that a column's values have needed so far. Keys are packed anew when one needs more.
+#[derive(Clone, Copy, PartialEq)]
+struct Shape {
+    bits: usize,
+    has_null_bit: bool,
+}
+
+#[derive(Default)]
 struct Column {
-    /// Where its value starts in a key, in bits. It crosses no word's end, unless it is text and fills two.
+    /// Where its value starts in a key, in bits. A number crosses no word's end, and text fills whole words.
     value_at: usize,
+    bits: usize,
     /// Likewise the bit that is set for a NULL number.
     null_at: usize,
     /// Numbers the strings that are too long to pack, once there is one.
@@ -53,8 +63,8 @@ struct Column {
 
 impl Groups {
     pub fn new(keys: &[FieldRef]) -> Result<Groups> {
-        match keys.iter().map(|key| bits(key.data_type())).collect::<Option<Vec<_>>>() {
-            Some(bits) => Ok(Groups::Packed(Packed::new(&bits, false))),
+        match keys.iter().map(|key| Shape::least(key.data_type())).collect() {
+            Some(shapes) => Ok(Groups::Packed(Packed::new(shapes))),
             None => any(keys).map(Groups::Any),
         }
     }
@@ -96,34 +106,49 @@ fn any(keys: &[FieldRef]) -> Result<Box<dyn GroupValues>> {
     new_group_values(Arc::new(Schema::new(keys.to_vec())), &GroupOrdering::None)
 }
 
-fn bits(kind: &DataType) -> Option<usize> {
-    match kind {
-        DataType::Int16 => Some(16),
-        DataType::Int32 | DataType::Date32 => Some(32),
-        DataType::Int64 | DataType::Timestamp(TimeUnit::Microsecond, _) => Some(64),
-        DataType::Utf8View => Some(128),
-        _ => None,
+impl Shape {
+    /// `None` for a type that is not packed.
+    fn least(kind: &DataType) -> Option<Shape> {
+        let bits = match kind {
+            DataType::Int16 => 16,
+            DataType::Int32 | DataType::Date32 => 32,
+            DataType::Int64 | DataType::Timestamp(TimeUnit::Microsecond, _) => 64,
+            DataType::Utf8View => 128,
+            _ => return None,
+        };
+        Some(Shape { bits, has_null_bit: false })
+    }
+
+    fn fitting(self, key: &ArrayRef) -> Shape {
+        match key.as_string_view_opt() {
+            None => Shape { has_null_bit: self.has_null_bit || key.null_count() > 0, ..self },
+            Some(strings) if strings.data_buffers().is_empty() => self,
+            Some(strings) => {
+                let longest =
+                    strings.lengths().filter(|length| *length <= PACKED_BYTES_MAX).max().unwrap_or(0);
+                Shape { bits: self.bits.max((4 + longest as usize).div_ceil(8) * 64), ..self }
+            }
+        }
     }
 }
 
 impl Packed {
-    fn new(bits: &[usize], has_null_bits: bool) -> Packed {
-        let column =
-            |_| Column { value_at: 0, null_at: 0, long_strings: None, firsts: Vec::new(), firsts_bytes: 0 };
-        let mut columns: Vec<Column> = bits.iter().map(column).collect();
+    fn new(shapes: Vec<Shape>) -> Packed {
+        let mut columns: Vec<_> =
+            shapes.iter().map(|shape| Column { bits: shape.bits, ..Column::default() }).collect();
         // The widest go first, which aligns them all.
-        let mut order: Vec<usize> = (0..bits.len()).collect();
-        order.sort_by_key(|index| std::cmp::Reverse(bits[*index]));
+        let mut by_width: Vec<&mut Column> = columns.iter_mut().collect();
+        by_width.sort_by_key(|column| std::cmp::Reverse(column.bits));
         let mut used = 0;
-        for &index in &order {
-            columns[index].value_at = used;
-            used += bits[index];
+        for column in by_width {
+            column.value_at = used;
+            used += column.bits;
         }
-        for index in order.into_iter().filter(|index| has_null_bits && bits[*index] <= 64) {
-            columns[index].null_at = used;
+        for (column, _) in columns.iter_mut().zip(&shapes).filter(|(_, shape)| shape.has_null_bit) {
+            column.null_at = used;
             used += 1;
         }
-        Packed { columns, has_null_bits, table: KeyTable::new(used.div_ceil(64)), words: Vec::new() }
+        Packed { shapes, columns, table: KeyTable::new(used.div_ceil(64)), words: Vec::new() }
     }
 
     fn keys(self) -> Result<Vec<ArrayRef>> {
@@ -133,10 +158,10 @@ impl Packed {
     }
 
     fn number(&mut self, keys: &[ArrayRef], numbers: &mut Vec<usize>) -> Result<()> {
-        let has_null_number = |key: &ArrayRef| key.null_count() > 0 && key.data_type().is_primitive();
-        if !self.has_null_bits && keys.iter().any(has_null_number) {
-            let bits: Vec<usize> = keys.iter().filter_map(|key| bits(key.data_type())).collect();
-            let before = std::mem::replace(self, Packed::new(&bits, true));
+        let shapes: Vec<Shape> =
+            self.shapes.iter().zip(keys).map(|(shape, key)| shape.fitting(key)).collect();
+        if shapes != self.shapes {
+            let before = std::mem::replace(self, Packed::new(shapes));
             if before.table.count() > 0 {
                 self.number(&before.keys()?, numbers)?;
             }
@@ -193,31 +218,44 @@ impl Column {
     }
 
     fn pack_text(&mut self, key: &ArrayRef, words: &mut [u64], width: usize) -> Result<()> {
-        let (strings, word): (&StringViewArray, _) = (key.as_string_view(), self.value_at / 64);
-        let mut has_long = false;
-        // Arrow pads a short string's view with zeros, so equal strings have equal views.
-        for (packed, view) in words.chunks_exact_mut(width).zip(strings.views().iter()) {
-            packed[word..word + 2].copy_from_slice(&[*view as u64, (view >> 64) as u64]);
-            has_long |= *view as u32 > INLINE_BYTES;
-        }
-        if has_long {
+        let (strings, place) = (key.as_string_view(), self.value_at / 64..(self.value_at + self.bits) / 64);
+        let mut numbers = Vec::new();
+        if !strings.data_buffers().is_empty() && strings.lengths().any(|length| length > PACKED_BYTES_MAX) {
             let long_strings = match &mut self.long_strings {
                 Some(known) => known,
                 none => none.insert(any(&[Arc::new(Field::new("", DataType::Utf8View, true))])?),
             };
-            let mut numbers = Vec::with_capacity(key.len());
             long_strings.intern(std::slice::from_ref(key), &mut numbers)?;
-            for (packed, number) in words.chunks_exact_mut(width).zip(numbers) {
-                if packed[word] as u32 > INLINE_BYTES {
-                    packed[word..word + 2].copy_from_slice(&[LONG_TEXT, number as u64]);
+        }
+        for (row, (packed, view)) in words.chunks_exact_mut(width).zip(strings.views().iter()).enumerate() {
+            // A view starts with the length and four bytes. Arrow pads a short string's with zeros.
+            let (packed, start) = (&mut packed[place.clone()], *view as u64);
+            match *view as u32 {
+                ..=INLINE_BYTES => (packed[0], packed[1]) = (start, (view >> 64) as u64),
+                length if length > PACKED_BYTES_MAX => {
+                    (packed[0], packed[1]) = (LONG_TEXT, numbers[row] as u64)
+                }
+                _ => {
+                    packed[0] = start;
+                    pack_bytes(&strings.value(row).as_bytes()[4..], &mut packed[1..]);
                 }
             }
         }
         if let Some(nulls) = key.nulls() {
             for row in (!nulls.inner()).set_indices() {
-                words[row * width + word..][..2].copy_from_slice(&[NULL_TEXT, 0]);
+                let packed = &mut words[row * width..][place.clone()];
+                packed.fill(0);
+                packed[0] = NULL_TEXT;
             }
         }
         Ok(())
+    }
+}
+
+/// There are at least eight. The last word may repeat some of the one before, so that none is read in part.
+fn pack_bytes(bytes: &[u8], words: &mut [u64]) {
+    for (word, start) in words.iter_mut().zip((0..bytes.len()).step_by(8)) {
+        let eight = bytes[start.min(bytes.len() - 8)..].first_chunk().expect("eight bytes follow");
+        *word = u64::from_le_bytes(*eight);
     }
 }

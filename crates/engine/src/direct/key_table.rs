@@ -43,6 +43,7 @@ impl KeyTable {
             2 => self.number_as(2, keys, numbers),
             3 => self.number_as(3, keys, numbers),
             4 => self.number_as(4, keys, numbers),
+            5 => self.number_as(5, keys, numbers),
             width => self.number_as(width, keys, numbers),
         }
     }
