@@ -103,6 +103,7 @@ def burst(cluster, clients, options) -> None:
                 "guests": 0 if settings.get("guests") == "off" else copies,
                 "p95 s": np.percentile(seconds, 95),
                 "popular buckets: busiest / best": float(np.mean(over_best)),
+                "popular buckets, each round": over_best,
                 "rows over mean": sorted((scanned / scanned.mean()).round(2).tolist(), reverse=True),
             }
         )

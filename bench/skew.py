@@ -13,6 +13,7 @@ import numpy as np
 import lab
 
 SHAPES = ["even", "many keys", "one key"]
+WARM_UP_S = 25
 MATCH = "e.k = f.k AND e.id = f.id"
 QUERIES = {
     "inner join": f"SELECT count(*), sum(f.v + e.w) FROM {{facts}} f JOIN {{events}} e ON {MATCH}",
@@ -89,7 +90,7 @@ def compare(connection, name: str, answers: dict, rounds: int) -> list[dict]:
     cases = [("even", "auto")] + [(shape, cutting) for shape in SHAPES[1:] for cutting in ("auto", "off")]
     connection.execute(f"SET berth.join = '{'shuffle' if name.startswith('shuffle') else 'auto'}'")
     run = lambda shape, cutting: measure(connection, statement(name, shape), cutting, answers)
-    # These teach the coordinator the costs, and give the guests their copies.
+    # These teach the coordinator the costs, and fill the caches.
     for shape in 2 * SHAPES:
         run(shape, "auto")
     medians = dict(zip(cases, np.median([[run(*case) for case in cases] for _ in range(rounds)], axis=0)))
@@ -134,6 +135,11 @@ def main() -> None:
             saved.write_text(json.dumps(load(cluster, options.rows, not options.no_duckdb)))
         answers, connection = json.loads(saved.read_text()), cluster.connect()
         names = [name for name in QUERIES if re.search(options.only, name)]
+        # A bucket gains guests as it pays for them, which one that dashboards read has done long ago.
+        began = time.monotonic()
+        while time.monotonic() - began < WARM_UP_S:
+            for shape in SHAPES[1:]:
+                measure(connection, statement("inner join", shape), "auto", answers)
         rows = [row for name in names for row in compare(connection, name, answers, options.rounds)]
     lab.report(options.out, "skew", rows, draw)
 

@@ -48,6 +48,8 @@ pub struct Account {
     /// All that this coordinator has given it, fading with age.
     recent_us: f32,
     pub observed: Load,
+    /// Whether that has come in since the last tick.
+    is_fresh: bool,
     /// Its whole backlog at the last renewal, which is all that the least-loaded baseline may know.
     reported_us: u64,
     /// The last call failed, and no renewal has been answered since.
@@ -87,6 +89,7 @@ impl Ledger {
                         intended_us: 0,
                         recent_us: 0.0,
                         observed,
+                        is_fresh: false,
                         reported_us: 0,
                         is_unreachable: false,
                         is_silent: false,
@@ -157,6 +160,7 @@ impl Ledger {
     pub fn observe(&self, worker: WorkerId, load: Option<Load>) {
         self.change(worker, |account| {
             account.is_unreachable = load.is_none();
+            account.is_fresh = load.is_some();
             account.observed = load.unwrap_or(account.observed);
         });
     }
@@ -184,9 +188,9 @@ impl Ledger {
             let silences: Vec<Duration> = accounts.iter().map(|account| account.peer.silence()).collect();
             let alive = views.iter().zip(&silences).filter(|(view, _)| view.health != Health::Down);
             let limit = suspicion.limit(elapsed, alive.map(|(view, silence)| (view.zone, *silence)));
-            let kept = 0.5f32.powf(elapsed.div_duration_f32(RECENT_HALF_LIFE));
             for (index, silence) in silences.into_iter().enumerate() {
-                book.accounts[index].recent_us *= kept;
+                let cores = book.members[index].cores;
+                book.accounts[index].age(elapsed, cores);
                 book.accounts[index].is_silent = silence >= limit;
                 book.derive(index);
             }
@@ -251,6 +255,17 @@ impl Ledger {
         let result = change(&mut book.accounts[worker.index()]);
         book.derive(worker.index());
         result
+    }
+}
+
+impl Account {
+    fn age(&mut self, elapsed: Duration, cores: u32) {
+        self.recent_us *= 0.5f32.powf(elapsed.div_duration_f32(RECENT_HALF_LIFE));
+        // A worker that is avoided for its backlog sends no replies, and would be avoided long after it is idle.
+        if !std::mem::take(&mut self.is_fresh) {
+            let done_us = elapsed.as_micros() as f32 * cores as f32 / self.observed.slowdown;
+            self.observed.others_us = self.observed.others_us.saturating_sub(done_us as u64);
+        }
     }
 }
 
