@@ -154,24 +154,31 @@ impl Solver<'_> {
         let seat = if work.cost_us <= self.notable_us {
             self.tally.best(holders.iter().map(|holder| (*holder, 0.0)), work.cost_us, salt)
         } else {
-            // Where loads are close, a bucket keeps going to one holder, whose cache is then warm.
-            let warm = holders[mix(salt) as usize % holders.len()];
-            let candidates = self.copies(work.unit).into_iter();
-            let is_popular = candidates.len() > holders.len();
-            let cold_us = if is_popular { 0.0 } else { self.problem.fixed_cost_us / 2.0 };
-            // A guest may first have to copy the bucket or decode it, which for a large one takes as long again.
-            let guest_us = (work.cost_us - LARGE_FOR_A_GUEST * self.problem.fixed_cost_us).max(0.0);
-            let workers = self.problem.workers;
-            let handicap_us = |worker: WorkerId| {
-                let lately_us = workers.get(worker.index()).map_or(0.0, WorkerView::lately_us);
-                let away_us = if holders.contains(&worker) { cold_us } else { guest_us };
-                lately_us + if worker == warm { 0.0 } else { away_us }
-            };
-            let candidates = candidates.map(|worker| (worker, handicap_us(worker)));
-            self.tally.best(candidates, work.cost_us, salt)
+            self.tally.best(self.handicapped_copies(work).into_iter(), work.cost_us, salt)
         };
         self.tally.give(position, seat.ok_or(Unplaceable { unit: Some(work.unit) })?);
         Ok(())
+    }
+
+    /// The copies of a bucket that stands out, each with what speaks against it besides its queue.
+    fn handicapped_copies(&self, work: &Work) -> SmallVec<[(WorkerId, f32); 8]> {
+        let Problem { workers, fixed_cost_us, .. } = *self.problem;
+        let (holders, copies) = (self.map.holders(work.unit), self.copies(work.unit));
+        // Where loads are close, a bucket keeps going to one holder, whose cache is then warm.
+        let warm = holders[mix(u64::from(work.unit)) as usize % holders.len()];
+        let cold_us = if copies.len() > holders.len() { 0.0 } else { fixed_cost_us / 2.0 };
+        // A guest may first have to copy the bucket or decode it, which for a large one takes as long again.
+        let guest_us = (work.cost_us - LARGE_FOR_A_GUEST * fixed_cost_us).max(0.0);
+        let lately_us = |worker: &WorkerId| workers.get(worker.index()).map_or(0.0, WorkerView::lately_us);
+        let least_us = copies.iter().map(lately_us).fold(f32::INFINITY, f32::min);
+        // Recent work never outweighs one more like this in the queue, or all would rush to the most rested.
+        let most_us = work.cost_us + fixed_cost_us;
+        let handicapped = |worker: &WorkerId| {
+            let more_us = lately_us(worker) - least_us;
+            let away_us = if holders.contains(worker) { cold_us } else { guest_us };
+            (*worker, most_us * more_us / (more_us + most_us) + if *worker == warm { 0.0 } else { away_us })
+        };
+        copies.iter().map(handicapped).collect()
     }
 
     /// Places the work in pieces, if it is worth cutting.
