@@ -23,6 +23,7 @@ const OVERLOAD: f32 = 1.1;
 /// One in so many of a zone's workers may be relieved. Each brings several outsiders in, so without a
 /// limit noisy reports would make every query wide just when the cluster can least afford it.
 const RELIEVED_ONE_IN: usize = 64;
+const SICK_SLOWDOWN: f32 = 16.0;
 
 /// Whether there are so few buckets that keeping to one zone would save no instances.
 fn is_few(buckets: usize, workers: usize) -> bool {
@@ -132,7 +133,12 @@ impl Solver<'_> {
         // Where loads scatter widely, being late is no news.
         let usual_us = (OVERLOAD * middle_us).max(middle_us + 4.0 * (upper_us - middle_us));
         let limit_us = usual_us + PAYBACK * self.problem.fixed_cost_us;
-        let latest = finishes.iter().rev().take(1 + last / RELIEVED_ONE_IN);
+        // A sick worker is always among the latest, and must not use up the relief of those with a queue.
+        let sick = self.tally.accounts().iter().filter(|account| {
+            account.parts > 0 && self.problem.workers[account.worker.index()].slowdown >= SICK_SLOWDOWN
+        });
+        let most = 1 + last / RELIEVED_ONE_IN;
+        let latest = finishes.iter().rev().take(most + sick.take(most).count());
         latest.filter(|(finish_us, _)| *finish_us > limit_us).map(|(_, seat)| *seat).collect()
     }
 
