@@ -102,4 +102,13 @@ Someone who had written none of them asked of each whether it is as strict as a 
 The simulation's seeds 41649 and 63599 are the test's fault, as far as they were traced. In the first, three shares
 are estimated at 37 s each, and the model runs each for up to twice that. Nothing is retried meanwhile, and the next
 stage starts at 60.7 s. The second starts a share of 49 s, and its trace was followed only that far. A right check would
-add the drawn computing time to its 60 s. It is unchanged.
+add the drawn computing time to its 60 s.
+
+Later changes were read in the same way, by another who had written none of them. None changes a seed or a workload.
+
+| Change | Verdict |
+|---|---|
+| The simulation gives a query the computing that it drew beyond 30 s (f5e28d6) | A limit was raised for a failing seed, but the old check was wrong, and this is 30 s stricter than the right one above. Retries do not add up, so a hang is still caught: with the endless wait planted, 33 of 300 seeds fail. The allowance comes from the shares that were placed, so a share that should have been split earns its own time |
+| The workers that hold a query are found before its timeout (926f730) | As strict. The clock still starts at the timeout, the limit is still 10 s, and all workers are still asked afterwards. The time that it prints can miss a worker that took up the query in its last 3 s and freed it before that last round |
+| The silent stream's bug is planted in the new reader (c7e7897) | The same bug, and it must break the same promises. This was read and applied, not built |
+| A shuffle with every link between workers cut (9ecab60); a claim's slack in the simulation (afaa971) | Additions. The second draws no new random number, so each seed keeps its scenario |
