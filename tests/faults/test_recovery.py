@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+import abandon
 import machines
 from clients import STYLES
 from cluster import fill, total, wait_until
@@ -41,6 +42,26 @@ def test_a_query_outlives_its_relay_or_the_holder_of_a_piece(start_cluster, vict
         cluster.node(name).kill() if how == signal.SIGKILL else cluster.node(name).pause()
         assert not answer.done(), "the loss came too late to matter"
         assert answer.result() == [(KEYS * (ROWS // KEYS) ** 2 // 2,)]
+
+
+def holds_a_buffer(worker):
+    return any(entry["kind"] == "buffer" for entry in worker.instances())
+
+
+def test_a_query_outlives_the_lapse_of_all_its_leases(start_cluster):
+    cluster = start_cluster(workers=40, flags=["--worker-set", "threads=1"])
+    cluster.sql("CREATE TABLE pairs (other BIGINT, n BIGINT) WITH (bucket_by = 'n', buckets = 400)")
+    cluster.sql(f"INSERT INTO pairs SELECT n % {KEYS}, n / {KEYS} FROM generate_series(0, {ROWS - 1}) t(n)")
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        for setting in [*STYLES["held"], "berth.join = shuffle", "berth.width = widest"]:
+            db.execute(f"SET {setting}")
+        answer = pool.submit(lambda: db.execute(SLOW_JOINS["relay"][0]).fetchall())
+        wait_until(lambda: sum(map(holds_a_buffer, cluster.workers)) > 20, "the join's inputs")
+        cluster.coordinators[0].pause()
+        wait_until(lambda: not abandon.holdings(cluster.workers), "the leases to run out")
+        cluster.coordinators[0].resume()
+        assert answer.result() == [(KEYS * (ROWS // KEYS) ** 2 // 2,)]
+    assert sum(node.metric("berth_expired_queries_total") for node in cluster.workers) > 20
 
 
 def test_a_shuffle_is_answered_though_no_worker_can_reach_another(start_cluster):

@@ -316,6 +316,10 @@ impl Cluster for Workers {
         self.coordinator.ledger.is_silent(worker)
     }
 
+    fn may_have_lapsed(&self, worker: WorkerId, within: Duration) -> bool {
+        self.coordinator.ledger.may_have_lapsed(worker, within)
+    }
+
     fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable> {
         let Settings { policy, no_guests, .. } = self.settings;
         let solution =

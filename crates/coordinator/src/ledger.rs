@@ -4,13 +4,14 @@
 //! queries that arrive together do not herd; what others have chosen is known from workers' replies.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use berth_catalog::{Member, MemberState, Snapshot};
 use berth_placement::{Choice, Health, Home, Policy, Popularity, Problem, Solution, Unplaceable, WorkerView};
 use berth_plan::{Bucket, Version, WorkerId};
 use berth_protocol::query::Load;
 use berth_supervisor::Demand;
+use berth_supervisor::lease::TERM;
 use berth_transport::{Network, Peer};
 use parking_lot::{Mutex, RwLock};
 
@@ -55,6 +56,9 @@ pub struct Account {
     /// The last call failed, and no renewal has been answered since.
     pub is_unreachable: bool,
     pub is_silent: bool,
+    renewed_at: Instant,
+    /// When it last answered a renewal after more than a lease's term without one.
+    lapsed_at: Option<Instant>,
 }
 
 /// A charge to one worker, which is released on drop however its attempt ends.
@@ -93,6 +97,8 @@ impl Ledger {
                         reported_us: 0,
                         is_unreachable: false,
                         is_silent: false,
+                        renewed_at: Instant::now(),
+                        lapsed_at: None,
                     });
                     book.views.push(WorkerView::idle(member.zone, member.cores));
                 }
@@ -167,7 +173,17 @@ impl Ledger {
 
     pub fn observe_renewal(&self, worker: WorkerId, load: Option<Load>) {
         self.observe(worker, load);
-        self.change(worker, |account| account.reported_us = account.intended_us + account.observed.others_us);
+        self.change(worker, |account| {
+            account.reported_us = account.intended_us + account.observed.others_us;
+            if load.is_some() && std::mem::replace(&mut account.renewed_at, Instant::now()).elapsed() > TERM {
+                account.lapsed_at = Some(account.renewed_at);
+            }
+        });
+    }
+
+    pub fn may_have_lapsed(&self, worker: WorkerId, within: Duration) -> bool {
+        let account = &self.book.lock().accounts[worker.index()];
+        account.renewed_at.elapsed() > TERM || account.lapsed_at.is_some_and(|at| at.elapsed() < within)
     }
 
     pub fn guest_copies(&self) -> usize {

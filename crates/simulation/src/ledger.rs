@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use berth_placement::{Health, Home, Policy, Problem, Solution, Unplaceable, WorkerView, place};
 use berth_plan::WorkerId;
+use berth_supervisor::lease::TERM;
 use berth_supervisor::{Cluster, Demand, Race};
 use rand::prelude::*;
 
@@ -42,6 +43,19 @@ impl Cluster for Ledger<'_> {
 
     fn is_silent(&self, worker: WorkerId) -> bool {
         self.health(worker) != Health::Up
+    }
+
+    fn may_have_lapsed(&self, worker: WorkerId, within: Duration) -> bool {
+        let (now, ends) = (self.network.now, [self.coordinator, Node::Worker(worker)]);
+        self.network.scenario.faults.iter().any(|fault| {
+            ends.contains(&fault.node)
+                && matches!(
+                    fault.harm,
+                    Harm::Pause | Harm::Isolate | Harm::Mute | Harm::Kill | Harm::PowerLoss
+                )
+                && fault.from + TERM < fault.until.min(now)
+                && now < fault.until + within
+        })
     }
 
     fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable> {

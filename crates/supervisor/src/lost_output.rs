@@ -3,7 +3,7 @@
 use berth_plan::{AttemptId, FragmentId, Input, Result, WorkerId};
 use berth_protocol::query::Product;
 
-use crate::attempts::State;
+use crate::attempts::{Attempt, State};
 use crate::stage::{Phase, Stage};
 use crate::{Cluster, Role, Supervisor};
 
@@ -45,8 +45,8 @@ impl Supervisor {
         self.replace(reader, cluster)
     }
 
-    /// Gives up the output, and with it all on its worker that is still needed: finding those one by one
-    /// would cost a wait and a rerun of the readers for each.
+    /// Gives up the output, and with it all that is still needed on its worker or under a lapsed lease:
+    /// finding those one by one would cost a wait and a rerun of the readers for each.
     pub(crate) fn lose_output(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
         if !self.is_accepted(id) {
             return Ok(());
@@ -63,10 +63,15 @@ impl Supervisor {
             self.trouble.shunned.swap_remove(position.expect("each complaint shunned its reader"));
         }
         self.trouble.shunned.push(holder);
+        let is_suspect = |id: &AttemptId| {
+            let Attempt { worker, started, .. } = self.attempts[*id];
+            self.is_accepted(*id) && (worker == holder || cluster.may_have_lapsed(worker, self.now - started))
+        };
+        let suspects = self.attempts.ids().filter(is_suspect).collect::<Vec<_>>();
         let mut lost = Some(id);
         while let Some(id) = lost {
             self.make_again(id, cluster)?;
-            lost = self.attempts.ids().find(|id| self.attempts[*id].worker == holder && self.is_needed(*id));
+            lost = suspects.iter().copied().find(|id| self.is_needed(*id));
         }
         self.start_ready_stages(cluster)
     }

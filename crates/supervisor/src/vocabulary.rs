@@ -1,6 +1,7 @@
 //! What a supervisor is told, what it may ask, and what it orders.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use berth_placement::{Solution, Unplaceable, Work};
 use berth_plan::{AttemptId, Error, FragmentId, GroupId, Share, WorkerId};
@@ -11,6 +12,8 @@ pub trait Cluster {
     fn workers(&self) -> usize;
     /// It has not answered even a probe for a while. A worker that is only busy still does.
     fn is_silent(&self, worker: WorkerId) -> bool;
+    /// Its lease from this coordinator may have run out within this time, and its outputs with it.
+    fn may_have_lapsed(&self, worker: WorkerId, within: Duration) -> bool;
     fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable>;
     /// Takes from a budget that all queries share, so that racing never becomes a storm.
     fn may_race(&mut self, why: Race, cost_us: u64) -> bool;
