@@ -20,6 +20,8 @@ use crate::{Change, EtcdConfig, Hold, Presence, Roll, SessionId, Snapshot};
 
 const READERS_MAX: usize = 4096;
 const READ_WAIT_MAX: Duration = Duration::from_secs(5);
+/// More, if the store has failed no request meanwhile: then it, or this process, is only short of CPU.
+const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
 const CONFIRMATION_WAIT_MAX: Duration = Duration::from_secs(12);
 const RECENT_FOR: Duration = Duration::from_secs(1);
 const CHANGE_TRIES: u32 = 100;
@@ -41,6 +43,8 @@ struct Shared {
     session: Mutex<Session>,
     /// Of those that succeeded.
     last_beat_began: parking_lot::Mutex<Instant>,
+    /// Of a read or a beat.
+    last_failed: parking_lot::Mutex<Instant>,
     roll: ArcSwap<Roll>,
     pins: Holds,
     loads: Holds,
@@ -91,6 +95,7 @@ impl Catalog {
             id,
             session: Mutex::new(session),
             last_beat_began: Instant::now().into(),
+            last_failed: Instant::now().into(),
             roll: ArcSwap::default(),
             pins: Holds::default(),
             loads: Holds::default(),
@@ -115,12 +120,17 @@ impl Catalog {
         self.confirmed().await?;
         if !self.is_embedded() {
             let (reader, outcome) = oneshot::channel();
-            let read = async {
+            let mut read = std::pin::pin!(async {
                 self.readers.send(reader).await.map_err(Error::internal)?;
                 outcome.await.map_err(Error::internal)?
-            };
+            });
+            let began = Instant::now();
+            let mut ended = timeout(READ_WAIT_MAX, &mut read).await;
+            if ended.is_err() && *self.shared.last_failed.lock() < began {
+                ended = timeout(SLOW_READ_WAIT_MAX, read).await;
+            }
             let late = "the catalog is out of reach; a majority of etcd's members must be running";
-            timeout(READ_WAIT_MAX, read).await.map_err(|_| Code::Unavailable.error(late))??;
+            ended.map_err(|_| Code::Unavailable.error(late))??;
         }
         Ok(self.cached())
     }
@@ -258,18 +268,22 @@ impl Shared {
     async fn serve_readers(self: Arc<Self>, mut queue: mpsc::Receiver<oneshot::Sender<Result<()>>>) {
         let mut readers = Vec::new();
         while queue.recv_many(&mut readers, READERS_MAX).await > 0 {
-            let outcome = self.log.sync().await;
+            let outcome = self.noted(self.log.sync().await);
             for reader in readers.drain(..) {
                 let _ = reader.send(outcome.clone());
             }
         }
     }
 
+    fn noted(&self, outcome: Result<()>) -> Result<()> {
+        outcome.inspect_err(|_| *self.last_failed.lock() = Instant::now())
+    }
+
     async fn keep_beating(self: Arc<Self>) {
         let mut was_well = true;
         loop {
             sleep(BEAT_EVERY).await;
-            let outcome = self.beat().await;
+            let outcome = self.noted(self.beat().await);
             match &outcome {
                 Err(error) if was_well => tracing::warn!(%error, "lost the catalog"),
                 Ok(()) if !was_well => tracing::info!("the catalog is back"),
