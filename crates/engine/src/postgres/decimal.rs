@@ -50,6 +50,9 @@ pub(super) fn compute(
     let scale_of = |datum: &dyn Datum| datum.get().0.as_primitive::<Decimal128Type>().scale();
     let DataType::Decimal128(precision, scale) = *kind else { unreachable!("{kind} is no decimal") };
     let (s1, s2) = (scale_of(left), scale_of(right));
+    if let Some(result) = compute_small(operation, left, right, scale) {
+        return Ok(Arc::new(result.with_precision_and_scale(precision, scale)?));
+    }
     let result = match operation {
         Arithmetic::Divide => {
             let shift = power_of_ten(scale - s1 + s2)?;
@@ -67,6 +70,52 @@ pub(super) fn compute(
         result.validate_decimal_precision(precision)?;
     }
     Ok(Arc::new(result))
+}
+
+/// Most decimals fit 64 bits. Their sums and products then have at most 38 digits, and need no check.
+fn compute_small(
+    operation: Arithmetic,
+    left: &dyn Datum,
+    right: &dyn Datum,
+    scale: i8,
+) -> Option<Decimal128Array> {
+    let (left, right) = (Small::of(left)?, Small::of(right)?);
+    let factor = |side: &Small| 10i64.checked_pow(u32::try_from(scale - side.values.scale()).ok()?);
+    let times = |a: i64, b: i64| i128::from(a).wrapping_mul(i128::from(b));
+    match operation {
+        Arithmetic::Multiply if scale == left.values.scale() + right.values.scale() => {
+            left.combine(&right, times)
+        }
+        Arithmetic::Add | Arithmetic::Subtract => {
+            let sign = if operation == Arithmetic::Add { 1 } else { -1 };
+            let (left_factor, right_factor) = (factor(&left)?, sign * factor(&right)?);
+            left.combine(&right, |a, b| times(a, left_factor).wrapping_add(times(b, right_factor)))
+        }
+        _ => None,
+    }
+}
+
+struct Small<'a> {
+    values: &'a Decimal128Array,
+    is_scalar: bool,
+}
+
+impl Small<'_> {
+    fn of(datum: &dyn Datum) -> Option<Small<'_>> {
+        let (values, is_scalar) = datum.get();
+        let values = values.as_primitive::<Decimal128Type>();
+        let fits = values.values().iter().all(|value| i64::try_from(*value).is_ok());
+        (fits && !(is_scalar && values.is_null(0))).then_some(Small { values, is_scalar })
+    }
+
+    fn combine(&self, right: &Small, operation: impl Fn(i64, i64) -> i128) -> Option<Decimal128Array> {
+        let (operation, a, b) = (|a, b| operation(a as i64, b as i64), self.values, right.values);
+        match (self.is_scalar, right.is_scalar) {
+            (true, _) => Some(b.unary(|b| operation(a.value(0), b))),
+            (_, true) => Some(a.unary(|a| operation(a, b.value(0)))),
+            _ => arrow::compute::binary(a, b, operation).ok(),
+        }
+    }
 }
 
 fn pairwise(
@@ -101,4 +150,37 @@ fn power_of_ten(exponent: i8) -> Result<i256, ArrowError> {
 
 fn too_large() -> ArrowError {
     ArrowError::ArithmeticOverflow("a decimal needs more than 38 digits; cast it to double precision".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Scalar;
+
+    use super::*;
+
+    #[test]
+    fn small_decimals_give_what_the_checked_kernels_give() {
+        let values =
+            [Some(0), Some(-7), None, Some(i128::from(i64::MAX)), Some(i128::from(i64::MIN)), Some(1 << 63)];
+        let column = |values: &[Option<i128>], scale| {
+            Decimal128Array::from(values.to_vec()).with_precision_and_scale(19, scale).unwrap()
+        };
+        for operation in [Arithmetic::Add, Arithmetic::Subtract, Arithmetic::Multiply] {
+            for (s1, s2) in [(2, 2), (0, 18), (5, 1), (19, 0)] {
+                for (a, b) in values.into_iter().flat_map(|a| values.map(|b| (a, b))) {
+                    let (left, right) = (column(&[a, Some(3)], s1), column(&[b, Some(5)], s2));
+                    let scalars = [&left, &right].map(|side| Scalar::new(side.slice(0, 1)));
+                    let pairs: [[&dyn Datum; 2]; 3] =
+                        [[&left, &right], [&scalars[0], &right], [&left, &scalars[1]]];
+                    let kind = result_type(operation, (19, s1), (19, s2));
+                    for [left, right] in pairs {
+                        let numbers =
+                            |result: ArrayRef| Vec::from_iter(result.as_primitive::<Decimal128Type>());
+                        let expected = operation.kernel(left, right).map(numbers).unwrap();
+                        assert_eq!(compute(operation, left, right, &kind).map(numbers).unwrap(), expected);
+                    }
+                }
+            }
+        }
+    }
 }
