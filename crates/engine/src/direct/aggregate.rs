@@ -58,7 +58,8 @@ struct Grouping {
     input: Option<Flow>,
     /// Finished groups that have yet to be given.
     ready: Option<RecordBatch>,
-    reservation: MemoryReservation,
+    /// Given up for spilling, or it would still count among those that share the memory.
+    reservation: Option<MemoryReservation>,
     /// DataFusion's aggregate, once the groups have not fitted.
     spilling: Option<Flow>,
 }
@@ -137,7 +138,7 @@ impl Step for Aggregate {
                 start: (run.clone(), sieves),
                 input: Some(input),
                 ready: None,
-                reservation,
+                reservation: Some(reservation),
                 spilling: None,
             }
             .flow(),
@@ -226,13 +227,12 @@ impl Grouping {
             }
             read += rows.num_rows();
             let bytes = groups.bytes() + accumulators.iter().map(|each| each.size()).sum::<usize>();
-            let fits = self.reservation.try_resize(bytes).is_ok();
+            let fits = self.reservation.as_ref().is_some_and(|held| held.try_resize(bytes).is_ok());
             if is_partial && (!fits || groups.count() >= FRUITLESS_GROUPS.max(read / 10 * 9)) {
                 self.input = Some(input);
                 break;
             } else if !fits {
-                self.reservation =
-                    MemoryConsumer::new("aggregate").register(&self.start.0.runtime.memory_pool);
+                self.reservation = None;
                 self.spilling = Some(self.aggregate.spilling(&self.start.0, self.start.1.clone())?);
                 return Ok(None);
             }

@@ -213,8 +213,9 @@ async fn hold(
     if held.len() == 1 {
         return Ok(held.swap_remove(0));
     }
+    // Values and views are copied, and the text of views is not.
     let copy = reservation.new_empty();
-    copy.try_grow(reservation.size())?;
+    copy.try_grow(reservation.size().min(count * input.schema().fields().len() * size_of::<u128>()))?;
     Ok(concat_batches(input.schema(), &held)?)
 }
 

@@ -4,7 +4,7 @@
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 const SLOTS_MIN: usize = 512;
 /// A table up to this size is kept three quarters empty and grows fourfold. A larger one spares memory.
-const SMALL_SLOTS_MAX: usize = 1 << 16;
+const SMALL_SLOTS_MAX: usize = 1 << 18;
 /// Their slots and keys are still in the nearest cache when they are looked at again.
 const ROWS_TOGETHER: usize = 128;
 
