@@ -17,6 +17,7 @@ One file for each design decision: the problem, what was tried, what it measured
 - [Join filters](join-filters.md): a broadcast set of keys, rather than a Bloom filter.
 - [Exporting plans](exporting-plans.md): why an exported plan's bodies are SQL.
 - [Running a body](running-a-body.md): the fixed cost of a run over a few thousand rows.
+- [Our own operators](own-operators.md): joins that stay in the cache, and pass their keys down to the scan.
 - [Pausing joins](pausing-joins.md): making a join give up its thread, so that it can be cancelled.
 
 ## Data and commits

@@ -36,3 +36,20 @@ page faults for each second of user time, against 21,000 at 10 s, and came to re
 
 With that, 600 workers and 3 coordinators were up in 9.6 s. A worker took 6.6 MiB idle and 25.5 MiB after 25 s of 150
 clients: 15 GiB together.
+
+## Huge pages
+
+They were off, to keep 600 workers small. But a scan of thousands of small buckets misses the TLB at each, and so does a
+large hash table. Workers' CPU for a query, in ms, on 4 workers at scale 1. Both clusters ran at the same moment on a busy
+host. Their builds differed too, but without huge pages had been within 16% of each other on all of these.
+
+| | Off | On |
+|---|---|---|
+| `daily_volume` | 39 | 29 |
+| `port_congestion` | 23 | 15 |
+| `carrier_revenue` | 58 | 44 |
+| `lane_dwell` | 65 | 40 |
+| `never_billed` | 2,323 | 1,542 |
+
+Each worker of 10 threads then held about 360 MB more: 1.5 to 2.1 GB against 1.1 to 1.7. So a worker uses them only if its
+limits come to 512 MiB for each thread, and a coordinator never does.

@@ -35,24 +35,24 @@ That was wrong. The profile of the reset version had 1,016 symbols, and the larg
 7% in all, coalescers 3%, and dropping things 8%. The cost is the amount of code that a run touches, all of it cold,
 so no setting would have helped.
 
-**Direct runs** (`engine/src/direct`) turn the encoded plan into closures that take one batch and give one. They cover
+**Direct runs** (`engine/src/direct`) turned the encoded plan into closures that took one batch and gave one. They covered
 filter, projection, aggregate, sort, limit, and hash joins on whole-number keys. Expressions, group keys and
-accumulators are still DataFusion's; only the join is our own. They never spill or yield, so they give up at 32,768
-rows. They also give up on any error, on an input that waits, and when memory is short. The rows read so far are then
-put back, and DataFusion's operators run the body from the start. So a direct run decides no error and no limit, and
-can only be wrong by giving wrong rows, which `tests/sql/direct.rs` and the differential test look for.
+accumulators were still DataFusion's; only the join was our own. They never spilled or yielded, so they gave up at 32,768
+rows, on any error, on an input that waited, and when memory was short. The rows read so far were then
+put back, and DataFusion's operators ran the body from the start. Since 2e4a0cf they stream, and take
+[inputs of any size](own-operators.md).
 
-The price is a second way to run a body, of about 450 lines. A run two and a half times cheaper, and a miss four times
+The price was a second way to run a body, of about 450 lines. A run two and a half times cheaper, and a miss four times
 cheaper, on the path that decides the p95, seemed worth it.
 
 ## Larger inputs
 
 I guessed that direct runs would win for each row too, and tried a bound of 262,144 rows, with shares as large as at
-scale 20 (`SHARES=10`). Both bounds took 8.9 ms, so the low one stays. Over a whole table in one run, 0.2 to 1.2
+scale 20 (`SHARES=10`). Both bounds took 8.9 ms, so the low one stayed. Over a whole table in one run, 0.2 to 1.2
 million rows, DataFusion's operators take 22 ns for each input row of `daily_volume`, 13 ns of `port_congestion` and
 22 ns of `top_accounts`. `carrier_revenue`, whose join has two keys and misses the caches, takes 59 ns.
 
 ## Memory
 
-A cached body that has only run directly holds 5 to 8 kB for most freight fragments, and 14 kB at most. Once it has
-needed DataFusion's operators, it holds 11 to 31 kB. The encoded body is 250 to 600 bytes.
+Before they streamed, a cached body that had only run directly held 5 to 8 kB for most freight fragments, and 14 kB at most. Once it had
+needed DataFusion's operators, it held 11 to 31 kB. The encoded body is 250 to 600 bytes.

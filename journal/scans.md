@@ -43,5 +43,5 @@ either way), which wait for memory. For 990 rows it took 8.2 us instead of 12.1,
 ## Where it stands
 
 Under the freight traffic on 4 workers, the storage crate's own functions are 21% of a worker's samples, and hash
-joins are more. The largest is the prefetch itself, at 4.9%. Misses in the TLB are the likely cause, and huge pages for
-the cache the next thing to try.
+joins are more. The largest is the prefetch itself, at 4.9%. Misses in the TLB were the likely cause, and
+[huge pages](allocator.md) have since taken about a quarter off such queries.
