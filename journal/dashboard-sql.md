@@ -48,10 +48,10 @@ Workers' CPU on 4 workers, for one run each on a busy host, so only large differ
 | A trailing week, joined by `BETWEEN` | 9,233 ms | 685 ms | 163-242 ms | `day - 6` is computed for each row, not each pair, and as an addition |
 | Since `(SELECT max(t)) - INTERVAL '1 hour'` | 231 ms | 27 ms | 16-20 ms | The same |
 | `instant::date = '...'` | 79 ms | 2 ms | 12-14 ms | It becomes a range, by which scans skip |
+| `count(DISTINCT bucket_key)` by day, with other counts | 376 ms | 186 ms | 376 ms | No two runs have the same key, so they send counts. They sent 26 MB of sets |
 | The top 5 of each of 3 kinds | 1,748 ms | 874 ms | 1,451-1,691 ms | Each run sends only its own top 5. It took 1,704 ms, and takes 125 |
 
 The exact `percentile_cont` costs more than DataFusion's: 351 ms against 244, for 30 groups.
 
-Still foolish: `count(DISTINCT bucket_key)` by another column sends its sets of values unless they are very large (24 MB
-here, at 1.5 times DuckDB's CPU). `string_agg(DISTINCT ... ORDER BY ...)` shuffles every row (14 times). And a join on a
-range is still a nested loop.
+Still foolish: `string_agg(DISTINCT ... ORDER BY ...)` shuffles every row, at 14 times DuckDB's CPU. A join on a range is
+still a nested loop. And beside an `avg` of decimals, `count(DISTINCT bucket_key)` still sends its sets.

@@ -48,3 +48,10 @@ SELECT k / k, count(*) FROM sparse GROUP BY {ROLLUP (1)|GROUPING SETS ((1), ())}
 -- A clause would be passed over.
 -- error: 0A000
 SELECT * FROM {orders TABLESAMPLE BERNOULLI (10)|generate_series(1, 2) WITH ORDINALITY};
+
+-- The bucket key is counted by other groups.
+SELECT {v % 3|1}, count(DISTINCT k), count(DISTINCT CASE WHEN v > 2 THEN k END), sum(DISTINCT k) FILTER (WHERE v = 1), count(*), avg(v), min(v)
+FROM {orders|nothing|sparse|(SELECT l.k, o.v FROM orders o LEFT JOIN lines l ON l.k = o.k) j} {GROUP BY 1|WHERE k > 3 GROUP BY 1};
+
+-- The bucket key is counted in all.
+SELECT count(DISTINCT k), avg(DISTINCT k), count(*), {avg(v)|count(DISTINCT v)|count(DISTINCT k / 2)} FROM {orders|nothing|orders WHERE k IN (NULL)};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, FieldRef, Float64Type, IntervalMonthDayNanoType, TimeUnit};
+use arrow::datatypes::{DataType, FieldRef, Float64Type, Int64Type, IntervalMonthDayNanoType, TimeUnit};
 use berth_plan::Code;
 use datafusion::error::Result;
 use datafusion::logical_expr::{
@@ -84,7 +84,12 @@ impl ScalarUDFImpl for Checked {
         self.0.return_field_from_args(call)
     }
 
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        // DataFusion reserves room by a negative length before it takes that for none.
+        if let ("lpad" | "rpad", [_, ColumnarValue::Array(lengths), ..]) = (self.name(), &mut call.args[..]) {
+            *lengths =
+                Arc::new(lengths.as_primitive::<Int64Type>().unary::<_, Int64Type>(|length| length.max(0)));
+        }
         if self.1 == Check::Finite {
             let (operands, rows) = (call.args.clone(), call.number_rows);
             let result = self.0.invoke_with_args(call)?.into_array(rows)?;

@@ -63,6 +63,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     similar::TO_REGEX,
     templates::PARSE,
     templates::TO_CHAR,
+    time::FROM_EPOCH,
 ];
 
 pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {

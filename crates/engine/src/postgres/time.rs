@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, TimeUnit};
+use arrow::array::AsArray;
+use arrow::datatypes::{DataType, Float64Type, TimeUnit, TimestampMicrosecondType};
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
-use berth_plan::ColumnType;
+use berth_plan::{Code, ColumnType};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, internal_err};
 use datafusion::error::Result;
@@ -17,6 +18,8 @@ use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::scalar::ScalarValue;
 
 use super::rewrite_node;
+use super::scalar::Scalar;
+use crate::error::wrap;
 
 pub(super) fn now() -> Arc<ScalarUDF> {
     Arc::new(ScalarUDF::from(Now(Signature::nullary(Volatility::Stable))).with_aliases(["current_timestamp"]))
@@ -50,6 +53,28 @@ impl ScalarUDFImpl for Now {
         internal_err!("now() was not replaced while the query was planned")
     }
 }
+
+/// Of seconds since 1970. DataFusion's counts nanoseconds, and stops at the year 2262.
+pub(super) const FROM_EPOCH: Scalar = Scalar {
+    name: "to_timestamp",
+    takes: |kinds| {
+        matches!(kinds, [kind] if kind.is_numeric() || kind.is_null()).then(|| vec![DataType::Float64])
+    },
+    gives: |_| ColumnType::TimestampTz.arrow(),
+    compute: |arguments| {
+        let instant = |seconds: f64| {
+            let micros =
+                Some((seconds * 1e6).round_ties_even()).filter(|micros| micros.abs() < i64::MAX as f64);
+            micros
+                .map(|micros| micros as i64)
+                .ok_or_else(|| wrap(Code::OutOfRange.error("timestamp out of range")))
+        };
+        let instants = arguments[0]
+            .as_primitive::<Float64Type>()
+            .try_unary::<_, TimestampMicrosecondType, _>(instant)?;
+        Ok(Arc::new(instants.with_data_type(ColumnType::TimestampTz.arrow())))
+    },
+};
 
 /// Arrow cannot read '2026-01-01 10:00'. And it applies an offset that PostgreSQL ignores, unless `is_zoned`.
 pub(super) fn repair_literal(literal: &mut Expr, is_zoned: bool) {

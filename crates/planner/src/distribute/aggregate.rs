@@ -54,6 +54,9 @@ impl Distributor<'_> {
                 return Placed::union(vec![self.in_two_phases(aggregate, large, by), rest.then(whole)]);
             }
         }
+        if let Some(counted) = self.distinct_in_place(&aggregate, &input, &by) {
+            return counted;
+        }
         if input.spread == Spread::Everywhere {
             return self.once_if_unrepeatable(input.then(whole));
         }
@@ -63,7 +66,7 @@ impl Distributor<'_> {
         self.in_two_phases(aggregate, input, by)
     }
 
-    fn in_two_phases(&mut self, aggregate: Aggregate, input: Placed, by: Vec<Col>) -> Placed {
+    pub(super) fn in_two_phases(&mut self, aggregate: Aggregate, input: Placed, by: Vec<Col>) -> Placed {
         let whole = Node::new(Op::Aggregate(aggregate.clone()), vec![input.tree.clone()]);
         let values = distinct_values(&aggregate, &input.tree);
         let partials = input.each(|arm| self.partial(arm, &aggregate));
@@ -84,17 +87,16 @@ impl Distributor<'_> {
         let sets = aggregate.sets.as_ref().map_or(1, |sets| sets.nulled.len()) as f64;
         let rows = input.tree.rows() * sets;
         let is_grouped = input.spread.groups_by(&aggregate.groups);
-        let Placed { mut tree, spread } = input.then(op);
+        let mut partial = input.then(op);
         if !is_grouped {
-            let rows = self.costs.after_partial(&spread, rows, tree.rows());
-            let node = Rc::make_mut(&mut tree);
-            node.estimate = node.estimate.clone().with_rows(rows);
+            let rows = self.costs.after_partial(&partial.spread, rows, partial.tree.rows());
+            partial = partial.with_rows(rows);
         }
-        Placed { tree, spread: spread.within(&[]) }
+        Placed { spread: partial.spread.within(&[]), ..partial }
     }
 
     /// Whether finishing the groups in place would keep a large bucket from being cut well.
-    fn blocks_cutting(&self, input: &Placed, aggregated: &Node) -> bool {
+    pub(super) fn blocks_cutting(&self, input: &Placed, aggregated: &Node) -> bool {
         let Spread::Units(units) = &input.spread else { return false };
         units.is_large()
             && split::gain(aggregated, self.columns) < 0.75 * split::gain(&input.tree, self.columns)

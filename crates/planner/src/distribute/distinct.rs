@@ -1,12 +1,14 @@
-//! DISTINCT aggregates over too many values for one node.
+//! DISTINCT aggregates, whose state is a set of values that had better not travel.
 //!
-//! Such a call's state is its set of values, so with few groups all values would meet in a few places.
-//! Instead, each argument is made distinct by a grouping of its own, and the results are joined on the groups.
+//! If the values are the key of the rows' units, no two runs have the same one, and their counts add up.
+//! Otherwise, where too many would meet in a few places, each argument is made distinct by a grouping of its
+//! own, and the results are joined on the groups.
 
 use datafusion::common::JoinType;
-use datafusion::logical_expr::{Expr, Operator, binary_expr, when};
+use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, when};
 
-use super::Distributor;
+use super::levels::Levels;
+use super::{Distributor, Placed};
 use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
 /// Fewer are merged sooner than the input is read again.
@@ -16,6 +18,53 @@ const MOST_MERGED_VALUES: f64 = 1_000_000.0;
 type SharedArgument = (Expr, Col, Vec<(Col, Expr)>);
 
 impl Distributor<'_> {
+    /// The aggregate with each run counting its own values, if those counts add up.
+    pub(super) fn distinct_in_place(
+        &mut self,
+        aggregate: &Aggregate,
+        input: &Placed,
+        by: &[Col],
+    ) -> Option<Placed> {
+        let distinct: Vec<&Expr> =
+            aggregate.calls.iter().map(|(_, call)| call).filter(|call| is_distinct(call)).collect();
+        let is_apart = |call: &&Expr| {
+            let value = distinct_argument(call).and_then(|argument| self.column_or_null(&argument));
+            value.is_some_and(|value| input.spread.groups_by(&[&aggregate.groups[..], &[value]].concat()))
+        };
+        if distinct.is_empty() || aggregate.sets.is_some() || !distinct.iter().all(is_apart) {
+            return None;
+        }
+        let mut levels = Levels::default();
+        for (column, call) in &aggregate.calls {
+            levels.add(*column, call, None, self.columns)?;
+        }
+        let counted =
+            input.clone().then(Op::Aggregate(Aggregate::new(aggregate.groups.clone(), levels.below)));
+        if self.blocks_cutting(input, &counted.tree) {
+            return None;
+        }
+        let rows = self.costs.after_partial(&input.spread, input.tree.rows(), counted.tree.rows());
+        let counted = Placed { spread: counted.spread.within(&[]), ..counted }.with_rows(rows);
+        let added =
+            self.in_two_phases(Aggregate::new(aggregate.groups.clone(), levels.above), counted, by.to_vec());
+        Some(self.compute(added, &levels.results))
+    }
+
+    /// The column whose value `expr` has wherever it is not NULL.
+    fn column_or_null(&self, expr: &Expr) -> Option<Col> {
+        match expr {
+            Expr::Case(Case { when_then_expr, else_expr, .. })
+                if let [(_, then)] = &when_then_expr[..]
+                    && else_expr
+                        .as_ref()
+                        .is_none_or(|other| other.as_literal().is_some_and(|value| value.is_null())) =>
+            {
+                self.column_or_null(then)
+            }
+            other => self.columns.unchanged(other),
+        }
+    }
+
     /// The same aggregate without DISTINCT calls, if that is worth it.
     pub(super) fn without_distinct(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
         let groups = input.estimate.groups(&aggregate.groups);
@@ -71,6 +120,10 @@ pub fn distinct_values(aggregate: &Aggregate, input: &Node) -> f64 {
     let groups = input.estimate.groups(&aggregate.groups);
     let arguments = aggregate.calls.iter().filter_map(|(_, call)| distinct_argument(call));
     arguments.map(|argument| (groups * input.estimate.value(&argument).distinct).min(input.rows())).sum()
+}
+
+fn is_distinct(call: &Expr) -> bool {
+    matches!(call, Expr::AggregateFunction(call) if call.params.distinct)
 }
 
 /// These functions pass over NULLs, so a FILTER can become part of the argument.

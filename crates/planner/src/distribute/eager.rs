@@ -4,24 +4,16 @@
 //! are grouped by the keys where they are, and the aggregate above the join adds those groups up.
 
 use datafusion::common::JoinType;
+use datafusion::logical_expr::Expr;
 use datafusion::logical_expr::expr::AggregateFunction;
-use datafusion::logical_expr::{Expr, cast, lit, when};
 
 use super::Distributor;
-use crate::sql::SESSION;
+use super::levels::Levels;
 use crate::tree::{Aggregate, Col, Node, Op, Tree};
 
 /// With more keys than this a shuffle is even, and grouping in each run first saves little.
 const MOST_KEYS: f64 = 10_000.0;
 const LEAST_ROWS_PER_KEY: f64 = 100.0;
-
-/// The calls below the join and above it, and the values that give the original columns.
-#[derive(Default)]
-struct Levels {
-    below: Vec<(Col, Expr)>,
-    above: Vec<(Col, Expr)>,
-    results: Vec<(Col, Expr)>,
-}
 
 impl Distributor<'_> {
     pub(super) fn before_outer_join(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
@@ -53,7 +45,7 @@ impl Distributor<'_> {
         }
         let mut levels = Levels::default();
         for (column, call) in &aggregate.calls {
-            self.in_two_levels(*column, call, events, &mut levels)?;
+            self.around_join(*column, call, events, &mut levels)?;
         }
         let mut key_values = Vec::new();
         for (_, key) in &mut join.keys {
@@ -67,34 +59,16 @@ impl Distributor<'_> {
         Some(Node::compute(Node::new(Op::Aggregate(above), vec![joined]), levels.results))
     }
 
-    /// Only for calls that skip the NULLs of an unmatched row, and for `count(*)`, which counts it once.
-    fn in_two_levels(&mut self, column: Col, call: &Expr, events: &Node, levels: &mut Levels) -> Option<()> {
+    /// The call must skip the NULLs of an unmatched row, or be `count(*)`, which counts that row once.
+    fn around_join(&mut self, column: Col, call: &Expr, events: &Node, levels: &mut Levels) -> Option<()> {
         let Expr::AggregateFunction(AggregateFunction { func, params }) = call else { return None };
         let [argument] = &params.args[..] else { return None };
-        let is_count = func.name() == "count";
-        let counts_rows = is_count && argument.as_literal().is_some_and(|value| !value.is_null());
+        let counts_rows =
+            func.name() == "count" && argument.as_literal().is_some_and(|value| !value.is_null());
         let is_of_events = self.columns.unchanged(argument).is_some_and(|used| events.output.contains(&used));
         if params.distinct || params.filter.is_some() || !counts_rows && !is_of_events {
             return None;
         }
-        let merge = match func.name() {
-            "count" | "sum" => SESSION.aggregate_functions().get("sum")?,
-            "min" | "max" => func,
-            _ => return None,
-        };
-        let or =
-            |value: Expr, default: i64| when(value.clone().is_null(), lit(default)).otherwise(value).ok();
-        let part = self.columns.add_copy(column);
-        let merged = merge.call(vec![if counts_rows { or(part.expr(), 1)? } else { part.expr() }]);
-        let whole = self.columns.add_for(&merged).ok()?;
-        let result = if is_count {
-            or(whole.expr(), 0)?
-        } else {
-            cast(whole.expr(), self.columns.kind(column).clone())
-        };
-        levels.below.push((part, call.clone()));
-        levels.above.push((whole, merged));
-        levels.results.push((column, result));
-        Some(())
+        levels.add(column, call, counts_rows.then_some(1), self.columns)
     }
 }

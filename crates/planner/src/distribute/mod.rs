@@ -10,6 +10,7 @@ mod join;
 mod join_filter;
 mod join_graph;
 mod join_order;
+mod levels;
 mod scan;
 mod spread;
 mod window;
@@ -72,6 +73,13 @@ impl Placed {
 
     fn then(self, op: Op) -> Placed {
         Placed { tree: Node::new(op, vec![self.tree]), spread: self.spread }
+    }
+
+    /// Corrects its estimate.
+    fn with_rows(mut self, rows: f64) -> Placed {
+        let node = Rc::make_mut(&mut self.tree);
+        node.estimate = node.estimate.clone().with_rows(rows);
+        self
     }
 
     fn arms(self) -> Vec<Placed> {

@@ -1,7 +1,5 @@
 //! Windows: each partition's rows meet in one run. Where only its first few are wanted, only those travel.
 
-use std::rc::Rc;
-
 use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator, lit};
@@ -27,10 +25,9 @@ impl Distributor<'_> {
         let filtered =
             ranked.each(|arm| self.once_if_unrepeatable(arm.then(Op::Filter(conditions.to_vec()))));
         match last_rank {
-            Some(last) => with_rows(
-                filtered,
-                (input.estimate.groups(&window.partition) * last as f64).min(input.rows()),
-            ),
+            Some(last) => {
+                filtered.with_rows((input.estimate.groups(&window.partition) * last as f64).min(input.rows()))
+            }
             None => filtered,
         }
     }
@@ -52,7 +49,7 @@ impl Distributor<'_> {
         let by = preferred(&window.partition, wanted, input);
         let mut input = self.place(input, &(needed | &window.uses()), &by);
         if !input.spread.groups_by(&window.partition) {
-            if let Some(last) = last_rank {
+            if let (Some(last), None) = (last_rank, input.spread.as_single()) {
                 input = input.each(|arm| self.first_rows(arm, &window, last));
             }
             input = self.bring_together(input, by);
@@ -86,12 +83,6 @@ impl Distributor<'_> {
         let (rank, call) = (self.columns.add_copy(window.calls[0].0), window.calls[0].1.clone());
         let output = input.tree.output.iter().copied().collect();
         let ranked = input.then(Op::Window(Window { calls: vec![(rank, call)], ..window.clone() }));
-        with_rows(ranked.then(Op::Filter(vec![rank.expr().lt_eq(lit(last))])).keep(&output), kept.min(rows))
+        ranked.then(Op::Filter(vec![rank.expr().lt_eq(lit(last))])).keep(&output).with_rows(kept.min(rows))
     }
-}
-
-fn with_rows(mut placed: Placed, rows: f64) -> Placed {
-    let node = Rc::make_mut(&mut placed.tree);
-    node.estimate = node.estimate.clone().with_rows(rows);
-    placed
 }

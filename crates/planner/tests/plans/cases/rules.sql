@@ -65,3 +65,6 @@ WHERE r <= 3
 -- Events are grouped before a calendar is joined to them.
 SELECT day, count(charged_on), sum(amount)
 FROM (VALUES (DATE '2026-12-01'), (DATE '2026-12-02')) calendar (day) LEFT JOIN charges ON charged_on = day GROUP BY day
+
+-- Each run counts its own values of the bucket key.
+SELECT origin_port, count(*), count(DISTINCT customer_id) FROM shipments WHERE booked_on = DATE '2026-12-01' GROUP BY 1
