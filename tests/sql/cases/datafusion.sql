@@ -155,3 +155,10 @@ SELECT n, rank() OVER (PARTITION BY n ORDER BY n) FROM (SELECT count(*) AS n FRO
 
 -- A list that is compared with a truth value meets another list.
 SELECT k FROM orders WHERE (k NOT IN (0, 4, 2, 11) OR (k NOT IN (7, 0, 12, NULL)) {<> false|= true}) IS NOT TRUE;
+
+-- An alias in a subquery's ORDER BY is also a column of two tables and of the outer query.
+SELECT k FROM sparse WHERE EXISTS (SELECT 1 FROM (SELECT o.k AS k FROM orders o JOIN lines l ON o.k = l.k ORDER BY k {DESC|} LIMIT 5) t WHERE t.k = {1|37});
+
+-- A filter keeps an argument from failing.
+-- rows: [(1, None), (3, 150)]
+SELECT k, sum(100 / (v - 1)) FILTER (WHERE v <> 1) FROM sparse WHERE k < 5 GROUP BY k;

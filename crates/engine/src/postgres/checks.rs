@@ -1,13 +1,14 @@
 //! Swaps expressions for others of the same type that mean what PostgreSQL means.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
+use datafusion::logical_expr::expr::AggregateFunctionParams;
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, SortExpr, TryCast,
-    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast,
+    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, when,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
@@ -74,6 +75,7 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             if call.params.distinct && call.params.order_by.is_empty() {
                 merge_zeros(call.params.args.iter_mut(), schema)?;
             }
+            guard_arguments(&mut call.params, schema)?;
             Expr::AggregateFunction(call)
         }
         Expr::WindowFunction(mut call) => {
@@ -114,6 +116,26 @@ fn checked(binary: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
         return Ok(Expr::BinaryExpr(binary));
     }
     operation.call(vec![*binary.left, *binary.right]).cast_to(&kind, schema)
+}
+
+/// With groups, an argument is computed even for the rows that FILTER leaves out, as `n / 0` must not be.
+fn guard_arguments(call: &mut AggregateFunctionParams, schema: &DFSchema) -> Result<()> {
+    let filter = call.filter.as_deref().filter(|filter| !filter.is_volatile() && call.order_by.is_empty());
+    let Some(filter) = filter else { return Ok(()) };
+    let has_domain = |part: &Expr| {
+        Ok(match part {
+            Expr::ScalarFunction(inner) => !["+", "-", "*", "cast", "coalesce"].contains(&inner.name()),
+            Expr::BinaryExpr(binary) => matches!(binary.op, Operator::Divide | Operator::Modulo),
+            Expr::Cast(cast) => cast.expr.get_type(schema)?.is_string(),
+            _ => false,
+        })
+    };
+    for argument in call.args.iter_mut().filter(|argument| argument.any_column_refs()) {
+        if argument.exists(has_domain)? {
+            *argument = when(filter.clone(), std::mem::take(argument)).end()?;
+        }
+    }
+    Ok(())
 }
 
 fn widen(summand: &mut Expr, schema: &DFSchema) -> Result<()> {

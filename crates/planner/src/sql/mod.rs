@@ -11,6 +11,7 @@ mod parameters;
 mod provider;
 mod series;
 mod shared;
+mod signs;
 mod subquery;
 mod syntax;
 mod using;

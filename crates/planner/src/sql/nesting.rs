@@ -39,7 +39,9 @@ const MOST_OPERATORS: usize = 5000;
 pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -> Result<T> {
     let dialect = PostgreSqlDialect {};
     let tokens = Tokenizer::new(&dialect, sql).tokenize_with_location();
-    let tokens = tokens.map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))?;
+    let tokens = tokens
+        .map(super::signs::split_off)
+        .map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))?;
     let depth = depth(&tokens)
         .filter(|depth| *depth <= MOST_DEPTH && rereads(&tokens) <= MOST_REREADS)
         .ok_or_else(too_deep)?;

@@ -6,8 +6,9 @@ use std::ops::ControlFlow;
 use berth_engine::syntax::{folded, has_part, is_name, respell};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Expr, GroupByExpr, Ident, LimitClause, OrderBy, OrderByExpr, OrderByKind, Query, Select,
-    SelectItem, SetExpr, Statement, TableFactor, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
+    BinaryOperator, Distinct, Expr, GroupByExpr, Ident, LimitClause, OrderBy, OrderByExpr, OrderByKind,
+    Query, Select, SelectItem, SetExpr, Statement, TableFactor, UnaryOperator, Value, ValueWithSpan,
+    VisitMut, VisitorMut,
 };
 
 use super::{named_windows, series, using};
@@ -117,11 +118,8 @@ fn write_out_positions(select: &mut Select) {
             if let Expr::Value(ValueWithSpan { value: Value::Number(position, _), .. }) = key
                 && let Some(items) =
                     position.parse().ok().and_then(|count: usize| select.projection.get(..count))
-                && items
-                    .iter()
-                    .all(|item| matches!(item, SelectItem::UnnamedExpr(_) | SelectItem::ExprWithAlias { .. }))
-                && let Some(SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. }) =
-                    items.last()
+                && items.iter().all(|item| expression(item).is_some())
+                && let Some(expr) = items.last().and_then(expression)
                 && !has_part(expr, |part| {
                     matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. })
                 })
@@ -198,7 +196,7 @@ fn name_columns(select: &mut Select, is_answer: bool) {
 }
 
 /// `SELECT a.k ... ORDER BY k` sorts by the output, but where two tables have a `k` DataFusion would rather
-/// take an outer query's.
+/// take an outer query's. It does so too if the output is `a.k AS k`.
 fn qualify_outputs_in_order(query: &mut Query) {
     let (SetExpr::Select(select), Some(OrderBy { kind: OrderByKind::Expressions(keys), .. })) =
         (query.body.as_ref(), &mut query.order_by)
@@ -207,17 +205,33 @@ fn qualify_outputs_in_order(query: &mut Query) {
     };
     for key in keys {
         let Expr::Identifier(name) = &key.expr else { continue };
-        let output = select.projection.iter().find_map(|item| match item {
+        let mut outputs = select.projection.iter().enumerate();
+        let output = outputs.find_map(|(position, item)| match item {
             SelectItem::UnnamedExpr(column @ Expr::CompoundIdentifier(_))
                 if default_name(column) == folded(name) =>
             {
-                Some(column)
+                Some(column.clone())
+            }
+            SelectItem::ExprWithAlias { alias, .. }
+                if folded(alias) == folded(name)
+                    && select.projection[..position].iter().all(|item| expression(item).is_some())
+                    && !matches!(select.distinct, Some(Distinct::On(_))) =>
+            {
+                Some(Expr::value(Value::Number((position + 1).to_string(), false)))
             }
             _ => None,
         });
-        if let Some(column) = output {
-            key.expr = column.clone();
+        if let Some(output) = output {
+            key.expr = output;
         }
+    }
+}
+
+/// None for a `*`.
+fn expression(item: &SelectItem) -> Option<&Expr> {
+    match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
+        _ => None,
     }
 }
 
