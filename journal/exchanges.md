@@ -42,6 +42,36 @@ that of all nodes meanwhile.
 A direct stream cost 1.5 to 2.9 ms there, most of them over a new TLS connection. The widest grid is 32 × 16, which is 28,800 streams
 for 600 × 600; that figure is arithmetic, held by a unit test.
 
+## Where each route wins
+
+`python3 bench/fanout.py --rows 64000000 --url ...`: every worker sends to every worker, on 60 one-core virtual machines
+whose speeds differ by up to 2x, without TLS. Direct is 3,660 streams and relayed 300 to 830. Times are medians of seven
+runs; CPU is the mean over them, of all workers' processes.
+
+| MB shuffled | Direct, ms | Relayed, ms | Direct, CPU ms | Relayed, CPU ms | Berth chooses |
+|---|---|---|---|---|---|
+| 10 | 59 | 70 | 489 | 223 | relays |
+| 20 | 54 | 65 | 499 | 303 | relays |
+| 40 | 79 | 83 | 613 | 501 | relays |
+| 80 | 139 | 77 | 1,512 | 743 | relays |
+| 160 | 377 | 136 | 1,408 | 1,360 | direct |
+| 320 | 167 | 271 | 2,245 | 2,697 | direct |
+| 1,280 | 518 | 963 | 8,282 | 11,858 | direct |
+
+![](../docs/results/fanout-60.png)
+
+Direct wins once a stream carries about 45 KB. A fit to these runs gives 85 µs for a stream and 2.2 ns for a relayed byte;
+the model's guesses were 100 and 3, and we left them. It chooses by CPU, which is what a busy cluster queues for, so on an idle
+one the second hop costs a small shuffle about 10 ms. The direct runs at 160 MB were disturbed (they used 5,194 streams, so some
+work was done twice). On 4 local workers direct used less CPU at every size from 5 MB up, and took 480 ms against 836 at 320 MB.
+
+## Readers that widened run after run
+
+A fragment's learned cost included its fetching, which grows with its width, which follows the cost. On 600 workers
+`claim_rate`'s readers went from 19 to 62 in three runs, and on the direct route to 200. A worker now reports what it spent on
+collecting beyond 2 ns a byte, and that is left out (507f0b1). With only 32 senders there was little to mend: over twelve runs
+the readers peaked at 23 before and at 19 after. We have not repeated the case on 600.
+
 ## The wrong guess: we counted streams, and the cost was connections
 
 The first grid dealt senders and readers by their position in the query, and put each relay on one of its readers. Each
@@ -67,10 +97,6 @@ from a fixed 1.2 s to one that grows with the query's age.
 ## Still open
 
 - Ad hoc shuffles are the slowest thing on 600 machines: p95 18 s under waiting clients, where dashboards take 0.6 s.
-- A lost relay restarts its whole stage, though its output is deterministic and only its own column needs it.
-- The model's constants (100 µs a stream, 3 ns a byte, 1 ms a connection) are estimates. We have not measured a case where
-  direct should win, such as few workers and fat streams.
-- A fragment's learned cost includes its fetching, which grows with its width. So `claim_rate`'s readers went from 19 to 62 in
-  three runs, and on the direct route to 200. Fetching should be left out of what is learned.
+- The model's 1 ms for a new connection is an estimate; we saw 1.5 to 2.9 ms with TLS.
 - On an overloaded host, the small exchange that takes 0.85 s at worst above did not finish in 25 s when it was forced onto a
   relay. A starved worker is slow to accept hundreds of new connections, but we did not confirm that this was why.
