@@ -64,3 +64,6 @@ The links on the workers' disks look like evidence, and are not. A link is made 
 whether its commit was confirmed or the coordinator crashed first; and `CREATE` and `DROP` make none. Only a message after
 the swap can tell. So a majority of workers now sync the version before a change is confirmed, and a coordinator that starts
 waits for half of them, without a time limit. That costs each commit a second round trip and sync, with an embedded catalog only.
+
+A plain majority was wrong: four workers in three zones have half in one, and losing that zone stopped all commits, though every
+bucket kept two replicas. Both quorums are now counted within each zone, and then over the zones.

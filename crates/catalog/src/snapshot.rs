@@ -131,6 +131,32 @@ impl Snapshot {
         self.members().filter(|(_, member)| member.state == MemberState::Active)
     }
 
+    /// Most active workers, in most zones. One worker or one zone may be missing, however uneven the zones are.
+    pub fn most_workers(&self, counts: impl Fn(&Member) -> bool) -> bool {
+        self.enough_workers(counts, |some, all| 2 * some > all)
+    }
+
+    /// Half of the active workers, in half of the zones. They always include one of [`Snapshot::most_workers`].
+    pub fn half_of_the_workers(&self, counts: impl Fn(&Member) -> bool) -> bool {
+        self.enough_workers(counts, |some, all| 2 * some >= all)
+    }
+
+    fn enough_workers(&self, counts: impl Fn(&Member) -> bool, is_enough: fn(usize, usize) -> bool) -> bool {
+        let mut zones: BTreeMap<Zone, (usize, usize)> = BTreeMap::new();
+        for (_, member) in self.active_members() {
+            let (some, all) = zones.entry(member.zone).or_default();
+            (*some, *all) = (*some + usize::from(counts(member)), *all + 1);
+        }
+        // Of two zones, neither can be spared.
+        if zones.len() < 3 {
+            return is_enough(
+                zones.values().map(|zone| zone.0).sum(),
+                zones.values().map(|zone| zone.1).sum(),
+            );
+        }
+        is_enough(zones.values().filter(|(some, all)| is_enough(*some, *all)).count(), zones.len())
+    }
+
     pub fn member_named(&self, name: &str) -> Option<(WorkerId, &Member)> {
         self.members().find(|(_, member)| member.name == name)
     }

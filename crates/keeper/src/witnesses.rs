@@ -45,16 +45,16 @@ impl Witnesses {
         self.catalog.trust().check()
     }
 
-    /// A majority was told of every confirmed change, so any half of the workers includes one that knows the
+    /// Most workers were told of every confirmed change, so any half of them includes one that knows the
     /// last. If so many have lost their disks that no half is left, all have to say so.
     fn count(&self, snapshot: &Snapshot, worker: &CheckIn) {
         let mut heard = self.heard.lock();
         if snapshot.member_named(&worker.name).is_some() {
             heard.entry(worker.name.clone()).or_insert(worker.seen.is_some());
         }
-        let answers: Vec<_> = snapshot.active_members().map(|(_, member)| heard.get(&member.name)).collect();
-        let vouching = answers.iter().filter(|answer| **answer == Some(&true)).count();
-        if 2 * vouching >= answers.len() || answers.iter().all(Option::is_some) {
+        if snapshot.half_of_the_workers(|member| heard.get(&member.name) == Some(&true))
+            || snapshot.active_members().all(|(_, member)| heard.contains_key(&member.name))
+        {
             self.catalog.set_trust(Trust::Confirmed);
         }
     }

@@ -5,11 +5,14 @@ use berth_plan::{Code, Result, Version};
 use berth_protocol::members::Remember;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use rustc_hash::FxHashSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Context;
 use crate::commit::{ASK_AGAIN_AFTER, STUCK_MAX};
 use crate::driver::PATIENCE;
+
+const REPLIES_AT_ONCE: usize = 256;
 
 /// Returns `version` once it may be confirmed to a client.
 pub(crate) async fn tell(context: &Context, version: Version) -> Result<Version> {
@@ -22,13 +25,23 @@ pub(crate) async fn tell(context: &Context, version: Version) -> Result<Version>
         while !matches!(context.network.peer(address).call(remember, PATIENCE).await, Ok(Ok(()))) {
             sleep(ASK_AGAIN_AFTER).await;
         }
+        address
     };
-    let told: FuturesUnordered<_> =
+    let replies: FuturesUnordered<_> =
         snapshot.active_members().map(|(_, member)| tell_one(member.address)).collect();
-    let majority = told.len() / 2 + 1;
-    timeout(STUCK_MAX, told.take(majority).count()).await.map_err(|_| {
+    let telling = async {
+        let mut told = FxHashSet::default();
+        // Counting takes a pass over all members, so replies that have come together share one.
+        let mut replies = replies.ready_chunks(REPLIES_AT_ONCE);
+        while !snapshot.most_workers(|member| told.contains(&member.address))
+            && let Some(addresses) = replies.next().await
+        {
+            told.extend(addresses);
+        }
+    };
+    timeout(STUCK_MAX, telling).await.map_err(|_| {
         Code::OutcomeUnknown.error(
-            "this took effect, but too few workers are running to record that it did; see system.workers",
+            "too few workers are running to confirm this; see system.workers, and check what took effect",
         )
     })?;
     Ok(version)
