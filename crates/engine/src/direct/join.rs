@@ -61,7 +61,7 @@ struct Joining {
 
 struct Matched {
     rows: RecordBatch,
-    /// Empty unless the side gives rows alone.
+    /// Empty if nothing asks. For a probing row of a left semi or anti join, whether it can stop.
     has_match: Vec<bool>,
 }
 
@@ -159,7 +159,8 @@ impl Join {
                 sieves.push(Sieve { column, keys: Arc::new(keys) });
             }
         }
-        let (left, right) = (left.unmatched(rows), Some(right.input.clone().start(&run, sieves)));
+        let (left, right) =
+            (Matched::new(rows, left.gives_alone.is_some()), Some(right.input.clone().start(&run, sieves)));
         Ok(Joining { join: self, left, table, right, probing: None, left_done: 0, _reservation: reservation }
             .flow())
     }
@@ -224,13 +225,13 @@ impl Side {
         let keys = if rows.num_rows() == 0 { Vec::new() } else { evaluate_all(&self.keys, rows)? };
         Ok(Keys::of(&keys))
     }
-
-    fn unmatched(&self, rows: RecordBatch) -> Matched {
-        Matched { has_match: vec![false; self.gives_alone.map_or(0, |_| rows.num_rows())], rows }
-    }
 }
 
 impl Matched {
+    fn new(rows: RecordBatch, is_marked: bool) -> Matched {
+        Matched { has_match: vec![false; if is_marked { rows.num_rows() } else { 0 }], rows }
+    }
+
     fn mark(&mut self, rows: &[u32]) {
         if !self.has_match.is_empty() {
             let has_match = &mut self.has_match[..];
@@ -269,7 +270,8 @@ impl Running for Joining {
                 match right.try_next().await? {
                     Some(rows) => {
                         let probe = self.table.probe(side.keys_of(&rows)?);
-                        self.probing = Some((side.unmatched(rows), probe));
+                        let is_marked = side.gives_alone.is_some() || !self.join.gives_pairs;
+                        self.probing = Some((Matched::new(rows, is_marked), probe));
                     }
                     None => self.right = None,
                 }
@@ -302,9 +304,26 @@ impl Joining {
             let passes = as_boolean_array(&passes)?;
             retain(&mut pairs, |pair, _, _| passes.is_valid(pair) && passes.value(pair));
         }
-        self.left.mark(&pairs[LEFT]);
-        right.mark(&pairs[RIGHT]);
-        let has_output = self.join.gives_pairs && !pairs[LEFT].is_empty();
-        has_output.then(|| self.join.output.of_pairs([&self.left, right], pairs)).transpose()
+        if self.join.gives_pairs {
+            self.left.mark(&pairs[LEFT]);
+            right.mark(&pairs[RIGHT]);
+            return (!pairs[LEFT].is_empty())
+                .then(|| self.join.output.of_pairs([&self.left, right], pairs))
+                .transpose();
+        }
+        // A semi or anti join need not find every pair, of which a repeated key has very many.
+        if self.join.sides[RIGHT].gives_alone.is_some() {
+            right.mark(&pairs[RIGHT]);
+        } else if self.join.condition.is_some() {
+            self.left.mark(&pairs[LEFT]);
+        } else {
+            // Whichever row marked this one first has the same key, and goes on to mark the rest.
+            let (has_match, is_done) = (&mut self.left.has_match[..], &mut right.has_match[..]);
+            for (held, probing) in pairs[LEFT].iter().zip(&pairs[RIGHT]) {
+                is_done[*probing as usize] |= std::mem::replace(&mut has_match[*held as usize], true);
+            }
+        }
+        probe.give_up(&right.has_match);
+        Ok(None)
     }
 }

@@ -152,6 +152,10 @@ impl JoinTable {
 }
 
 impl Probe {
+    pub fn give_up(&mut self, is_done: &[bool]) {
+        self.walking.retain(|(row, _)| !is_done[*row as usize]);
+    }
+
     pub fn is_over(&self) -> bool {
         self.walking.is_empty()
     }

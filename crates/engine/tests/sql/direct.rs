@@ -82,6 +82,21 @@ async fn joins() {
     }
 }
 
+/// Finding all 10^11 pairs would hang the test.
+#[tokio::test]
+async fn semi_and_anti_joins_do_not_pair_up_a_repeated_key() {
+    let ((context, _dir), table) = (limited(1 << 30), rows(500_000, 1, 0));
+    let nulls = table.column(0).null_count();
+    for side in ["LEFT", "RIGHT"] {
+        for (kind, expected) in [("SEMI", table.num_rows() - nulls), ("ANTI", nulls)] {
+            let sql = format!("SELECT count(*) FROM t a {side} {kind} JOIN t b ON a.k = b.k");
+            let mut query = Query::plan(&sql).await.unwrap();
+            query.tables = vec![table.clone(); 2];
+            assert_eq!(query.answer(&context).await, Ok(expected.to_string()), "{sql}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn keys_that_are_passed_down_lose_no_row() {
     for outer in JOINS {

@@ -88,7 +88,7 @@ async fn endless_work_yields_and_can_be_cancelled() {
         "SELECT max(value) FROM range(1000000000000000)".into(),
         "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r) SELECT max(n) FROM r".into(),
         "SELECT * FROM t a JOIN t b ON a.k = b.k AND a.v + b.v < 0".into(),
-        "SELECT * FROM t a LEFT ANTI JOIN t b ON a.k = b.k".into(),
+        "SELECT * FROM t a LEFT ANTI JOIN t b ON a.k = b.k AND a.v + b.v < 0".into(),
         "SELECT max(a.v + b.v) FROM t a JOIN t b ON a.k = b.k".into(),
     ] {
         let (context, _dir) = limited(1024 * MIB);
