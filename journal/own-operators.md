@@ -86,10 +86,16 @@ the noise: three of seven ratios were better with them, and four worse. On those
 | `busiest_lanes` | 453 | 336 |
 | `never_billed` | 1,615 | 706 |
 
+The whole mix, with 8 clients and commits for 30 s, took 16.5 ms a query against 29.0 (one run, at e4d6aab). That
+build also had the same hour's changes to scheduling.
+
 Most of the dashboards' gain is from huge pages. What is left of them is mostly a microsecond or two of cache misses for
 each bucket: with 410 buckets in place of 8,192, the same rows cost a quarter to a half as much.
 
 Runs of a few thousand rows with cold caches, as on 600 workers, gained nothing: all runs of the mean `network` query took
 13.5 ms before and after (at 7af0474, in `examples/bodies`, where inputs ignore a join's keys).
+
+A semi or anti join stops at a row's first match. One that gives its build side and has a further condition still compares
+every pair of a repeated key, though it can be cancelled.
 
 Joins on text or decimals, mark joins, `NOT IN`, grouping sets and windows are still DataFusion's, with ours below them.
