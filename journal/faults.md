@@ -112,3 +112,7 @@ Later changes were read in the same way, by another who had written none of them
 | The workers that hold a query are found before its timeout (926f730) | As strict. The clock still starts at the timeout, the limit is still 10 s, and all workers are still asked afterwards. The time that it prints can miss a worker that took up the query in its last 3 s and freed it before that last round |
 | The silent stream's bug is planted in the new reader (c7e7897) | The same bug, and it must break the same promises. This was read and applied, not built |
 | A shuffle with every link between workers cut (9ecab60); a claim's slack in the simulation (afaa971) | Additions. The second draws no new random number, so each seed keeps its scenario |
+| The stale replica's bug is planted in the new store (16601fc) | The same bug. Its patch had stopped applying. Read and applied, not built |
+| A query whose leases all lapse (5e7fa62) | An addition, and no check changes. The simulation answers whether a lease may have lapsed from its own list of faults, so only the test on a real cluster covers the coordinator's answer |
+
+Seeds 123749 and 126818 fail the simulation's new check as hangs. The second reader did not trace them.
