@@ -22,7 +22,7 @@ def large(cluster):
 
 def test_a_timeout(db, access, endless):
     db.execute("SET statement_timeout = '200ms'")
-    for sql in [endless, f"{endless}, system.workers"]:
+    for sql in [endless, f"{endless} WHERE n > (SELECT count(*) FROM system.workers)"]:
         with pytest.raises(errors.QueryCanceled, match="timeout"):
             db.execute(sql)
     access.wait_freed("test_a_timeout")
