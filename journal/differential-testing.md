@@ -37,8 +37,8 @@ distribution**. Every wrong answer came from DataFusion's binder, optimiser or b
 The first generator gave 6 wrong answers in 6,000 queries, and none in 10,000 once those were fixed. Each time that we
 widened it (deeper nesting, USING, LATERAL, more functions), it found more. So a clean run says much about what the
 generator makes, and little about the rest of SQL: [dashboard SQL](dashboard-sql.md) tells what was there. Nor does it
-say all about the generator: 18,000 queries from new seeds gave 2 wrong answers, the skipped sort and a list that our
-guard did not see behind `<> false`.
+say all about the generator: 33,000 queries from new seeds gave 3 wrong answers. They were the skipped sort, a list that
+our guard did not see behind `<> false`, and an alias in ORDER BY that bound to the outer query.
 
 ## Guard the rules, or drop them?
 
@@ -57,9 +57,10 @@ With its optimiser off it agreed with us. A mismatch is now checked that way too
 
 ## Where it stands
 
-Of the 10,000 queries of seeds 0 to 99, on 5 workers, 9,985 equal DuckDB's answer and none differs. 14 are refused with
-0A000. One fails with an error that it should not get ("Expects PARTITION BY expression to be ordered", seed 93, query
-35): a window over the result of another that has `PARTITION BY x ORDER BY x`.
+At d010db2, of the 30,000 queries of seeds 2000 to 2299, on 5 workers, 29,959 equal DuckDB's answer (one of them only with
+its optimiser off) and none differs. 40 are refused with 0A000. One fails with XX000 (seed 2035, query 43): DataFusion's
+optimiser panics on `NOT IN` over the right side of a `LEFT JOIN ... ON false`. Giving its mark join a column to keep only
+turned that into another error, so we took it out again. No fix was made with the help of those seeds.
 
-All 22 TPC-H queries (on 1, 4 and 12 workers) and all 99 TPC-DS queries (on 4) gave DuckDB's rows, in its order, at SF 1
-with 8,192 buckets x 3. That run was just after 935649a; the fixes since were checked on 4 workers at SF 0.1.
+At the same commit, all 22 TPC-H queries (on 1, 4 and 12 workers) and all 99 TPC-DS queries (on 4) gave DuckDB's rows, in
+its order, at SF 1 with 8,192 buckets x 3.
