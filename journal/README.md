@@ -43,4 +43,5 @@ One file for each design decision: the problem, what was tried, what it measured
 - [Differential testing](differential-testing.md): random queries against DuckDB, and the wrong answers that they found.
 - [Dashboard SQL](dashboard-sql.md): what was wrong or slow in SQL that no generator or benchmark had written.
 - [Faults](faults.md): checking the guarantees from outside, on real processes, and what that found.
+- [Starved workers](starved-workers.md): why 600 workers on too few cores failed queries, and what mended that.
 - [The check from outside](outside-check.md): every promise, held against a record made without reading the code.

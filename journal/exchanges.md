@@ -97,6 +97,5 @@ from a fixed 1.2 s to one that grows with the query's age.
 ## Still open
 
 - Ad hoc shuffles are the slowest thing on 600 machines: p95 18 s under waiting clients, where dashboards take 0.6 s.
-- The model's 1 ms for a new connection is an estimate; we saw 1.5 to 2.9 ms with TLS.
-- On an overloaded host, the small exchange that takes 0.85 s at worst above did not finish in 25 s when it was forced onto a
-  relay. A starved worker is slow to accept hundreds of new connections, but we did not confirm that this was why.
+- The model's 1 ms for a new connection is an estimate; we saw 1.5 to 2.9 ms with TLS, on the P-384 keys of the time.
+- On an overloaded host, an exchange that is forced onto a relay takes tens of seconds. [Starved workers](starved-workers.md) says why.

@@ -28,6 +28,7 @@ commit or a leak.
 | 12 | 6 | 160 | 172,506 | 4,344 | 0 of 21,132 | all held |
 | 12 | 7 | 113 | 71,685 | 2,085 | 0 of 5,268 | cut short by the harness |
 | 12 | 21 | 206 | 427,029 | 7,046 | 0 of 138,126 | all held |
+| 12 | 31 | 189 | 272,006 | 5,867 | 0 of 52,976 | all held; of about `c7e7897` |
 | 600 | 11 | 99 | 8,717 | 438 | 8 of 1,935 | **5 time-outs, and under 99.9%** |
 | 600 | 11 | 49 | 2,000 | 69 | 11 of 777 | **11 time-outs, and under 99.9%**; stopped before its last census |
 | 600 | 11 | 101 | 40,131 | 2,867 | 0 of 10,579 | all held |
@@ -35,7 +36,7 @@ commit or a leak.
 The two runs that were cut short took no census, and did not look for leaks. **On 600 workers the aim of 500 faults
 and 100,000 answers is not met.** The last of those runs is of `cfdb794`, with 8,192 buckets, on an otherwise idle host. It kept every
 promise; it freed a timed-out query in 1.07 s at worst, and a lost coordinator's in 5.01 s. Both the build and the host's load differ
-from the two before it, so **it does not show that a starved cluster now holds 99.9%.** In the first run every query that failed with one worker down
+from the two before it, so it says nothing of a starved cluster; [that has an entry of its own](starved-workers.md). In the first run every query that failed with one worker down
 came from a session that holds all outputs, and forces either direct streams or four relays, with every share raced.
 In the second the host was busier, and etcd starved as well.
 
@@ -43,6 +44,10 @@ In the second the host was busier, and etcd starved as well.
 |---|---|---|---|
 | cancel, disconnect, timeout | 0.01 to 0.08 s | 0.01 to 1.41 s (cancel) | 1 s |
 | a killed, paused or cut-off coordinator | 3.8 to 4.5 s | 3.7 to 4.5 s (killed) | 6 s |
+
+The 1.07 s for a timed-out query was the harness's own time. It asked all 600 workers after the timeout, and counted how long that took; for
+a cancel it asks the busy ones first. On one cluster it reported 0.95 and 0.87 s for timeouts, and 0.02 and 0.01 s for cancels, which take the
+same path. It now finds the busy workers beforehand (`926f730`), and reported 0.20 and 0.01 s on 600 workers with four cores.
 
 `scripts/faults overload` offered 4 workers ten times their peak, in three runs. Every query ended in an answer or
 `53000`, within 32 s, and no node passed 492 MiB. Answers a second were 365%, 143% and 40% of a peak measured a minute or two
@@ -72,6 +77,9 @@ second, and it gave **104% at twice that load and 98% at ten times.** That is on
   still 332 to 357 MiB, against a bound of 336. A top N keeps whole batches alive, so scans now end a batch at 512 KiB of text
   and not 8 MiB. That took the top 5 from 357 to 196 MiB, and the whole file's peak to 253. The file took 155 s where it had
   taken 112, on a host too busy to say whether that is the price.
+- **What was left of the top 5's memory was ours too.** Each lane's five rows kept their pages of text alive while they waited in the
+  output's first run, which counted only the rows. Such batches are now copied. On workers limited to 80 MiB, its peak of anonymous memory went from
+  149 to 95 MiB, where a plain scan has 93 and a sort 92. A window over all of that text still reaches 184 MiB, and takes a minute to be refused.
 - **Work that could be divided failed with 53200.** Lanes are sized at 12 bytes a value. A lane that runs short before
   its first row is now halved, and at the last run alone, since a neighbour or a race could hold the memory.
 - **Every lane read a whole spilled buffer,** because each block spanned all units. Spilled blocks are now 64 KiB. With
@@ -98,6 +106,11 @@ Someone who had written none of them asked of each whether it is as strict as a 
 | Dead nodes are restarted before waiting for others | As strict. Each death is recorded before the restart, and is a breach but for the first row |
 | `test_memory.py` lifts the admission limits | As strict about memory, since more queries compete. It no longer covers short memory under the default admission |
 | Its bound of 336 MiB is an expected failure, and 1,220 MiB is enforced | **Not as strict.** The old test was right and the system falls short. A mark that is not strict can never fail, so a peak could more than triple unnoticed. The system was then fixed, as told above, and the bound of 336 MiB is enforced again |
+
+`f86eb4d`, the mending of the first row, has had a reader of its own, and **is at least as strict as what it replaced.** A stop that the old
+check refused had no such fault since the node's last stop. Any earlier fault within its minute was within that last stop's minute too, and so is
+spent. Over 100,000 random records, the new check never excused a stop that the old one refused, and refused more in 1,651. Both still let a
+full disk that did not stop etcd excuse an unrelated stop in the next minute.
 
 The simulation's seeds 41649 and 63599 are the test's fault, as far as they were traced. In the first, three shares
 are estimated at 37 s each, and the model runs each for up to twice that. Nothing is retried meanwhile, and the next

@@ -28,6 +28,10 @@ The check now keeps its 60 s for every query whose stages were drawn up to 30 s 
 A stage counts once, by its longest attempt and without a slow worker's factor, so retries earn no time. It also looks at
 every query that has not ended, where it had looked only at the first. (Changes to placement had meanwhile made 41649 pass by chance.)
 
+Seeds 0 to 19,999 and 200,000 to 209,999 pass. Of 100,000 to 129,999, **123749 and 126818 fail that check,** as they did the old one. Neither is stuck.
+The first computes a stage for 46 s, loses an output that it had read, and must compute it again. In the second the only worker left runs at a tenth of its
+speed. Excusing either could also excuse loops of retries, so the check stays as it is.
+
 10,000 seeds (200 with 600 workers) run 84,000 queries under 32,000 faults, in about half a minute on ten
 threads. Of the 31,832 answers given with one fault, 4 took over 3 s.
 
