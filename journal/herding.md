@@ -7,35 +7,61 @@ once then gave the busiest worker 3 to 4 times the mean work, and 150 lookups ga
 
 ## The designs
 
-- **Ledger.** A coordinator charges each choice at once, and workers' replies bring in the others' charges.
+- **Ledger.** A coordinator charges each choice at once, and workers' replies bring in the others' charges. It also
+  remembers the work that it placed in the last few seconds.
 - **Guests**, on top of it. A bucket that takes much of the load gets further copies, and loses them when it cools.
 - **Late binding**, after Sparrow (342b269, removed in 7bfc8cf). A query queues on every replica, and buckets go to
   those whose turn comes first.
 
 ## Work on each worker
 
-`python3 bench/herding.py burst`: 150 queries at once through three coordinators, with one bucket at 50x. The figures
-are the busiest worker's over the mean, or for lookups over the best that the map allows.
+`python3 bench/herding.py burst --rounds 5 --url ...` at 3b0391e: 150 queries at once through three coordinators, with one bucket
+at 50x. The 600 workers are ten processes on each of 60 one-core virtual machines. The figures are the busiest worker's rows over
+the mean in the median round, or for lookups its instances over the best that the map allows. The aim is 1.3 for both.
 
-| Policy | Model, 600 | 600 processes: rows (CPU) | 24 pinned: rows (CPU) | Their p95 | Lookups, 600 processes |
-|---|---|---|---|---|---|
-| least loaded by the last report | 4.90 | 4.05 (3.52) | 2.62 (2.54) | 3.29 s | 2.86 |
-| random | 2.13 | 2.34 (2.09) | 2.01 (1.92) | 2.66 s | 1.07 |
-| late binding | | 2.57 (2.14) | 2.56 (2.77) | 4.03 s | 1.71 |
-| ledger | 1.40 | 2.05 (2.13) | 1.35 (1.45) | 1.96 s | 1.07 |
-| **ledger and guests** | 1.11 | 1.40 (1.50) | 1.14 (1.15) | 1.54 s | 1.18 |
+| Policy | Model | Scans: rows (CPU) | Worst round | Lookups |
+|---|---|---|---|---|
+| least loaded by the last report | 4.90 | 6.17 (5.08) | 6.20 | 2.98 |
+| random | 2.13 | 2.36 (2.82) | 2.51 | 1.27 |
+| ledger | 1.39 | 1.75 (2.61) | 2.02 | 1.09 |
+| **ledger and guests**, three runs | 1.10 | 1.36, 1.27, 1.23 (2.00) | 1.44, 1.45, 1.28 | 1.07, 1.08, 1.05 |
 
 ![](../docs/results/herding-burst.png)
 
-The aim is 1.3. With a core for each worker it holds. **With 600 processes on 32 cores it does not**: two earlier runs
-gave 1.36 and 1.32. Our reading is that a worker with more work there just takes more of the shared cores, so no queue
-builds for the ledger to see; without guests it does little better than chance. We have not run it on 600 machines.
+Lookups meet the aim. **Scans meet it in two runs of three, and in only one of them in every round.** The plot is of the first,
+in which two workers of 600 were over 1.3 and all but seven were at 1.23 or under. By CPU time the ratio is 2.0, and these machines differ in speed by up to
+2x, so the same rows cost some of them twice as much; we did not separate that from placement.
 
-On 24 workers the lookups' ratio was 1.37 without guests and 1.58 with, and we did not find out why.
+With one worker on each machine and 20 million rows, scans gave 1.16 (worst round 1.23) and lookups 1.04; without guests, 1.46
+and 1.23. Late binding was measured earlier, with 600 processes on one busy host: 2.57 for scans and 1.71 for lookups, where the
+ledger and guests then gave 1.40 and 1.18.
 
-No choice of replicas can get under 1.2, since three holders share a bucket that is 3.6 workers' load. We
-first gave guests only to buckets that small queries asked for, and the model showed that the largest buckets of
-scans need them too.
+No choice among three replicas can get under 1.2, since they share a bucket that is 3.6 workers' load. We first gave guests only
+to buckets that small queries asked for, and the model showed that the largest buckets of scans need them too.
+
+### From 1.37 to about 1.27
+
+We guessed that the ledger was blind because no queue built, and that remembering recent work would mend it. That was the smaller
+part. The large bucket had only 8 guests, because a floor meant for idle clusters applied to a saturated one too; and a query that
+keeps to one zone can use only the copies in it, which chance dealt unevenly. On the same 600 workers, five rounds each:
+
+| Guests | Taken from the zones in turn | Weight of recent work | Median | Worst |
+|---|---|---|---|---|
+| 8 | no | 0 | 1.37 | 1.41 |
+| 8 | yes | 0.25 | 1.34 | 1.47 |
+| 16 | yes | 0 | 1.31 | 1.38 |
+| 16 | yes | 0.25 | 1.26 | 1.33 |
+| 27 | yes | 0 | 1.29 | 1.38 |
+| 28 | yes | 0.25 | 1.22 | 1.35 |
+| 27 | yes | 1 | 1.27 | 1.33 |
+
+Rounds differ by as much as neighbouring rows do. We took a weight of 0.25 and limits between those that gave 16 and 28 guests,
+since each guest must fetch every commit to its bucket.
+
+Recent work then made a herd of its own. After a spell of scans, lookups all went to whichever holder had scanned least: on 60
+workers the ratio was 1.94 without guests and 1.39 with, and it fell from round to round as the memory faded. Recent work now never
+counts for more than one further lookup in the queue (bfed1b5), and an old report of a backlog is taken to drain (f57cad3). Together they
+gave the 1.23 and 1.04 above. Stale reports may be why lookups once gave 1.58 on 24 pinned workers; we did not run that case again.
 
 ## Latency
 
@@ -59,16 +85,24 @@ gave 199 and 420 ms normally, but 3,340 and 3,957 with the slow worker. It also 
 ### The slow worker
 
 A worker reports its busy time over its CPU time. Taken at face value, that doubled p95, as above,
-so placement now squares it (295adfa). Medians of five rounds after that: 128 to 233 ms when measured from 1.5 s
-after the slowdown began, and 103 to 141 ms from 6 s after. **The aim of 20% is missed**: it is 37% once settled. Two things
-are known to be in that figure: the meter's half-life is 2 s, and one worker of 12 is 8% of the cluster, which it is not
-among 600.
+so placement now squares it (295adfa). On 12 workers, medians of five rounds after that were 128 to 233 ms when measured from 1.5 s
+after the slowdown began, and 103 to 141 ms from 6 s after. That is 37%, but one worker of 12 is 8% of the cluster.
+
+On 60 machines at 423 queries a second (`latency --rounds 5 --slow-pid ...`), the median p95 went from 160 to 192 ms. That is
+**20%, at the very limit of the aim**, and the rounds scatter: 17, 12, 50, 3 and 26%. A narrow query relieves few workers of its zone,
+so a sick one now gets relief besides those with a queue (3b0391e); we have no clean figure for what that gave.
+
+The meter sees a worker that is short of CPU, but not a slower processor, whose CPU time grows with its busy time. These machines differ
+by 2x, and only their backlogs tell placement so. Learning each worker's pace from its attempts is untried.
 
 ## Guests
 
 `python3 bench/herding.py guests`: 150 clients ask for the one large bucket on 12 workers. Its three holders answer
 153 queries a second. With nine guests that is about 410 after two seconds, and the guests are gone 22 s after the
-last query. How large a bucket is does not enter into it, so a very large one may be copied to no good purpose.
+last query. (That was measured while a copy had to keep 4% of a core busy; it is now 0.8%, so guests come sooner and stay longer.)
+
+A bucket has no more guests than its demand so far would have paid for, at a guessed 5 ns a byte, so one of 100 GB gets its first
+only after 500 s of work. A unit test holds that; it has no measurement of its own.
 
 ![](../docs/results/herding-guests.png)
 

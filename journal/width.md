@@ -12,7 +12,7 @@ and the present queue. Only very large buckets, and those of workers that are aw
 most one worker in 64 is relieved for being behind, so that noisy reports cannot make every query wide.
 
 In the model (`examples/model.rs` in `crates/placement`), 150 light scans at once leave the busiest worker 46 ms of
-work this way, and 97 ms if each uses every worker. Placing 8,192 buckets takes 163 us in one zone and 303 us in all,
+work this way, and 97 ms if each uses every worker. Placing 8,192 buckets takes 169 us in one zone and 308 us in all,
 and one bucket takes 0.3 us.
 
 ## Measured
