@@ -131,7 +131,7 @@ impl Driver {
             terms: Terms {
                 inline_bytes_max,
                 memory_bytes_max: self.workers.settings.query_memory_bytes,
-                urgency: self.permit.urgency(age),
+                urgency: self.permit.urgency(),
                 patience: age.clamp(FETCH_PATIENCE, PATIENCE_MAX),
             },
         };
@@ -214,6 +214,7 @@ impl Driver {
         query.totals.cpu_us += outcome.as_ref().map_or(0, |done| done.usage.cpu_us);
         let record = &mut query.attempts[attempt.0 as usize];
         if self.reservations.remove(&attempt).is_some() {
+            self.permit.progress(record.cost_us);
             record.ended_us = Some(self.live.elapsed_us());
             record.state = if outcome.is_ok() { AttemptState::Done } else { AttemptState::Failed };
         }

@@ -1,4 +1,4 @@
-//! Admission, with a real clock and real waiters.
+//! Pacing and then admission, with a real clock and real waiters.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use berth_plan::{Incarnation, Result};
 use berth_protocol::coordinators::InFlight;
 use berth_protocol::query::Urgency;
 use berth_supervisor::admission::{Admission, Capacity, Claim, Class, Rules, Ticket, Verdict};
-use berth_supervisor::slack::{Crowd, slack};
+use berth_supervisor::pacing::{Bounds, Crowd, Pacer, slack};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -17,6 +17,8 @@ const LIGHT_COST_US_MAX: u64 = 30_000;
 /// A query is heavy if it would keep the whole cluster busy for this long, and one core for a second.
 const HEAVY_CLUSTER_US: f64 = 25_000.0;
 const HEAVY_COST_US_MIN: f64 = 1e6;
+/// Of the workers' queue, so that a coordinator that was idle does not meet a burst with no window.
+const OWN_PART_MIN: f64 = 0.2;
 /// A coordinator that has said nothing for this long has nothing in flight.
 const NEWS_LASTS: Duration = Duration::from_secs(3);
 
@@ -27,6 +29,8 @@ pub struct Limits {
     pub statement_timeout_max: Duration,
     /// In a crowd, queries that are too costly to be answered in this time give way to those that can be.
     pub latency_goal: Duration,
+    /// Queries are held back, for a bounded time, while the workers have work queueing for this long.
+    pub workers_queue: Duration,
     /// The estimated work in flight, over all coordinators, may keep the workers busy for this long.
     pub work_in_flight: Duration,
     /// On this coordinator.
@@ -52,6 +56,7 @@ impl Default for Limits {
             statement_timeout: Duration::from_secs(300),
             statement_timeout_max: Duration::from_secs(24 * 3600),
             latency_goal: Duration::from_secs(3),
+            workers_queue: Duration::from_millis(60),
             work_in_flight: Duration::from_secs(2),
             running_max: 512,
             waiting_max: 512,
@@ -68,10 +73,17 @@ pub struct Gate {
 }
 
 struct State {
+    pacer: Pacer,
     admission: Admission,
-    waiters: FxHashMap<Ticket, oneshot::Sender<Result<()>>>,
+    waiters: FxHashMap<Ticket, Waiter>,
     others: BTreeMap<Incarnation, (Instant, InFlight)>,
     cores: f64,
+}
+
+struct Waiter {
+    since: Duration,
+    claim: Claim,
+    verdict: oneshot::Sender<Result<()>>,
 }
 
 /// A place in the queue and then among the running, which is given up on drop.
@@ -79,7 +91,7 @@ pub struct Permit {
     gate: Arc<Gate>,
     ticket: Ticket,
     class: Class,
-    slack: Duration,
+    due: Duration,
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -91,35 +103,36 @@ pub struct Occupancy {
 
 impl Gate {
     pub fn new(limits: Limits) -> Arc<Gate> {
+        let Limits { running_max, waiting_max, wait_max, .. } = limits;
         let weights = limits.groups.iter().map(|group| group.weight.get()).chain([1]).collect();
-        let rules = Rules {
-            running_max: limits.running_max,
-            waiting_max: limits.waiting_max,
-            wait_max: limits.wait_max,
-            weights,
+        let overdue_max = (limits.latency_goal / 3).min(wait_max / 4);
+        let state = State {
+            pacer: Pacer::new(Bounds { held_max: waiting_max, overdue_max }),
+            admission: Admission::new(
+                Rules { running_max, waiting_max, wait_max, weights },
+                Capacity::default(),
+            ),
+            waiters: FxHashMap::default(),
+            others: BTreeMap::new(),
+            cores: 1.0,
         };
-        let admission = Admission::new(rules, Capacity::default());
-        let state = State { admission, waiters: FxHashMap::default(), others: BTreeMap::new(), cores: 1.0 };
         Arc::new(Gate { limits, began: Instant::now(), state: Mutex::new(state) })
     }
 
     pub async fn enter(self: &Arc<Self>, ticket: Ticket, user: &str, cost_us: u64) -> Result<Permit> {
-        let groups = &self.limits.groups;
-        let group = groups
-            .iter()
-            .position(|group| group.users.iter().any(|member| member == user))
-            .unwrap_or(groups.len());
+        let Limits { groups, latency_goal, wait_max, .. } = &self.limits;
+        let group = groups.iter().position(|group| group.users.iter().any(|member| member == user));
         let (tell, verdict) = oneshot::channel();
         let permit = {
-            let mut state = self.state.lock();
+            let (mut state, now) = (self.state.lock(), self.began.elapsed());
             let class = state.class_of(cost_us);
-            // The other half of the wait is for the queue.
-            let slack = slack(cost_us, state.crowd(), self.limits.latency_goal, self.limits.wait_max / 2);
-            state.waiters.insert(ticket, tell);
-            let verdicts =
-                state.admission.arrive(self.began.elapsed(), ticket, Claim { class, cost_us, slack, group });
-            state.announce(verdicts);
-            Permit { gate: self.clone(), ticket, class, slack }
+            let claim = Claim { class, cost_us, group: group.unwrap_or(groups.len()) };
+            let due = now + slack(cost_us, state.crowd(), *latency_goal, *wait_max / 2);
+            state.waiters.insert(ticket, Waiter { since: now, claim, verdict: tell });
+            // Nobody waits behind work that runs in the background.
+            let paced = state.pacer.arrive(now, ticket, due, if class == Class::Heavy { 0 } else { cost_us });
+            state.admit(paced);
+            Permit { gate: self.clone(), ticket, class, due }
         };
         verdict.await.expect("a waiter is kept until its verdict").map(|()| permit)
     }
@@ -129,7 +142,7 @@ impl Gate {
     }
 
     pub fn tick(&self, effective_cores: f64) {
-        let mut state = self.state.lock();
+        let (mut state, now) = (self.state.lock(), self.began.elapsed());
         state.cores = effective_cores.max(1.0);
         state.others.retain(|_, (heard, _)| heard.elapsed() < NEWS_LASTS);
         let capacity = Capacity {
@@ -137,16 +150,23 @@ impl Gate {
             others_us: state.others.values().map(|(_, news)| news.cost_us).sum(),
             coordinators: state.others.len() as u64 + 1,
         };
-        let verdicts = state.admission.tick(self.began.elapsed(), capacity);
+        let verdicts = state.admission.tick(now, capacity);
         state.announce(verdicts);
+
+        // In proportion to their queries, so that clients wait as long on one coordinator as on another.
+        let own_part = (state.queries() + 1) as f64 / (state.crowd().queries + 1) as f64;
+        let window_us =
+            self.limits.workers_queue.as_micros() as f64 * state.cores * own_part.max(OWN_PART_MIN);
+        let paced = state.pacer.tick(now, window_us as u64);
+        state.admit(paced);
     }
 
     pub fn occupancy(&self) -> Occupancy {
-        let admission = &self.state.lock().admission;
+        let state = self.state.lock();
         Occupancy {
-            running: admission.running(),
-            waiting: admission.waiting(),
-            in_flight_us: admission.in_flight_us(),
+            running: state.admission.running(),
+            waiting: state.waiters.len(),
+            in_flight_us: state.admission.in_flight_us(),
         }
     }
 }
@@ -162,25 +182,43 @@ impl State {
         }
     }
 
+    fn queries(&self) -> usize {
+        self.admission.running() + self.waiters.len()
+    }
+
     fn crowd(&self) -> Crowd {
         let elsewhere: usize = self.others.values().map(|(_, news)| news.queries).sum();
-        Crowd { queries: self.admission.running() + self.admission.waiting() + elsewhere, cores: self.cores }
+        Crowd { queries: self.queries() + elsewhere, cores: self.cores }
+    }
+
+    fn admit(&mut self, paced: Vec<Ticket>) {
+        for ticket in paced {
+            let Waiter { since, claim, .. } = self.waiters[&ticket];
+            let verdicts = self.admission.arrive(since, ticket, claim);
+            self.announce(verdicts);
+        }
     }
 
     fn announce(&mut self, verdicts: Vec<Verdict>) {
         for (ticket, verdict) in verdicts {
             if let Some(waiter) = self.waiters.remove(&ticket) {
-                let _ = waiter.send(verdict);
+                let _ = waiter.verdict.send(verdict);
             }
         }
     }
 }
 
 impl Permit {
-    /// A query is due when it has given way for its slack.
-    pub fn urgency(&self, age: Duration) -> Urgency {
-        let due_in_us = self.slack.as_micros() as i64 - age.as_micros() as i64;
+    pub fn urgency(&self) -> Urgency {
+        let due_in_us = self.due.as_micros() as i64 - self.gate.began.elapsed().as_micros() as i64;
         Urgency { due_in_us, is_background: self.class == Class::Heavy }
+    }
+
+    /// So much of its estimated work has left the workers.
+    pub fn progress(&self, cost_us: u64) {
+        let mut state = self.gate.state.lock();
+        let paced = state.pacer.progress(self.gate.began.elapsed(), self.ticket, cost_us);
+        state.admit(paced);
     }
 }
 
@@ -190,5 +228,7 @@ impl Drop for Permit {
         state.waiters.remove(&self.ticket);
         let verdicts = state.admission.leave(self.ticket);
         state.announce(verdicts);
+        let paced = state.pacer.leave(self.gate.began.elapsed(), self.ticket);
+        state.admit(paced);
     }
 }

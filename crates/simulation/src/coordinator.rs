@@ -141,7 +141,7 @@ impl Coordinator {
         }
         let class = [Class::Light, Class::Normal, Class::Heavy][position % 3];
         let cost_us = network.random.random_range(0..1_000_000);
-        let claim = Claim { class, cost_us, slack: Duration::from_micros(cost_us), group: position % 2 };
+        let claim = Claim { class, cost_us, group: position % 2 };
         let verdicts = self.admission.arrive(network.now, id.sequence, claim);
         self.obey(verdicts, network);
     }

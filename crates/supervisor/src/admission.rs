@@ -3,18 +3,11 @@
 //! The cluster can have so much estimated work in flight. Each coordinator may use what the others leave,
 //! and always its equal part. Within that, each class has its own queue and its own ceiling, so that
 //! heavy queries leave room for dashboards, and neither holds up a lookup.
-//!
-//! While dashboards are queueing on the workers, a costly query first stands aside for its [slack](crate::slack).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use berth_plan::{Code, Error};
-
-/// A shorter slack is left to the workers, which order their work by it.
-const STAND_ASIDE_MIN: Duration = Duration::from_millis(250);
-/// Workers have a queue once queries that are not heavy hold one part in so many of the capacity.
-const QUEUEING_PART: u64 = 32;
 
 /// The caller's name for a query.
 pub type Ticket = u64;
@@ -30,7 +23,6 @@ pub enum Class {
 pub struct Claim {
     pub class: Class,
     pub cost_us: u64,
-    pub slack: Duration,
     /// A position in [`Rules::weights`].
     pub group: usize,
 }
@@ -61,20 +53,12 @@ pub struct Admission {
     running: BTreeMap<Ticket, Claim>,
     in_flight_us: BTreeMap<(Class, usize), u64>,
     waiting: BTreeMap<(Class, usize), VecDeque<Waiter>>,
-    /// By the time at which each joins its queue.
-    aside: BTreeMap<(Duration, Ticket), Waiter>,
 }
 
 struct Waiter {
     ticket: Ticket,
     claim: Claim,
     since: Duration,
-}
-
-impl Claim {
-    fn queue(&self) -> (Class, usize) {
-        (self.class, self.group)
-    }
 }
 
 impl Admission {
@@ -86,7 +70,6 @@ impl Admission {
             running: BTreeMap::new(),
             in_flight_us: BTreeMap::new(),
             waiting: BTreeMap::new(),
-            aside: BTreeMap::new(),
         }
     }
 
@@ -99,32 +82,28 @@ impl Admission {
     }
 
     pub fn waiting(&self) -> usize {
-        self.waiting.values().map(VecDeque::len).sum::<usize>() + self.aside.len()
+        self.waiting.values().map(VecDeque::len).sum()
     }
 
-    /// Every ticket gets one verdict, from this call or a later one, unless it leaves first.
-    pub fn arrive(&mut self, now: Duration, ticket: Ticket, claim: Claim) -> Vec<Verdict> {
-        let aside = self.aside.values().filter(|waiter| waiter.claim.queue() == claim.queue()).count();
-        let waiting = aside + self.waiting.get(&claim.queue()).map_or(0, VecDeque::len);
-        if waiting >= self.rules.waiting_max {
-            let full = format!("busy: the queue is full, with {waiting} queries waiting; try again in 1 s");
+    /// Every ticket gets one verdict, from this call or a later one, unless it leaves first. Its wait
+    /// counts from `since`.
+    pub fn arrive(&mut self, since: Duration, ticket: Ticket, claim: Claim) -> Vec<Verdict> {
+        let queue = self.waiting.entry((claim.class, claim.group)).or_default();
+        if queue.len() >= self.rules.waiting_max {
+            let full =
+                format!("busy: the queue is full, with {} queries waiting; try again in 1 s", queue.len());
             return vec![(ticket, Err(Code::Busy.error(full)))];
         }
-        let waiter = Waiter { ticket, claim, since: now };
-        match claim.slack >= STAND_ASIDE_MIN && self.are_workers_queueing() {
-            true => _ = self.aside.insert((now + claim.slack, ticket), waiter),
-            false => self.enqueue(waiter),
-        }
+        queue.insert(queue.partition_point(|other| other.since <= since), Waiter { ticket, claim, since });
         self.admit()
     }
 
     /// Whether it was running, waiting or refused.
     pub fn leave(&mut self, ticket: Ticket) -> Vec<Verdict> {
         match self.running.remove(&ticket) {
-            Some(claim) => *self.in_flight_us.entry(claim.queue()).or_default() -= claim.cost_us,
+            Some(claim) => *self.in_flight_us.entry((claim.class, claim.group)).or_default() -= claim.cost_us,
             None => {
-                self.aside.retain(|_, waiter| waiter.ticket != ticket);
-                self.waiting.values_mut().for_each(|queue| queue.retain(|waiter| waiter.ticket != ticket));
+                self.waiting.values_mut().for_each(|queue| queue.retain(|waiter| waiter.ticket != ticket))
             }
         }
         self.admit()
@@ -132,18 +111,7 @@ impl Admission {
 
     pub fn tick(&mut self, now: Duration, capacity: Capacity) -> Vec<Verdict> {
         self.capacity = capacity;
-        while let Some(first) = self.aside.first_entry().filter(|first| first.key().0 <= now) {
-            let waiter = first.remove();
-            self.enqueue(waiter);
-        }
         let mut verdicts = self.admit();
-        // One at a time, so that a lull does not let in all that stood aside.
-        if !self.are_workers_queueing()
-            && let Some((_, waiter)) = self.aside.pop_first()
-        {
-            self.enqueue(waiter);
-            verdicts.extend(self.admit());
-        }
         let wait_max = self.rules.wait_max;
         for queue in self.waiting.values_mut() {
             while let Some(waiter) = queue.pop_front_if(|waiter| now.saturating_sub(waiter.since) >= wait_max)
@@ -153,17 +121,6 @@ impl Admission {
             }
         }
         verdicts
-    }
-
-    /// A queue stays in the order of arrival, whoever stood aside.
-    fn enqueue(&mut self, waiter: Waiter) {
-        let queue = self.waiting.entry(waiter.claim.queue()).or_default();
-        queue.insert(queue.partition_point(|other| other.since <= waiter.since), waiter);
-    }
-
-    fn are_workers_queueing(&self) -> bool {
-        let own_part_us = self.capacity.total_us / self.capacity.coordinators.max(1);
-        self.used_us(|(class, _)| *class != Class::Heavy) > own_part_us / QUEUEING_PART
     }
 
     fn admit(&mut self) -> Vec<Verdict> {
@@ -233,9 +190,7 @@ mod tests {
         group: usize,
     ) -> Vec<Verdict> {
         tickets
-            .flat_map(|ticket| {
-                admission.arrive(NOW, ticket, Claim { class, cost_us: 50, slack: Duration::ZERO, group })
-            })
+            .flat_map(|ticket| admission.arrive(NOW, ticket, Claim { class, cost_us: 50, group }))
             .collect()
     }
 
@@ -258,24 +213,6 @@ mod tests {
         flood(&mut admission, 0..40, Class::Heavy, 0);
         assert_eq!(admission.running(), 9);
         assert_eq!(flood(&mut admission, 40..50, Class::Normal, 0).len(), 10);
-    }
-
-    #[test]
-    fn a_costly_query_stands_aside_for_dashboards_until_its_slack_or_their_queue_ends() {
-        let slack = Duration::from_secs(2);
-        let costly = Claim { class: Class::Heavy, cost_us: 50, slack, group: 0 };
-        let admitted = |verdicts: Vec<Verdict>| -> Vec<_> {
-            verdicts.into_iter().map(|(ticket, verdict)| verdict.map(|()| ticket).unwrap()).collect()
-        };
-        let mut admission = admission(ALONE);
-        assert_eq!(admitted(admission.arrive(NOW, 100, costly)), [100]);
-        flood(&mut admission, 0..2, Class::Normal, 0);
-        assert!(admission.arrive(NOW, 101, costly).is_empty());
-        assert!(admission.arrive(slack / 2, 102, costly).is_empty());
-        assert!(admission.tick(slack / 2, ALONE).is_empty());
-        assert_eq!(admitted(admission.tick(slack, ALONE)), [101]);
-        admission.leave(0);
-        assert_eq!(admitted(admission.tick(slack, ALONE)), [102]);
     }
 
     #[test]

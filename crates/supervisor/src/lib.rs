@@ -9,11 +9,11 @@ mod cost;
 mod grid;
 pub mod lease;
 mod lost_output;
+pub mod pacing;
 mod preview;
 mod query;
 mod recovery;
 mod relaying;
-pub mod slack;
 mod stage;
 mod vocabulary;
 

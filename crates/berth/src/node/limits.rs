@@ -22,6 +22,9 @@ pub struct Args {
     /// In a crowd, queries that are too costly to be answered in this time give way to those that can be
     #[arg(long, default_value_t = Limits::default().latency_goal.into())]
     latency_goal: Span,
+    /// The queue that workers should have. The rest waits here, in order. Longer gives a few more queries a second
+    #[arg(long, default_value_t = Limits::default().workers_queue.into())]
+    workers_queue: Span,
     /// Queries wait while the work already admitted, by all coordinators, would keep the workers busy this long
     #[arg(long, default_value_t = Limits::default().work_in_flight.into())]
     work_in_flight: Span,
@@ -57,6 +60,7 @@ impl Args {
             statement_timeout: self.statement_timeout.into(),
             statement_timeout_max: self.statement_timeout_max.into(),
             latency_goal: self.latency_goal.into(),
+            workers_queue: self.workers_queue.into(),
             work_in_flight: self.work_in_flight.into(),
             running_max: self.running_max.get(),
             waiting_max: self.waiting_max,

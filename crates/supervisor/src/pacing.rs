@@ -1,0 +1,169 @@
+//! Keeps the cluster's queue here, where it has an order, and not on the workers.
+//!
+//! There a query waits for the slowest of hundreds of queues, and again for each of its stages. So queries are
+//! let go only as fast as the workers finish what they have, and the one that is due first goes first. This is
+//! advice about order: it refuses nothing, and a wrong estimate delays a query by a bounded time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::admission::Ticket;
+
+/// One query fills at most one part in so many of the window, since it may use few of the workers.
+const QUERIES_AT_ONCE_MIN: u64 = 4;
+/// Work that takes longer is waiting for something other than a core, or was badly estimated.
+const COUNTS_FOR: Duration = Duration::from_millis(500);
+
+/// What a query finds when it arrives.
+#[derive(Debug, Clone, Copy)]
+pub struct Crowd {
+    /// Running or waiting, on all coordinators.
+    pub queries: usize,
+    pub cores: f64,
+}
+
+/// How long after its arrival a query is due.
+///
+/// If the crowd shared the cores evenly, the query would take some time. One that would then meet the goal
+/// gives way for a part of that time, which is next to nothing for a cheap one. One that would miss the goal
+/// anyway gives way for longer than that.
+pub fn slack(cost_us: u64, crowd: Crowd, goal: Duration, slack_max: Duration) -> Duration {
+    let shared_s = cost_us as f64 / 1e6 * crowd.queries as f64 / crowd.cores;
+    Duration::from_secs_f64((shared_s * shared_s / goal.as_secs_f64()).min(slack_max.as_secs_f64()))
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Bounds {
+    pub held_max: usize,
+    /// No query is held for longer than this after it is due.
+    pub overdue_max: Duration,
+}
+
+/// Each method returns the queries that may go on.
+pub struct Pacer {
+    bounds: Bounds,
+    /// The work that this coordinator may have queueing on the workers.
+    window_us: u64,
+    /// Their costs, by the time at which they are due.
+    held: BTreeMap<(Duration, Ticket), u64>,
+    gone: BTreeMap<Ticket, Gone>,
+    unfinished_us: u64,
+}
+
+struct Gone {
+    at: Duration,
+    unfinished_us: u64,
+}
+
+impl Pacer {
+    pub fn new(bounds: Bounds) -> Pacer {
+        Pacer { bounds, window_us: 0, held: BTreeMap::new(), gone: BTreeMap::new(), unfinished_us: 0 }
+    }
+
+    /// `cost_us` is the work that later queries would have to wait behind.
+    pub fn arrive(&mut self, now: Duration, ticket: Ticket, due: Duration, cost_us: u64) -> Vec<Ticket> {
+        self.held.insert((due, ticket), cost_us);
+        self.let_go(now)
+    }
+
+    pub fn progress(&mut self, now: Duration, ticket: Ticket, finished_us: u64) -> Vec<Ticket> {
+        if let Some(gone) = self.gone.get_mut(&ticket) {
+            let finished_us = finished_us.min(gone.unfinished_us);
+            gone.unfinished_us -= finished_us;
+            self.unfinished_us -= finished_us;
+        }
+        self.let_go(now)
+    }
+
+    pub fn leave(&mut self, now: Duration, ticket: Ticket) -> Vec<Ticket> {
+        match self.gone.remove(&ticket) {
+            Some(gone) => self.unfinished_us -= gone.unfinished_us,
+            None => self.held.retain(|(_, held), _| *held != ticket),
+        }
+        self.let_go(now)
+    }
+
+    pub fn tick(&mut self, now: Duration, window_us: u64) -> Vec<Ticket> {
+        self.window_us = window_us;
+        for gone in self.gone.values_mut().filter(|gone| now >= gone.at + COUNTS_FOR) {
+            self.unfinished_us -= std::mem::take(&mut gone.unfinished_us);
+        }
+        self.let_go(now)
+    }
+
+    fn let_go(&mut self, now: Duration) -> Vec<Ticket> {
+        let mut tickets = Vec::new();
+        while let Some((&(due, ticket), &cost_us)) = self.held.first_key_value()
+            && (self.unfinished_us <= self.window_us
+                || now >= due + self.bounds.overdue_max
+                || self.held.len() > self.bounds.held_max)
+        {
+            self.held.pop_first();
+            let unfinished_us = cost_us.min(self.window_us / QUERIES_AT_ONCE_MIN);
+            self.unfinished_us += unfinished_us;
+            self.gone.insert(ticket, Gone { at: now, unfinished_us });
+            tickets.push(ticket);
+        }
+        tickets
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Duration = Duration::ZERO;
+    const OVERDUE_MAX: Duration = Duration::from_millis(100);
+
+    /// Queries 0 to 4 have filled its window.
+    fn full() -> Pacer {
+        let mut pacer = Pacer::new(Bounds { held_max: 3, overdue_max: OVERDUE_MAX });
+        pacer.tick(NOW, 400);
+        for ticket in 0..5 {
+            assert_eq!(pacer.arrive(NOW, ticket, NOW, 1_000_000), [ticket]);
+        }
+        pacer
+    }
+
+    fn hold(pacer: &mut Pacer, ticket: Ticket, due_s: u64) {
+        assert!(pacer.arrive(NOW, ticket, Duration::from_secs(due_s), 100).is_empty());
+    }
+
+    #[test]
+    fn finished_work_lets_the_query_that_is_due_first_go() {
+        let mut pacer = full();
+        hold(&mut pacer, 10, 9);
+        hold(&mut pacer, 11, 1);
+        hold(&mut pacer, 12, 0);
+        assert!(pacer.leave(NOW, 12).is_empty());
+        assert!(pacer.progress(NOW, 0, 60).is_empty());
+        assert_eq!(pacer.progress(NOW, 1, 60), [11]);
+        assert_eq!(pacer.leave(NOW, 2), [10]);
+    }
+
+    #[test]
+    fn neither_the_wait_nor_the_queue_grows_without_bound() {
+        let mut pacer = full();
+        (10..13).for_each(|ticket| hold(&mut pacer, ticket, ticket - 10));
+        assert_eq!(pacer.tick(OVERDUE_MAX, 400), [10]);
+        hold(&mut pacer, 13, 3);
+        assert_eq!(pacer.arrive(NOW, 14, Duration::from_secs(4), 100), [11]);
+    }
+
+    #[test]
+    fn stuck_queries_do_not_hold_up_the_rest() {
+        let mut pacer = full();
+        hold(&mut pacer, 10, 9);
+        assert_eq!(pacer.tick(COUNTS_FOR, 400), [10]);
+    }
+
+    #[test]
+    fn only_a_costly_query_in_a_crowd_gives_way_for_long() {
+        let slack_ms = |cost_ms: u64, queries| {
+            let crowd = Crowd { queries, cores: 32.0 };
+            slack(cost_ms * 1000, crowd, Duration::from_secs(3), Duration::from_secs(10)).as_millis()
+        };
+        assert_eq!([1, 100, 600, 2000].map(|cost_ms| slack_ms(cost_ms, 160)), [0, 83, 3000, 10_000]);
+        assert_eq!(slack_ms(2000, 0), 0);
+    }
+}
