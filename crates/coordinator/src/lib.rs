@@ -20,6 +20,7 @@ mod races;
 mod recent;
 mod records;
 mod renewal;
+mod rounds;
 mod sessions;
 mod settings;
 mod suspicion;
