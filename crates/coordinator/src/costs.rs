@@ -13,6 +13,7 @@ use quick_cache::sync::Cache;
 const SHAPES_MAX: usize = 16_384;
 /// How much one run moves a correction toward what was observed.
 const LEARNING_RATE: f64 = 0.3;
+const LEAST_OF_A_GUESS: f64 = 0.25;
 const NS_PER_ROW_MIN: f64 = 0.1;
 
 /// For each fragment, its observed cost over the planner's guess, once a run has shown it.
@@ -54,18 +55,30 @@ impl Shapes {
 }
 
 impl Costs {
+    /// The best estimate for each fragment.
     pub fn ns_per_row(&self) -> Vec<f64> {
-        let corrected = |(fragment, guess): (usize, &f64)| {
-            let correction = self.own.get(fragment).or_else(|| self.of_shape.get(fragment));
-            (guess * correction.unwrap_or(1.0)).max(NS_PER_ROW_MIN)
-        };
-        self.guessed_ns_per_row.iter().enumerate().map(corrected).collect()
+        self.corrected(|own, of_shape| own.or(of_shape).unwrap_or(1.0))
+    }
+
+    /// A low estimate, for deciding who waits: no dashboard should stand aside for a wild guess, or because
+    /// its last run found the caches cold.
+    pub fn least_ns_per_row(&self) -> Vec<f64> {
+        self.corrected(|own, of_shape| {
+            own.into_iter().chain(of_shape).reduce(f64::min).unwrap_or(LEAST_OF_A_GUESS)
+        })
     }
 
     pub fn learn(&self, fragment: FragmentId, ns_per_row: f64) {
         let correction = ns_per_row / self.guessed_ns_per_row[fragment.index()];
         self.own.learn(fragment.index(), correction);
         self.of_shape.learn(fragment.index(), correction);
+    }
+
+    fn corrected(&self, choose: impl Fn(Option<f64>, Option<f64>) -> f64) -> Vec<f64> {
+        let corrected = |(fragment, guess): (usize, &f64)| {
+            (guess * choose(self.own.get(fragment), self.of_shape.get(fragment))).max(NS_PER_ROW_MIN)
+        };
+        self.guessed_ns_per_row.iter().enumerate().map(corrected).collect()
     }
 }
 
@@ -108,6 +121,7 @@ mod tests {
         assert_eq!(second.ns_per_row(), [20.0]);
         second.learn(FragmentId(0), 400.0);
         assert_eq!([first.ns_per_row(), second.ns_per_row()], [[5.0], [400.0]]);
+        assert!(second.least_ns_per_row()[0] < 200.0);
         assert_eq!(shapes.costs_of(2, vec![10.0]).ns_per_row(), [10.0]);
     }
 }

@@ -10,6 +10,7 @@ use berth_engine::Batches;
 use berth_plan::{Code, Error, Result, Table, Version};
 use berth_planner::Description;
 use berth_protocol::coordinators::QueryState;
+use berth_supervisor::Sizes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
@@ -168,7 +169,7 @@ impl Coordinator {
             Ok((planned, snapshot))
         };
         let (mut planned, mut snapshot): (Arc<Planned>, _) = self.with_fresh_names(plan).await?;
-        let sizes = planned.sizes(&snapshot);
+        let sizes = Sizes { ns_per_row: planned.costs.least_ns_per_row(), ..planned.sizes(&snapshot) };
         let cost_us = berth_supervisor::estimate_us(
             &planned.graph,
             &sizes,
