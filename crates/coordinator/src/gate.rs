@@ -8,10 +8,12 @@ use berth_plan::{Incarnation, Result};
 use berth_protocol::coordinators::InFlight;
 use berth_protocol::query::Urgency;
 use berth_supervisor::admission::{Admission, Capacity, Claim, Class, Rules, Ticket, Verdict};
-use berth_supervisor::pacing::{Bounds, Crowd, Pacer, slack};
+use berth_supervisor::pacing::{Bounds, Crowd, Pacer, Window, slack};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
+
+use crate::ledger::FIXED_COST_US;
 
 const LIGHT_COST_US_MAX: u64 = 30_000;
 /// A query is heavy if it would keep the whole cluster busy for this long, and one core for a second.
@@ -19,6 +21,8 @@ const HEAVY_CLUSTER_US: f64 = 25_000.0;
 const HEAVY_COST_US_MIN: f64 = 1e6;
 /// Of the workers' queue, so that a coordinator that was idle does not meet a burst with no window.
 const OWN_PART_MIN: f64 = 0.2;
+/// Workers that share cores wake with cold caches, which costs less for each instance if they find many.
+const INSTANCES_FOR_EACH_WORKER_MIN: f64 = 16.0;
 /// A coordinator that has said nothing for this long has nothing in flight.
 const NEWS_LASTS: Duration = Duration::from_secs(3);
 
@@ -86,6 +90,13 @@ struct Waiter {
     verdict: oneshot::Sender<Result<()>>,
 }
 
+#[derive(Debug, Clone, Copy)]
+pub struct Weight {
+    pub cost_us: u64,
+    /// Whether it reads any table.
+    pub scans: bool,
+}
+
 /// A place in the queue and then among the running, which is given up on drop.
 pub struct Permit {
     gate: Arc<Gate>,
@@ -119,18 +130,24 @@ impl Gate {
         Arc::new(Gate { limits, began: Instant::now(), state: Mutex::new(state) })
     }
 
-    pub async fn enter(self: &Arc<Self>, ticket: Ticket, user: &str, cost_us: u64) -> Result<Permit> {
+    pub async fn enter(self: &Arc<Self>, ticket: Ticket, user: &str, weight: Weight) -> Result<Permit> {
         let Limits { groups, latency_goal, wait_max, .. } = &self.limits;
         let group = groups.iter().position(|group| group.users.iter().any(|member| member == user));
         let (tell, verdict) = oneshot::channel();
         let permit = {
             let (mut state, now) = (self.state.lock(), self.began.elapsed());
+            let Weight { cost_us, scans } = weight;
             let class = state.class_of(cost_us);
             let claim = Claim { class, cost_us, group: group.unwrap_or(groups.len()) };
             let due = now + slack(cost_us, state.crowd(), *latency_goal, *wait_max / 2);
             state.waiters.insert(ticket, Waiter { since: now, claim, verdict: tell });
-            // Nobody waits behind work that runs in the background.
-            let paced = state.pacer.arrive(now, ticket, due, if class == Class::Heavy { 0 } else { cost_us });
+            let paced = match (scans, class) {
+                // Such as the rows of an INSERT, which workers hardly notice.
+                (false, _) => vec![ticket],
+                // Nobody waits behind work that runs in the background.
+                (true, Class::Heavy) => state.pacer.arrive(now, ticket, due, 0),
+                (true, _) => state.pacer.arrive(now, ticket, due, cost_us),
+            };
             state.admit(paced);
             Permit { gate: self.clone(), ticket, class, due }
         };
@@ -141,7 +158,7 @@ impl Gate {
         self.state.lock().others.insert(news.coordinator, (Instant::now(), news));
     }
 
-    pub fn tick(&self, effective_cores: f64) {
+    pub fn tick(&self, effective_cores: f64, workers: usize) {
         let (mut state, now) = (self.state.lock(), self.began.elapsed());
         state.cores = effective_cores.max(1.0);
         state.others.retain(|_, (heard, _)| heard.elapsed() < NEWS_LASTS);
@@ -153,11 +170,8 @@ impl Gate {
         let verdicts = state.admission.tick(now, capacity);
         state.announce(verdicts);
 
-        // In proportion to their queries, so that clients wait as long on one coordinator as on another.
-        let own_part = (state.queries() + 1) as f64 / (state.crowd().queries + 1) as f64;
-        let window_us =
-            self.limits.workers_queue.as_micros() as f64 * state.cores * own_part.max(OWN_PART_MIN);
-        let paced = state.pacer.tick(now, window_us as u64);
+        let window = state.window(self.limits.workers_queue, workers);
+        let paced = state.pacer.tick(now, window);
         state.admit(paced);
     }
 
@@ -189,6 +203,17 @@ impl State {
     fn crowd(&self) -> Crowd {
         let elsewhere: usize = self.others.values().map(|(_, news)| news.queries).sum();
         Crowd { queries: self.queries() + elsewhere, cores: self.cores }
+    }
+
+    fn window(&self, workers_queue: Duration, workers: usize) -> Window {
+        // In proportion to their queries, so that clients wait as long on one coordinator as on another.
+        let own_part = ((self.queries() + 1) as f64 / (self.crowd().queries + 1) as f64).max(OWN_PART_MIN);
+        let queue_us = workers_queue.as_micros() as f64 * self.cores;
+        let batches_us = workers as f64 * INSTANCES_FOR_EACH_WORKER_MIN * f64::from(FIXED_COST_US);
+        Window {
+            full_us: (queue_us.max(batches_us) * own_part) as u64,
+            calm_us: (queue_us / 2.0 * own_part) as u64,
+        }
     }
 
     fn admit(&mut self, paced: Vec<Ticket>) {

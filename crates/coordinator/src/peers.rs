@@ -77,7 +77,7 @@ impl Coordinator {
 
     pub(crate) async fn share_admission(self: Arc<Self>) {
         loop {
-            self.gate.tick(self.ledger.effective_cores());
+            self.gate.tick(self.ledger.effective_cores(), self.ledger.workers());
             let Occupancy { running, waiting, in_flight_us } = self.gate.occupancy();
             let news =
                 InFlight { coordinator: self.incarnation, cost_us: in_flight_us, queries: running + waiting };

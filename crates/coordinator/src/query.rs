@@ -20,6 +20,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::delivery::{Pages, Rows};
 use crate::driver::{Driver, Workers};
+use crate::gate::Weight;
 use crate::ledger::FIXED_COST_US;
 use crate::plans::Planned;
 use crate::records::Live;
@@ -181,7 +182,8 @@ impl Coordinator {
             let mut record = live.record();
             (record.state, record.planned_us) = (QueryState::Queued, planned_us);
         }
-        let permit = self.gate.enter(live.id.sequence, user, cost_us).await;
+        let scans = planned.graph.fragments.iter().any(|fragment| fragment.program.scans().next().is_some());
+        let permit = self.gate.enter(live.id.sequence, user, Weight { cost_us, scans }).await;
         live.record().queued_us = live.elapsed_us() - planned_us;
         let permit = permit?;
         live.record().state = QueryState::Running;

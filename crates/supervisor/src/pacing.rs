@@ -13,6 +13,8 @@ use crate::admission::Ticket;
 const QUERIES_AT_ONCE_MIN: u64 = 4;
 /// Work that takes longer is waiting for something other than a core, or was badly estimated.
 const COUNTS_FOR: Duration = Duration::from_millis(500);
+/// A query that is due later than this only takes time that nobody else wants.
+const SOON: Duration = Duration::from_millis(250);
 
 /// What a query finds when it arrives.
 #[derive(Debug, Clone, Copy)]
@@ -39,11 +41,18 @@ pub struct Bounds {
     pub overdue_max: Duration,
 }
 
+/// The work that this coordinator may have queueing on the workers, for a query to go.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Window {
+    pub full_us: u64,
+    /// For one that is not due soon.
+    pub calm_us: u64,
+}
+
 /// Each method returns the queries that may go on.
 pub struct Pacer {
     bounds: Bounds,
-    /// The work that this coordinator may have queueing on the workers.
-    window_us: u64,
+    window: Window,
     /// Their costs, by the time at which they are due.
     held: BTreeMap<(Duration, Ticket), u64>,
     gone: BTreeMap<Ticket, Gone>,
@@ -57,7 +66,13 @@ struct Gone {
 
 impl Pacer {
     pub fn new(bounds: Bounds) -> Pacer {
-        Pacer { bounds, window_us: 0, held: BTreeMap::new(), gone: BTreeMap::new(), unfinished_us: 0 }
+        Pacer {
+            bounds,
+            window: Window::default(),
+            held: BTreeMap::new(),
+            gone: BTreeMap::new(),
+            unfinished_us: 0,
+        }
     }
 
     /// `cost_us` is the work that later queries would have to wait behind.
@@ -83,23 +98,28 @@ impl Pacer {
         self.let_go(now)
     }
 
-    pub fn tick(&mut self, now: Duration, window_us: u64) -> Vec<Ticket> {
-        self.window_us = window_us;
+    pub fn tick(&mut self, now: Duration, window: Window) -> Vec<Ticket> {
+        self.window = window;
         for gone in self.gone.values_mut().filter(|gone| now >= gone.at + COUNTS_FOR) {
             self.unfinished_us -= std::mem::take(&mut gone.unfinished_us);
         }
         self.let_go(now)
     }
 
+    fn may_go(&self, now: Duration, due: Duration) -> bool {
+        let window_us = if due <= now + SOON { self.window.full_us } else { self.window.calm_us };
+        self.unfinished_us <= window_us
+            || now >= due + self.bounds.overdue_max
+            || self.held.len() > self.bounds.held_max
+    }
+
     fn let_go(&mut self, now: Duration) -> Vec<Ticket> {
         let mut tickets = Vec::new();
         while let Some((&(due, ticket), &cost_us)) = self.held.first_key_value()
-            && (self.unfinished_us <= self.window_us
-                || now >= due + self.bounds.overdue_max
-                || self.held.len() > self.bounds.held_max)
+            && self.may_go(now, due)
         {
             self.held.pop_first();
-            let unfinished_us = cost_us.min(self.window_us / QUERIES_AT_ONCE_MIN);
+            let unfinished_us = cost_us.min(self.window.full_us / QUERIES_AT_ONCE_MIN);
             self.unfinished_us += unfinished_us;
             self.gone.insert(ticket, Gone { at: now, unfinished_us });
             tickets.push(ticket);
@@ -115,10 +135,12 @@ mod tests {
     const NOW: Duration = Duration::ZERO;
     const OVERDUE_MAX: Duration = Duration::from_millis(100);
 
+    const WINDOW: Window = Window { full_us: 400, calm_us: 250 };
+
     /// Queries 0 to 4 have filled its window.
     fn full() -> Pacer {
         let mut pacer = Pacer::new(Bounds { held_max: 3, overdue_max: OVERDUE_MAX });
-        pacer.tick(NOW, 400);
+        pacer.tick(NOW, WINDOW);
         for ticket in 0..5 {
             assert_eq!(pacer.arrive(NOW, ticket, NOW, 1_000_000), [ticket]);
         }
@@ -133,19 +155,20 @@ mod tests {
     fn finished_work_lets_the_query_that_is_due_first_go() {
         let mut pacer = full();
         hold(&mut pacer, 10, 9);
-        hold(&mut pacer, 11, 1);
+        hold(&mut pacer, 11, 0);
         hold(&mut pacer, 12, 0);
         assert!(pacer.leave(NOW, 12).is_empty());
         assert!(pacer.progress(NOW, 0, 60).is_empty());
         assert_eq!(pacer.progress(NOW, 1, 60), [11]);
-        assert_eq!(pacer.leave(NOW, 2), [10]);
+        assert!([2, 3].iter().all(|ticket| pacer.leave(NOW, *ticket).is_empty()), "it waits for calm");
+        assert_eq!(pacer.leave(NOW, 4), [10]);
     }
 
     #[test]
     fn neither_the_wait_nor_the_queue_grows_without_bound() {
         let mut pacer = full();
         (10..13).for_each(|ticket| hold(&mut pacer, ticket, ticket - 10));
-        assert_eq!(pacer.tick(OVERDUE_MAX, 400), [10]);
+        assert_eq!(pacer.tick(OVERDUE_MAX, WINDOW), [10]);
         hold(&mut pacer, 13, 3);
         assert_eq!(pacer.arrive(NOW, 14, Duration::from_secs(4), 100), [11]);
     }
@@ -154,7 +177,7 @@ mod tests {
     fn stuck_queries_do_not_hold_up_the_rest() {
         let mut pacer = full();
         hold(&mut pacer, 10, 9);
-        assert_eq!(pacer.tick(COUNTS_FOR, 400), [10]);
+        assert_eq!(pacer.tick(COUNTS_FOR, WINDOW), [10]);
     }
 
     #[test]
