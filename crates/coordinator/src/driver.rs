@@ -3,15 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::Snapshot;
 use berth_exchange::Selection;
-use berth_placement::{Solution, Unplaceable};
 use berth_plan::{AttemptId, Code, Cut, FragmentId, Head, Input, Result, Scan, Share, WorkerId};
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, Trouble};
 use berth_protocol::query::{Abort, Failure, Feed, Job, Release, Report, Run, Source, Terms, Usage};
-use berth_supervisor::{
-    Action, Cause, Cluster, Demand, Event, Order, Race, Role, Sizes, Sources, Supervisor, Task,
-};
+use berth_supervisor::{Action, Cause, Event, Order, Race, Role, Sizes, Sources, Supervisor, Task};
 use berth_transport::Unreachable;
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -19,12 +15,13 @@ use futures::stream::FuturesUnordered;
 use rustc_hash::FxHashMap;
 
 use crate::delivery::Rows;
+use crate::explain;
 use crate::forward::Forwarder;
 use crate::gate::Permit;
 use crate::ledger::{FIXED_COST_US, Reservation};
 use crate::plans::Planned;
 use crate::records::Live;
-use crate::{Coordinator, Settings, explain};
+use crate::workers::Workers;
 
 const TICK: Duration = Duration::from_millis(50);
 /// A silent worker is raced long before this, unless the budget is spent.
@@ -33,15 +30,6 @@ const FETCH_PATIENCE: Duration = Duration::from_millis(1200);
 /// Giving up on a worker can cost a query all that it has done, so it waits about as long as it has run.
 /// Where workers are silent only because they are starved, its retries then slow down instead of adding to that.
 const PATIENCE_MAX: Duration = Duration::from_secs(8);
-
-/// The workers as one query sees them: its own version's bucket maps, and everyone's load.
-pub struct Workers {
-    pub coordinator: Arc<Coordinator>,
-    pub snapshot: Arc<Snapshot>,
-    pub settings: Settings,
-    /// Instances with pieces that the present event has placed, so that its other fragments make way for them.
-    pub just_cut: Vec<(WorkerId, u64)>,
-}
 
 /// Dropping it frees all that the query has on workers.
 pub struct Driver {
@@ -313,32 +301,5 @@ impl Drop for Driver {
         {
             (attempt.state, attempt.ended_us) = (AttemptState::Aborted, Some(ended_us));
         }
-    }
-}
-
-impl Cluster for Workers {
-    fn workers(&self) -> usize {
-        self.coordinator.ledger.workers()
-    }
-
-    fn is_silent(&self, worker: WorkerId) -> bool {
-        self.coordinator.ledger.is_silent(worker)
-    }
-
-    fn may_have_lapsed(&self, worker: WorkerId, within: Duration) -> bool {
-        self.coordinator.ledger.may_have_lapsed(worker, within)
-    }
-
-    fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable> {
-        let Settings { policy, no_guests, .. } = self.settings;
-        let solution =
-            self.coordinator.ledger.place(demand, &self.snapshot, policy, !no_guests, &self.just_cut)?;
-        let cut = solution.instances.iter().filter(|instance| !instance.share.pieces.is_empty());
-        self.just_cut.extend(cut.map(|instance| (instance.worker, instance.cost_us)));
-        Ok(solution)
-    }
-
-    fn may_race(&mut self, why: Race, cost_us: u64) -> bool {
-        !self.settings.never_race && self.coordinator.races.allows(why, cost_us, &self.coordinator.ledger)
     }
 }

@@ -13,9 +13,9 @@ use berth_supervisor::{Preview, Supervisor};
 use futures::{StreamExt, stream};
 
 use crate::Answer;
-use crate::driver::Workers;
 use crate::plans::Planned;
 use crate::records::Live;
+use crate::workers::Workers;
 
 const WORKERS_NAMED_MAX: usize = 12;
 const MERGED: &str = "1 instance, on the coordinator: it only merges, and its input is small";

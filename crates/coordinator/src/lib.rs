@@ -25,6 +25,7 @@ mod sessions;
 mod settings;
 mod suspicion;
 mod system;
+mod workers;
 
 pub use berth_planner::Description;
 pub use coordinator::{Config, Coordinator};

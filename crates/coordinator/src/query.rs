@@ -19,11 +19,12 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::delivery::{Pages, Rows};
-use crate::driver::{Driver, Workers};
+use crate::driver::Driver;
 use crate::gate::Weight;
 use crate::ledger::FIXED_COST_US;
 use crate::plans::Planned;
 use crate::records::Live;
+use crate::workers::Workers;
 use crate::{Coordinator, Settings, explain};
 
 /// How long a client may leave a large result unread while a worker holds the rest of it.
