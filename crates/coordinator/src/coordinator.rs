@@ -24,7 +24,6 @@ use crate::metrics::Metrics;
 use crate::plans::Plans;
 use crate::races::Races;
 use crate::records::Records;
-use crate::rounds::Rounds;
 use crate::sessions::Sessions;
 
 const DRAIN_MAX: Duration = Duration::from_secs(30);
@@ -54,7 +53,6 @@ pub struct Coordinator {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) gate: Arc<Gate>,
     pub(crate) races: Races,
-    pub(crate) rounds: Rounds,
     pub(crate) plans: Plans,
     pub(crate) records: Arc<Records>,
     pub(crate) history: History,
@@ -91,7 +89,6 @@ impl Coordinator {
             plans: Plans::new(compute.clone()),
             memory: Memory::new(memory_bytes, data_dir.join("spill"))?,
             races: Races::default(),
-            rounds: Rounds::default(),
             history: History::default(),
             sessions: Sessions::default(),
             is_draining: AtomicBool::new(false),

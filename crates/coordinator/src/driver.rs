@@ -123,9 +123,7 @@ impl Driver {
                 patience: age.clamp(FETCH_PATIENCE, PATIENCE_MAX),
             },
         };
-        let instances = self.supervisor.summary(task.fragment).instances;
-        let departure = coordinator.rounds.departure(instances).filter(|_| cause == Cause::First);
-        let reply = reservation.peer.call_by(departure, &run, age.clamp(PATIENCE, PATIENCE_MAX));
+        let reply = reservation.peer.call(&run, age.clamp(PATIENCE, PATIENCE_MAX));
         self.calls.push(Box::pin(async move { (attempt, reply.await) }));
         self.on_workers.insert(attempt, worker);
         if cause == Cause::First {
@@ -213,12 +211,6 @@ impl Driver {
             Err(failure) => return Event::Failed(attempt, failure),
         };
         (record.rows, record.bytes, record.usage) = (done.product.rows, done.product.bytes, done.usage);
-        if !done.product.is_held
-            && done.product.received.iter().all(|rows| *rows == 0)
-            && done.usage.cpu_us < 5000
-        {
-            self.workers.coordinator.rounds.observe(done.usage);
-        }
         if !done.product.is_held {
             self.on_workers.remove(&attempt);
         }

@@ -20,7 +20,6 @@ mod races;
 mod recent;
 mod records;
 mod renewal;
-mod rounds;
 mod sessions;
 mod settings;
 mod suspicion;

@@ -6,10 +6,9 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::Instant;
 
 use crate::connection::Connection;
-use crate::frame::{self, Kind, Outgoing};
+use crate::frame::{self, Kind};
 use crate::{Call, Lane, Security, Unreachable};
 
 /// One node's way to all others. Cheap to clone.
@@ -58,20 +57,9 @@ impl Peer {
         call: &C,
         patience: Duration,
     ) -> impl Future<Output = Result<C::Reply, Unreachable>> + Send + use<C> {
-        self.call_by(None, call, patience)
-    }
-
-    /// As [`Peer::call`], but it may wait until `departure` for others to share its write.
-    pub fn call_by<C: Call>(
-        &self,
-        departure: Option<Instant>,
-        call: &C,
-        patience: Duration,
-    ) -> impl Future<Output = Result<C::Reply, Unreachable>> + Send + use<C> {
         let connection = self.lane(C::LANE);
         let id = connection.next_id();
-        let frame = Outgoing { departure, ..frame::encode(Kind::Call, C::NUMBER, id, call) };
-        let reply = connection.call(id, frame, patience);
+        let reply = connection.call(id, frame::encode(Kind::Call, C::NUMBER, id, call), patience);
         let peer = self.address;
         async move {
             let unreachable = |reason| Unreachable { peer, reason };

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::client::Dialler;
-use crate::frame::{self, Kind, Outgoing};
+use crate::frame::{self, Kind};
 use crate::stream;
 
 /// Silence is counted in ticks and not by the clock, so that a node that was itself paused or starved
@@ -45,7 +45,7 @@ pub(crate) struct Connection {
 #[derive(Default)]
 struct State {
     /// Present while a task serves the connection.
-    queue: Option<mpsc::UnboundedSender<Outgoing>>,
+    queue: Option<mpsc::UnboundedSender<Vec<u8>>>,
     waiting: FxHashMap<u64, Waiting>,
 }
 
@@ -76,12 +76,7 @@ impl Connection {
         TICK * self.quiet_ticks.load(Relaxed).saturating_sub(QUIET_TICKS_BEFORE_PROBE)
     }
 
-    pub fn call(
-        self: &Arc<Self>,
-        id: u64,
-        frame: Outgoing,
-        patience: Duration,
-    ) -> oneshot::Receiver<Outcome> {
+    pub fn call(self: &Arc<Self>, id: u64, frame: Vec<u8>, patience: Duration) -> oneshot::Receiver<Outcome> {
         let (reply, outcome) = oneshot::channel();
         let mut state = self.state.lock();
         if !self.enqueue(&mut state, frame) {
@@ -96,15 +91,15 @@ impl Connection {
         outcome
     }
 
-    pub fn notify(self: &Arc<Self>, frame: Outgoing) {
+    pub fn notify(self: &Arc<Self>, frame: Vec<u8>) {
         self.enqueue(&mut self.state.lock(), frame);
     }
 
-    fn enqueue(self: &Arc<Self>, state: &mut State, frame: Outgoing) -> bool {
+    fn enqueue(self: &Arc<Self>, state: &mut State, frame: Vec<u8>) -> bool {
         if self.queued_bytes.load(Relaxed) > QUEUED_BYTES_MAX {
             return false;
         }
-        self.queued_bytes.fetch_add(frame.bytes.len(), Relaxed);
+        self.queued_bytes.fetch_add(frame.len(), Relaxed);
         let queue = state.queue.get_or_insert_with(|| {
             let (queue, frames) = mpsc::unbounded_channel();
             self.dialler.runtime.spawn(self.clone().serve(frames));
@@ -113,7 +108,7 @@ impl Connection {
         queue.send(frame).is_ok()
     }
 
-    async fn serve(self: Arc<Self>, mut frames: mpsc::UnboundedReceiver<Outgoing>) {
+    async fn serve(self: Arc<Self>, mut frames: mpsc::UnboundedReceiver<Vec<u8>>) {
         let socket = OnceLock::new();
         let ended = tokio::select! {
             biased;
@@ -134,7 +129,7 @@ impl Connection {
     async fn exchange(
         &self,
         socket: &OnceLock<RawFd>,
-        frames: &mut mpsc::UnboundedReceiver<Outgoing>,
+        frames: &mut mpsc::UnboundedReceiver<Vec<u8>>,
     ) -> io::Result<()> {
         let tcp = stream::connect(self.dialler.from, self.address).await?;
         socket.get_or_init(|| tcp.as_raw_fd());

@@ -7,7 +7,6 @@ use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 
 const LENGTH_BYTES: usize = 4;
 const HEADER_BYTES: usize = 1 + 2 + 8;
@@ -35,13 +34,7 @@ pub struct Frame {
     pub body: Bytes,
 }
 
-pub struct Outgoing {
-    pub bytes: Vec<u8>,
-    /// Until then it may wait for others.
-    pub departure: Option<Instant>,
-}
-
-pub fn encode(kind: Kind, number: u16, id: u64, body: &impl Serialize) -> Outgoing {
+pub fn encode(kind: Kind, number: u16, id: u64, body: &impl Serialize) -> Vec<u8> {
     let mut frame = Vec::with_capacity(256);
     frame.extend([0; LENGTH_BYTES]);
     frame.push(kind as u8);
@@ -50,10 +43,10 @@ pub fn encode(kind: Kind, number: u16, id: u64, body: &impl Serialize) -> Outgoi
     postcard::to_io(body, &mut frame).expect("messages are plain data");
     let length = u32::try_from(frame.len() - LENGTH_BYTES).unwrap_or(u32::MAX);
     frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
-    Outgoing { bytes: frame, departure: None }
+    frame
 }
 
-pub fn probe() -> Outgoing {
+pub fn probe() -> Vec<u8> {
     encode(Kind::Probe, 0, 0, &())
 }
 
@@ -126,19 +119,15 @@ impl Traffic {
 /// messages of different queries are batched.
 pub async fn write_all(
     mut sink: impl AsyncWrite + Unpin,
-    queue: &mut mpsc::UnboundedReceiver<Outgoing>,
+    queue: &mut mpsc::UnboundedReceiver<Vec<u8>>,
     written: impl Fn(usize),
 ) -> io::Result<()> {
-    while let Some(Outgoing { bytes: mut batch, mut departure }) = queue.recv().await {
+    while let Some(mut batch) = queue.recv().await {
         let mut messages = 1;
-        while batch.len() < WRITE_BYTES_MAX {
-            let next = match departure {
-                Some(departure) => tokio::time::timeout_at(departure, queue.recv()).await.ok().flatten(),
-                None => queue.try_recv().ok(),
-            };
-            let Some(frame) = next else { break };
-            departure = departure.min(frame.departure);
-            batch.extend_from_slice(&frame.bytes);
+        while batch.len() < WRITE_BYTES_MAX
+            && let Ok(frame) = queue.try_recv()
+        {
+            batch.extend_from_slice(&frame);
             messages += 1;
         }
         sink.write_all(&batch).await?;

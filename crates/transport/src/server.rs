@@ -13,14 +13,14 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::frame::{self, Frame, Kind, Outgoing};
+use crate::frame::{self, Frame, Kind};
 use crate::{Call, Security};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Callers probe while they wait and hang up when idle, so a connection this quiet has lost its caller.
 const QUIET_MAX: Duration = Duration::from_secs(120);
 
-type Handler = Box<dyn Fn(&Frame) -> postcard::Result<BoxFuture<'static, Outgoing>> + Send + Sync>;
+type Handler = Box<dyn Fn(&Frame) -> postcard::Result<BoxFuture<'static, Vec<u8>>> + Send + Sync>;
 
 #[derive(Default)]
 pub struct Router {
@@ -113,7 +113,7 @@ async fn converse(tcp: TcpStream, security: &Security, router: &Router) -> io::R
 async fn answer(
     mut reader: frame::Reader<impl tokio::io::AsyncRead + Unpin>,
     router: &Router,
-    replies: mpsc::UnboundedSender<Outgoing>,
+    replies: mpsc::UnboundedSender<Vec<u8>>,
     heard: &AtomicBool,
 ) -> io::Result<()> {
     let mut running = JoinSet::new();
