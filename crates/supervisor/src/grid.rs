@@ -20,8 +20,10 @@ const RELAY_US: f64 = 500.0;
 /// Among more workers than this, a direct stream is likely to need a new connection, at this cost.
 const WORKERS_ALL_CONNECTED_MAX: usize = 100;
 const DIAL_US: f64 = 1000.0;
-/// The workers at a crossing that take turns as its relay.
-const SITES_AT_A_CROSSING: usize = 2;
+/// The workers of a row that take turns as its relays, and the fewest at one crossing. Every wide query waits
+/// for a site that is overworked, but each site needs connections of its own to the whole row.
+const SITES_IN_A_ROW: usize = 16;
+const SITES_AT_A_CROSSING_MIN: usize = 2;
 /// A coordinator's network serves all queries, so its bytes are dearer.
 const COORDINATOR_BYTE_US: f64 = 0.01;
 /// Enough bytes to be worth a relay, and few enough to pass through one quickly.
@@ -124,7 +126,8 @@ impl Grid {
     pub(crate) fn crossing(self, row: usize, column: usize) -> Vec<WorkerId> {
         let from_row = ((row * self.workers).div_ceil(self.rows)..self.workers).map(|id| WorkerId(id as u32));
         let in_row = from_row.take_while(|worker| self.row_of(*worker) == row);
-        in_row.filter(|worker| self.column_of(*worker) == column).take(SITES_AT_A_CROSSING).collect()
+        let sites = (SITES_IN_A_ROW / self.columns).max(SITES_AT_A_CROSSING_MIN);
+        in_row.filter(|worker| self.column_of(*worker) == column).take(sites).collect()
     }
 
     pub(crate) fn relay_cost_us(self, sources: &Sources, partitioned: bool) -> u64 {
