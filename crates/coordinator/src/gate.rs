@@ -22,7 +22,7 @@ const HEAVY_COST_US_MIN: f64 = 1e6;
 /// Of the workers' queue, so that a coordinator that was idle does not meet a burst with no window.
 const OWN_PART_MIN: f64 = 0.2;
 /// Workers that share cores wake with cold caches, which costs less for each instance if they find many.
-const INSTANCES_FOR_EACH_WORKER_MIN: f64 = 16.0;
+const INSTANCES_FOR_EACH_WORKER_MIN: f64 = 6.0;
 /// A coordinator that has said nothing for this long has nothing in flight.
 const NEWS_LASTS: Duration = Duration::from_secs(3);
 
@@ -60,7 +60,7 @@ impl Default for Limits {
             statement_timeout: Duration::from_secs(300),
             statement_timeout_max: Duration::from_secs(24 * 3600),
             latency_goal: Duration::from_secs(3),
-            workers_queue: Duration::from_millis(60),
+            workers_queue: Duration::from_millis(30),
             work_in_flight: Duration::from_secs(2),
             running_max: 512,
             waiting_max: 512,

@@ -26,12 +26,15 @@ pub struct Crowd {
 
 /// How long after its arrival a query is due.
 ///
-/// If the crowd shared the cores evenly, the query would take some time. One that would then meet the goal
-/// gives way for a part of that time, which is next to nothing for a cheap one. One that would miss the goal
-/// anyway gives way for longer than that.
+/// If the crowd shared the cores evenly, the query would take some part of the goal. While that is well under
+/// one it hardly gives way, since taking dashboards in order of arrival is what keeps the slowest of them quick.
+/// One that would miss the goal anyway gives way for longer than it would have taken.
 pub fn slack(cost_us: u64, crowd: Crowd, goal: Duration, slack_max: Duration) -> Duration {
-    let shared_s = cost_us as f64 / 1e6 * crowd.queries as f64 / crowd.cores;
-    Duration::from_secs_f64((shared_s * shared_s / goal.as_secs_f64()).min(slack_max.as_secs_f64()))
+    /// Just enough for a lookup to pass the scans that arrive with it.
+    const AT_LEAST: f64 = 1.0 / 32.0;
+    let goal_s = goal.as_secs_f64();
+    let part = cost_us as f64 / 1e6 * crowd.queries as f64 / crowd.cores / goal_s;
+    Duration::from_secs_f64((goal_s * part.powi(4).max(part * AT_LEAST)).min(slack_max.as_secs_f64()))
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -186,7 +189,10 @@ mod tests {
             let crowd = Crowd { queries, cores: 32.0 };
             slack(cost_ms * 1000, crowd, Duration::from_secs(3), Duration::from_secs(10)).as_millis()
         };
-        assert_eq!([1, 100, 600, 2000].map(|cost_ms| slack_ms(cost_ms, 160)), [0, 83, 3000, 10_000]);
+        assert_eq!(
+            [1, 100, 300, 600, 2000].map(|cost_ms| slack_ms(cost_ms, 160)),
+            [0, 15, 187, 3000, 10_000]
+        );
         assert_eq!(slack_ms(2000, 0), 0);
     }
 }
