@@ -12,6 +12,7 @@ another commit's checkout. Files go under $BERTH_BENCH_DIR (target/bench).
 """
 
 import json
+import math
 import os
 import shutil
 import subprocess
@@ -24,7 +25,8 @@ from pathlib import Path
 WORK = Path(os.environ.get("BERTH_BENCH_DIR", "target/bench")).resolve()
 CLUSTER = WORK / "suite-cluster"
 BERTH, BENCH = "target/release/berth", "target/release/berth-bench"
-TARGET_MS = 3000
+TARGETS_MS = {"account": 3000, "network": 3000, "adhoc": 30_000}
+FAILED_PART_MAX = 0.001
 FAULTS = "5:kill:busiest,22:pause:busiest,39:cut:busiest,56:kill:coordinator"
 
 
@@ -120,15 +122,18 @@ def cluster(seed: str, workers: int, coordinators: int):
 
 
 def holds(run: dict | None) -> bool:
-    dashboards = [row for row in run["classes"] if row["name"] != "adhoc"] if run else []
-    return bool(dashboards) and all((row["p95_ms"] or TARGET_MS + 1) <= TARGET_MS for row in dashboards)
+    if not run:
+        return False
+    failed, queries = (sum(row[count] for row in run["classes"]) for count in ("failed", "queries"))
+    is_quick = all((row["p95_ms"] or math.inf) <= TARGETS_MS[row["name"]] for row in run["classes"])
+    return is_quick and failed < FAILED_PART_MAX * queries
 
 
 def stress(seed: str, saturated: dict) -> None:
     highest = 0
-    for share in (0.4, 0.65, 0.85, 1.0):
+    for share in (0.4, 0.7, 1.0, 1.15, 1.3, 1.5):
         rate = round(share * saturated["queries_per_s"])
-        if not holds(traffic(f"rate{rate}", seed, (3, 17), "--rate", rate)):
+        if not holds(traffic(f"rate{rate}", seed, (3, 30), "--rate", rate)):
             break
         highest = rate
     rate = round(0.7 * highest or 0.2 * saturated["queries_per_s"])
