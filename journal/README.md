@@ -8,6 +8,7 @@ One file for each design decision: the problem, what was tried, what it measured
 - [Skew](skew.md): cutting a bucket that is fifty times the rest.
 - [Width](width.md): how many workers a query should use.
 - [Exchanges](exchanges.md): stages, pulled outputs, and relays that stay where they are.
+- [Queueing](queueing.md): admission, and where queries wait and in what order.
 - [Priorities](priorities.md): who gets the core when there are too few.
 
 ## Planning and running
@@ -18,6 +19,7 @@ One file for each design decision: the problem, what was tried, what it measured
 - [Exporting plans](exporting-plans.md): why an exported plan's bodies are SQL.
 - [Running a body](running-a-body.md): the fixed cost of a run over a few thousand rows.
 - [Our own operators](own-operators.md): joins that stay in the cache, and pass their keys down to the scan.
+- [The cost of an instance](cost-of-an-instance.md): six ways to cut it that did not pay.
 - [Pausing joins](pausing-joins.md): making a join give up its thread, so that it can be cancelled.
 
 ## Data and commits

@@ -89,10 +89,24 @@ seconds, and 55 machines lost links under the strain. A reader then gave up on a
 elsewhere, and that dialled yet more pairs.
 
 Now a worker's row and column follow from its id, sides are powers of two so that there are few grids, and the relay is one
-of two fixed workers at the crossing. A direct stream is charged for a new connection when there are over 100 workers.
+of a few fixed workers at the crossing. A direct stream is charged for a new connection when there are over 100 workers.
 
 Two things changed between those runs, and we cannot say how much each gave: the grid, and a reader's patience, which went
 from a fixed 1.2 s to one that grows with the query's age.
+
+## The second wrong guess: two sites at a crossing were too few
+
+A small shuffle uses a grid of 8 × 1, so sixteen workers relayed every one. On 600 processes they used 2.4 s of CPU in 20 s where the others
+used 0.9, and the last instance of a wide stage often ended at three to four times the ninetieth percentile. Dashboards started 25 more instances each
+to get round them. A row now has sixteen sites, shared among its columns. One run each:
+
+| Sites in a row | Busiest worker over the mean | Messages a query | Queries a second |
+|---|---|---|---|
+| 2 | 3.39 | 283 | 333 |
+| 8 | 1.80 | 255 | 375 |
+| **16** | 1.46 | 254 | 469 |
+
+The host grew faster meanwhile, so trust the first two columns more than the last. Grids of eight columns or more are as they were.
 
 ## Still open
 
