@@ -106,7 +106,7 @@ to get round them. A row now has sixteen sites, shared among its columns. One ru
 | 8 | 1.80 | 255 | 375 |
 | **16** | 1.46 | 254 | 469 |
 
-The host grew faster meanwhile, so trust the first two columns more than the last. Grids of eight columns or more are as they were.
+The speed of the host varied meanwhile, so trust the first two columns more than the last. Grids of eight columns or more are as they were.
 
 ## Still open
 

@@ -6,7 +6,7 @@ Admission began as a guard against overload. It lets in 2 s of estimated work ov
 cost with a ceiling each, and refuses with `53000` past a bounded queue or wait. 150 clients never reach that, so all of
 their waiting happened on the workers, which shared their time evenly.
 
-On 600 workers on one host, `network` had a p95 of 2.4 times the mean of all queries. `system.instances` showed why. A stage
+On 600 workers on one host, `network` had a p95 of about 2.4 times the mean of all queries. `system.instances` showed why. A stage
 ended with its slowest instance, typically at three times the median. Dashboards of two stages took twice as long as those of
 one, and being a sixth of their class, they were its p95. And ad hoc queries, 3% of the traffic, used about 40% of the CPU
 on equal terms.
