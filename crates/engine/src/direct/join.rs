@@ -298,7 +298,11 @@ impl Joining {
             return self.join.alone(RIGHT, &right, 0..right.has_match.len());
         }
         let (right, probe) = self.probing.as_mut().expect("a batch is being probed");
-        let mut pairs = self.table.advance(probe, BATCH_ROWS);
+        let only_marks_left = !self.join.gives_pairs && self.join.sides[LEFT].gives_alone.is_some();
+        let mut pairs = match only_marks_left && self.join.condition.is_some() {
+            true => self.table.advance_past(&self.left.has_match, probe, BATCH_ROWS),
+            false => self.table.advance(probe, BATCH_ROWS),
+        };
         if let Some((condition, columns)) = self.join.condition.as_ref().filter(|_| !pairs[LEFT].is_empty()) {
             let passes = evaluate(condition, &columns.of_pairs([&self.left, right], pairs.clone())?)?;
             let passes = as_boolean_array(&passes)?;
@@ -312,10 +316,11 @@ impl Joining {
                 .transpose();
         }
         // A semi or anti join need not find every pair, of which a repeated key has very many.
-        if self.join.sides[RIGHT].gives_alone.is_some() {
+        if !only_marks_left {
             right.mark(&pairs[RIGHT]);
         } else if self.join.condition.is_some() {
             self.left.mark(&pairs[LEFT]);
+            return Ok(None);
         } else {
             // Whichever row marked this one first has the same key, and goes on to mark the rest.
             let (has_match, is_done) = (&mut self.left.has_match[..], &mut right.has_match[..]);

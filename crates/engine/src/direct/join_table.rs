@@ -16,6 +16,7 @@ use crate::pace::pause;
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
 /// Mostly empty, so that a row without a match is seldom compared with anything.
 const SLOTS_FOR_EACH_ROW: usize = 3;
+const LONG_CHAIN: usize = 32;
 const ROWS_BETWEEN_PAUSES: usize = 64 << 10;
 
 /// The keys of some rows, widened to 64 bits.
@@ -37,6 +38,7 @@ pub(super) struct Probe {
     keys: Keys,
     /// The rows that have not reached the end of their chains, and the link that each is at.
     walking: Vec<(u32, u32)>,
+    rounds: usize,
 }
 
 /// The rows of the table and of the probing batch, pair by pair.
@@ -112,7 +114,7 @@ impl JoinTable {
         if let Some(nulls) = &keys.nulls {
             walking.retain(|(row, _)| nulls.is_valid(*row as usize));
         }
-        Probe { keys, walking }
+        Probe { keys, walking, rounds: 0 }
     }
 
     /// Some more of the pairs with equal keys, after about `steps` comparisons. There may be none.
@@ -121,7 +123,39 @@ impl JoinTable {
         while !probe.is_over() && pairs[0].len() < steps / 2 && taken < 4 * steps {
             taken += probe.walking.len();
             self.round(probe, &mut pairs);
+            probe.rounds += 1;
         }
+        self.with_equal_keys(probe, pairs)
+    }
+
+    /// Like [`Self::advance`], for a join that has no more use for the rows of the table that are `done`.
+    /// Down a long chain it takes one probing row at a time, and unlinks them, so that the next need not pass them.
+    pub fn advance_past(&mut self, done: &[bool], probe: &mut Probe, steps: usize) -> Pairs {
+        if probe.rounds < LONG_CHAIN {
+            return self.advance(probe, steps);
+        }
+        let mut pairs = Pairs::default();
+        for _ in 0..steps {
+            let Some((row, link)) = probe.walking.last_mut() else { break };
+            let held = *link as usize - 1;
+            let next = self.next[held] as usize;
+            if next != 0 && done[next - 1] {
+                self.next[held] = self.next[next - 1];
+                continue;
+            }
+            if !done[held] && self.keys.hashes[held] == probe.keys.hashes[*row as usize] {
+                pairs[0].push(held as u32);
+                pairs[1].push(*row);
+            }
+            *link = next as u32;
+            if next == 0 {
+                probe.walking.pop();
+            }
+        }
+        self.with_equal_keys(probe, pairs)
+    }
+
+    fn with_equal_keys(&self, probe: &Probe, mut pairs: Pairs) -> Pairs {
         // With the hashes and all other keys equal, the last one is too.
         for (held, probing) in self.keys.columns.iter().zip(&probe.keys.columns).rev().skip(1) {
             let (held, probing) = (&held[..], &probing[..]);
@@ -130,7 +164,7 @@ impl JoinTable {
         pairs
     }
 
-    fn round(&self, Probe { keys, walking }: &mut Probe, pairs: &mut Pairs) {
+    fn round(&self, Probe { keys, walking, .. }: &mut Probe, pairs: &mut Pairs) {
         let (mut found, mut still) = (pairs[0].len(), 0);
         let [held, probing] = pairs.each_mut().map(|rows| {
             rows.resize(found + walking.len(), 0);

@@ -69,7 +69,7 @@ async fn joins() {
     for kind in JOINS {
         for on in ["a.k = b.k", "a.k = b.k AND a.v = b.v", "a.k = b.k AND a.s < b.s"] {
             let sql = format!("SELECT * FROM t a {kind} JOIN t b ON {on}");
-            compare_direct(&sql, &[SIZES, LARGE].concat()).await;
+            compare_direct(&sql, &[SIZES, LARGE, &[[900, 700, 3]]].concat()).await;
         }
         for on in [
             "a.v = b.v AND a.k + 1 = b.k",
@@ -89,10 +89,12 @@ async fn semi_and_anti_joins_do_not_pair_up_a_repeated_key() {
     let nulls = table.column(0).null_count();
     for side in ["LEFT", "RIGHT"] {
         for (kind, expected) in [("SEMI", table.num_rows() - nulls), ("ANTI", nulls)] {
-            let sql = format!("SELECT count(*) FROM t a {side} {kind} JOIN t b ON a.k = b.k");
-            let mut query = Query::plan(&sql).await.unwrap();
-            query.tables = vec![table.clone(); 2];
-            assert_eq!(query.answer(&context).await, Ok(expected.to_string()), "{sql}");
+            for on in ["a.k = b.k", "a.k = b.k AND coalesce(a.v, 1) <> coalesce(b.v, 1)"] {
+                let sql = format!("SELECT count(*) FROM t a {side} {kind} JOIN t b ON {on}");
+                let mut query = Query::plan(&sql).await.unwrap();
+                query.tables = vec![table.clone(); 2];
+                assert_eq!(query.answer(&context).await, Ok(expected.to_string()), "{sql}");
+            }
         }
     }
 }
