@@ -55,3 +55,7 @@ SELECT count(*) FROM {floats WHERE k = 0|floats GROUP BY k|floats a JOIN floats 
 CREATE TABLE amounts (k DECIMAL(10, 2)) WITH (bucket_by = 'k', buckets = 16);
 INSERT INTO amounts VALUES (1), (3), (3.5), (NULL);
 SELECT a.k, count(b.k) FROM amounts a FULL JOIN {orders|visits} b ON {a.k = b.k|CAST(a.k AS DOUBLE PRECISION) = b.k|floor(a.k) = b.k} GROUP BY a.k;
+
+-- A nested loop would compute for each row what fails, and what no pair needs.
+-- rows: [(5,)]
+SELECT count(*) FROM sparse l LEFT JOIN nothing r ON {100 / (l.v - 1)|l.v * 2000000000|(l.k * 1000)::SMALLINT|concat(l.v, 'x')::INTEGER} < r.v;

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
@@ -85,6 +86,9 @@ impl Distributor<'_> {
         if keys.is_empty() {
             // What a nested loop compares is computed for each row, and not for each pair of rows.
             for operand in join.conditions.iter_mut().flat_map(compared) {
+                if !self.is_safe_early(operand) {
+                    continue;
+                }
                 let used = Col::used_by([&*operand]);
                 let side = [&left, &right].iter().position(|side| !used.is_empty() && side.tree.has(&used));
                 keys.extend(side.map(|side| (side, operand)));
@@ -97,6 +101,27 @@ impl Distributor<'_> {
             }
         }
         [self.compute(left, &values[0]), self.compute(right, &values[1])]
+    }
+
+    /// Whether it may be computed for rows that are in no pair. Sums fail only at the very ends of their types.
+    fn is_safe_early(&self, value: &Expr) -> bool {
+        const SAFE: [&str; 5] = ["+", "-", "date_pli", "date_part", "date_trunc"];
+        match value {
+            Expr::Column(_) | Expr::Literal(..) => true,
+            Expr::Cast(cast) => {
+                self.columns
+                    .kind_of(&cast.expr)
+                    .is_some_and(|kind| !kind.is_string() && !is_narrowing(&kind, cast.field.data_type()))
+                    && self.is_safe_early(&cast.expr)
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) => {
+                self.is_safe_early(left) && self.is_safe_early(right)
+            }
+            Expr::ScalarFunction(call) => {
+                SAFE.contains(&call.name()) && call.args.iter().all(|argument| self.is_safe_early(argument))
+            }
+            _ => false,
+        }
     }
 
     /// The side as it would be sent: without the rows that cannot change the join's output.
@@ -124,6 +149,11 @@ impl Distributor<'_> {
             false => input,
         }
     }
+}
+
+fn is_narrowing(from: &DataType, to: &DataType) -> bool {
+    let is_exact = to.is_integer() || to.is_decimal();
+    is_exact && (from.is_floating() || to.primitive_width() < from.primitive_width())
 }
 
 fn compared(condition: &mut Expr) -> Vec<&mut Expr> {
