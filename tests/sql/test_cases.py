@@ -51,6 +51,14 @@ def duckdb(cluster):
         yield duckdb
 
 
+def test_a_null_field_is_in_no_long_list_of_rows(db, duckdb):
+    rows = ", ".join(["(NULL, 5)", *(f"({n}, {n})" for n in range(3000))])
+    assert db.execute(f"SELECT v FROM sparse WHERE (k, v) IN ({rows}) ORDER BY v").fetchall() == [(1,), (3,)]
+    for sql in [f"SELECT v FROM sparse WHERE (k, v) NOT IN ({rows})", f"SELECT (k, v) IN ({rows}) FROM sparse"]:
+        with pytest.raises(psycopg.errors.FeatureNotSupported, match="comparison of rows"):
+            db.execute(sql)
+
+
 @pytest.mark.parametrize("text", list(cases()))
 def test_case(db, duckdb, text):
     *preparation, template = statements(text)

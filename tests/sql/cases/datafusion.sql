@@ -162,3 +162,42 @@ SELECT k FROM sparse WHERE EXISTS (SELECT 1 FROM (SELECT o.k AS k FROM orders o 
 -- A filter keeps an argument from failing.
 -- rows: [(1, None), (3, 150)]
 SELECT k, sum(100 / (v - 1)) FILTER (WHERE v <> 1) FROM sparse WHERE k < 5 GROUP BY k;
+
+-- Intervals are ordered by their lengths.
+-- rows: [(7200, 90000, 3, 86400, [4, 1, 3, 2, 5])]
+SELECT extract(epoch FROM min(x)), extract(epoch FROM max(x)), count(DISTINCT x), extract(epoch FROM percentile_disc(0.7) WITHIN GROUP (ORDER BY x)), array_agg(v ORDER BY x, v) FROM (SELECT k, v, CASE v WHEN 1 THEN INTERVAL '1 day' WHEN 2 THEN INTERVAL '25 hours' WHEN 3 THEN INTERVAL '24 hours' WHEN 4 THEN INTERVAL '2 hours' END AS x FROM sparse) t;
+
+-- The longest interval of a group or a frame.
+-- rows: [(1, 86400, 86400, 2), (2, 90000, 90000, 1), (3, 90000, 90000, 2), (4, 7200, 86400, 1), (5, None, 7200, 1)]
+WITH t AS (SELECT k, v, CASE v WHEN 1 THEN INTERVAL '1 day' WHEN 2 THEN INTERVAL '25 hours' WHEN 3 THEN INTERVAL '24 hours' WHEN 4 THEN INTERVAL '2 hours' END AS x FROM sparse) SELECT v, extract(epoch FROM (SELECT max(x) FROM t u WHERE u.k = t.k)), extract(epoch FROM max(x) OVER (ORDER BY v ROWS 1 PRECEDING)), count(*) OVER (PARTITION BY x) FROM t;
+
+-- Intervals of one length are one group.
+-- rows: [(None,), (7200,), (86400,), (90000,)]
+WITH t AS (SELECT k, v, CASE v WHEN 1 THEN INTERVAL '1 day' WHEN 2 THEN INTERVAL '25 hours' WHEN 3 THEN INTERVAL '24 hours' WHEN 4 THEN INTERVAL '2 hours' END AS x FROM sparse) SELECT extract(epoch FROM x) FROM ({SELECT DISTINCT x FROM t|SELECT x, count(*) FROM t GROUP BY x|SELECT x * 1 AS x FROM t GROUP BY x * 1|SELECT x FROM t UNION SELECT INTERVAL '1440 minutes'|SELECT x FROM t WHERE v <> 1 INTERSECT SELECT x FROM t WHERE v <> 3}) g;
+
+-- Intervals of one length match.
+-- rows: [(1,), (3,)]
+WITH t AS (SELECT k, v, CASE v WHEN 1 THEN INTERVAL '1 day' WHEN 2 THEN INTERVAL '25 hours' WHEN 3 THEN INTERVAL '24 hours' WHEN 4 THEN INTERVAL '2 hours' END AS x FROM sparse) SELECT v FROM t {WHERE x IN (SELECT x FROM t WHERE v = 3)|JOIN (SELECT x FROM t WHERE v = 3) u USING (x)};
+
+-- Intervals would be told apart by their fields.
+-- error: 0A000
+WITH t AS (SELECT k, v, CASE v WHEN 1 THEN INTERVAL '1 day' WHEN 2 THEN INTERVAL '25 hours' WHEN 3 THEN INTERVAL '24 hours' WHEN 4 THEN INTERVAL '2 hours' END AS x FROM sparse) SELECT {array_agg(DISTINCT x) FROM t|count(*) FROM t GROUP BY ROLLUP (x)|count(*) OVER (ORDER BY x RANGE INTERVAL '1 hour' PRECEDING) FROM t|count(*) OVER (ORDER BY now() + x - now() RANGE INTERVAL '1 hour' PRECEDING) FROM t};
+
+-- An order could be computed from an alias or from a column.
+-- error: 0A000
+{SELECT -k AS v FROM sparse ORDER BY v + 0|SELECT * FROM (SELECT -v AS v FROM sparse ORDER BY v + 0 LIMIT 2) t|SELECT k AS v FROM sparse GROUP BY k ORDER BY sum(v)};
+
+-- An order repeats an output whose alias hides a column.
+-- rows: [(-5,), (-4,)]
+SELECT * FROM ({SELECT -v AS v FROM sparse ORDER BY -v|SELECT DISTINCT -v AS v FROM sparse ORDER BY -v|SELECT -max(v) AS v FROM sparse GROUP BY k ORDER BY -max(v)|SELECT -v AS w FROM sparse ORDER BY w + 0} LIMIT 2) t;
+
+-- An order is computed from a column that is shown under its own name, or beside DISTINCT ON.
+-- rows: [('-1',), ('-2',)]
+SELECT {(-v)::TEXT AS v|DISTINCT ON (v + 0) (-v)::TEXT AS v} FROM sparse ORDER BY v + 0 LIMIT 2;
+
+-- A cast is named after its column.
+-- rows: [('5',), ('4',)]
+SELECT v::TEXT FROM sparse ORDER BY -v LIMIT 2;
+
+-- NOT IN asks about a side that has no column left.
+SELECT k FROM sparse WHERE v NOT IN (SELECT l.v FROM {orders|nothing} o LEFT JOIN lines l ON {false|o.k = l.k AND coalesce(o.v, 0) IS NULL});

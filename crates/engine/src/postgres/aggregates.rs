@@ -20,6 +20,8 @@ use datafusion::logical_expr::{
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
 
 use super::decimal::QUOTIENT_SCALE;
+use super::intervals::INTERVAL;
+use super::lengths::Extreme;
 use super::sum::{DistinctSum, GroupSums, Sum};
 
 /// The sum of bigints is a bigint, so that optimisers may put one sum on top of another.
@@ -27,16 +29,12 @@ pub(super) static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate:
 /// The sum of bigints is a numeric, as in PostgreSQL. Once its argument is cast, [`SUM`] takes its place.
 pub(super) static SQL_SUM: LazyLock<Arc<AggregateUDF>> =
     LazyLock::new(|| Aggregate::of(Kind::SqlSum, sum_udaf()));
+pub(super) static MIN: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Min, min_udaf()));
 
 static OWN_COERCION: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
 
 pub(super) fn functions() -> [Arc<AggregateUDF>; 4] {
-    [
-        SUM.clone(),
-        Aggregate::of(Kind::Avg, avg_udaf()),
-        Aggregate::of(Kind::Min, min_udaf()),
-        Aggregate::of(Kind::Max, max_udaf()),
-    ]
+    [SUM.clone(), Aggregate::of(Kind::Avg, avg_udaf()), MIN.clone(), Aggregate::of(Kind::Max, max_udaf())]
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -74,6 +72,10 @@ macro_rules! return_if_checked {
 impl Aggregate {
     fn of(kind: Kind, builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
         Arc::new(Aggregate { kind, builtin }.into())
+    }
+
+    fn compares_intervals(&self, call: &AccumulatorArgs) -> bool {
+        matches!(self.kind, Kind::Min | Kind::Max) && *call.return_field.data_type() == INTERVAL
     }
 }
 
@@ -120,6 +122,9 @@ impl AggregateUDFImpl for Aggregate {
     }
 
     fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if self.compares_intervals(&call) {
+            return Ok(Box::new(Extreme::new(self.kind == Kind::Max, false)));
+        }
         if call.is_distinct {
             return_if_checked!(self, call, DistinctSum(self.builtin.accumulator(call)?));
         } else {
@@ -129,6 +134,9 @@ impl AggregateUDFImpl for Aggregate {
     }
 
     fn create_sliding_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if self.compares_intervals(&call) {
+            return Ok(Box::new(Extreme::new(self.kind == Kind::Max, true)));
+        }
         if !call.is_distinct {
             return_if_checked!(self, call, Sum());
         }
@@ -136,7 +144,7 @@ impl AggregateUDFImpl for Aggregate {
     }
 
     fn groups_accumulator_supported(&self, call: AccumulatorArgs) -> bool {
-        self.builtin.groups_accumulator_supported(call)
+        !self.compares_intervals(&call) && self.builtin.groups_accumulator_supported(call)
     }
 
     fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {

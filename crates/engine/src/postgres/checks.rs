@@ -5,10 +5,10 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
-use datafusion::logical_expr::expr::AggregateFunctionParams;
+use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams, WindowFunction};
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, SortExpr, TryCast,
-    WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, when,
+    WindowFunctionDefinition, cast, when,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
@@ -16,7 +16,8 @@ use datafusion::scalar::ScalarValue;
 use super::aggregates::{SQL_SUM, SUM};
 use super::arithmetic::Arithmetic;
 use super::concatenation::CONCATENATE;
-use super::intervals::{DURATION, IN_DAYS, SPAN};
+use super::intervals::{DURATION, IN_DAYS};
+use super::lengths::{LONGEST, SHORTEST, by_spans, has_fields, regroup};
 use super::print::AS_TEXT;
 use super::{decimal, functions, rewrite_node, time, windows};
 
@@ -32,11 +33,15 @@ impl AnalyzerRule for Checks {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         plan.transform_up_with_subqueries(|mut node| {
             if let LogicalPlan::Sort(sort) = &mut node {
-                by_spans(&mut sort.expr, sort.input.schema())?;
+                by_spans(keys(&mut sort.expr), sort.input.schema());
                 let leading = sort.expr.iter_mut().rev().skip(1);
                 merge_zeros(leading.map(|key| &mut key.expr), sort.input.schema())?;
             }
-            rewrite_node(node, |expr, schema| rewrite(expr, schema).map(Transformed::yes))
+            if let LogicalPlan::Join(join) = &mut node {
+                by_spans(join.on.iter_mut().map(|(left, _)| left), join.left.schema());
+                by_spans(join.on.iter_mut().map(|(_, right)| right), join.right.schema());
+            }
+            rewrite_node(node, |expr, schema| rewrite(expr, schema).map(Transformed::yes))?.map_data(regroup)
         })
         .data()
     }
@@ -51,6 +56,21 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::ScalarFunction(mut call) if call.name() == "array_concat" => {
             call.func = functions::checked(call.func);
             Expr::ScalarFunction(call)
+        }
+        Expr::ScalarFunction(call)
+            if ["greatest", "least"].contains(&call.name()) && has_fields(&call.args[0], schema) =>
+        {
+            if call.name() == "least" { SHORTEST } else { LONGEST }.call(call.args)
+        }
+        Expr::ScalarFunction(call) if call.name() == "nullif" && has_fields(&call.args[0], schema) => {
+            let [mut value, mut other] = [0, 1].map(|at| call.args[at].clone());
+            by_spans([&mut value, &mut other], schema);
+            when(value.eq(other).is_not_true(), call.args[0].clone()).end()?
+        }
+        Expr::Case(mut case) if case.expr.is_some() => {
+            let compared = case.when_then_expr.iter_mut().map(|(when, _)| when).chain(&mut case.expr);
+            by_spans(compared.map(Box::as_mut), schema);
+            Expr::Case(case)
         }
         Expr::BinaryExpr(binary) => checked(binary, schema)?,
         Expr::Negative(operand) => match operand.get_type(schema)? {
@@ -67,40 +87,44 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             merge_zeros(list.list.iter_mut().chain([list.expr.as_mut()]), schema)?;
             Expr::InList(list)
         }
-        Expr::AggregateFunction(mut call) => {
-            if call.func == *SQL_SUM {
-                call.func = SUM.clone();
-                widen(&mut call.params.args[0], schema)?;
-            }
-            if call.params.distinct && call.params.order_by.is_empty() {
-                merge_zeros(call.params.args.iter_mut(), schema)?;
-            }
-            guard_arguments(&mut call.params, schema)?;
-            Expr::AggregateFunction(call)
-        }
-        Expr::WindowFunction(mut call) => {
-            if call.fun == WindowFunctionDefinition::AggregateUDF(SQL_SUM.clone()) {
-                call.fun = WindowFunctionDefinition::AggregateUDF(SUM.clone());
-                widen(&mut call.params.args[0], schema)?;
-            }
-            let is_free = |end: &WindowFrameBound| end.is_unbounded() || *end == WindowFrameBound::CurrentRow;
-            let frame = &call.params.window_frame;
-            if frame.units != WindowFrameUnits::Range
-                || [&frame.start_bound, &frame.end_bound].into_iter().all(is_free)
-            {
-                by_spans(&mut call.params.order_by, schema)?;
-            }
-            let order = call.params.order_by.iter_mut().map(|key| &mut key.expr);
-            merge_zeros(order.chain(&mut call.params.partition_by), schema)?;
-            windows::make_encodable(&mut call)?;
-            Expr::WindowFunction(call)
-        }
+        Expr::AggregateFunction(call) => aggregate(call, schema)?,
+        Expr::WindowFunction(call) => window(*call, schema)?,
         // DataFusion gives no row for these over no input.
         Expr::GroupingSet(GroupingSet::GroupingSets(sets)) if sets.iter().all(Vec::is_empty) => {
             return not_impl_err!("GROUPING SETS in which every set is empty");
         }
         other => other,
     })
+}
+
+fn aggregate(mut call: AggregateFunction, schema: &DFSchema) -> Result<Expr> {
+    if call.func == *SQL_SUM {
+        call.func = SUM.clone();
+        widen(&mut call.params.args[0], schema)?;
+    }
+    if call.params.distinct {
+        distinct_spans(call.func.name(), &mut call.params.args, schema)?;
+    }
+    if call.params.distinct && call.params.order_by.is_empty() {
+        merge_zeros(call.params.args.iter_mut(), schema)?;
+    }
+    by_spans(keys(&mut call.params.order_by), schema);
+    guard_arguments(&mut call.params, schema)?;
+    Ok(Expr::AggregateFunction(call))
+}
+
+fn window(mut call: WindowFunction, schema: &DFSchema) -> Result<Expr> {
+    if call.fun == WindowFunctionDefinition::AggregateUDF(SQL_SUM.clone()) {
+        call.fun = WindowFunctionDefinition::AggregateUDF(SUM.clone());
+        widen(&mut call.params.args[0], schema)?;
+    }
+    if call.params.distinct {
+        distinct_spans(call.fun.name(), &mut call.params.args, schema)?;
+    }
+    by_spans(keys(&mut call.params.order_by).chain(&mut call.params.partition_by), schema);
+    merge_zeros(keys(&mut call.params.order_by).chain(&mut call.params.partition_by), schema)?;
+    windows::make_encodable(&mut call)?;
+    Ok(call.into())
 }
 
 fn checked(binary: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
@@ -171,11 +195,16 @@ fn before_cast(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr
     })
 }
 
-fn by_spans(order: &mut [SortExpr], schema: &DFSchema) -> Result<()> {
-    for key in order {
-        if matches!(key.expr.get_type(schema)?, DataType::Interval(_)) {
-            key.expr = SPAN.call(vec![std::mem::take(&mut key.expr)]);
-        }
+fn keys(order: &mut [SortExpr]) -> impl Iterator<Item = &mut Expr> {
+    order.iter_mut().map(|key| &mut key.expr)
+}
+
+/// For the arguments of a call with DISTINCT.
+fn distinct_spans(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
+    if function == "count" {
+        by_spans(arguments, schema);
+    } else if !["min", "max"].contains(&function) && arguments.iter().any(|value| has_fields(value, schema)) {
+        return not_impl_err!("{function}(DISTINCT ...) of intervals; use SELECT DISTINCT in a subquery");
     }
     Ok(())
 }

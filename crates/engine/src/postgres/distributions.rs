@@ -5,12 +5,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int32Array, new_empty_array, new_null_array};
-use arrow::compute::{SortOptions, cast, concat, partition, sort};
+use arrow::compute::{SortOptions, cast, concat, partition, sort_to_indices, take};
 use arrow::datatypes::{DataType, Decimal128Type, DurationMicrosecondType, Float64Type, Int32Type, i256};
 use berth_plan::Code;
 use datafusion::error::Result;
 
-use super::intervals::DURATION;
+use super::intervals::{DURATION, INTERVAL, SPAN};
 use super::scalar::Scalar;
 use crate::error::wrap;
 
@@ -146,8 +146,15 @@ fn pick(arguments: &[ArrayRef], position: impl Fn(usize, &ArrayRef) -> Result<us
             continue;
         };
         let order = SortOptions { descending: arguments[1].as_boolean().value(row), nulls_first: false };
-        let sorted = sort(&list, Some(order))?.slice(0, list.len() - list.logical_null_count());
-        picked.push(sorted.slice(position(row, &sorted)?, 1));
+        let keys = if *list.data_type() == INTERVAL {
+            (SPAN.compute)(std::slice::from_ref(&list))?
+        } else {
+            list.clone()
+        };
+        let places =
+            sort_to_indices(&keys, Some(order), None)?.slice(0, list.len() - list.logical_null_count());
+        let chosen = position(row, &take(&keys, &places, None)?)?;
+        picked.push(list.slice(places.value(chosen) as usize, 1));
     }
     Ok(concat(&picked.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
 }

@@ -17,13 +17,17 @@ mod extract;
 mod floats;
 mod functions;
 mod intervals;
+mod lengths;
 mod operators;
 mod optimiser;
 mod peers;
 pub mod print;
+mod quoted;
+mod refusals;
 mod rows;
 mod scalar;
 mod similar;
+mod subscripts;
 mod sum;
 pub mod syntax;
 mod templates;
@@ -59,8 +63,11 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     intervals::IN_DAYS,
     intervals::MULTIPLY,
     intervals::SPAN,
+    lengths::LONGEST,
+    lengths::SHORTEST,
     print::AS_TEXT,
     similar::TO_REGEX,
+    subscripts::SUBSCRIPT,
     templates::PARSE,
     templates::TO_CHAR,
     time::FROM_EPOCH,
@@ -68,6 +75,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
 
 pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     let mut planners = SessionStateDefaults::default_expr_planners();
+    planners.splice(..0, [Arc::new(refusals::Refusals) as _, Arc::new(subscripts::Subscripts) as _]);
     planners.push(Arc::new(operators::Operators));
 
     // Of two functions with one name, the later wins.

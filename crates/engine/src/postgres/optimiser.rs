@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use datafusion::common::NullEquality;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{JoinType, NullEquality};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projection, binary_expr, cast};
@@ -29,6 +29,7 @@ pub(super) fn rules() -> Vec<Rule> {
             "extract_equijoin_predicate" => keep_null_safe_keys_out,
             "eliminate_cross_join" => keep_wide_keys,
             "single_distinct_aggregation_to_group_by" => keep_types,
+            "eliminate_join" => keep_marks_named,
             "push_down_filter" => {
                 rules.push(Arc::new(CompareAsDates));
                 stay_above_totals
@@ -93,6 +94,24 @@ fn keep_wide_keys(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<Log
         let is_wide = |(left, right): &(Expr, Expr)| left.column_refs().len() + right.column_refs().len() > 2;
         Ok(match node {
             LogicalPlan::Join(join) if join.on.iter().any(is_wide) => TreeNodeRecursion::Stop,
+            _ => TreeNodeRecursion::Continue,
+        })
+    })?;
+    if found == TreeNodeRecursion::Stop { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
+/// A mark takes its table's name from the columns of the side that is asked about, and the rule may take the
+/// last of them away with an outer join. It is given the whole plan.
+fn keep_marks_named(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let is_outer =
+        |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Join(join) if join.join_type.is_outer()));
+    let found = plan.apply_with_subqueries(|node| {
+        Ok(match node {
+            LogicalPlan::Join(join)
+                if join.join_type == JoinType::LeftMark && join.right.exists(is_outer)? =>
+            {
+                TreeNodeRecursion::Stop
+            }
             _ => TreeNodeRecursion::Continue,
         })
     })?;
@@ -172,7 +191,7 @@ mod tests {
     #[test]
     fn every_guard_finds_its_rule() {
         let rules: Vec<String> = rules().iter().map(|rule| format!("{rule:?}")).collect();
-        assert_eq!(rules.iter().filter(|rule| rule.starts_with("Guarded")).count(), 5);
+        assert_eq!(rules.iter().filter(|rule| rule.starts_with("Guarded")).count(), 6);
         assert_eq!(rules.iter().filter(|rule| *rule == "Forget").count(), BELIEVERS.len());
     }
 }

@@ -7,17 +7,21 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, TimeUnit};
-use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::logical_expr::simplify::SimplifyContext;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, cast};
+use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
+use datafusion::logical_expr::{
+    Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, case, cast, lit,
+};
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
 use super::intervals::SPAN;
-use super::rewrite_node;
+use super::lengths::has_range_of_intervals;
+use super::{quoted, rewrite_node};
 
 /// Runs before DataFusion's own coercion, which then has nothing to do.
 #[derive(Debug)]
@@ -31,7 +35,8 @@ impl AnalyzerRule for Peers {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         let mut changed = false;
         plan.transform_up_with_subqueries(|node| {
-            let node = rewrite_node(node, rewrite)?.transform_data(unify_arms)?;
+            let node =
+                rewrite_node(node, rewrite)?.transform_data(quoted::in_union)?.transform_data(unify_arms)?;
             changed |= node.transformed;
             if changed { node.map_data(LogicalPlan::recompute_schema) } else { Ok(node) }
         })
@@ -42,7 +47,8 @@ impl AnalyzerRule for Peers {
 fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let is_comparison = matches!(expr, Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_));
     let is_choice = matches!(&expr, Expr::ScalarFunction(call) if call.name() != "coalesce");
-    let peers: Vec<&mut Expr> = match &mut expr {
+    let is_case = matches!(expr, Expr::Case(_));
+    let mut peers: Vec<&mut Expr> = match &mut expr {
         Expr::InSubquery(test) => {
             let set = &mut test.subquery.subquery;
             let element = set.schema().field(0).data_type().clone();
@@ -67,6 +73,17 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             let changed = call.args.get_mut(1).map(|digits| fold_digits(digits, schema)).transpose()?;
             return Ok(Transformed::new_transformed(expr, changed == Some(true)));
         }
+        Expr::WindowFunction(call) if has_range_of_intervals(&call.params, schema) => {
+            return not_impl_err!("RANGE with an offset over intervals; order by extract(epoch FROM ...)");
+        }
+        Expr::WindowFunction(call) if ["lag", "lead"].contains(&call.fun.name()) => {
+            let changed = make_room_for_default(&mut call.params.args, schema)?;
+            return Ok(Transformed::new_transformed(expr, changed));
+        }
+        Expr::ScalarFunction(call) if ["concat", "concat_ws"].contains(&call.name()) => {
+            let changed = abbreviate_truths(&mut call.args, schema)?;
+            return Ok(Transformed::new_transformed(expr, changed));
+        }
         Expr::BinaryExpr(binary) if compares(binary.op) => vec![&mut binary.left, &mut binary.right],
         Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
         Expr::InList(list) => list.list.iter_mut().chain([list.expr.as_mut()]).collect(),
@@ -80,6 +97,10 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         _ => Vec::new(),
     };
     let kinds: Vec<_> = peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
+    let arms: Vec<_> = peers.iter().filter(|_| is_case).map(|peer| Some(&**peer)).collect();
+    let numbers = quoted::as_numbers(&arms, &kinds);
+    let is_retyped = !numbers.is_empty();
+    numbers.into_iter().for_each(|(arm, number)| *peers[arm] = number);
     // What is chosen keeps its months, unless a duration is among the choices.
     let is_span = |kind: &DataType| match kind {
         DataType::Duration(_) => is_comparison || is_choice,
@@ -87,7 +108,36 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         _ => false,
     };
     let changed = if kinds.iter().any(is_span) { as_spans(peers, &kinds) } else { unify(peers, &kinds) };
-    Ok(Transformed::new_transformed(expr, changed))
+    Ok(Transformed::new_transformed(expr, changed || is_retyped))
+}
+
+/// DataFusion casts the default of `lag` and `lead` to the type of their value, whatever it loses.
+fn make_room_for_default(arguments: &mut [Expr], schema: &DFSchema) -> Result<bool> {
+    let [value, _, default] = arguments else { return Ok(false) };
+    let (kind, other) = (value.get_type(schema)?, default.get_type(schema)?);
+    let wider = match (&kind, &other) {
+        (DataType::Date32, DataType::Timestamp(..)) => Some(other),
+        (DataType::Duration(_), DataType::Interval(_)) => Some(other),
+        (_, DataType::Float64) if kind.is_numeric() => Some(other),
+        _ if kind.is_floating() || !kind.is_numeric() => None,
+        (_, DataType::Float32) => Some(other),
+        (_, DataType::Decimal128(..)) => binary_numeric_coercion(&kind, &other),
+        _ => None,
+    };
+    let Some(wider) = wider.filter(|wider| *wider != kind) else { return Ok(false) };
+    *value = cast(std::mem::take(value), wider);
+    Ok(true)
+}
+
+/// `concat` prints a boolean as `t` or `f`.
+fn abbreviate_truths(arguments: &mut [Expr], schema: &DFSchema) -> Result<bool> {
+    let mut changed = false;
+    for truth in arguments.iter_mut().filter(|value| matches!(value.get_type(schema), Ok(DataType::Boolean)))
+    {
+        *truth = case(std::mem::take(truth)).when(lit(true), lit("t")).when(lit(false), lit("f")).end()?;
+        changed = true;
+    }
+    Ok(changed)
 }
 
 /// The scale of `round(x, 2)` depends on whether the 2 is a literal. Coercion would hide it in a cast, and

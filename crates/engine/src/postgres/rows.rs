@@ -2,32 +2,79 @@
 //! value like any other.
 
 use datafusion::sql::sqlparser::ast::BinaryOperator::{self, And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-use datafusion::sql::sqlparser::ast::{Expr, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, FunctionArguments, UnaryOperator};
 
-/// Fields are written more than once, which nesting would multiply. Longer comparisons are left as they are.
+use super::refusals::refusal;
+use super::syntax::{call, is_name};
+
+/// Fields are written more than once, which nesting would multiply. Longer comparisons are refused.
 const MOST_SQL_BYTES: usize = 16 << 10;
+const MOST_FIELDS: usize = 32;
 
 /// The same comparison in terms of the fields, if it is one of rows.
 pub(super) fn field_by_field(comparison: &Expr) -> Option<Expr> {
-    let fits = |row: &Expr, copies: usize| row.to_string().len() * copies <= MOST_SQL_BYTES;
     let each = |row: &Expr, test: fn(Box<Expr>) -> Expr| {
-        joined(fields(row)?.iter().map(|field| test(nested(field.clone()))).collect(), &And)
+        joined(fields(row)?.into_iter().map(|field| test(nested(field.clone()))).collect(), &And)
+    };
+    let unless = |negated: bool, test: Expr| match negated {
+        true => *nested(Expr::UnaryOp { op: UnaryOperator::Not, expr: nested(test) }),
+        false => test,
     };
     match comparison {
-        Expr::BinaryOp { left, op, right } if fields(left).is_some() && fits(comparison, 2) => {
-            compare(left, op, right)
+        _ if is_too_long(comparison) => Some(refusal(
+            "so long a comparison of rows; compare their fields, or use EXISTS over VALUES for a list",
+        )),
+        Expr::BinaryOp { left, op, right } => compare(left, op, right),
+        Expr::Between { expr, negated, low, high } => {
+            Some(unless(*negated, binary(compare(expr, &GtEq, low)?, And, compare(expr, &LtEq, high)?)))
         }
-        Expr::InList { expr, list, negated } if fields(expr).is_some() && fits(expr, 2 * list.len()) => {
+        Expr::InList { expr, list, negated } => {
             let any = joined(list.iter().map(|row| compare(expr, &Eq, row)).collect::<Option<_>>()?, &Or)?;
-            Some(if *negated {
-                *nested(Expr::UnaryOp { op: UnaryOperator::Not, expr: nested(any) })
-            } else {
-                any
-            })
+            Some(unless(*negated, any))
         }
         Expr::IsNull(row) => each(row, Expr::IsNull),
         Expr::IsNotNull(row) => each(row, Expr::IsNotNull),
         _ => None,
+    }
+}
+
+fn is_too_long(comparison: &Expr) -> bool {
+    let (row, repeated, copies) = match comparison {
+        Expr::BinaryOp { left, op: Eq | NotEq, .. } => (left, comparison, 0),
+        Expr::BinaryOp { left, op: Lt | LtEq | Gt | GtEq, .. } => (left, comparison, 2),
+        Expr::Between { expr, .. } => (expr, comparison, 4),
+        Expr::InList { expr, list, .. } => (expr, &**expr, 2 * list.len()),
+        _ => return false,
+    };
+    fields(row).is_some_and(|fields| {
+        copies > 0 && (fields.len() > MOST_FIELDS || repeated.to_string().len() * copies > MOST_SQL_BYTES)
+    })
+}
+
+/// Where NULL and false mean the same, a list of any length can stay one of structs: they are compared
+/// rightly with a row that has no NULL, and no other row is in any list.
+pub(super) fn keep_long_lists(condition: &mut Expr) {
+    let mut conditions = vec![condition];
+    while let Some(condition) = conditions.pop() {
+        if let Expr::InList { expr: row, negated: false, .. } = &*condition
+            && let Some(names) = fields(row).filter(|fields| fields.iter().all(|field| is_name(field)))
+            && is_too_long(condition)
+        {
+            let names: Vec<Expr> = names.into_iter().cloned().collect();
+            let mut tests: Vec<_> =
+                names.iter().map(|name| Expr::IsNotNull(Box::new(name.clone()))).collect();
+            if let Expr::InList { list, .. } = condition {
+                let (expr, list) = (Box::new(call("struct", names)), std::mem::take(list));
+                tests.push(Expr::InList { expr, list, negated: false });
+            }
+            *condition = joined(tests, &And).expect("the list is one of the tests");
+            continue;
+        }
+        match condition {
+            Expr::Nested(inner) => conditions.push(inner),
+            Expr::BinaryOp { left, op: And | Or, right } => conditions.extend([&mut **left, &mut **right]),
+            _ => {}
+        }
     }
 }
 
@@ -39,17 +86,25 @@ fn nested(expr: Expr) -> Box<Expr> {
     Box::new(Expr::Nested(Box::new(expr)))
 }
 
-fn fields(row: &Expr) -> Option<&[Expr]> {
-    const MOST_FIELDS: usize = 32;
-    if let Expr::Tuple(fields) = row {
-        Some(&fields[..]).filter(|all| all.len() <= MOST_FIELDS)
-    } else {
-        None
+fn fields(row: &Expr) -> Option<Vec<&Expr>> {
+    match row {
+        Expr::Nested(inner) => fields(inner),
+        Expr::Tuple(fields) => Some(fields.iter().collect()),
+        Expr::Function(function) if function.name.to_string().eq_ignore_ascii_case("row") => {
+            let FunctionArguments::List(list) = &function.args else { return None };
+            let fields = list.args.iter().map(|argument| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(field)) => Some(field),
+                _ => None,
+            });
+            fields.collect()
+        }
+        _ => None,
     }
 }
 
 fn compare(left: &Expr, op: &BinaryOperator, right: &Expr) -> Option<Expr> {
-    let (left, right) = fields(left).zip(fields(right)).filter(|(left, right)| left.len() == right.len())?;
+    let (left, right) =
+        Some((fields(left)?, fields(right)?)).filter(|(left, right)| left.len() == right.len())?;
     let at = |position: usize, op: &BinaryOperator| {
         binary(left[position].clone(), op.clone(), right[position].clone())
     };

@@ -5,21 +5,22 @@ use std::ops::ControlFlow;
 use arrow::datatypes::DECIMAL128_MAX_PRECISION;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, CharacterLength, DataType, Expr, Function, FunctionArg, FunctionArgExpr,
-    FunctionArgumentList, FunctionArguments, Ident, ObjectNamePart, OrderByExpr, Statement, TimezoneInfo,
-    Value, ValueWithSpan, Visit, visit_expressions, visit_expressions_mut,
+    FunctionArgumentList, FunctionArguments, Ident, ObjectNamePart, OrderByExpr, Query, Select, Statement,
+    TimezoneInfo, Value, ValueWithSpan, Visit, VisitMut, VisitorMut, visit_expressions,
 };
 
 use super::distributions::{INTERPOLATE, MODE, PERCENTILE};
-use super::rows;
 use super::similar::TO_REGEX;
 use super::templates::PARSE;
+use super::{refusals, rows};
 
 /// PostgreSQL's name for a function, and DataFusion's.
 const SYNONYMS: [(&str, &str); 4] =
     [("ceiling", "ceil"), ("every", "bool_and"), ("sign", "signum"), ("variance", "var_samp")];
 /// The functions that [`respelt_call`] writes in other terms. The arguments of the rest are not copied.
-const REWRITTEN: [&str; 9] = [
+const REWRITTEN: [&str; 10] = [
     "age",
+    "array_length",
     "date",
     "localtimestamp",
     "mod",
@@ -83,10 +84,28 @@ fn function(name: &str, arguments: impl IntoIterator<Item = Expr>) -> Function {
 /// Call this on a statement before planning it. It writes what DataFusion lacks, or would misread, in terms
 /// of what it has.
 pub fn respell(statement: &mut Statement) {
-    let _ = visit_expressions_mut(statement, |expr| {
+    let _ = VisitMut::visit(statement, &mut Respeller);
+}
+
+struct Respeller;
+
+impl VisitorMut for Respeller {
+    type Break = ();
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        refusals::guard_aliases(query);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        select.selection.iter_mut().for_each(rows::keep_long_lists);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
         *expr = respelt(std::mem::replace(expr, Expr::value(Value::Null)));
-        ControlFlow::<()>::Continue(())
-    });
+        ControlFlow::Continue(())
+    }
 }
 
 fn respelt(expr: Expr) -> Expr {
@@ -143,6 +162,7 @@ fn respelt_call(mut function: Function) -> Expr {
         ("localtimestamp", [], []) => cast(call("now", []), timestamp),
         ("date", [value], []) => cast(value.clone(), DataType::Date),
         ("age", [since], []) => call("age", [call("current_date", []), since.clone()]),
+        ("array_length", [_, _], []) => call("nullif", [Expr::Function(function), whole(0)]),
         ("mod", [left, right], []) => rows::binary(left.clone(), BinaryOperator::Modulo, right.clone()),
         ("to_timestamp", [text, template], []) => call(PARSE.name, [text.clone(), template.clone()]),
         ("to_date", [text, template], []) => {
@@ -167,7 +187,7 @@ fn is_descending(order: &OrderByExpr) -> Expr {
     Expr::value(Value::Boolean(order.options.asc == Some(false)))
 }
 
-fn text(text: impl Into<String>) -> Expr {
+pub(super) fn text(text: impl Into<String>) -> Expr {
     Expr::value(Value::SingleQuotedString(text.into()))
 }
 

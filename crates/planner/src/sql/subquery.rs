@@ -94,6 +94,15 @@ impl<'a> Hider<'a> {
             return plan_err!("a subquery that is used as a value must give exactly one column");
         }
         let is_simple = match (is_exists, place) {
+            // DataFusion's join would compare them field by field.
+            _ if tested.is_some()
+                && matches!(
+                    subquery.subquery.schema().field(0).data_type(),
+                    DataType::Interval(_) | DataType::Duration(_)
+                ) =>
+            {
+                false
+            }
             (true, LogicalPlan::Filter(_)) if tested.is_some() => !is_correlated(&subquery.subquery)?,
             (true, LogicalPlan::Filter(_)) => is_simple_test(&subquery.subquery, schema)?,
             (false, LogicalPlan::Filter(_)) => is_simple_aggregate(&subquery.subquery, schema)?,

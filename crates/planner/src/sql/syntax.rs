@@ -21,10 +21,10 @@ pub fn repair(statement: &mut Statement) -> Result<Vec<String>> {
     if let Statement::Query(query) = statement
         && let SetExpr::Select(select) = query.body.as_mut()
     {
+        name_columns(select, true);
         if let Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) = &mut query.order_by {
             uncover_inputs(select, keys);
         }
-        name_columns(select, true);
     }
     let mut repairs = Repairs { with_names: Vec::new() };
     if let ControlFlow::Break(feature) = statement.visit(&mut repairs) {
