@@ -32,6 +32,13 @@ it has the learner promoted, and serves `/healthz`, which etcd 3.4 lacks.
 - That member first failed with "member count is unequal": it had asked the survivor while that was still replaying its log.
   With the third member not running at all, this recovery took 26 s; we have not found out why.
 
+- **A restart and one lost disk ended the quorum for good.** In a storm of faults on 600 workers, one member was killed and rejoined
+  as a learner, and half a second later the leader came back with an old disk. Two voters remained, one of which rightly would not trust its disk
+  without a quorum. No commit was lost, but our own caution had turned a restart into a second lost disk, and "just as two of three do" above was too hopeful.
+  With two voters, though, each has every commit. So the one in doubt now starts empty and copies the other, if that one shows a learner that
+  cannot have been promoted. That leaves the moment between a learner's first answer and its promotion. Starting from a disk that the witness accepts, once the
+  others have committed an entry without it, would close that too, but a restart would then no longer cure a damaged database.
+
 ## Cutting a member off
 
 etcd 3.4 cannot bind its outgoing connections, so on one host all members sent from 127.0.0.1, and dropping a member's

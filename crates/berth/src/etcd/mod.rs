@@ -6,7 +6,8 @@
 //! - If the other members have a quorum, the disk is not needed and not trusted. The member leaves, joins
 //!   again as a learner under a new identity, and is promoted once it has caught up.
 //! - If they have none, as after a restart of the whole cluster, it starts from its disk only if the
-//!   [`witness`] shows that disk to be the one that it last ran on. Otherwise it waits for them.
+//!   [`witness`] shows that disk to be the one that it last ran on. Otherwise it waits for them, unless
+//!   they cannot have a quorum without it and one of them provably has every commit.
 
 mod members;
 mod probe;
@@ -147,6 +148,9 @@ async fn choose_start(args: &Args, members: &Members, witness: &Witness) -> Resu
                 tracing::info!("the other members have no quorum: starting from the disk last run on");
                 return Ok(Start::FromDisk);
             }
+        } else if members.only_other_voter_has_everything().await {
+            tracing::info!("the only other voter has every commit: starting with an empty disk, to copy it");
+            return Ok(Start::Joining(args.members.clone()));
         } else if Instant::now() >= reminder {
             reminder += REMINDER;
             tracing::warn!(

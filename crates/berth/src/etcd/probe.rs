@@ -68,7 +68,8 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
 /// Returns once the member votes. It answers clients only after it has applied the log up to its own
 /// arrival, and the leader refuses to promote it until it is close behind.
 async fn promote(members: &Members) {
-    const POLL: Duration = Duration::from_millis(100);
+    /// Between answering and being promoted, the loss of a voter's disk would need an operator.
+    const POLL: Duration = Duration::from_millis(20);
     loop {
         tokio::time::sleep(POLL).await;
         let Ok(status) = members.status(members.own()).await else { continue };
