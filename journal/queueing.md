@@ -65,10 +65,20 @@ Neither change does much without the other. We kept 30 ms and not 20, since on a
 **A guess is not a reason to wait.** The first query of one dashboard stood aside for 7 s on the planner's estimate. Who waits is now
 decided by a low estimate: a quarter of the guess until a run has shown better.
 
+## Before and after
+
+`fc319a9` against `fdf6160`, in turn on a host that ran nothing else; medians of [three runs](../bench/results/ordering.txt). The later commit also has
+[our own operators](own-operators.md), which gave the throughput on 4 workers, and [more relay sites](exchanges.md).
+
+| | Queries a second | p95 `account` | p95 `network` | p95 `adhoc` |
+|---|---|---|---|---|
+| 600 workers | 306 → 318 | 467 → 541 ms | 1,107 → 841 ms | 6.4 → 4.0 s |
+| 4 workers | 706 → 1,064 | 70 → 166 ms | 506 → 196 ms | 10.4 → 3.2 s |
+
 ## The price
 
 - Ad hoc queries wait up to 10 s on a saturated cluster. So would a dashboard that costs more than about a fiftieth of a second of the whole
   cluster among 150 others; it would miss 3 s anyway, but by less.
-- Lookups queue with everything else. In the last table `account` had a p95 of 290 to 300 ms in the first row, and 350 to 435 in the chosen one.
+- Lookups queue with everything else. On 4 workers their median went from 17 to 80 ms.
   Both classes have the same target, so we served the slower. Part of that gain exists only because a waiting client sends nothing meanwhile.
   With scheduled arrivals at under half of the capacity, the window changed nothing (84 against 85 ms).
