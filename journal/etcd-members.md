@@ -13,9 +13,8 @@ leader in a second, and the commit was gone from the catalog.
 | Always leave, and join again as a learner | Needs no judgement of the disk, but needs a quorum of the others, so a whole cluster could not restart. |
 | A witness file outside the disk | Works without a quorum, but is fooled by a snapshot that rolls back both. |
 
-We use the second whenever the others have a quorum, and the third only when they have none. On loopback a member that
-was killed voted again after 1.1, 0.3 and 1.2 s (three restarts in a row, on a busy host). While it is a learner there
-are two voters, which tolerate no failure, just as two of three do.
+We use the witness, and a trial run where the others have a quorum. A disk that fails either joins again as a learner.
+At first every restart did that, which was a mistake: see [below](#a-restart-must-not-cost-a-disk).
 
 `berth catalog` replaces itself with etcd, so that signals to its pid reach etcd. A child process does what is left:
 it has the learner promoted, and serves `/healthz`, which etcd 3.4 lacks.
@@ -32,12 +31,20 @@ it has the learner promoted, and serves `/healthz`, which etcd 3.4 lacks.
 - That member first failed with "member count is unequal": it had asked the survivor while that was still replaying its log.
   With the third member not running at all, this recovery took 26 s; we have not found out why.
 
-- **A restart and one lost disk ended the quorum for good.** In a storm of faults on 600 workers, one member was killed and rejoined
-  as a learner, and half a second later the leader came back with an old disk. Two voters remained, one of which rightly would not trust its disk
-  without a quorum. No commit was lost, but our own caution had turned a restart into a second lost disk, and "just as two of three do" above was too hopeful.
-  With two voters, though, each has every commit. So the one in doubt now starts empty and copies the other, if that one shows a learner that
-  cannot have been promoted. That leaves the moment between a learner's first answer and its promotion. Starting from a disk that the witness accepts, once the
-  others have committed an entry without it, would close that too, but a restart would then no longer cure a damaged database.
+## A restart must not cost a disk
+
+We had reasoned that a learner leaves two voters, which tolerate no failure, "just as two of three do". But two of three recover
+when the third returns, and a learner cannot be promoted without a quorum. In a storm of faults on 600 workers, one member was killed, and half a second later the leader
+came back with an old disk. The catalog stayed down until an operator would have come. No commit was lost, but our own caution had turned a restart into a second lost disk.
+
+| Option | What came of it |
+|---|---|
+| With two voters each has every commit, so let the one in doubt start empty and copy the other (`591462d`) | Safe only while the learner provably has not been promoted, which ends when it first answers. We thought that the rest was a few hundredths of a second. The same seed landed in it at once |
+| **Keep a disk that the witness accepts** | The same seed passes that round |
+
+Keeping it is safe even if the witness was fooled. The member first has the others commit an empty entry without it, so each of them then has everything that it could
+have forgotten, and any leader needs the vote of one of them. What rejoining had also done was cure a damaged database. So the wrapper first runs etcd as a child, and
+compares its hash with another member's. If that differs, or etcd stops, it rejoins as before. The price is that etcd starts twice.
 
 ## Cutting a member off
 

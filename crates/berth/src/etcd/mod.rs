@@ -3,15 +3,16 @@
 //! Raft is safe only while members remember their votes and acknowledgements, and etcd cannot tell an old
 //! disk from a slow one. So this runs first, and then becomes etcd:
 //!
-//! - If the other members have a quorum, the disk is not needed and not trusted. The member leaves, joins
-//!   again as a learner under a new identity, and is promoted once it has caught up.
+//! - If the other members have a quorum, they have just committed an entry without this one, and so hold all
+//!   that it could have forgotten. It keeps a disk that the [`witness`] accepts and that passes a [`trial`].
+//!   Otherwise it leaves, joins again as a learner under a new identity, and is promoted once it has caught up.
 //! - If they have none, as after a restart of the whole cluster, it starts from its disk only if the
-//!   [`witness`] shows that disk to be the one that it last ran on. Otherwise it waits for them, unless
-//!   they cannot have a quorum without it and one of them provably has every commit.
+//!   witness shows that disk to be the one that it last ran on. Otherwise it waits for them.
 
 mod members;
 mod probe;
 pub mod relay;
+mod trial;
 pub mod witness;
 
 use std::net::SocketAddr;
@@ -95,13 +96,19 @@ pub async fn run(args: Args) -> Result<()> {
     let _only_copy = args.node.bind(args.metrics_port, "--metrics-port")?;
     drop((args.node.bind(args.port, "--port")?, args.node.bind(args.node_port, "--node-port")?));
     let relay = probe::spawn(args.relay)?;
-    let start = choose_start(&args, &members, &witness).await?;
+    let proxy = relay.map(|address| ("HTTPS_PROXY", format!("http://{address}")));
+    let etcd = |start| -> Result<Command> {
+        let mut etcd = command(&binary, &args, &members, start)?;
+        etcd.envs(proxy.clone());
+        Ok(etcd)
+    };
+    let start = choose_start(&args, &members, &witness, etcd(Start::FromDisk)?).await?;
     if matches!(start, Start::Joining(_)) {
         witness.set_disk_aside()?;
     }
     witness.record_run()?;
-    let proxy = relay.map(|address| ("HTTPS_PROXY", format!("http://{address}")));
-    let error = command(&binary, &args, &members, start)?.envs(proxy).exec();
+    let metrics = SocketAddr::new(args.node.listen, args.metrics_port);
+    let error = etcd(start)?.arg(format!("--listen-metrics-urls=http://{metrics}")).exec();
     bail!("cannot run {}: {error}", binary.display())
 }
 
@@ -121,7 +128,13 @@ pub fn data_dir_argument(data_dir: &Path) -> String {
     format!("--data-dir={}", data_dir.display())
 }
 
-async fn choose_start(args: &Args, members: &Members, witness: &Witness) -> Result<Start> {
+async fn choose_start(
+    args: &Args,
+    members: &Members,
+    witness: &Witness,
+    from_disk: Command,
+) -> Result<Start> {
+    let mut untried = Some(from_disk);
     let began = Instant::now();
     let mut reminder = began;
     loop {
@@ -136,6 +149,17 @@ async fn choose_start(args: &Args, members: &Members, witness: &Witness) -> Resu
             Disk::LastRunOn | Disk::InDoubt => {}
         }
         if let Some(mut quorum) = members.quorum_of_others().await {
+            // A learner leaves only two voters, of which neither may then lose its disk.
+            if disk == Disk::LastRunOn
+                && let Some(from_disk) = untried.take()
+            {
+                witness.record_run()?;
+                match trial::run(from_disk, members).await {
+                    Ok(()) => return Ok(Start::FromDisk),
+                    Err(error) => tracing::warn!(error = format!("{error:#}"), "this disk failed its trial"),
+                }
+                continue;
+            }
             tracing::info!("the other members have a quorum: joining them again as a learner");
             // From here on the old identity may be gone, so its disk must never start again.
             witness.forget()?;
@@ -148,9 +172,6 @@ async fn choose_start(args: &Args, members: &Members, witness: &Witness) -> Resu
                 tracing::info!("the other members have no quorum: starting from the disk last run on");
                 return Ok(Start::FromDisk);
             }
-        } else if members.only_other_voter_has_everything().await {
-            tracing::info!("the only other voter has every commit: starting with an empty disk, to copy it");
-            return Ok(Start::Joining(args.members.clone()));
         } else if Instant::now() >= reminder {
             reminder += REMINDER;
             tracing::warn!(
@@ -177,7 +198,6 @@ fn command(binary: &Path, args: &Args, members: &Members, start: Start) -> Resul
         data_dir_argument(&node.data_dir),
         format!("--listen-client-urls={}", listen(args.port)),
         format!("--listen-peer-urls={}", listen(args.node_port)),
-        format!("--listen-metrics-urls=http://{}", SocketAddr::new(node.listen, args.metrics_port)),
         format!("--advertise-client-urls={}", members.client_url(own)),
         format!("--initial-advertise-peer-urls={}", members.peer_url(own)),
         format!("--initial-cluster={}", cluster.join(",")),
