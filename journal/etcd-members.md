@@ -39,12 +39,16 @@ came back with an old disk. The catalog stayed down until an operator would have
 
 | Option | What came of it |
 |---|---|
-| With two voters each has every commit, so let the one in doubt start empty and copy the other (`591462d`) | Safe only while the learner provably has not been promoted, which ends when it first answers. We thought that the rest was a few hundredths of a second. The same seed landed in it at once |
+| With two voters each has every commit, so let the one in doubt start empty and copy the other (`591462d`) | Safe only while the learner provably has not been promoted, which ends when it first answers. We thought that the rest was a few hundredths of a second. The same seed landed in it at once. It stays, for a second disk that is lost while the first is replaced |
 | **Keep a disk that the witness accepts** | The same seed passes that round |
 
 Keeping it is safe even if the witness was fooled. The member first has the others commit an empty entry without it, so each of them then has everything that it could
 have forgotten, and any leader needs the vote of one of them. What rejoining had also done was cure a damaged database. So the wrapper first runs etcd as a child, and
 compares its hash with another member's. If that differs, or etcd stops, it rejoins as before. The price is that etcd starts twice.
+
+A second reader found that the first form of the trial served coordinators before its data was checked, forgot a failed trial, and failed good disks on a slow hash or an
+idle cluster. Those are mended. What remains is that a damaged member votes during its trial, and could be elected if the leader failed just then. No test has five members,
+or a witness that was rolled back with its disk.
 
 ## Cutting a member off
 

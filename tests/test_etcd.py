@@ -124,6 +124,25 @@ def test_every_member_in_turn_returns_with_a_bad_disk_under_a_new_identity(clust
     assert total(cluster.up()) == expected
 
 
+def test_a_disk_that_is_lost_while_another_member_rejoins_costs_no_quorum_for_good(cluster):
+    rejoining, whole, wiped = cluster.catalogs
+    before = identity(rejoining)
+    listed = json.loads(etcdctl(whole, "member", "list").stdout)["members"]
+    peer_url = next(member["peerURLs"][0] for member in listed if member["ID"] == before)
+    rejoining.kill()
+    add_row(cluster)
+    # As far as a member gets by itself before it needs the leader.
+    assert etcdctl(whole, "member", "remove", f"{before:x}").returncode == 0
+    assert etcdctl(whole, "member", "add", "any", "--learner", f"--peer-urls={peer_url}").returncode == 0
+    expected = add_row(cluster)
+    wiped.kill()
+    wiped.wipe()
+    wiped.start()
+    rejoining.start()
+    whole.kill()
+    assert wait_until(lambda: answer(cluster), "a quorum") == expected
+
+
 @pytest.mark.parametrize("after_s", [0.05, 0.15, 0.3, 0.6])
 def test_a_disk_that_is_lost_while_another_member_restarts_costs_no_quorum_for_good(cluster, after_s):
     wiped = leader(cluster)
@@ -170,7 +189,9 @@ def test_all_crash_just_after_a_promotion_and_one_loses_its_disk(cluster):
     expected = add_row(cluster)
     for coordinator in cluster.coordinators:
         coordinator.kill()
-    cluster.node("e2").restart()
+    cluster.node("e2").kill()
+    cluster.node("e2").wipe()
+    cluster.node("e2").start()
     for member in cluster.catalogs:
         member.kill()
     cluster.node("e1").wipe()

@@ -63,6 +63,10 @@ impl Members {
         &self.own
     }
 
+    pub fn others(&self) -> &[Member] {
+        &self.others
+    }
+
     pub fn scheme(&self) -> &'static str {
         if self.dialling.tls.is_some() { "https" } else { "http" }
     }
@@ -116,21 +120,29 @@ impl Members {
         2 * statuses.iter().flatten().count() > self.others.len() + 1
     }
 
-    /// Whether this member, once it votes, has the same keys and values as any other that can be compared with it.
-    pub async fn agrees_with_another(&self) -> Result<bool> {
-        let mut client = self.in_quorum(&self.own).await?;
-        let revision = in_time(client.status()).await?.header().context("no header")?.revision();
-        let own = in_time(client.hash_kv(revision)).await?;
-        let mut is_compared = false;
-        for member in &self.others {
-            let theirs = async { in_time(self.connect(member).await?.hash_kv(revision)).await };
-            // A hash covers the revisions since the last compaction.
-            match theirs.await.ok().filter(|theirs| theirs.compact_version() == own.compact_version()) {
-                Some(theirs) if theirs.hash() == own.hash() => return Ok(true),
-                theirs => is_compared |= theirs.is_some(),
-            }
-        }
-        is_compared.then_some(false).context("no other member has answered")
+    /// While one member of three is a learner, every commit needs both voters. So if this one has lost its disk, the
+    /// other has all that was committed, and no leader can be elected without its consent.
+    ///
+    /// That holds unless the learner was promoted unknown to that voter. But a learner announces its name before
+    /// it asks for that, and a voter that took part in the promotion had heard that the name was committed.
+    pub async fn only_other_voter_has_everything(&self) -> bool {
+        let [one, other] = self.others.as_slice() else { return false };
+        let shows = async |voter: &Member, learner: &Member| -> Result<bool> {
+            let mut client = self.connect(voter).await?;
+            let status = in_time(client.status()).await?;
+            let listed = in_time(client.member_list()).await?;
+            let is_nameless_learner = |member: &etcd_client::Member| {
+                member.is_learner()
+                    && member.name().is_empty()
+                    && member.peer_urls().contains(&self.peer_url(learner))
+            };
+            // A leader would remember how far this member had got, and etcd stops when told of a log that it lacks.
+            Ok(status.leader() == 0
+                && status.raft_applied_index() == status.raft_index()
+                && listed.members().len() == 3
+                && listed.members().iter().any(is_nameless_learner))
+        };
+        join_all([shows(one, other), shows(other, one)]).await.into_iter().flatten().any(|shown| shown)
     }
 
     /// Until another member is running. One that has no quorum may not answer clients yet.
@@ -165,8 +177,12 @@ impl Members {
         added.member_list().iter().map(named).collect()
     }
 
-    async fn connect(&self, member: &Member) -> Result<Client> {
-        Ok(self.dialling.client(&self.client_url(member)).await?)
+    pub async fn connect(&self, member: &Member) -> Result<Client> {
+        self.connect_to_port(member, self.client_port).await
+    }
+
+    pub async fn connect_to_port(&self, member: &Member, port: u16) -> Result<Client> {
+        Ok(self.dialling.client(&format!("{}://{}:{port}", self.scheme(), member.host)).await?)
     }
 }
 

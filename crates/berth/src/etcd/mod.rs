@@ -7,7 +7,8 @@
 //!   that it could have forgotten. It keeps a disk that the [`witness`] accepts and that passes a [`trial`].
 //!   Otherwise it leaves, joins again as a learner under a new identity, and is promoted once it has caught up.
 //! - If they have none, as after a restart of the whole cluster, it starts from its disk only if the
-//!   witness shows that disk to be the one that it last ran on. Otherwise it waits for them.
+//!   witness shows that disk to be the one that it last ran on. Otherwise it waits for them, unless
+//!   they cannot have a quorum without it and one of them provably has every commit.
 
 mod members;
 mod probe;
@@ -15,7 +16,7 @@ pub mod relay;
 mod trial;
 pub mod witness;
 
-use std::net::SocketAddr;
+use std::net::{SocketAddr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -24,6 +25,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 
 use self::members::{Member, Members};
+use self::trial::Verdict;
 use self::witness::{Disk, Trust, Witness};
 use crate::files;
 use crate::node::Node;
@@ -97,18 +99,18 @@ pub async fn run(args: Args) -> Result<()> {
     drop((args.node.bind(args.port, "--port")?, args.node.bind(args.node_port, "--node-port")?));
     let relay = probe::spawn(args.relay)?;
     let proxy = relay.map(|address| ("HTTPS_PROXY", format!("http://{address}")));
-    let etcd = |start| -> Result<Command> {
-        let mut etcd = command(&binary, &args, &members, start)?;
+    let etcd = |start, client_port| -> Result<Command> {
+        let mut etcd = command(&binary, &args, &members, start, client_port)?;
         etcd.envs(proxy.clone());
         Ok(etcd)
     };
-    let start = choose_start(&args, &members, &witness, etcd(Start::FromDisk)?).await?;
+    let start = choose_start(&args, &members, &witness, &etcd).await?;
     if matches!(start, Start::Joining(_)) {
         witness.set_disk_aside()?;
     }
     witness.record_run()?;
     let metrics = SocketAddr::new(args.node.listen, args.metrics_port);
-    let error = etcd(start)?.arg(format!("--listen-metrics-urls=http://{metrics}")).exec();
+    let error = etcd(start, args.port)?.arg(format!("--listen-metrics-urls=http://{metrics}")).exec();
     bail!("cannot run {}: {error}", binary.display())
 }
 
@@ -132,9 +134,9 @@ async fn choose_start(
     args: &Args,
     members: &Members,
     witness: &Witness,
-    from_disk: Command,
+    etcd: impl Fn(Start, u16) -> Result<Command>,
 ) -> Result<Start> {
-    let mut untried = Some(from_disk);
+    let mut is_tried = false;
     let began = Instant::now();
     let mut reminder = began;
     loop {
@@ -150,13 +152,15 @@ async fn choose_start(
         }
         if let Some(mut quorum) = members.quorum_of_others().await {
             // A learner leaves only two voters, of which neither may then lose its disk.
-            if disk == Disk::LastRunOn
-                && let Some(from_disk) = untried.take()
-            {
+            if disk == Disk::LastRunOn && !std::mem::replace(&mut is_tried, true) {
                 witness.record_run()?;
-                match trial::run(from_disk, members).await {
-                    Ok(()) => return Ok(Start::FromDisk),
-                    Err(error) => tracing::warn!(error = format!("{error:#}"), "this disk failed its trial"),
+                let port = TcpListener::bind((args.node.listen, 0))?.local_addr()?.port();
+                let verdict = trial::run(etcd(Start::FromDisk, port)?, port, members).await?;
+                tracing::info!(?verdict, "tried the disk last run on");
+                match verdict {
+                    Verdict::Sound => return Ok(Start::FromDisk),
+                    Verdict::Damaged => witness.forget()?,
+                    Verdict::Unproven => {}
                 }
                 continue;
             }
@@ -172,6 +176,9 @@ async fn choose_start(
                 tracing::info!("the other members have no quorum: starting from the disk last run on");
                 return Ok(Start::FromDisk);
             }
+        } else if members.only_other_voter_has_everything().await {
+            tracing::info!("the only other voter has every commit: starting with an empty disk, to copy it");
+            return Ok(Start::Joining(args.members.clone()));
         } else if Instant::now() >= reminder {
             reminder += REMINDER;
             tracing::warn!(
@@ -183,7 +190,7 @@ async fn choose_start(
     }
 }
 
-fn command(binary: &Path, args: &Args, members: &Members, start: Start) -> Result<Command> {
+fn command(binary: &Path, args: &Args, members: &Members, start: Start, client_port: u16) -> Result<Command> {
     let (node, own) = (&args.node, members.own());
     let listen = |port| format!("{}://{}", members.scheme(), SocketAddr::new(node.listen, port));
     let (state, cluster) = match &start {
@@ -196,7 +203,7 @@ fn command(binary: &Path, args: &Args, members: &Members, start: Start) -> Resul
     etcd.env_clear().stdin(Stdio::null()).args([
         format!("--name={}", node.name),
         data_dir_argument(&node.data_dir),
-        format!("--listen-client-urls={}", listen(args.port)),
+        format!("--listen-client-urls={}", listen(client_port)),
         format!("--listen-peer-urls={}", listen(args.node_port)),
         format!("--advertise-client-urls={}", members.client_url(own)),
         format!("--initial-advertise-peer-urls={}", members.peer_url(own)),

@@ -47,9 +47,6 @@ pub async fn run(args: &Args, members: Members) -> Result<()> {
 async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
     let unavailable = |error: anyhow::Error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"));
     let health = async move || {
-        if !has_wrapper_become_etcd() {
-            return Err(unavailable(anyhow::anyhow!("not started yet")));
-        }
         let voting = members.in_quorum(members.own()).await.context("not a voting member of a quorum");
         voting.map(|_| "ok\n").map_err(unavailable)
     };
@@ -68,21 +65,12 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
     Ok(axum::serve(listener, routes).await?)
 }
 
-/// Until then, an etcd that answers is only on trial.
-fn has_wrapper_become_etcd() -> bool {
-    let program = |process| std::fs::read_link(format!("/proc/{process}/exe")).ok();
-    program(std::os::unix::process::parent_id()) != program(std::process::id())
-}
-
 /// Returns once the member votes. It answers clients only after it has applied the log up to its own
 /// arrival, and the leader refuses to promote it until it is close behind.
 async fn promote(members: &Members) {
     const POLL: Duration = Duration::from_millis(100);
     loop {
         tokio::time::sleep(POLL).await;
-        if !has_wrapper_become_etcd() {
-            continue;
-        }
         let Ok(status) = members.status(members.own()).await else { continue };
         if !status.is_learner() {
             if members.in_quorum(members.own()).await.is_ok() {

@@ -1,38 +1,70 @@
 //! Runs etcd once on a disk that seems good, to see whether it is, while the wrapper can still choose otherwise.
+//! It votes meanwhile, but listens for clients on a port that no coordinator knows.
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::time::{sleep, timeout};
 
-use super::RETRY;
-use super::members::Members;
+use super::members::{Members, in_time};
 
-const PATIENCE: Duration = Duration::from_secs(20);
+const POLL: Duration = Duration::from_millis(50);
+const PATIENCE: Duration = Duration::from_secs(30);
 
-/// Succeeds if the member caught up, and then held the same data as another. etcd has ended either way.
-pub async fn run(mut etcd: Command, members: &Members) -> Result<()> {
-    end_with_this_process(&mut etcd);
-    let mut etcd = tokio::process::Command::from(etcd).spawn().context("cannot run etcd")?;
-    let outcome = tokio::select! {
-        status = etcd.wait() => bail!("etcd ended with {}", status?),
-        agrees = timeout(PATIENCE, agrees(members)) => agrees,
-    };
-    etcd.kill().await?;
-    ensure!(outcome.context("it did not catch up in time")?, "its data differs from the others'");
-    Ok(())
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Verdict {
+    /// It caught up, and then held the same data as another member.
+    Sound,
+    /// Its data differs from the others', or etcd stopped.
+    Damaged,
+    /// It is a learner, or did not catch up in time.
+    Unproven,
 }
 
-async fn agrees(members: &Members) -> bool {
-    loop {
-        match members.agrees_with_another().await {
-            Ok(agrees) => return agrees,
-            Err(_) => sleep(RETRY / 4).await,
+/// etcd has ended when this returns.
+pub async fn run(mut etcd: Command, client_port: u16, members: &Members) -> Result<Verdict> {
+    end_with_this_process(&mut etcd);
+    let mut etcd = tokio::process::Command::from(etcd).spawn().context("cannot run etcd")?;
+    let judging = async {
+        loop {
+            match judge(client_port, members).await {
+                Ok(verdict) => return verdict,
+                Err(_) => sleep(POLL).await,
+            }
+        }
+    };
+    let verdict = tokio::select! {
+        _ = etcd.wait() => return Ok(Verdict::Damaged),
+        verdict = timeout(PATIENCE, judging) => verdict.unwrap_or(Verdict::Unproven),
+    };
+    etcd.kill().await?;
+    Ok(verdict)
+}
+
+async fn judge(client_port: u16, members: &Members) -> Result<Verdict> {
+    let mut client = members.connect_to_port(members.own(), client_port).await?;
+    if in_time(client.status()).await?.is_learner() {
+        return Ok(Verdict::Unproven);
+    }
+    // A new revision, because etcd will not hash one that has been compacted.
+    let revision =
+        in_time(client.put("berth-trial", "", None)).await?.header().context("no header")?.revision();
+    let own = client.hash_kv(revision).await?;
+    let mut is_compared = false;
+    for member in members.others() {
+        // One that is cut off would never answer, while a hash may rightly take long.
+        let theirs = async { anyhow::Ok(members.in_quorum(member).await?.hash_kv(revision).await?) };
+        // A hash covers the revisions since the last compaction.
+        match theirs.await.ok().filter(|theirs| theirs.compact_version() == own.compact_version()) {
+            Some(theirs) if theirs.hash() == own.hash() => return Ok(Verdict::Sound),
+            theirs => is_compared |= theirs.is_some(),
         }
     }
+    ensure!(is_compared, "no other member has answered");
+    Ok(Verdict::Damaged)
 }
 
 #[expect(unsafe_code)]
