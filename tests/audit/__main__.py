@@ -1,6 +1,7 @@
 """A check of Berth's promises from outside, written from its documents alone. It needs an empty cluster.
 
-python3 tests/audit host RECORD DIR       load and faults, on `berth up --dir DIR --workers 6 --coordinators 3`
+python3 tests/audit host RECORD DIR       load and faults, on `berth up --dir DIR --workers 6 --coordinators 3`,
+                                          or with one coordinator for the embedded catalog
 python3 tests/audit record RECORD URL...  load alone, until SIGTERM: for real machines, where you make the faults
 python3 tests/audit check RECORD          the verdict
 python3 tests/audit doctor RECORD         falsifies the record in several ways, and expects the check to object
@@ -11,6 +12,7 @@ import signal
 import sys
 import time
 
+import schedule
 import verdict
 from clients import Clients, Record
 from doctoring import DOCTORED
@@ -20,19 +22,17 @@ from host import Host
 def host(options):
     record = Record(options.record)
     cluster = Host(options.where[0], record, options.seed)
-    clients = Clients(cluster.urls, record)
+    clients = Clients(cluster.urls, record, options.seed)
     clients.start(options.writers, options.readers)
     time.sleep(5)
-    cluster.keep_old_disks()
-    for _ in range(options.rounds):
-        cluster.round()
+    schedule.run(cluster, clients, options.rounds)
     time.sleep(5)
     clients.finish()
     return check(options)
 
 
 def record(options):
-    clients = Clients(options.where, Record(options.record))
+    clients = Clients(options.where, Record(options.record), options.seed)
     signal.signal(signal.SIGTERM, lambda *_: clients.stop.set())
     clients.start(options.writers, options.readers)
     while not clients.stop.is_set():

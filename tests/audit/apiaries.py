@@ -60,6 +60,10 @@ VERSION = question("word", "flag", "batches", part="version")
 SOLD = "hives h ON h.apiary = s.apiary AND h.hive = s.hive"
 GATHERED = "harvests g JOIN hives h ON h.apiary = g.apiary AND h.hive = g.hive"
 RANKED = "(SELECT flower, grams, rank() OVER (PARTITION BY hive ORDER BY grams DESC) AS place FROM harvests) r"
+BEFORE = "lag(grams) OVER (PARTITION BY hive ORDER BY grams, coalesce(flower, ''))"
+SHARE = "sum(9000 / (grams % 5)) FILTER (WHERE grams % 5 <> 0)"
+OUTSOLD = "SELECT 1 FROM sales s WHERE s.hive = g.hive AND s.cents * 5 > g.grams"
+UNSOLD = "SELECT apiary, hive FROM harvests EXCEPT SELECT apiary, hive FROM sales"
 QUESTIONS = {
     "one apiary": question("flower", "grams", "harvests WHERE apiary = 1 AND grams BETWEEN 700 AND 3100"),
     "no apiary": question("breed", "hive", "hives WHERE apiary IS NULL"),
@@ -70,6 +74,12 @@ QUESTIONS = {
     "replicated": question("k.keeper", "g.grams", "keepers k LEFT JOIN harvests g ON g.batch = k.batch"),
     "distinct": question("flower", "grams", "harvests", n="count(DISTINCT hive)"),
     "window": question("flower", "grams * place", f"{RANKED} WHERE place <= 2"),
+    "lag": question("flower", "step", f"(SELECT flower, grams - {BEFORE} AS step FROM harvests) l"),
+    "filtered sum": question("flower", "share", f"(SELECT flower, {SHARE} AS share FROM harvests GROUP BY 1, hive) f"),
+    "few keys": question("g.flower", "g.grams", f"{GATHERED} WHERE h.hive % 97 = 3 AND h.breed <> 'black'"),
+    "semi join": question("flower", "grams", "harvests WHERE batch IN (SELECT batch FROM sales WHERE cents<-5)"),
+    "semi join with a condition": question("flower", "grams", f"harvests g WHERE EXISTS ({OUTSOLD})"),
+    "except": question("hive % 5", "hive", f"({UNSOLD}) e"),
     "every table": " UNION ALL ".join(
         question("batch % 16", total, table, part=table)
         for table, total in [

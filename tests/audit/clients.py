@@ -1,5 +1,7 @@
 """Writers and readers that retry nothing, and write down all that they send and get."""
 
+import contextlib
+import functools
 import itertools
 import json
 import random
@@ -53,19 +55,30 @@ class Record:
 
 
 class Clients:
-    def __init__(self, urls, record):
-        self.urls, self.record = urls, record
+    def __init__(self, urls, record, seed):
+        self.urls, self.record, self.seed = urls, record, seed
         self.batches = itertools.count()
         self.stop = threading.Event()
         self.threads = []
+        self.turns = []
 
     def start(self, writers, readers):
         with connect(self.urls[0]) as db:
             for table, (columns, options) in TABLES.items():
                 db.execute(f"CREATE TABLE {table} ({columns}) WITH ({options})")
-        for seed, step in enumerate([self.write] * writers + [self.read] * readers):
-            self.threads.append(threading.Thread(target=self.sessions, args=(step, random.Random(seed)), daemon=True))
+        self.turns = [threading.Lock() for _ in range(writers)]
+        steps = [functools.partial(self.write_in_turn, turn) for turn in self.turns] + [self.read] * readers
+        for n, step in enumerate(steps):
+            draw = random.Random(f"{self.seed}/{n}")
+            self.threads.append(threading.Thread(target=self.sessions, args=(step, draw), daemon=True))
             self.threads[-1].start()
+
+    @contextlib.contextmanager
+    def writers_held(self):
+        with contextlib.ExitStack() as held:
+            for turn in self.turns:
+                held.enter_context(turn)
+            yield
 
     def finish(self):
         """Stops the load, and asks every question of every coordinator once more."""
@@ -93,7 +106,12 @@ class Clients:
 
     def read(self, db, draw):
         time.sleep(draw.uniform(0, 0.05))
-        return self.ask(db, draw.choice(list(STATEMENTS)))
+        name = draw.choice(list(STATEMENTS))
+        if draw.random() < 0.95:
+            return self.ask(db, name)
+        memory = draw.choice(["256kB", "1MB", "4MB"])
+        db.execute(f"SET berth.query_memory = '{memory}'")
+        return self.ask(db, name, memory=memory) and db.execute("RESET berth.query_memory")
 
     def ask(self, db, name, **fields):
         event = self.record.begin("query", name=name, host=db.info.host, **fields)
@@ -103,12 +121,17 @@ class Clients:
             self.record.failed(event, error)
         return not db.closed
 
-    def write(self, db, draw):
+    def write_in_turn(self, turn, db, draw):
         time.sleep(draw.uniform(0, 0.1))
-        batch, rolls_back = next(self.batches), draw.random() < 0.05
+        with turn:
+            return self.write(db, draw, rolls_back=draw.random() < 0.05)
+
+    def write(self, db, draw, rolls_back):
+        batch = next(self.batches)
         event = self.record.begin("commit", batch=batch, host=db.info.host)
         try:
             db.execute("BEGIN")
+            self.record.note(id=event, in_transaction=True)
             for table, rows in rows_of(batch).items():
                 add(db, table, rows, by_copy=draw.random() < 0.5)
             if not rolls_back:

@@ -42,6 +42,19 @@ def fork_the_order(record):
     last_answer(record)["rows"] = [["version", "9999", 1, 1 << FLAGS_PER_WORD - 1]]
 
 
+def fail_during(how, role):
+    def falsify(record):
+        query = last_answer(record)
+        query.update(error="58000", message="")
+        record["fault"].append({"how": how, "nodes": [[role, "another"]], "began": query["began"]})
+
+    return falsify
+
+
+def look_up(**outcome):
+    return lambda record: record["lookup"].append({"sql": "a lookup", "count": 4, **outcome})
+
+
 DOCTORED = [
     (repeat_a_row, verdict.exact_rows_of_one_version),
     (tear_a_commit, verdict.exact_rows_of_one_version),
@@ -53,4 +66,8 @@ DOCTORED = [
     (lambda record: last_answer(record).pop("ended"), verdict.no_endless_wait),
     (lambda record: record["freeing"].append({"how": "cancel", "seconds": [0, 10.1]}), verdict.freed),
     (lambda record: last_answer(record).pop("rows"), verdict.recovered),
+    (fail_during("kill", "catalog"), verdict.availability),
+    (fail_during("drain", "worker"), verdict.planned_changes),
+    (look_up(needs_lost=False, error="58000"), verdict.lost_buckets),
+    (look_up(needs_lost=True, rows=[[0]]), verdict.lost_buckets),
 ]

@@ -12,8 +12,9 @@ from clients import connect
 
 TIMEOUT_S = 4
 WATCH_S = 15
-ENDLESS = """SELECT count(*) AS mark FROM harvests g, hives h, sales s, keepers k
-             WHERE (g.grams * h.hive + s.cents * k.batch + g.hive) % 1000003 = 17"""
+# Two tables only: a join of more holds a product in memory, and may end by itself in 53200.
+ENDLESS = """SELECT count(*) AS mark FROM harvests g, harvests h
+             WHERE md5(repeat(CAST(g.grams * h.hive + g.hive AS TEXT), 200)) < '00001'"""
 
 
 def holds(worker, query):
@@ -52,9 +53,11 @@ def probe(record, url, workers, how, lose_coordinator=None):
     mark, db, errors = f"q{uuid.uuid4().hex}", connect(url), []
 
     def run():
+        event = record.begin("endless", how=how)
         try:
-            db.execute(ENDLESS.replace("mark", mark))
+            record.end(event, rows=db.execute(ENDLESS.replace("mark", mark)).fetchall())
         except psycopg.Error as error:
+            record.failed(event, error)
             errors.append(error.sqlstate)
 
     db.execute(f"SET statement_timeout = '{TIMEOUT_S if how == 'timeout' else 120}s'")

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import select
 import shutil
 import signal
 import subprocess
@@ -11,7 +12,9 @@ import time
 import urllib.request
 from pathlib import Path
 
-from freeing import probe
+from clients import connect
+
+DRAIN_S = 65
 
 
 def wait_until_healthy(node):
@@ -23,15 +26,49 @@ def wait_until_healthy(node):
     raise TimeoutError(f"{node['name']} did not come back")
 
 
+def ends_within(node, seconds):
+    try:
+        with open(os.pidfd_open(node["pid"])) as process:
+            return bool(select.select([process], [], [], seconds)[0])
+    except ProcessLookupError:
+        return True
+
+
+def start(node):
+    with open(node["log"], "a") as log:
+        node["pid"] = subprocess.Popen(node["argv"], stdout=log, stderr=log, start_new_session=True).pid
+
+
 class Host:
     def __init__(self, folder, record, seed):
         self.folder, self.record, self.draw = Path(folder), record, random.Random(seed)
-        self.nodes = json.loads((self.folder / "cluster.json").read_text())["nodes"]
+        self.nodes = self.listed("coordinator", "catalog", "worker")
         self.urls = [node["url"] for node in self.all("coordinator")]
-        self.workers = [node["http"] for node in self.all("worker")]
+
+    def listed(self, *roles):
+        nodes = json.loads((self.folder / "cluster.json").read_text())["nodes"]
+        return [node for node in nodes if node["role"] in roles]
 
     def all(self, role):
         return [node for node in self.nodes if node["role"] == role]
+
+    def pick(self, role, count=1):
+        return self.draw.sample(self.all(role), count)
+
+    def ask(self, sql):
+        with connect(self.urls[0]) as db:
+            cursor = db.execute(sql)
+            return cursor.description and cursor.fetchall()
+
+    def zones(self):
+        zone_of = dict(self.ask("SELECT name, zone FROM system.workers"))
+        zones = sorted(set(zone_of.values()))
+        return [[node for node in self.all("worker") if zone_of[node["name"]] == zone] for zone in zones]
+
+    def end(self, node, by=signal.SIGKILL):
+        if ends_within(node, 0):
+            return self.record.begin("mishap", what=f"{node['name']} ended by itself")
+        os.kill(node["pid"], by)
 
     def old_disk(self, node):
         return self.folder / f"old-{node['name']}"
@@ -55,15 +92,17 @@ class Host:
     @contextlib.contextmanager
     def killed(self, nodes, how):
         for node in nodes:
-            os.kill(node["pid"], signal.SIGKILL)
+            self.end(node, signal.SIGTERM if how == "SIGTERM" else signal.SIGKILL)
+        for node in nodes:
+            if not ends_within(node, DRAIN_S):
+                raise TimeoutError(f"{node['name']} did not end")
         yield
         for node in nodes:
-            if how != "kill":
+            if how.endswith("disk"):
                 shutil.rmtree(node["data_dir"])
             if how == "old disk":
                 shutil.copytree(self.old_disk(node), node["data_dir"])
-            with open(node["log"], "a") as log:
-                node["pid"] = subprocess.Popen(node["argv"], stdout=log, stderr=log, start_new_session=True).pid
+            start(node)
 
     @contextlib.contextmanager
     def cut_off(self, nodes, both_ways):
@@ -80,68 +119,37 @@ class Host:
             subprocess.run(["nft", f"delete {table}"], check=True)
 
     @contextlib.contextmanager
-    def noted(self, how, nodes):
-        event = self.record.begin("fault", how=how, nodes=[[node["role"], node["host"]] for node in nodes])
+    def noted(self, how, nodes, **fields):
+        event = self.record.begin("fault", how=how, nodes=[[node["role"], node["host"]] for node in nodes], **fields)
         yield
         for node in nodes:
-            wait_until_healthy(node)
+            if node in self.nodes:
+                wait_until_healthy(node)
         time.sleep(1)
         self.record.end(event)
 
     @contextlib.contextmanager
-    def fault(self, how, nodes):
+    def fault(self, how, nodes, **fields):
         if how == "pause":
             harm = self.paused(nodes)
         elif how.startswith("cut"):
             harm = self.cut_off(nodes, both_ways=how == "cut off")
         else:
             harm = self.killed(nodes, how)
-        with self.noted(how, nodes), harm:
+        with self.noted(how, nodes, **fields), harm:
             yield
 
-    def lose_coordinator(self, how):
-        node = self.draw.choice(self.all("coordinator"))
-        with contextlib.ExitStack() as faults:
-
-            def lose():
-                began = time.time()
-                faults.enter_context(self.fault(how, [node]))
-                return began
-
-            probe(self.record, node["url"], self.workers, f"coordinator: {how}", lose)
-
-    def hold(self, how, nodes):
-        with self.fault(how, nodes):
+    def hold(self, how, nodes, **fields):
+        with self.fault(how, nodes, **fields):
             time.sleep(self.draw.uniform(1, 7))
 
-    def tempt(self, role, how):
-        """Leaves only nodes that lack the newest commits: one that slept through them, and one that lost its disk."""
-        asleep, forgetful, *rest = nodes = self.draw.sample(self.all(role), len(self.all(role)))
-        with self.noted(f"{how} beside a laggard", nodes), contextlib.ExitStack() as later:
-            with self.killed([asleep], "kill"):
-                time.sleep(4)
-                later.enter_context(self.paused(rest))
-                with self.killed([forgetful], how):
-                    time.sleep(0.5)
-            time.sleep(10)
+    def add_worker(self):
+        count = str(len(self.listed("worker")) + 1)
+        subprocess.run([self.nodes[0]["argv"][0], "up", "--dir", self.folder, "--workers", count], check=True)
+        self.nodes.append(self.listed("worker")[-1])
+        return self.nodes[-1]
 
-    def round(self):
-        """Every fault on one node at a time, then on several, and last every node is killed at once."""
-        pick = self.draw.sample
-        for role in ["worker", "catalog"]:
-            for how in ["kill", "pause", "cut off", "cut one way", "empty disk", "old disk"]:
-                self.hold(how, pick(self.all(role), 1))
-        for how in ["cancel", "CANCEL QUERY", "disconnect", "timeout"]:
-            probe(self.record, self.draw.choice(self.urls), self.workers, how)
-        for how in ["kill", "pause", "cut off"]:
-            self.lose_coordinator(how)
-        self.hold("kill", pick(self.all("worker"), 4))
-        self.hold("pause", pick(self.all("catalog"), 2))
-        self.hold(
-            "cut off", pick(self.all("coordinator"), 1) + pick(self.all("catalog"), 1) + pick(self.all("worker"), 3)
-        )
-        self.hold("old disk", pick(self.all("catalog"), 1) + pick(self.all("worker"), 1))
-        for role in ["worker", "catalog"]:
-            for how in ["empty disk", "old disk"]:
-                self.tempt(role, how)
-        self.hold("kill", self.nodes)
+    def retire(self, node):
+        self.end(node)
+        shutil.rmtree(node["data_dir"])
+        self.nodes.remove(node)

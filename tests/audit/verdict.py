@@ -8,9 +8,10 @@ from collections import Counter, defaultdict
 from apiaries import answers_of, version_of
 from clients import LONGEST_WAIT_S, TIMEOUT_S
 
-DOCUMENTED = {"query": {"53000", "53200", "57014", "57P01", "58000", "lost"}}
+DOCUMENTED = {"query": {"53000", "57014", "57P01", "58000", "lost"}}
 DOCUMENTED["commit"] = DOCUMENTED["query"] | {"40003"}
 FREED_WITHIN_S = 10
+PLANNED = {"SIGTERM", "add", "drain"}
 
 
 def load(path):
@@ -94,7 +95,7 @@ def nothing_uncommitted(record):
 def documented_errors(record):
     for event in record["query"] + record["commit"]:
         early = event.get("error") == "57014" and event["ended"] - event["began"] < TIMEOUT_S
-        if "error" in event and (early or event["error"] not in DOCUMENTED[event["kind"]]):
+        if failed(event) and (early or event["error"] not in DOCUMENTED[event["kind"]]):
             yield f"{event['kind']} {event['id']}: {event['error']} {event['message']}"
 
 
@@ -108,6 +109,11 @@ def freed(record):
     for event in record["freeing"]:
         if max(event.get("seconds", [float("inf")])) > FREED_WITHIN_S:
             yield f"{event['how']}: the workers took {event.get('seconds')} s"
+        if event["how"] in ("cancel", "CANCEL QUERY", "timeout") and event.get("errors") != ["57014"]:
+            yield f"{event['how']}: the client got {event.get('errors')}"
+    for event in record["endless"]:
+        if event.get("error") not in DOCUMENTED["query"]:
+            yield f"{event['how']}: the endless query ended in {event.get('rows') or event.get('message')}"
     for event in record["probe never ran"]:
         yield f"{event['how']}: no worker was seen to run the query {event['errors']}"
 
@@ -119,24 +125,56 @@ def recovered(record):
     yield from (f"final query {query['id']}: {query.get('message')}" for query in final if "rows" not in query)
 
 
-def under_single_faults(record, kind):
-    """Statements that met no fault of several nodes, nor one of their own coordinator, with the roles that failed."""
+def faults_met(record, kind):
+    """Each statement with the faults of its time, if the record has the faults in it."""
     for event in record[kind] if record["fault"] else []:
         ended = event.get("ended", float("inf"))
-        met = [f["nodes"] for f in record["fault"] if f["began"] < ended and event["began"] < f.get("ended", ended)]
-        if all(len(nodes) == 1 and nodes[0][1] != event["host"] for nodes in met):
-            yield event, {nodes[0][0] for nodes in met}
+        yield event, [f for f in record["fault"] if f["began"] < ended and event["began"] < f.get("ended", ended)]
+
+
+def failed(event):
+    return "error" in event and not (event["error"] == "53200" and "memory" in event)
+
+
+def under_single_faults(record, kind):
+    """Statements that met only faults of one node or zone, none of their coordinator, with the roles that failed."""
+    for event, met in faults_met(record, kind):
+        if all(
+            fault.get("zone") or len(fault["nodes"]) == 1 and fault["nodes"][0][1] != event["host"] for fault in met
+        ):
+            yield event, {fault["nodes"][0][0] for fault in met}
 
 
 def availability(record):
-    """Only where the record has the faults in it."""
+    """One in a thousand may fail, of those that met a failed worker."""
     for kind in ["query", "commit"]:
         events = list(under_single_faults(record, kind))
-        failed = [(event, roles) for event, roles in events if "error" in event]
-        failed = [(event, roles) for event, roles in failed if (event["error"], roles) != ("40003", {"catalog"})]
-        for event, roles in failed:
-            if "worker" not in roles or len(failed) > len(events) / 1000:
+        allowed = sum("worker" in roles for _, roles in events) / 1000
+        failures = [(e, roles) for e, roles in events if failed(e) and (e["error"], roles) != ("40003", {"catalog"})]
+        for event, roles in failures:
+            if "worker" not in roles or len(failures) > allowed:
                 yield f"{kind} {event['id']} of {len(events)}, with {sorted(roles)} failed: {event['message']}"
+
+
+def planned_changes(record):
+    """They fail nothing, but that a stopping coordinator turns away what has not begun."""
+    for kind in ["query", "commit"]:
+        for event, met in faults_met(record, kind):
+            if met and failed(event) and all(fault["how"] in PLANNED for fault in met):
+                stopping = any(["coordinator", event["host"]] in fault["nodes"] for fault in met)
+                if not stopping or event["error"] != "57P01" or event.get("in_transaction"):
+                    yield f"{kind} {event['id']}, during {met[0]['how']}: {event['error']} {event['message']}"
+
+
+def lost_buckets(record):
+    for event in record["lookup"]:
+        expected = {"error": "58000"} if event["needs_lost"] else {"rows": [[event["count"]]]}
+        if not expected.items() <= event.items():
+            yield f"{event['sql']} gave {event.get('rows') or event.get('message')} for {expected}"
+
+
+def no_mishap(record):
+    yield from (event["what"] for event in record["mishap"])
 
 
 PROMISES = [
@@ -149,6 +187,9 @@ PROMISES = [
     freed,
     recovered,
     availability,
+    planned_changes,
+    lost_buckets,
+    no_mishap,
 ]
 
 
@@ -157,6 +198,8 @@ def figures(record):
         outcomes = Counter(event.get("error") or event.get("outcome", "answered") for event in record[kind])
         times = sorted(event["ended"] - event["began"] for event in record[kind] if "ended" in event)
         yield f"{kind}: {dict(outcomes)}, p95 {times[len(times) * 95 // 100]:.2f} s, longest {times[-1]:.1f} s"
-        yield f"  {sum(1 for _ in under_single_faults(record, kind))} with one node failed at most"
+        single = [failed(event) for event, roles in under_single_faults(record, kind) if roles]
+        yield f"  {sum(single)} failed of {len(single)} that met the fault of one node or zone"
+    yield f"lookups beside a lost bucket: {dict(Counter(e.get('error', 'answered') for e in record['lookup']))}"
     yield f"versions seen: {len({version for _, version in answers(record)})}, faults: {len(record['fault'])}"
     yield from (f"freed after {e['how']}: {max(e['seconds']):.1f} s" for e in record["freeing"] if "seconds" in e)

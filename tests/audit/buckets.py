@@ -1,0 +1,47 @@
+"""Takes away every replica of one bucket, and asks for rows that are in it and for rows that are not."""
+
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+
+import psycopg
+from clients import LONGEST_WAIT_S, add, connect
+
+KEYS = range(12)
+
+
+def create(url):
+    """Key k has 2^k rows, so the number of a bucket's rows tells which keys it holds."""
+    with connect(url) as db:
+        db.execute("CREATE TABLE plots (plot BIGINT) WITH (buckets = 16)")
+        add(db, "plots", [(key,) for key in KEYS for _ in range(1 << key)], by_copy=True)
+
+
+def holders_of_keys(host):
+    holders = defaultdict(set)
+    for worker, rows in host.ask("SELECT worker, rows FROM system.replicas WHERE table_name = 'plots'"):
+        for key in KEYS:
+            if rows >> key & 1:
+                holders[key].add(worker)
+    assert [len(holders[key]) for key in KEYS] == [3] * len(KEYS), holders
+    return holders
+
+
+def look_up(host, keys, lost):
+    sql = f"SELECT count(*) FROM plots WHERE plot IN ({', '.join(map(str, keys))})"
+    event = host.record.begin("lookup", sql=sql, count=sum(1 << key for key in keys), needs_lost=bool(lost & {*keys}))
+    try:
+        with connect(host.urls[keys[0] % len(host.urls)]) as db:
+            db.execute(f"SET statement_timeout = '{LONGEST_WAIT_S}s'")
+            host.record.end(event, rows=db.execute(sql).fetchall())
+    except psycopg.Error as error:
+        host.record.failed(event, error)
+
+
+def lose_one(host, how):
+    holders = holders_of_keys(host)
+    gone = holders[host.draw.choice(KEYS)]
+    lost = {key for key in KEYS if holders[key] == gone}
+    asked = [[key] for key in KEYS] + [KEYS, sorted({*KEYS} - lost)]
+    with host.fault(how, [node for node in host.all("worker") if node["name"] in gone]):
+        with ThreadPoolExecutor(len(asked)) as pool:
+            list(pool.map(lambda keys: look_up(host, keys, lost), filter(None, asked)))

@@ -1,0 +1,161 @@
+"""Which faults the one host gets, and in what order."""
+
+import contextlib
+import os
+import shutil
+import signal
+import time
+
+import buckets
+from clients import connect
+from freeing import probe
+from host import ends_within, start
+
+SETTLE_S = 150  # replace-after's minute, and the copying
+
+
+def run(host, clients, rounds):
+    buckets.create(host.urls[0])
+    host.keep_old_disks()
+    for _ in range(rounds):
+        one_at_a_time(host)
+        if host.all("catalog"):
+            with_etcd(host)
+        else:
+            with_embedded_catalog(host, clients)
+        several_workers(host)
+    change_workers(host)
+    host.hold("kill", host.nodes)
+
+
+def one_at_a_time(host):
+    for role in ["worker", "catalog"]:
+        for how in ["kill", "pause", "cut off", "cut one way", "empty disk", "old disk", "SIGTERM"]:
+            if host.all(role):
+                host.hold(how, host.pick(role))
+    for how in ["cancel", "CANCEL QUERY", "disconnect", "timeout"]:
+        probe(host.record, host.draw.choice(host.urls), addresses(host), how)
+    for how in ["kill", "pause", "cut off"]:
+        lose_coordinator(host, how)
+    for node in host.all("coordinator"):
+        host.hold("SIGTERM", [node])
+
+
+def several_workers(host):
+    for how, zone in zip(["kill", "pause", "cut off"], host.draw.sample(host.zones(), 3)):
+        host.hold(how, zone, zone=True)
+    for how in ["kill", "pause", "cut off"]:
+        settle(host)
+        buckets.lose_one(host, how)
+    host.hold("kill", host.pick("worker", 4))
+    for how in ["empty disk", "old disk"]:
+        tempt(host, "worker", how)
+
+
+def with_etcd(host):
+    host.hold("pause", host.pick("catalog", 2))
+    host.hold("cut off", host.pick("coordinator") + host.pick("catalog") + host.pick("worker", 3))
+    host.hold("old disk", host.pick("catalog") + host.pick("worker"))
+    for how in ["empty disk", "old disk"]:
+        tempt(host, "catalog", how)
+
+
+def with_embedded_catalog(host, clients):
+    for zone in host.zones():
+        with host.fault("kill", zone, zone=True):
+            host.hold("kill", host.all("coordinator"))
+            time.sleep(3)
+    for how in ["old disk", "empty disk"]:
+        roll_back_catalog(host, clients, how)
+
+
+def addresses(host):
+    return [node["http"] for node in host.all("worker")]
+
+
+def lose_coordinator(host, how):
+    [node] = host.pick("coordinator")
+    with contextlib.ExitStack() as faults:
+
+        def lose():
+            began = time.time()
+            faults.enter_context(host.fault(how, [node]))
+            return began
+
+        db = probe(host.record, node["url"], addresses(host), f"coordinator: {how}", lose)
+    if db and how != "kill":  # a coordinator that comes back runs the query again
+        db.cancel()
+
+
+def tempt(host, role, how):
+    """Leaves only nodes that lack the newest commits: one that slept through them, and one that lost its disk."""
+    asleep, forgetful, *rest = nodes = host.pick(role, len(host.all(role)))
+    with host.noted(f"{how} beside a laggard", nodes), contextlib.ExitStack() as later:
+        with host.killed([asleep], "kill"):
+            time.sleep(4)
+            later.enter_context(host.paused(rest))
+            with host.killed([forgetful], how):
+                time.sleep(0.5)
+        time.sleep(10)
+
+
+def roll_back_catalog(host, clients, how):
+    """The old copy lacks one commit. It meets the zone that missed that commit too, then a second zone, then all.
+
+    Whatever it answered would be stale, and whatever it confirmed would be lost when the true file is put back.
+    """
+    [node], (unaware, second, third) = host.all("coordinator"), host.draw.sample(host.zones(), 3)
+    disk, old, true = node["data_dir"], host.old_disk(node), host.folder / "true-catalog"
+    with host.noted(f"catalog: {how}", host.nodes):
+        with clients.writers_held(), host.killed(unaware, "kill"):
+            with host.paused([node]):
+                time.sleep(0.1)
+                shutil.copytree(disk, old, ignore=shutil.ignore_patterns("*") if how == "empty disk" else None)
+            with connect(node["url"]) as db:
+                if not clients.write(db, host.draw, rolls_back=False):
+                    host.record.begin("mishap", what="a commit failed with one zone down")
+            host.end(node)
+            ends_within(node, 10)
+        os.rename(disk, true)
+        os.rename(old, disk)
+        with host.paused(third):
+            with host.paused(second):
+                start(node)
+                time.sleep(7)
+            time.sleep(7)
+        time.sleep(7)
+        if not ends_within(node, 0):  # to end is one way of refusing
+            os.kill(node["pid"], signal.SIGKILL)
+            ends_within(node, 10)
+        shutil.rmtree(disk)
+        os.rename(true, disk)
+        start(node)
+
+
+def wait_for(host, what, sql):
+    deadline = time.time() + SETTLE_S
+    while not host.ask(sql)[0][0]:
+        if time.time() > deadline:
+            return host.record.begin("mishap", what=f"{what} took over {SETTLE_S} s")
+        time.sleep(0.5)
+
+
+def settle(host):
+    sql = "SELECT count(*) = 0 FROM system.replicas WHERE table_name = 'plots' AND state <> 'ok'"
+    wait_for(host, "catching up", sql)
+
+
+def change_workers(host):
+    """Adds a worker, drains another, and loses a third for good. The disks of the last two are deleted."""
+    replicas_of = "FROM system.replicas WHERE worker = '{name}'".format_map
+    with host.noted("add", [{"role": "worker", "host": "new"}]):
+        added = host.add_worker()
+        wait_for(host, "filling a new worker", f"SELECT count(*) > 0 {replicas_of(added)} AND table_name = 'hives'")
+    drained, lost = host.draw.sample([node for node in host.all("worker") if node is not added], 2)
+    with host.noted("drain", [drained]):
+        host.ask(f"DRAIN WORKER '{drained['name']}'")
+        wait_for(host, "draining", f"SELECT state = 'removed' FROM system.workers WHERE name = '{drained['name']}'")
+        host.retire(drained)
+    with host.noted("lost for good", [lost]):
+        host.retire(lost)
+        wait_for(host, "replacing", f"SELECT count(*) = 0 {replicas_of(lost)} AND table_name <> 'keepers'")
