@@ -58,6 +58,19 @@ def with_etcd(host):
     host.hold("old disk", host.pick("catalog") + host.pick("worker"))
     for how in ["empty disk", "old disk"]:
         tempt(host, "catalog", how)
+    for how in ["empty disk", "old disk"] * 2:
+        interrupt_a_return(host, how)
+
+
+def interrupt_a_return(host, how):
+    """Kills one etcd member while another is coming back without its disk. The quorum must return with the first."""
+    forgetful, other = nodes = host.pick("catalog", 2)
+    with host.noted(f"{how}, and a kill meanwhile", nodes):
+        with host.killed([forgetful], how):
+            time.sleep(1)
+        time.sleep(host.draw.uniform(0, 0.8))
+        with host.killed([other], "kill"):
+            time.sleep(2)
 
 
 def with_embedded_catalog(host, clients):
