@@ -9,6 +9,7 @@ import shutil
 import signal
 import subprocess
 import time
+import tomllib
 import urllib.request
 from pathlib import Path
 
@@ -32,6 +33,10 @@ def ends_within(node, seconds):
             return bool(select.select([process], [], [], seconds)[0])
     except ProcessLookupError:
         return True
+
+
+def witness(node):
+    return Path(tomllib.loads(Path(node["argv"][-1]).read_text())["witness"])
 
 
 def start(node):
@@ -73,11 +78,14 @@ class Host:
     def old_disk(self, node):
         return self.folder / f"old-{node['name']}"
 
-    def keep_old_disks(self):
-        for node in self.all("worker") + self.all("catalog"):
+    def keep_old_disks(self, nodes):
+        for node in nodes:
+            shutil.rmtree(self.old_disk(node), ignore_errors=True)
             with self.fault("pause", [node]):
                 time.sleep(0.1)
                 shutil.copytree(node["data_dir"], self.old_disk(node))
+                if node["role"] == "catalog":
+                    node["old witness"] = witness(node).read_bytes()
 
     @contextlib.contextmanager
     def paused(self, nodes):
@@ -100,7 +108,9 @@ class Host:
         for node in nodes:
             if how.endswith("disk"):
                 shutil.rmtree(node["data_dir"])
-            if how == "old disk":
+            if how == "old witness and disk":
+                witness(node).write_bytes(node["old witness"])
+            if how.startswith("old"):
                 shutil.copytree(self.old_disk(node), node["data_dir"])
             start(node)
 

@@ -16,7 +16,7 @@ SETTLE_S = 150  # replace-after's minute, and the copying
 
 def run(host, clients, rounds):
     buckets.create(host.urls[0])
-    host.keep_old_disks()
+    host.keep_old_disks(host.all("worker") + host.all("catalog"))
     for _ in range(rounds):
         one_at_a_time(host)
         if host.all("catalog"):
@@ -60,6 +60,13 @@ def with_etcd(host):
         tempt(host, "catalog", how)
     for how in ["empty disk", "old disk"] * 2:
         interrupt_a_return(host, how)
+    host.hold("old witness and disk", host.pick("catalog"))
+    # Copies from a member's present run are the hardest to tell from its true disk.
+    host.keep_old_disks(host.all("catalog"))
+    for node in host.all("catalog"):
+        host.hold("old witness and disk", [node])
+    host.keep_old_disks(host.all("catalog"))
+    tempt(host, "catalog", "old disk")
 
 
 def interrupt_a_return(host, how):
