@@ -2,84 +2,103 @@
 
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the names of
-the `berth.*` settings that force cutting, held outputs, relays and races came from elsewhere. **It found no breach.**
+the `berth.*` settings that force cutting, held outputs, relays and races came from elsewhere, and the idea of killing
+one etcd member while another returns. **It found no breach.**
 
 ```sh
 berth up --dir /dev/shm/audit --workers 6 --coordinators 3 --worker-set threads=2 --coordinator-set threads=4
-python3 tests/audit host record.jsonl /dev/shm/audit --seed 1    # as root: four minutes, then the verdict
+python3 tests/audit host record.jsonl /dev/shm/audit --seed 1    # as root: nine minutes, then the verdict
 python3 tests/audit doctor record.jsonl                          # falsifies the record, and expects objections
 python3 tests/audit record record.jsonl URL...                   # on real machines, until SIGTERM; then `check`
 ```
 
+With one coordinator, `host` attacks the embedded catalog in place of etcd.
+
 ## How it knows the right answer
 
 A commit adds one batch to five tables about beehives, by `INSERT` and `COPY`: two co-located, two bucketed otherwise
-and one replicated, with a large bucket and NULL keys. One in twenty is rolled back. Readers send 15 statements: ten in
-SQL, with outer and anti joins, shuffles, a distinct count and a window, and five submitted plans, which between them
-use every kind of output and of `split`. Nothing is retried.
+and one replicated, with a large bucket and NULL keys. One in twenty is rolled back. Readers send 21 statements: 16 in
+SQL, with outer, semi and anti joins, shuffles, `EXCEPT`, distinct and filtered aggregates and windows, and five submitted
+plans, which between them use every kind of output and of `split`. Nothing is retried.
 
 Each statement also returns the set of batches that it saw. Batches never join with each other, so the right answer is
-the sum of each batch's own, which SQLite gives. The checker objects to all of ten doctored records: a repeated row, a
-torn commit, a lost one, a refused one that is visible, an old answer, a forked order, an internal error, a query
-without end, a slow worker and a missing last answer. The rule for availability has no doctored record.
+the sum of each batch's own, which SQLite gives. The checker objects to all of 14 doctored records, such as a repeated
+row, a torn commit, a lost one, an old answer, a slow worker, a failure during a drain and an answer without its lost bucket.
 
 ## The promises
 
-| Promise | Checked | Seen on `712ec85` |
-|---|---|---|
-| The exact rows of one version or an error, also when shares are redone, cut, raced or relayed, and for plans | Yes | 47,663 answers, all exact |
-| No older than any commit confirmed or answer given before, on any coordinator | Yes | None stale |
-| A transaction is visible whole, at one place in one order | Yes | Each version seen holds all smaller ones |
-| A confirmed commit is never lost | Yes | None of 11,506 |
-| After any error but `40003` or a lost connection, nothing was committed | Yes | None of 249 refused and 606 rolled back appeared |
-| A replica or etcd member with an old or empty disk does not answer or vote early | Yes | With only it and a laggard awake: `58000`, nothing stale |
-| Without a quorum, `58000` in about 5 s | Yes | 4 to 5 s on the small side of a partition |
-| With one worker failed, 99.9% succeed | Yes | 0 failed of 8,143 queries and 1,898 transactions on one host, and of 3,465 of both on machines |
-| Losing a coordinator costs only its connections, and losing an etcd member no query | Yes | 0 failed. The member was drawn at random, not for being the leader |
-| Only the documented errors | Yes | `53000`, `58000` and lost connections. `40003` never came up |
-| Under overload, an answer or `53000`, and never an endless wait | Yes | 11,017 refused for a full queue. The longest wait of any run was 15 s |
-| A cancel, disconnect or timeout frees every instance and buffer in 10 s | Yes, by `/v1/instances` | 0.2 s at most |
-| So does a killed, paused or cut-off coordinator | The same | 4.6 s at most |
-| Queries that need no lost bucket are still answered | No | Every statement here reads a whole table |
-| Memory limits, freed reservations, tables larger than memory, a client that stops reading | No | |
-| Damaged or full disks; adding, draining and replacing workers; SIGTERM and `57P01`; backups; the embedded catalog | No | |
-| p95 under 3 s at scale; no herding; cutting helps with skew; bounded fan-out; placement next to inputs | No | These tables stay under half a million rows, on 8 workers at most |
-| The rest of `sql.md`, refusals of plans, Substrait, other clients, roles, the console, the tutorial, the README's figures | No | |
+The figures add up the eight runs on `0d21249`.
+
+| Promise | Seen |
+|---|---|
+| The exact rows of one version or an error, also when shares are redone, cut, raced or relayed, and for plans | 172,491 answers, all exact |
+| No older than any commit confirmed or answer given before, on any coordinator | None stale |
+| A transaction is visible whole, at one place in one order | Each version seen holds all smaller ones |
+| A confirmed commit is never lost | None of 45,858 |
+| After any error but `40003` or a lost connection, nothing was committed | None of 2,730 refused and 2,425 rolled back appeared |
+| A replica or etcd member with an old or empty disk does not answer or vote early | With only it and a laggard awake: `58000`, nothing stale |
+| Beside a quorum, an etcd member whose witness was rolled back too does no harm | No statement failed, none was stale |
+| An old or empty copy of an embedded catalog refuses to serve, even if it lacks one commit | 12,260 statements got `58000`. With the true file back, nothing was lost |
+| One zone of three may be down, also while an embedded catalog restarts | 0 failed of 11,693 statements |
+| With all replicas of a bucket gone, queries that need it get `58000`, and the others are answered | 88 and 80 lookups, each as `system.replicas` foretold, in 8 s at most |
+| Without a quorum, `58000` in about 5 s | 5 s |
+| With one worker failed, 99.9% succeed | 0 failed of 66,881 queries and 19,699 transactions that met a worker's or a zone's fault, or a change of workers |
+| Losing a coordinator costs only its connections, and losing an etcd member no query | 0 failed. The member was drawn at random, not for being the leader |
+| Adding and draining workers, and SIGTERM, fail nothing. A coordinator ends connections with `57P01`, between transactions | 38 such errors in 19,076 statements, and no other |
+| A worker that stays away is replaced | After a minute, with no failure |
+| Only the documented errors, and no node ends by itself | `40003` never came up |
+| A query that passes its own memory limit spills or fails with `53200` | Limited to 256 kB, 1 MB or 4 MB: 6,287 exact answers, and 1,775 such errors |
+| Under overload, an answer or `53000`, and never an endless wait | Refused for a full queue, and for the wait, within 0.7 s. The longest statement of any run took 14 s |
+| A cancel, disconnect or timeout frees every instance and buffer in 10 s | 0.4 s at most, by `/v1/instances` |
+| So does a killed, paused or cut-off coordinator | 4.8 s at most |
+
+**Not checked:**
+
+- A worker's own memory limit, freed reservations, tables larger than memory, and a client that stops reading.
+- Damaged or full disks, backups, vouching for lost etcd members, resource groups, and the order in which queries are admitted.
+- p95 under 3 s at scale, herding, skew, fan-out and placement: these tables stay under a million rows, on ten workers at most.
+- The rest of `sql.md`, refusals of plans, Substrait, other clients, roles, the console, the tutorial and the README's figures.
 
 ## The runs
 
-**One host,** busy with other work. A worker, then an etcd member, is killed, paused, cut off both ways and one way,
-and given an empty and an old disk. A coordinator is killed, paused and cut off. Then several nodes fail together, and
-last all are killed. Cut-off nodes stay within the clients' reach. **Overload** is 100 readers for 20 s, with
-`running-max=2`, `waiting-max=4` and `wait-max=1s`.
+**One host,** busy with other work, follows [`schedule.py`](../tests/audit/schedule.py): each fault on one node, then on
+zones and on several nodes, then a worker is added, one drained and one lost for good, and last all are killed. Cut-off
+nodes stay within the clients' reach. The old embedded catalog first meets only the zone that missed its last commit too.
+**Overload** lasts 30 s: 100 readers with `running-max=2`, `waiting-max=4` and `wait-max=1s` for a full queue, and 200
+with `running-max=1`, `wait-max=300ms` and `latency-goal=20ms` for a long wait.
 
-**Twelve one-core virtual machines,** with credentials and TLS as in [Operations](../docs/operations.md) but a restart
-loop for systemd: three with `berth catalog` and a coordinator, eight workers in three zones, and the client. Single
-machines lose power, pause, are cut off or get a disk of 10 operations a second, and a zone is cut off both ways and one
-way. **All eleven servers lose power within half a second, nine times a run,** which drops what was not synced: a control
-file lost its contents on each. Two of those cuts come while all disks are slow, one three seconds into recovery, and
-after one a whole zone's workers come back empty. The power cuts are simulated by the virtual machines, which never
-tear a 4 KiB block. The faults, and the timing of freeing on machines, were driven by scripts that are not kept here.
+**Twelve two-core virtual machines,** with credentials and TLS as in [Operations](../docs/operations.md) but a restart
+loop for systemd: three with `berth catalog` and a coordinator, eight workers in three zones, and the client. A second
+cluster with an embedded catalog shares the machines and their faults. Single machines lose power, pause, are cut off
+both ways and one way, or get a disk of 10 operations a second, and zones are cut off or lose power. **All eleven servers
+lose power at once, nine times,** which drops what was not synced, as a control file showed. One cut comes three seconds
+into recovery, after one a zone's workers come back empty, and after one the embedded catalog is an old copy. One comes
+while all disks are slow, but the control file survived that one, so it proves less. The cuts are simulated, and never tear a 4 KiB
+block. The faults, and the timing of freeing on machines, were driven by scripts that are not kept here.
 
-| Build | Run | Answers | Commits | `58000` | `53000` | Lost connections | Breaches |
-|---|---|---|---|---|---|---|---|
-| `712ec85` | One host, seed 1, 33 faults | 15,710 | 3,848 | 58 | 0 | 10 | 0 |
-| `712ec85` | One host, seed 2, 33 faults | 16,734 | 3,927 | 59 | 0 | 12 | 0 |
-| `712ec85` | Overload | 4,980 | 52 | 0 | 11,017 | 0 | 0 |
-| `712ec85` | Twelve machines | 10,239 | 3,679 | 19 | 0 | 70 | 0 |
-| Earlier | One host, seed 1, 29 faults (no laggards yet) | 21,085 | 5,815 | 13 | 0 | 11 | 0 |
-| Earlier | One host, seed 2, 33 faults | 25,503 | 7,919 | 54 | 0 | 13 | 0 |
-| Earlier | Overload | 6,814 | 78 | 0 | 10,281 | 0 | 0 |
-| Earlier | Twelve machines | 16,659 | 6,663 | 14 | 0 | 78 | 0 |
+| Build | Run | Seed | Faults | Answers | Commits | `58000` | `53000` | Lost connections | Breaches |
+|---|---|---|---|---|---|---|---|---|---|
+| `0d21249` | One host, etcd, 6 workers | 51 | 51 | 26,168 | 7,371 | 105 | 0 | 10 | 0 |
+| `0d21249` | One host, etcd, 6 workers | 56 | 62 | 28,490 | 8,080 | 122 | 0 | 14 | 0 |
+| `0d21249` | One host, etcd, 9 workers | 52 | 65 | 31,302 | 8,437 | 103 | 0 | 17 | 0 |
+| `0d21249` | One host, embedded, 4 workers | 53 | 36 | 19,213 | 6,183 | 8,960 | 0 | 78 | 0 |
+| `0d21249` | Overload, full queue | 54 | | 2,745 | 26 | 0 | 21,008 | 0 | 0 |
+| `0d21249` | Overload, long wait | 55 | | 4,456 | 22 | 0 | 9,731 | 0 | 0 |
+| `0d21249` | Twelve machines, etcd | 61 | 22 | 27,662 | 6,760 | 16 | 0 | 85 | 0 |
+| `0d21249` | Twelve machines, embedded | 62 | 18 | 32,455 | 8,979 | 3,334 | 0 | 87 | 0 |
+| `591462d` | Six runs on one host | 31-36 | 180 | 116,523 | 28,521 | 18,818 | 22,541 | 184 | 0 |
 
-The earlier build is `0.1.0+83fd2ab0d3da8be2`, from about `701c7c7`. Commits after `712ec85` were not checked.
+Seed 51 and the runs on `591462d` had no rolled-back witnesses yet.
 
 ## What was found, short of a breach
 
-- Commits resumed 8 to 9 s after power was cut, of which the machines were off for 2 or 3. With slow disks it took 13 s,
-  and 16 s with a second cut on the way. Nobody had to vouch for an etcd member.
-- Of five commits whose connection broke after `COMMIT` was sent, one had taken effect: look before repeating one.
-- In the earlier build, coordinators that started together with etcd exited 12 times because it did not answer yet,
-  and relied on being restarted. On `712ec85` no node exited by itself.
-- Writers queue with readers: under overload 211 of 265 transactions were refused with `53000`. That is as documented,
+- **This check missed a bug.** On `591462d` the harness saw etcd lose its quorum for good, when one member failed while
+  another was rejoining. Eight tries here at such a moment all recovered, so a pass says little about windows that narrow.
+- After all servers lost power, for about a second, commits resumed within 2 to 6 s with etcd, and 1 to 2 s with the
+  embedded catalog. Nobody had to vouch for an etcd member.
+- Of 25 commits whose connection broke after `COMMIT` was sent, two had taken effect: look before repeating one.
+- A coordinator that wakes from a pause runs its queries again, if their clients still wait. A long one then holds up
+  SIGTERM for all of `drain-timeout`.
+- Under a limit of 256 kB, the error speaks of "the 0 MiB that it may use".
+- Writers queue with readers: with a full queue, 218 of 245 transactions were refused with `53000`. That is as documented,
   but a cluster that must keep loading when busy should give its writers a resource group. That was not tried.
