@@ -32,11 +32,16 @@ commit or a leak.
 | 600 | 11 | 99 | 8,717 | 438 | 8 of 1,935 | **5 time-outs, and under 99.9%** |
 | 600 | 11 | 49 | 2,000 | 69 | 11 of 777 | **11 time-outs, and under 99.9%**; stopped before its last census |
 | 600 | 11 | 101 | 40,131 | 2,867 | 0 of 10,579 | all held |
+| 600 | 11 | 153 | 57,851 | 4,213 | 0 of 14,194 | **etcd lost its quorum for good**; of `fdf6160` |
+| 600 | 11 | 153 | 44,227 | 3,652 | 0 of 11,843 | **the same,** in the same round; of `591462d` |
+| 600 | 11 | **500** | **131,328** | 10,856 | 0 of 31,657 | all held; of `0d21249` |
+| 12 | 41 | 154 | 134,657 | 3,739 | | all held; of `5dc315b`, with only storms and faults of etcd |
 
-The two runs that were cut short took no census, and did not look for leaks. **On 600 workers the aim of 500 faults
-and 100,000 answers is not met.** The last of those runs is of `cfdb794`, with 8,192 buckets, on an otherwise idle host. It kept every
-promise; it freed a timed-out query in 1.07 s at worst, and a lost coordinator's in 5.01 s. Both the build and the host's load differ
-from the two before it, so it says nothing of a starved cluster; [that has an entry of its own](starved-workers.md). In the first run every query that failed with one worker down
+The runs that were cut short took no census, and did not look for leaks. The last four on 600 workers had 8,192 buckets. Two of them found
+[a flaw in how etcd members restart](etcd-members.md#a-restart-must-not-cost-a-disk), and the same seed held once that was mended, on a host that also ran
+the test suite. It freed a cancelled query in 0.24 s at worst, a timed-out one in 1.02 s, and a lost coordinator's in 4.8 s.
+
+The first two on 600 workers were starved, which [has an entry of its own](starved-workers.md). In the first run every query that failed with one worker down
 came from a session that holds all outputs, and forces either direct streams or four relays, with every share raced.
 In the second the host was busier, and etcd starved as well.
 
