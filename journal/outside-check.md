@@ -27,7 +27,8 @@ row, a torn commit, a lost one, an old answer, a slow worker, a failure during a
 
 ## The promises
 
-The figures add up the eight runs on `0d21249`.
+The figures add up the eight runs on `0d21249`. After one more change to `berth catalog`, five [runs](#the-runs) on
+`5dc315b` kept every promise too.
 
 | Promise | Seen |
 |---|---|
@@ -78,6 +79,11 @@ block. The faults, and the timing of freeing on machines, were driven by scripts
 
 | Build | Run | Seed | Faults | Answers | Commits | `58000` | `53000` | Lost connections | Breaches |
 |---|---|---|---|---|---|---|---|---|---|
+| `5dc315b` | One host, etcd, 6 workers | 71 | 62 | 34,498 | 9,813 | 114 | 0 | 9 | 0 |
+| `5dc315b` | One host, embedded, 4 workers | 72 | 36 | 20,203 | 6,163 | 9,576 | 0 | 78 | 0 |
+| `5dc315b` | Overload, full queue | 73 | | 16,593 | 181 | 0 | 10,822 | 0 | 0 |
+| `5dc315b` | Twelve machines, etcd, short | 74 | 8 | 8,961 | 1,874 | 1 | 0 | 36 | 0 |
+| `5dc315b` | Twelve machines, embedded, short | 75 | 5 | 11,680 | 2,758 | 0 | 0 | 35 | 0 |
 | `0d21249` | One host, etcd, 6 workers | 51 | 51 | 26,168 | 7,371 | 105 | 0 | 10 | 0 |
 | `0d21249` | One host, etcd, 6 workers | 56 | 62 | 28,490 | 8,080 | 122 | 0 | 14 | 0 |
 | `0d21249` | One host, etcd, 9 workers | 52 | 65 | 31,302 | 8,437 | 103 | 0 | 17 | 0 |
@@ -88,6 +94,7 @@ block. The faults, and the timing of freeing on machines, were driven by scripts
 | `0d21249` | Twelve machines, embedded | 62 | 18 | 32,455 | 8,979 | 3,334 | 0 | 87 | 0 |
 | `591462d` | Six runs on one host | 31-36 | 180 | 116,523 | 28,521 | 18,818 | 22,541 | 184 | 0 |
 
+The short runs took 90 s and cut the power of all servers four times; they did not check availability or freeing.
 Seed 51 and the runs on `591462d` had no rolled-back witnesses yet.
 
 ## What was found, short of a breach
