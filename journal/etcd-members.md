@@ -47,8 +47,7 @@ have forgotten, and any leader needs the vote of one of them. What rejoining had
 compares its hash with another member's. If that differs, or etcd stops, it rejoins as before. The price is that etcd starts twice.
 
 A second reader found that the first form of the trial served coordinators before its data was checked, forgot a failed trial, and failed good disks on a slow hash or an
-idle cluster. Those are mended. What remains is that a damaged member votes during its trial, and could be elected if the leader failed just then. No test has five members,
-or a witness that was rolled back with its disk.
+idle cluster. Those are mended. What remains is that a damaged member votes during its trial, and could be elected if the leader failed just then. No test has five members.
 
 ## Cutting a member off
 
