@@ -210,7 +210,7 @@ def test_one_surviving_disk_is_enough_if_an_operator_says_so(cluster):
     assert add_row(cluster) == total(cluster, coordinator=1)
 
 
-def test_a_copy_of_a_stopped_cluster_starts_only_if_it_is_called_restored(cluster, tmp_path):
+def test_a_copy_of_a_stopped_cluster_serves_only_if_it_is_called_restored(cluster, tmp_path):
     expected = add_row(cluster)
     cluster.down()
     copy = shutil.copytree(cluster.dir, tmp_path / "copy")

@@ -72,7 +72,11 @@ impl Members {
     }
 
     pub fn client_url(&self, member: &Member) -> String {
-        format!("{}://{}:{}", self.scheme(), member.host, self.client_port)
+        self.url(member, self.client_port)
+    }
+
+    fn url(&self, member: &Member, port: u16) -> String {
+        format!("{}://{}:{port}", self.scheme(), member.host)
     }
 
     pub fn peer_url(&self, member: &Member) -> String {
@@ -177,12 +181,12 @@ impl Members {
         added.member_list().iter().map(named).collect()
     }
 
-    pub async fn connect(&self, member: &Member) -> Result<Client> {
+    async fn connect(&self, member: &Member) -> Result<Client> {
         self.connect_to_port(member, self.client_port).await
     }
 
     pub async fn connect_to_port(&self, member: &Member, port: u16) -> Result<Client> {
-        Ok(self.dialling.client(&format!("{}://{}:{port}", self.scheme(), member.host)).await?)
+        Ok(self.dialling.client(&self.url(member, port)).await?)
     }
 }
 
