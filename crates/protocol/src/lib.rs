@@ -5,12 +5,12 @@ pub mod data;
 pub mod members;
 pub mod query;
 
-/// Gives a message its number on the wire, its lane and the type of its reply.
+/// Gives a message its number on the wire, its channel and the type of its reply.
 macro_rules! call {
-    ($number:literal, $lane:ident, $call:ty => $reply:ty) => {
+    ($number:literal, $channel:ident, $call:ty => $reply:ty) => {
         impl berth_transport::Call for $call {
             const NUMBER: u16 = $number;
-            const LANE: berth_transport::Lane = berth_transport::Lane::$lane;
+            const CHANNEL: berth_transport::Channel = berth_transport::Channel::$channel;
             type Reply = $reply;
         }
     };

@@ -7,9 +7,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, Dialler};
 use crate::frame::{self, Kind};
-use crate::{Call, Lane, Security, Unreachable};
+use crate::{Call, Channel, Security, Unreachable};
 
 /// One node's way to all others. Cheap to clone.
 #[derive(Clone)]
@@ -18,18 +18,11 @@ pub struct Network {
     peers: Arc<Mutex<FxHashMap<SocketAddr, Peer>>>,
 }
 
-pub(crate) struct Dialler {
-    pub from: IpAddr,
-    pub security: Security,
-    /// Connections live on the runtime that made the network, whichever thread makes a call.
-    pub runtime: tokio::runtime::Handle,
-}
-
 /// Another node. Cheap to clone.
 #[derive(Clone)]
 pub struct Peer {
     address: SocketAddr,
-    lanes: [Arc<Connection>; 2],
+    channels: [Arc<Connection>; 2],
 }
 
 impl Network {
@@ -40,8 +33,12 @@ impl Network {
     }
 
     pub fn peer(&self, address: SocketAddr) -> Peer {
-        let lane = || Connection::new(self.dialler.clone(), address);
-        self.peers.lock().entry(address).or_insert_with(|| Peer { address, lanes: [lane(), lane()] }).clone()
+        let channel = || Connection::new(self.dialler.clone(), address);
+        self.peers
+            .lock()
+            .entry(address)
+            .or_insert_with(|| Peer { address, channels: [channel(), channel()] })
+            .clone()
     }
 }
 
@@ -57,7 +54,7 @@ impl Peer {
         call: &C,
         patience: Duration,
     ) -> impl Future<Output = Result<C::Reply, Unreachable>> + Send + use<C> {
-        let connection = self.lane(C::LANE);
+        let connection = self.channel(C::CHANNEL);
         let id = connection.next_id();
         let reply = connection.call(id, frame::encode(Kind::Call, C::NUMBER, id, call), patience);
         let peer = self.address;
@@ -71,16 +68,16 @@ impl Peer {
 
     /// Sends with no reply, and no word if it is lost.
     pub fn notify<C: Call>(&self, call: &C) {
-        self.lane(C::LANE).notify(frame::encode(Kind::Notice, C::NUMBER, 0, call));
+        self.channel(C::CHANNEL).notify(frame::encode(Kind::Notice, C::NUMBER, 0, call));
     }
 
-    /// How long the control lane has waited for any sign of life. Zero for a peer that is only busy, or
+    /// How long the control channel has waited for any sign of life. Zero for a peer that is only busy, or
     /// that nobody has called.
     pub fn silence(&self) -> Duration {
-        self.lane(Lane::Control).silence()
+        self.channel(Channel::Control).silence()
     }
 
-    fn lane(&self, lane: Lane) -> &Arc<Connection> {
-        &self.lanes[lane as usize]
+    fn channel(&self, channel: Channel) -> &Arc<Connection> {
+        &self.channels[channel as usize]
     }
 }

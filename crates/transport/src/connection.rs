@@ -1,7 +1,7 @@
-//! One lane to one peer: its waiting calls, and the task that dials, writes, reads and probes for them.
+//! One channel to one peer: its waiting calls, and the task that dials, writes, reads and probes for them.
 
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -12,9 +12,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use crate::client::Dialler;
 use crate::frame::{self, Kind};
-use crate::stream;
+use crate::{Security, stream};
 
 /// Silence is counted in ticks and not by the clock, so that a node that was itself paused or starved
 /// does not blame its peers.
@@ -29,6 +28,13 @@ const IDLE_BEFORE_HANGING_UP: Duration = Duration::from_secs(60);
 const QUEUED_BYTES_MAX: usize = 1 << 30;
 
 type Outcome = Result<Bytes, String>;
+
+pub(crate) struct Dialler {
+    pub from: IpAddr,
+    pub security: Security,
+    /// Connections live on the runtime that made the network, whichever thread makes a call.
+    pub runtime: tokio::runtime::Handle,
+}
 
 pub(crate) struct Connection {
     dialler: Arc<Dialler>,

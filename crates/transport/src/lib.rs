@@ -21,14 +21,14 @@ pub use stream::Security;
 /// A message that expects a reply.
 pub trait Call: Serialize + DeserializeOwned + Send + 'static {
     const NUMBER: u16;
-    const LANE: Lane;
+    const CHANNEL: Channel;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
-/// Each lane is a connection of its own, so that control messages never wait behind data.
-/// Within a lane, handlers are entered in the order in which the calls were made.
+/// Each channel is a connection of its own, so that control messages never wait behind data.
+/// Within a channel, handlers are entered in the order in which the calls were made.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Lane {
+pub enum Channel {
     Control,
     Bulk,
 }

@@ -1,7 +1,7 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use berth_transport::{Call, Lane, Network, Router, Security, Server};
+use berth_transport::{Call, Channel, Network, Router, Security, Server};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -12,7 +12,7 @@ struct Echo {
 
 impl Call for Echo {
     const NUMBER: u16 = 1;
-    const LANE: Lane = Lane::Control;
+    const CHANNEL: Channel = Channel::Control;
     type Reply = bytes::Bytes;
 }
 
