@@ -1,49 +1,26 @@
 //! A decoded fragment body, and one run of it.
 
-use std::ops::Range;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::task::Poll;
 
-use arrow::array::RecordBatch;
-use berth_plan::{Code, Result, Sieve};
+use berth_plan::{Code, Result};
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
+use futures::stream::{self};
 use futures::{FutureExt, StreamExt};
 use tokio_util::sync::CancellationToken;
 
-use crate::direct::{self, Flow, Run, Step};
+use crate::direct::{self, Flow, Step};
 use crate::error::from_panic;
 use crate::operators::Operators;
 use crate::pace::{Turn, paced};
+use crate::run::{Batches, Request, Run, Units};
 use crate::{QueryMemory, codec, error};
-
-pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
 #[derive(Debug, Clone)]
 pub struct RunContext {
     pub memory: QueryMemory,
     pub cancel: CancellationToken,
-}
-
-/// Asks for an input from its start. A run may ask for the same rows again.
-#[derive(Debug)]
-pub struct Request {
-    pub index: usize,
-    /// Positions among the run's [`Units`], if not all of them are wanted.
-    pub part: Option<Range<usize>>,
-    /// The rows that any of these rejects may be left out.
-    pub sieves: Vec<Sieve>,
-}
-
-/// The units that a run covers, for inputs that can be read a few units at a time.
-#[derive(Debug)]
-pub struct Units {
-    pub count: usize,
-    /// So many are surely small together.
-    pub in_first_part: usize,
-    /// For each input, whether it is divided among them.
-    pub partitioned: Vec<bool>,
 }
 
 /// May be run any number of times, also at once.

@@ -24,10 +24,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::concat::ConcatExec;
 use crate::meter::metered;
-use crate::operators::directly;
 use crate::pace::pace;
 use crate::session::SESSION;
-use crate::{InputExec, deep, direct, error};
+use crate::wrapper::{Execute, WrapperExec};
+use crate::{InputExec, deep, error};
 
 /// Where functions are looked up by name.
 static FUNCTIONS: LazyLock<Arc<TaskContext>> = LazyLock::new(|| SESSION.task_ctx());
@@ -51,9 +51,15 @@ pub(crate) fn parse(bytes: &[u8]) -> berth_plan::Result<PhysicalPlanNode> {
     PhysicalPlanNode::decode(bytes).map_err(Error::internal)
 }
 
-pub(crate) fn decode(node: &PhysicalPlanNode) -> berth_plan::Result<Arc<dyn ExecutionPlan>> {
+/// Another way to run a join or an aggregate, with all that is below it, if there is one.
+pub(crate) type Substitute = fn(&PhysicalPlanNode) -> Option<Box<Execute>>;
+
+pub(crate) fn decode(
+    node: &PhysicalPlanNode,
+    substitute: Substitute,
+) -> berth_plan::Result<Arc<dyn ExecutionPlan>> {
     let context = PhysicalPlanDecodeContext::new(&FUNCTIONS, &Codec);
-    Decoder::Mixed.proto_to_execution_plan(node, &context).map_err(error)
+    Decoder::Mixed(substitute).proto_to_execution_plan(node, &context).map_err(error)
 }
 
 pub(crate) fn decode_expr(
@@ -75,12 +81,11 @@ pub(crate) fn aggregate(name: &str) -> Option<Arc<AggregateUDF>> {
 
 /// Fits each operator for running in one paced task. It is done as they are decoded, because changing a
 /// finished plan would compute the properties of every operator again.
-#[derive(Clone, Copy, PartialEq)]
 enum Decoder {
     /// DataFusion's operators alone.
     Plain,
     /// With our own for every join or aggregate that they can run from its inputs up.
-    Mixed,
+    Mixed(Substitute),
 }
 
 impl PhysicalProtoConverterExtension for Decoder {
@@ -96,15 +101,15 @@ impl PhysicalProtoConverterExtension for Decoder {
         let decode = || self.default_proto_to_execution_plan(node, context);
         let Some(kind) = &node.physical_plan_type else { return internal_err!("an operator is missing") };
         let plain = || Decoder::Plain.proto_to_execution_plan(node, context);
-        if *self == Decoder::Mixed
+        if let Decoder::Mixed(substitute) = self
             && matches!(kind, HashJoin(_) | Aggregate(_))
-            && let Some(step) = direct::compile_unordered(node)
+            && let Some(execute) = substitute(node)
         {
-            return Ok(directly(step, plain()?));
+            return Ok(WrapperExec::over(plain()?, execute));
         }
         match kind {
             // Only DataFusion's leaves refuse to start its build side again.
-            NestedLoopJoin(_) if *self == Decoder::Mixed => plain(),
+            NestedLoopJoin(_) if matches!(self, Decoder::Mixed(_)) => plain(),
             // These put out no more batches than they read.
             Filter(_) | Projection(_) | GlobalLimit(_) | LocalLimit(_) | Union(_) | ScalarSubquery(_) => {
                 decode()

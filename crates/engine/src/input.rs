@@ -13,19 +13,20 @@ use datafusion::common::{DFSchemaRef, Statistics};
 use datafusion::error::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{Expr, Extension, LogicalPlan, UserDefinedLogicalNodeCore};
-use datafusion::physical_expr::{EquivalenceProperties, PhysicalExpr};
+use datafusion::physical_expr::PhysicalExpr;
 
-use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType, SchedulingType};
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 use futures::StreamExt;
 use parking_lot::Mutex;
 
-use crate::direct::Run;
+use crate::concat::one_stream;
 use crate::error::wrap;
 use crate::pace::paced;
 use crate::postgres::with_one_nan;
+use crate::run::Run;
+use crate::session::{CONFIG, task};
 use crate::{Batches, Request};
 
 /// The logical leaf for `Program.inputs[index]`. `rows` is an estimate, which orders the sides of joins.
@@ -43,8 +44,6 @@ pub struct InputExec {
     rows: Option<usize>,
     properties: Arc<PlanProperties>,
 }
-
-pub(crate) type Open = dyn Fn(Request) -> Batches + Send + Sync;
 
 /// The inputs of one run, which reach its leaves through the task's context.
 pub(crate) struct Inputs {
@@ -102,17 +101,6 @@ impl InputExec {
     }
 }
 
-/// The properties of an operator with one partition, in no known order.
-pub(crate) fn one_stream(schema: SchemaRef) -> Arc<PlanProperties> {
-    let properties = PlanProperties::new(
-        EquivalenceProperties::new(schema),
-        Partitioning::UnknownPartitioning(1),
-        EmissionType::Incremental,
-        Boundedness::Bounded,
-    );
-    Arc::new(properties.with_scheduling_type(SchedulingType::Cooperative))
-}
-
 impl DisplayAs for InputExec {
     fn fmt_as(&self, _: DisplayFormatType, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "InputExec: {}", self.index)
@@ -165,8 +153,18 @@ pub(crate) fn adopt(batch: RecordBatch, schema: &SchemaRef) -> berth_plan::Resul
     RecordBatch::try_new_with_options(schema.clone(), columns, &options).map_err(Error::internal)
 }
 
+/// Starts `plan`, whose leaves then read the inputs of `run`.
+pub(crate) fn execute(
+    plan: &dyn ExecutionPlan,
+    run: Run,
+    reread: Vec<usize>,
+) -> Result<SendableRecordBatchStream> {
+    let runtime = run.runtime.clone();
+    plan.execute(0, task(CONFIG.clone().with_extension(Arc::new(Inputs::new(run, reread))), runtime))
+}
+
 impl Inputs {
-    pub(crate) fn new(run: Run, reread: Vec<usize>) -> Inputs {
+    fn new(run: Run, reread: Vec<usize>) -> Inputs {
         Inputs { run, reread, opened: Mutex::default() }
     }
 

@@ -11,11 +11,11 @@ use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion_proto::protobuf::PhysicalPlanNode;
 
-use crate::direct::{Run, Step};
-use crate::input::Inputs;
-use crate::session::{CONFIG, task};
-use crate::wrapper::WrapperExec;
-use crate::{InputExec, codec, error};
+use crate::direct::Step;
+use crate::input::{Inputs, execute};
+use crate::run::Run;
+use crate::wrapper::Execute;
+use crate::{InputExec, codec, direct, error};
 
 pub(crate) struct Operators {
     template: Template,
@@ -31,7 +31,7 @@ enum Template {
 
 impl Operators {
     pub(crate) fn new(node: &PhysicalPlanNode) -> Result<Operators> {
-        let plan = codec::decode(node)?;
+        let plan = codec::decode(node, directly)?;
         let mut reread = Vec::new();
         find_reread(&plan, false, &mut reread);
         let template = if can_be_reset(&plan) {
@@ -45,27 +45,19 @@ impl Operators {
     pub(crate) fn start(&self, run: Run) -> Result<SendableRecordBatchStream> {
         let plan = match &self.template {
             Template::Decoded(plan) => reset_plan_states(plan.clone()).map_err(error)?,
-            Template::Encoded(node) => codec::decode(node)?,
+            Template::Encoded(node) => codec::decode(node, directly)?,
         };
         execute(&*plan, run, self.reread.clone()).map_err(error)
     }
 }
 
-pub(crate) fn execute(
-    plan: &dyn ExecutionPlan,
-    run: Run,
-    reread: Vec<usize>,
-) -> datafusion::error::Result<SendableRecordBatchStream> {
-    let runtime = run.runtime.clone();
-    plan.execute(0, task(CONFIG.clone().with_extension(Arc::new(Inputs::new(run, reread))), runtime))
-}
-
-/// Runs `step` in place of `plan`, which gives the same rows and is kept for what it says about them.
-pub(crate) fn directly(step: Arc<dyn Step>, plan: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
-    WrapperExec::over(plan, move |plan, _, context| {
+/// Our own operators in place of DataFusion's, which give the same rows and are kept for what they say about them.
+fn directly(node: &PhysicalPlanNode) -> Option<Box<Execute>> {
+    let step = direct::compile_unordered(node)?;
+    Some(Box::new(move |plan, _, context| {
         let rows = step.clone().start(&Inputs::of(&context)?.run, Vec::new());
         Ok(Box::pin(RecordBatchStreamAdapter::new(plan.schema(), rows)))
-    })
+    }))
 }
 
 /// These share state with their descendants, which a reset would leave shared between runs.

@@ -16,7 +16,7 @@ pub(crate) static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
         .with_runtime_env(Arc::new(runtime(DiskManagerMode::Disabled).expect("it needs no resources")))
         .with_higher_order_functions(SessionStateDefaults::default_higher_order_functions())
         .with_table_function_list(SessionStateDefaults::default_table_functions())
-        .with_physical_optimizer_rules(crate::physical::rules())
+        .with_physical_optimizer_rules(crate::one_partition::rules())
         .build()
 });
 

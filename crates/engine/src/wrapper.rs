@@ -9,13 +9,14 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
 
-type Run = dyn Fn(&Arc<dyn ExecutionPlan>, usize, Arc<TaskContext>) -> Result<SendableRecordBatchStream>
+/// Stands in for the `execute` of the plan that it is given.
+pub(crate) type Execute = dyn Fn(&Arc<dyn ExecutionPlan>, usize, Arc<TaskContext>) -> Result<SendableRecordBatchStream>
     + Send
     + Sync;
 
 pub(crate) struct WrapperExec {
     child: Arc<dyn ExecutionPlan>,
-    run: Arc<Run>,
+    run: Arc<Execute>,
 }
 
 impl WrapperExec {

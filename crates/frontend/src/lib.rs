@@ -12,6 +12,8 @@ mod local;
 mod postgres;
 mod rows;
 mod session;
+mod settings;
+mod skim;
 mod socket;
 mod sql;
 #[cfg(test)]
@@ -22,6 +24,7 @@ mod values;
 
 use std::sync::Arc;
 
+use axum::extract::DefaultBodyLimit;
 use berth_coordinator::Coordinator;
 use berth_plan::{Code, Error, Result};
 use tokio_util::sync::CancellationToken;
@@ -81,6 +84,15 @@ impl Frontend {
         self.stopping.cancel();
         self.sessions.close();
         tokio::join!(self.coordinator.drain(), self.sessions.wait());
+    }
+
+    /// All that the HTTP port serves.
+    fn routes(self: &Arc<Self>) -> axum::Router {
+        http::routes()
+            .route_service("/arrow.flight.protocol.FlightService/{method}", flight::service(self.clone()))
+            .merge(console::routes())
+            .layer(DefaultBodyLimit::max(http::MOST_REQUEST_BYTES))
+            .with_state(self.clone())
     }
 
     fn check_open(&self) -> Result<()> {

@@ -1,8 +1,8 @@
 //! SQL and submitted plans to a fragment graph. `README.md` beside this crate has the goals and the rules.
 
 mod distribute;
-mod estimate;
 mod fragment;
+mod import;
 mod options;
 mod prune;
 mod split;
@@ -19,9 +19,10 @@ use berth_plan::{Graph, Result, Table, TableState};
 use datafusion::common::ScalarValue;
 use datafusion::sql::parser::Statement;
 
+use import::{Relation, import};
 pub use options::{JoinStrategy, Options};
 pub use sql::{check_size, parameter_types, with_statement};
-use tree::{Col, Columns, Relation};
+use tree::{Col, Columns};
 
 /// By name.
 pub type Tables = BTreeMap<String, Arc<TableState>>;
@@ -76,8 +77,7 @@ fn distributed(
 ) -> Result<Distributed> {
     let bound = sql::bind(statement, parameters, sql::Provider::new(tables)).map_err(error)?;
     let mut columns = Columns::default();
-    let Relation { tree, columns: result } =
-        tree::import(&bound, &mut columns, &|_, _| None).map_err(error)?;
+    let Relation { tree, columns: result } = import(&bound, &mut columns, &|_, _| None).map_err(error)?;
     let root = distribute::distribute(&tree, &result, &mut columns, options);
     let names = bound.plan.schema().fields().iter().map(|field| sql::column_name(field.name()).to_owned());
     Ok(Distributed { result: result.into_iter().zip(names).collect(), bound, columns, root })

@@ -5,8 +5,7 @@
 
 use berth_plan::Layout;
 
-use crate::distribute::Route;
-use crate::tree::{Col, Columns, Join, Node, Op, Phase, Side};
+use crate::tree::{Col, Columns, Join, Node, Op, Phase, Route, Side};
 
 /// No unit is cut into many more pieces.
 const MOST_PIECES: f64 = 64.0;

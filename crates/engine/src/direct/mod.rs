@@ -20,7 +20,6 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Schema, SchemaRef};
 use berth_plan::Sieve;
 use datafusion::error::Result;
-use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{CastExpr, Column};
 use datafusion::physical_plan::ExecutionPlan;
@@ -30,10 +29,10 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
-use crate::input::Open;
-use crate::operators::execute;
+use crate::input::execute;
 use crate::pace::pace;
-use crate::{InputExec, Units, codec, error};
+use crate::run::Run;
+use crate::{InputExec, codec, error};
 
 const BATCH_ROWS: usize = 8192;
 
@@ -50,14 +49,6 @@ pub(crate) trait Step: Send + Sync {
 
     /// Rows that any of `sieves` rejects may be left out.
     fn start(self: Arc<Self>, run: &Run, sieves: Vec<Sieve>) -> Flow;
-}
-
-#[derive(Clone)]
-pub(crate) struct Run {
-    pub open: Arc<Open>,
-    /// `None` if the inputs cannot be read in parts.
-    pub units: Option<Arc<Units>>,
-    pub runtime: Arc<RuntimeEnv>,
 }
 
 /// `None` if the plan has anything that only DataFusion's operators do.

@@ -19,7 +19,7 @@ use datafusion::logical_expr::{
 };
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
 
-use super::decimal::QUOTIENT_SCALE;
+use super::arithmetic::decimal::QUOTIENT_SCALE;
 use super::intervals::INTERVAL;
 use super::lengths::Extreme;
 use super::sum::{DistinctSum, GroupSums, Sum};

@@ -14,12 +14,13 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
 
 use super::aggregates::{SQL_SUM, SUM};
-use super::arithmetic::Arithmetic;
+use super::arithmetic::{Arithmetic, decimal};
 use super::concatenation::CONCATENATE;
+use super::interval_groups::regroup;
 use super::intervals::{DURATION, IN_DAYS};
-use super::lengths::{LONGEST, SHORTEST, by_spans, has_fields, regroup};
+use super::lengths::{LONGEST, SHORTEST, by_spans, has_fields};
 use super::print::AS_TEXT;
-use super::{decimal, functions, rewrite_node, time, windows};
+use super::{functions, rewrite_node, time, windows};
 
 /// Runs after coercion, when operands have their final types.
 #[derive(Debug)]

@@ -10,12 +10,12 @@ mod arithmetic;
 mod checks;
 mod coalesce;
 mod concatenation;
-mod decimal;
 mod dependencies;
 mod distributions;
 mod extract;
 mod floats;
 mod functions;
+mod interval_groups;
 mod intervals;
 mod lengths;
 mod operators;
@@ -24,6 +24,7 @@ mod peers;
 pub mod print;
 mod quoted;
 mod refusals;
+mod respell;
 mod rows;
 mod scalar;
 mod similar;
@@ -48,6 +49,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::Analyzer;
 
 pub(crate) use floats::with_one_nan;
+pub use respell::respell;
 pub use types::type_planner;
 
 /// The casts make values of any Arrow type, of any size. `to_char` has another name, which ours must not get.

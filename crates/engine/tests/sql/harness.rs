@@ -54,7 +54,7 @@ impl Query {
         let session = session();
         let mut statement = session.sql_to_statement(sql, &Dialect::PostgreSQL).map_err(error)?;
         if let Statement::Statement(statement) = &mut statement {
-            berth_engine::syntax::respell(statement);
+            berth_engine::respell(statement);
         }
         let plan = session.statement_to_plan(statement).await.map_err(error)?;
         let mut inputs = Vec::new();

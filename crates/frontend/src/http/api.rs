@@ -17,13 +17,13 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::Failure;
-use crate::Frontend;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
 use crate::session::{Block, Outcome, Prepared, Session};
-use crate::sql::{self, Query, Reads, Statement, skim};
+use crate::sql::{self, Query, Reads, Statement};
 use crate::users::Login;
 use crate::values::{Encoder, parameter, pg_type, sql_name};
+use crate::{Frontend, skim};
 
 const MOST_REPLY_BYTES: usize = 64 << 20;
 

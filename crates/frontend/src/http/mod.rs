@@ -6,7 +6,7 @@ mod listener;
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{DefaultBodyLimit, FromRequestParts, State};
+use axum::extract::{FromRequestParts, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::http::{Extensions, StatusCode};
@@ -21,22 +21,15 @@ use crate::users::Login;
 
 pub const MOST_REQUEST_BYTES: usize = 16 << 20;
 
-impl Frontend {
-    pub(crate) fn routes(self: &Arc<Self>) -> Router {
-        Router::new()
-            .route("/healthz", get(health))
-            .route("/metrics", get(metrics))
-            .route("/v1/sql", post(api::sql))
-            .route("/v1/plans", post(api::plan))
-            .route_service(
-                "/arrow.flight.protocol.FlightService/{method}",
-                crate::flight::service(self.clone()),
-            )
-            .merge(crate::console::routes())
-            .layer(DefaultBodyLimit::max(MOST_REQUEST_BYTES))
-            .with_state(self.clone())
-    }
+pub fn routes() -> Router<Arc<Frontend>> {
+    Router::new()
+        .route("/healthz", get(health))
+        .route("/metrics", get(metrics))
+        .route("/v1/sql", post(api::sql))
+        .route("/v1/plans", post(api::plan))
+}
 
+impl Frontend {
     /// By the header `Authorization`: a name and a password, or a token from Flight's handshake.
     pub(crate) fn log_in(&self, header: Option<&[u8]>, request: &Extensions) -> Result<Login> {
         let header = header.and_then(|value| std::str::from_utf8(value).ok()).unwrap_or_default();

@@ -1,6 +1,6 @@
 //! What the catalog tables and functions are made from. Object ids are the same on every coordinator.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{
     ArrayRef, BooleanArray, Int32Array, Int64Array, ListBuilder, RecordBatch, StringArray, StringBuilder,
@@ -9,10 +9,16 @@ use arrow::datatypes::SchemaRef;
 use berth_catalog::Snapshot;
 use berth_coordinator::system_schema;
 use berth_plan::{Layout, Table};
+use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 
-use crate::session::Settings;
+use crate::settings::Settings;
 use crate::users::{Login, Role};
 use crate::values::{pg_type, type_modifier, type_size};
+
+pub const DATABASE: &str = "berth";
+
+pub static POSTGRES: LazyLock<Arc<PgCatalogStaticTables>> =
+    LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are compiled in")));
 
 const SYSTEM_TABLES: [&str; 4] = ["instances", "queries", "replicas", "workers"];
 pub const SCHEMAS: [(i32, &str); 4] =

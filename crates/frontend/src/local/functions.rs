@@ -15,9 +15,8 @@ use datafusion::logical_expr::{
 use datafusion_pg_catalog::pg_catalog::{array_bounds_udf, create_current_schemas_udf, quote_ident_udf};
 use pgwire::api::Type;
 
-use super::facts::{FIRST_USER_OID, Facts, OWNER, Relation, SCHEMAS};
-use super::tables::{DATABASE, POSTGRES};
-use crate::sql::skim;
+use super::facts::{DATABASE, FIRST_USER_OID, Facts, OWNER, POSTGRES, Relation, SCHEMAS};
+use crate::skim;
 use crate::users::Role;
 use crate::values::sql_name;
 

@@ -28,12 +28,11 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
 use crate::rows::Rows;
-use crate::session::Settings;
-use crate::sql::skim;
+use crate::settings::Settings;
+use crate::skim;
 use crate::users::Login;
 
-pub use facts::{Relation, relations};
-pub use tables::DATABASE;
+pub use facts::{DATABASE, Relation, relations};
 
 const MOST_AT_ONCE: usize = 4;
 /// For the wait for a turn, and again for the run.

@@ -3,14 +3,15 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use berth_engine::syntax::{call, folded, respell};
+use berth_engine::respell;
+use berth_engine::syntax::{call, folded};
 use datafusion::execution::SessionState;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::*;
 
 use super::emptiness::{Emptiness, last_name};
 use super::tables::in_pg_catalog;
-use crate::sql::skim::{self, Lexeme};
+use crate::skim::{self, Lexeme};
 use crate::values::text_items;
 
 /// Ends a column's name once for each earlier column of that name, since DataFusion wants them unique.

@@ -23,13 +23,11 @@ use datafusion::logical_expr::planner::TypePlanner;
 use datafusion::sql::sqlparser::ast;
 use datafusion_pg_catalog::pg_catalog::context::EmptyContextProvider;
 use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
-use datafusion_pg_catalog::pg_catalog::{PG_CATALOG_TABLES, PgCatalogSchemaProvider, PgCatalogStaticTables};
+use datafusion_pg_catalog::pg_catalog::{PG_CATALOG_TABLES, PgCatalogSchemaProvider};
 
-use super::facts::{Facts, SCHEMAS};
+use super::facts::{DATABASE, Facts, POSTGRES, SCHEMAS};
 use super::{MOST_BYTES, functions};
-use crate::sql::skim;
-
-pub const DATABASE: &str = "berth";
+use crate::skim;
 
 /// By schema and name.
 static VIEWS: LazyLock<HashMap<(&str, &str), &str>> = LazyLock::new(|| {
@@ -41,9 +39,6 @@ static VIEWS: LazyLock<HashMap<(&str, &str), &str>> = LazyLock::new(|| {
         .map(|statement| view(statement).expect("it is a view"))
         .collect()
 });
-
-pub static POSTGRES: LazyLock<Arc<PgCatalogStaticTables>> =
-    LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are compiled in")));
 
 pub fn in_pg_catalog(name: &str) -> bool {
     VIEWS.contains_key(&("pg_catalog", name)) || PG_CATALOG_TABLES.contains(&name)

@@ -2,8 +2,6 @@
 //! statement must stop when its client cancels or leaves, also while rows stream.
 
 mod connection;
-mod extended;
-mod results;
 mod startup;
 mod statements;
 mod wire;

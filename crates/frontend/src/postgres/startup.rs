@@ -16,7 +16,8 @@ use tokio_rustls::TlsAcceptor;
 
 use super::connection::Connection;
 use super::wire::Wire;
-use crate::session::{Session, Settings};
+use crate::session::Session;
+use crate::settings::Settings;
 use crate::socket::{GREETING_TIMEOUT, Socket};
 use crate::users::{Login, refused};
 use crate::{Frontend, Tls};

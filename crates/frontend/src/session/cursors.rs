@@ -1,6 +1,5 @@
 //! DECLARE, FETCH and CLOSE. A cursor only moves forward, and ends with its transaction.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
@@ -12,8 +11,6 @@ use super::{Block, Outcome, Session, done};
 use crate::rows::Rows;
 
 const MOST_CURSORS: usize = 32;
-
-pub type Cursors = HashMap<String, (SchemaRef, Arc<Mutex<Rows>>)>;
 
 fn missing(name: &str) -> Error {
     Code::UndefinedCursor.error(format!("cursor \"{name}\" does not exist"))

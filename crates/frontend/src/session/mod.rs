@@ -6,7 +6,7 @@
 mod cursors;
 mod load;
 mod prepared;
-mod settings;
+mod set;
 mod tables;
 mod transaction;
 
@@ -24,12 +24,12 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 use crate::Frontend;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
+use crate::settings::Settings;
 use crate::sql::{Control, Query, Reads, Statement, relations};
 use crate::users::{Login, Role};
 
 pub use load::Load;
 pub use prepared::Prepared;
-pub use settings::{LONGEST_IDLE, Settings};
 pub use tables::columns_for;
 pub use transaction::Block;
 

@@ -7,7 +7,7 @@ use berth_plan::{Code, Result};
 use pgwire::api::Type;
 
 use super::Session;
-use crate::sql::skim::{self, Lexeme};
+use crate::skim::{self, Lexeme};
 use crate::sql::{self, Reads, Statement};
 use crate::values::{arrow_type, pg_type, sql_name};
 

@@ -7,14 +7,11 @@ use arrow::datatypes::{FieldRef, Schema};
 use berth_plan::{Code, Column, Error, Result, Table};
 use berth_writer::TableSpec;
 
+use super::transaction::missing_table;
 use super::{Block, Outcome, Session, done};
 use crate::copy::convert;
 use crate::rows::Rows;
 use crate::values::column_type;
-
-pub fn missing(name: &str) -> Error {
-    Code::UndefinedTable.error(format!("table \"{name}\" does not exist"))
-}
 
 /// The columns of a table that can hold such rows.
 pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
@@ -36,7 +33,7 @@ impl Session {
             .tables
             .get(name)
             .filter(|_| !self.transaction.drops.iter().any(|dropped| dropped == name));
-        state.map(|state| state.table.clone()).ok_or_else(|| missing(name))
+        state.map(|state| state.table.clone()).ok_or_else(|| missing_table(name))
     }
 
     /// False if it was there already. It takes effect at once, even inside a transaction.

@@ -6,18 +6,24 @@
 //!    └──────────── ROLLBACK, COMMIT ────────────┘
 //! ```
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use berth_plan::{Code, Error, Result, Table};
 use berth_writer::Writer;
+use tokio::sync::Mutex;
 
-use super::cursors::Cursors;
-use super::{Outcome, Session, Settings, done};
+use super::{Outcome, Session, done};
+use crate::rows::Rows;
+use crate::settings::Settings;
 use crate::sql::Control;
 
 const MOST_SAVEPOINTS: usize = 1000;
+
+/// By name.
+type Cursors = HashMap<String, (SchemaRef, Arc<Mutex<Rows>>)>;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Block {
@@ -60,6 +66,10 @@ impl Drop for Unfilled {
             });
         }
     }
+}
+
+pub fn missing_table(name: &str) -> Error {
+    Code::UndefinedTable.error(format!("table \"{name}\" does not exist"))
 }
 
 pub fn aborted() -> Error {
@@ -119,7 +129,7 @@ impl Session {
     pub(super) async fn append(&mut self, table: &Arc<Table>, batch: RecordBatch) -> Result<()> {
         let transaction = &mut self.transaction;
         if transaction.drops.contains(&table.name) {
-            return Err(super::tables::missing(&table.name));
+            return Err(missing_table(&table.name));
         }
         transaction.changes += 1;
         transaction.changed.insert(table.name.clone());

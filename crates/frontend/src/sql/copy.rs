@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 use berth_plan::{Code, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::query::query;
 use super::reader::{Reader, boolean, unsupported};
-use super::{Statement, parse, quote};
+use super::{Statement, quote};
 use crate::copy::{Dialect, Format, Header, Quoting};
 
 pub fn statement(reader: &mut Reader) -> Result<Statement> {
     if *reader.peek() == Token::LParen {
-        let query = parse::query(reader.parenthesised()?)?;
+        let query = query(reader.parenthesised()?)?;
         reader.expect("to")?;
         return Ok(Statement::CopyTo { query, format: format(reader, "stdout")? });
     }
@@ -23,7 +24,7 @@ pub fn statement(reader: &mut Reader) -> Result<Statement> {
     reader.expect("to")?;
     let columns = columns.iter().map(|name| quote(name)).collect::<Vec<_>>().join(", ");
     let columns = if columns.is_empty() { "*" } else { &columns };
-    let query = parse::query(&format!("SELECT {columns} FROM {}", quote(&table)))?;
+    let query = query(&format!("SELECT {columns} FROM {}", quote(&table)))?;
     Ok(Statement::CopyTo { query, format: format(reader, "stdout")? })
 }
 

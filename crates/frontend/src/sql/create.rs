@@ -5,8 +5,9 @@ use berth_writer::TableSpec;
 use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::Statement;
+use super::query::query;
 use super::reader::{Reader, boolean, unsupported};
-use super::{Statement, parse};
 
 /// What DECIMAL means without a precision. PostgreSQL's own keeps any number of digits.
 const PLAIN_DECIMAL: ColumnType = ColumnType::Decimal { precision: 38, scale: 10 };
@@ -38,7 +39,7 @@ pub fn table(reader: &mut Reader) -> Result<Statement> {
     let mut rows_from = None;
     if spec.columns.is_empty() {
         reader.expect("as")?;
-        rows_from = Some(parse::query(reader.rest())?);
+        rows_from = Some(query(reader.rest())?);
     }
     Ok(Statement::CreateTable { spec, if_not_exists, rows_from })
 }

@@ -3,15 +3,16 @@
 mod copy;
 mod create;
 mod parse;
+mod query;
 mod reader;
 pub mod relations;
-pub mod skim;
 
 use berth_coordinator::Mode;
 use berth_plan::{Code, Error, Result};
 use berth_writer::TableSpec;
 
 use crate::copy::Format;
+use crate::skim;
 
 pub use create::plain_table;
 pub use parse::parse;

@@ -4,9 +4,10 @@ use berth_coordinator::Mode;
 use berth_plan::{Code, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::query::{query, starts_query};
 use super::reader::{Reader, boolean, unsupported};
-use super::skim::{self, Lexeme};
-use super::{Control, Query, Reads, Statement, copy, create, relations};
+use super::{Control, Query, Reads, Statement, copy, create};
+use crate::skim::{self};
 
 /// Statements that PostgreSQL has and Berth lacks, by their first word.
 const ABSENT: &str = "alter analyze call checkpoint cluster comment do execute grant import listen load lock notify \
@@ -30,21 +31,8 @@ pub fn parse(sql: &str) -> Result<Statement> {
     if reader.at_end() { Ok(statement) } else { Err(reader.expected("the end of the statement")) }
 }
 
-pub fn query(sql: &str) -> Result<Query> {
-    if !starts_query(sql) {
-        return Err(Code::Syntax.error("syntax error: expected SELECT, VALUES or WITH"));
-    }
-    Ok(Query { text: sql.to_owned(), reads: relations::reads(sql)?, mode: Mode::Run })
-}
-
 fn starts_with(sql: &str, word: &str) -> bool {
     skim::lexemes(sql).next().is_some_and(|(first, _)| first.is_word(word))
-}
-
-fn starts_query(sql: &str) -> bool {
-    skim::lexemes(sql).next().is_some_and(|(first, _)| {
-        first == Lexeme::Symbol(b'(') || ["select", "with", "values"].iter().any(|word| first.is_word(word))
-    })
 }
 
 fn statement(reader: &mut Reader) -> Result<Statement> {

@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use super::skim::{self, Lexeme};
+use crate::skim::{self, Lexeme};
 
 pub struct Reader<'a> {
     sql: &'a str,

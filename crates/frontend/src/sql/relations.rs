@@ -9,8 +9,8 @@ use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::Statement;
 
 use super::Reads;
-use super::skim::{self, Lexeme};
 use crate::local;
+use crate::skim::{self, Lexeme};
 
 pub fn reads(sql: &str) -> Result<Reads> {
     let suspect =

@@ -7,9 +7,9 @@ use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan};
 
 use super::apart::large_and_rest;
 use super::distinct::distinct_values;
-use super::{Distributor, Placed, Route, Space, Spread, preferred};
+use super::{Distributor, Placed, preferred};
 use crate::split;
-use crate::tree::{Aggregate, Col, ColSet, Node, Op, Phase, Tree};
+use crate::tree::{Aggregate, Col, ColSet, Node, Op, Phase, Route, Space, Spread, Tree};
 
 /// One core merges this many in a few milliseconds, which is less than another stage takes.
 const MOST_GATHERED_ROWS: f64 = 200_000.0;

@@ -4,10 +4,9 @@ use std::rc::Rc;
 
 use berth_plan::{BucketSet, Layout};
 
-use super::spread::{NONE, Units};
-use super::{Placed, Route, Spread};
-use crate::prune::intersect;
-use crate::tree::{Node, Op, Tree};
+use super::Placed;
+use crate::tree::spread::{NONE, Units};
+use crate::tree::{Node, Op, Route, Spread, Tree, intersect};
 
 /// The rows of the large buckets, and those of the others. None if there are no others, or if some rows come
 /// from a shuffle, which cannot be told to leave buckets out.

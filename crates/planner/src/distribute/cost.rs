@@ -1,7 +1,6 @@
 //! What moving and joining rows costs, in nanoseconds of CPU over the whole cluster. Only ratios matter.
 
-use super::{Route, Space, Spread};
-use crate::tree::{Node, Op};
+use crate::tree::{Node, Op, Route, Space, Spread};
 
 /// One more instance: its messages, and setting up its operators.
 const INSTANCE_NS: f64 = 150_000.0;

@@ -7,11 +7,11 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
 use super::cost::Load;
-use super::spread::Pairing;
-use super::{Distributor, Placed, Route, Space, Spread};
+use super::{Distributor, Placed};
 use crate::JoinStrategy;
-use crate::prune::comparison;
-use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Side, Tree};
+use crate::tree::conditions::comparison;
+use crate::tree::spread::Pairing;
+use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Route, Side, Space, Spread, Tree};
 
 /// A way to make the sides of a join meet.
 #[derive(Debug, Clone)]

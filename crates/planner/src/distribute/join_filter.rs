@@ -8,9 +8,9 @@ use std::rc::Rc;
 use datafusion::common::JoinType;
 
 use super::cost::Load;
-use super::{Distributor, Placed, Route, Spread};
+use super::{Distributor, Placed};
 use crate::JoinStrategy;
-use crate::tree::{Aggregate, Col, Join, Node, Op, Side, Tree};
+use crate::tree::{Aggregate, Col, Join, Node, Op, Route, Side, Spread, Tree};
 
 /// A filter adds a stage that the large side must wait for, and its estimate may be wrong.
 const LEAST_RETURN: f64 = 2.0;

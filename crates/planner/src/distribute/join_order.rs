@@ -6,10 +6,10 @@ use datafusion::common::JoinType;
 use datafusion::logical_expr::Expr;
 
 use super::cost::Load;
-use super::spread::Pairing;
-use super::{Distributor, Placed, Spread};
-use crate::estimate::{Estimate, KeyPair, Values, matches, selectivity};
-use crate::tree::Col;
+use super::{Distributor, Placed};
+use crate::tree::estimate::{Estimate, KeyPair, Values, matches, selectivity};
+use crate::tree::spread::Pairing;
+use crate::tree::{Col, Spread};
 
 /// Trying every split of every subset takes three to this power steps. More relations are first joined greedily.
 const MOST_EXHAUSTIVE: usize = 9;

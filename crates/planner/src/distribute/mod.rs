@@ -12,7 +12,6 @@ mod join_graph;
 mod join_order;
 mod levels;
 mod scan;
-mod spread;
 mod window;
 
 use std::collections::HashMap;
@@ -23,10 +22,9 @@ use datafusion::logical_expr::{Expr, lit};
 
 pub use aggregate::needs_sorted_rows;
 use cost::{Costs, Load};
-pub use spread::{Route, Space, Spread};
 
 use crate::Options;
-use crate::tree::{Col, ColSet, Columns, Node, Op, SortKey, Tree};
+use crate::tree::{Col, ColSet, Columns, Node, Op, Route, SortKey, Space, Spread, Tree};
 
 /// Larger literal tables are not sent to every instance inside its body.
 const MOST_LITERAL_ROWS_EVERYWHERE: f64 = 1000.0;

@@ -5,10 +5,10 @@ use std::rc::Rc;
 use berth_plan::{BucketSet, Layout};
 use datafusion::logical_expr::Expr;
 
-use super::spread::{KeyPart, NONE, Units};
-use super::{Distributor, Placed, Space, Spread};
+use super::{Distributor, Placed};
 use crate::prune;
-use crate::tree::{Col, ColSet, Node, Op, Scan};
+use crate::tree::spread::{KeyPart, NONE, Units};
+use crate::tree::{Col, ColSet, Node, Op, Scan, Space, Spread};
 
 /// Fewer rows take one core only milliseconds, which is what cutting them up and merging would cost.
 const LARGE_BUCKET_ROWS: f64 = 250_000.0;

@@ -5,7 +5,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator, lit};
 
 use super::{Distributor, Placed, preferred};
-use crate::prune::comparison;
+use crate::tree::conditions::comparison;
 use crate::tree::{Col, ColSet, Op, Tree, Window};
 
 /// Rows that are left are sorted twice, so most must go the first time.

@@ -17,10 +17,9 @@ use berth_plan::{
 use datafusion::physical_plan::ExecutionPlan;
 
 use self::lower::Lowering;
-use crate::distribute::{Placed, Route, Space, Spread};
-use crate::prune::intersect;
+use crate::distribute::Placed;
 use crate::split;
-use crate::tree::{Col, Columns, Node, Op, Scan, Tree};
+use crate::tree::{Col, Columns, Node, Op, Route, Scan, Space, Spread, Tree, intersect};
 
 pub const MOST_FRAGMENTS: usize = 1000;
 

@@ -6,7 +6,8 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{Expr, Operator, lit};
 
-use super::{filter, membership};
+use super::filter;
+use crate::tree::conditions::membership;
 use crate::tree::{Col, Columns, Join, Node, Op, Side, Tree};
 
 /// The join of `sides`, each filtered by the values that the other's keys are known to have.

@@ -4,7 +4,7 @@ use berth_plan::{BucketSet, Layout, hash};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
-use super::{comparison, membership};
+use crate::tree::conditions::{comparison, membership};
 use crate::tree::{Columns, Scan};
 
 /// So many keys reach nearly every bucket anyway.
@@ -27,23 +27,6 @@ pub fn matching(scan: &Scan, conditions: &[Expr], columns: &Columns) -> BucketSe
     found.sort_unstable();
     found.dedup();
     BucketSet::Only(found)
-}
-
-pub fn intersect(a: &BucketSet, b: &BucketSet) -> BucketSet {
-    match (a, b) {
-        (BucketSet::All, other) => other.clone(),
-        (BucketSet::Only(some), other) => {
-            BucketSet::Only(some.iter().copied().filter(|bucket| other.contains(*bucket)).collect())
-        }
-    }
-}
-
-pub fn unite(a: &BucketSet, b: &BucketSet) -> BucketSet {
-    let (BucketSet::Only(a), BucketSet::Only(b)) = (a, b) else { return BucketSet::All };
-    let mut all = [a.as_slice(), b].concat();
-    all.sort_unstable();
-    all.dedup();
-    BucketSet::Only(all)
 }
 
 struct Finder<'a> {

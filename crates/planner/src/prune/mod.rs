@@ -4,14 +4,12 @@ mod across;
 mod buckets;
 mod ranges;
 
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, Operator};
+use datafusion::logical_expr::Expr;
 
 pub use across::join;
-pub use buckets::{intersect, unite};
-pub use ranges::{enforce, nanoseconds};
+pub use ranges::enforce;
 
-use crate::tree::{Col, Columns, Node, Op, Tree, substitute};
+use crate::tree::{Col, Columns, Node, Op, Tree, intersect, substitute};
 
 /// Filters `input`, as far down as is free, and narrows the scan that the filter then stands on.
 pub fn filter(input: Tree, mut conditions: Vec<Expr>, columns: &Columns) -> Tree {
@@ -57,27 +55,4 @@ pub fn filter(input: Tree, mut conditions: Vec<Expr>, columns: &Columns) -> Tree
         _ => input,
     };
     if conditions.is_empty() { input } else { Node::new(Op::Filter(conditions), vec![input]) }
-}
-
-/// Reads `condition` as `subject op constant`, whichever way round it is written.
-pub fn comparison(condition: &Expr) -> Option<(&Expr, Operator, &ScalarValue)> {
-    let Expr::BinaryExpr(binary) = condition else { return None };
-    match (binary.left.as_ref(), binary.right.as_ref()) {
-        (subject, Expr::Literal(value, _)) => Some((subject, binary.op, value)),
-        (Expr::Literal(value, _), subject) => Some((subject, binary.op.swap()?, value)),
-        _ => None,
-    }
-}
-
-/// Reads `condition` as `subject IN (constants)`.
-fn membership(condition: &Expr) -> Option<(&Expr, Vec<&ScalarValue>)> {
-    match condition {
-        Expr::InList(list) if !list.negated => {
-            Some((&list.expr, list.list.iter().map(Expr::as_literal).collect::<Option<_>>()?))
-        }
-        _ => match comparison(condition)? {
-            (subject, Operator::Eq, value) => Some((subject, vec![value])),
-            _ => None,
-        },
-    }
 }

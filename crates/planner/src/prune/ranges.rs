@@ -2,17 +2,14 @@
 
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
-use arrow::datatypes::TimeUnit;
 use berth_plan::{ColumnRange, ColumnType, Value};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
-use super::{comparison, membership};
+use crate::tree::conditions::{NANOSECONDS_IN_DAY, comparison, membership, nanoseconds};
 use crate::tree::{Col, Columns, Scan};
 
 type Range = (Bound<Value>, Bound<Value>);
-
-const NANOSECONDS_IN_DAY: i128 = 86_400_000_000_000;
 
 pub fn matching(scan: &Scan, conditions: &[Expr], columns: &Columns) -> Vec<ColumnRange> {
     let range = |(column, position): &(Col, usize)| {
@@ -122,24 +119,6 @@ fn scaled(value: &ScalarValue, scale: i8) -> Option<(i128, i128)> {
     };
     let factor = 10i128.checked_pow(u32::from(scale.abs_diff(own_scale)))?;
     if scale >= own_scale { Some((unscaled.checked_mul(factor)?, 1)) } else { Some((unscaled, factor)) }
-}
-
-pub fn nanoseconds(value: &ScalarValue) -> Option<i128> {
-    let (count, unit) = match value {
-        ScalarValue::Date32(days) => return Some(i128::from((*days)?) * NANOSECONDS_IN_DAY),
-        ScalarValue::TimestampSecond(count, _) => (count, TimeUnit::Second),
-        ScalarValue::TimestampMillisecond(count, _) => (count, TimeUnit::Millisecond),
-        ScalarValue::TimestampMicrosecond(count, _) => (count, TimeUnit::Microsecond),
-        ScalarValue::TimestampNanosecond(count, _) => (count, TimeUnit::Nanosecond),
-        _ => return None,
-    };
-    let each = match unit {
-        TimeUnit::Second => 1_000_000_000,
-        TimeUnit::Millisecond => 1_000_000,
-        TimeUnit::Microsecond => 1_000,
-        TimeUnit::Nanosecond => 1,
-    };
-    Some(i128::from((*count)?) * each)
 }
 
 fn overlap(a: Range, b: Range) -> Range {

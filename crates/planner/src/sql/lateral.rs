@@ -5,13 +5,8 @@ use std::collections::HashSet;
 use std::fmt;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, DFSchemaRef, JoinType, Result};
-use datafusion::logical_expr::{
-    Expr, Extension, Join, LogicalPlan, LogicalPlanBuilder, UserDefinedLogicalNodeCore,
-};
-
-use super::has_call;
+use datafusion::logical_expr::{Expr, Extension, LogicalPlan, UserDefinedLogicalNodeCore};
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct Lateral {
@@ -33,34 +28,6 @@ impl Lateral {
         let schema = Arc::new(input.schema().join(&added)?);
         Ok(LogicalPlan::Extension(Extension { node: Arc::new(Lateral { input, call, kind, added, schema }) }))
     }
-}
-
-/// The right side of such a join, filtered by the join's condition.
-pub fn subquery_of(join: &Join) -> Result<Option<LogicalPlan>> {
-    let (inner, alias) = match join.right.as_ref() {
-        LogicalPlan::SubqueryAlias(aliased) => (aliased.input.as_ref(), Some(aliased.alias.clone())),
-        other => (other, None),
-    };
-    let is_plain = matches!(join.join_type, JoinType::Inner | JoinType::Left)
-        && join.on.is_empty()
-        && !join.filter.as_ref().is_some_and(has_call);
-    let (LogicalPlan::Subquery(inner), true) = (inner, is_plain) else { return Ok(None) };
-    let mut rows = LogicalPlanBuilder::from(inner.subquery.clone());
-    if let Some(alias) = alias {
-        rows = rows.alias(alias)?;
-    }
-    if let Some(condition) = join.filter.clone() {
-        let from_inside = condition.transform_up(|part| match &part {
-            Expr::Column(name)
-                if let Ok((_, field)) = join.left.schema().qualified_field_from_column(name) =>
-            {
-                Ok(Transformed::yes(Expr::OuterReferenceColumn(field.clone(), name.clone())))
-            }
-            _ => Ok(Transformed::no(part)),
-        });
-        rows = rows.filter(from_inside.data()?)?;
-    }
-    rows.build().map(Some)
 }
 
 impl PartialOrd for Lateral {

@@ -9,18 +9,18 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, Result, not_impl_err, plan_err};
+use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err, plan_err};
 use datafusion::logical_expr::expr::Placeholder;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::{merge_schema, split_conjunction};
 use datafusion::logical_expr::{
-    BinaryExpr, ColumnarValue, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator,
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator,
     ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
 use super::analyse;
-use super::lateral::{self, Lateral};
+use super::lateral::Lateral;
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct SubqueryCall {
@@ -58,7 +58,7 @@ impl<'a> Hider<'a> {
         }
         let plan = plan.map_children(|input| self.hide(input))?.data;
         if let LogicalPlan::Join(join) = &plan
-            && let Some(subquery) = lateral::subquery_of(join)?
+            && let Some(subquery) = lateral_subquery(join)?
         {
             let mut arguments = Vec::new();
             let schema = coerced_schema(&[&join.left])?;
@@ -298,4 +298,32 @@ impl ScalarUDFImpl for SubqueryCall {
     fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
         not_impl_err!("a subquery in this place")
     }
+}
+
+/// The right side of a join with a LATERAL subquery, filtered by the join's condition.
+fn lateral_subquery(join: &Join) -> Result<Option<LogicalPlan>> {
+    let (inner, alias) = match join.right.as_ref() {
+        LogicalPlan::SubqueryAlias(aliased) => (aliased.input.as_ref(), Some(aliased.alias.clone())),
+        other => (other, None),
+    };
+    let is_plain = matches!(join.join_type, JoinType::Inner | JoinType::Left)
+        && join.on.is_empty()
+        && !join.filter.as_ref().is_some_and(has_call);
+    let (LogicalPlan::Subquery(inner), true) = (inner, is_plain) else { return Ok(None) };
+    let mut rows = LogicalPlanBuilder::from(inner.subquery.clone());
+    if let Some(alias) = alias {
+        rows = rows.alias(alias)?;
+    }
+    if let Some(condition) = join.filter.clone() {
+        let from_inside = condition.transform_up(|part| match &part {
+            Expr::Column(name)
+                if let Ok((_, field)) = join.left.schema().qualified_field_from_column(name) =>
+            {
+                Ok(Transformed::yes(Expr::OuterReferenceColumn(field.clone(), name.clone())))
+            }
+            _ => Ok(Transformed::no(part)),
+        });
+        rows = rows.filter(from_inside.data()?)?;
+    }
+    rows.build().map(Some)
 }

@@ -3,7 +3,8 @@
 use std::mem::replace;
 use std::ops::ControlFlow;
 
-use berth_engine::syntax::{folded, has_part, is_name, respell};
+use berth_engine::respell;
+use berth_engine::syntax::{folded, has_part, is_name};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Distinct, Expr, GroupByExpr, Ident, LimitClause, OrderBy, OrderByExpr, OrderByKind,

@@ -1,23 +1,23 @@
 //! One submitted fragment, from the text of its body to its program.
 
 use std::cell::RefCell;
-use std::rc::Rc;
 use std::sync::Arc;
 
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::Schema;
 use berth_engine::error;
 use berth_plan::{Code, Error, Fragment, FragmentId, Input, Result, Table};
 use datafusion::error::DataFusionError;
-use datafusion::logical_expr::{LogicalPlan, TableScan, TableSource};
+use datafusion::logical_expr::{TableScan, TableSource};
 
 use super::document::{Spec, find, refusal};
 use super::layout::{self, Leaf};
+use super::received::{Received, exchange};
 use super::{split, substrait};
-use crate::Tables;
-use crate::distribute::{self, Route, Spread};
 use crate::fragment::{self, Blueprint};
+use crate::import::{Relation, import};
 use crate::sql::{self, Bound, Provider};
-use crate::tree::{self, Columns, Node, Op, Relation, Tree};
+use crate::tree::Columns;
+use crate::{Tables, distribute};
 
 pub struct Context<'a> {
     pub specs: &'a [Spec],
@@ -41,18 +41,6 @@ pub enum Stop {
     /// The body reads the fragment at this position in the document, which is not built yet.
     Needs(usize),
     Refused(Error),
-}
-
-/// Another fragment's output, in a logical plan.
-struct Received {
-    from: FragmentId,
-    schema: SchemaRef,
-}
-
-impl TableSource for Received {
-    fn schema(&self) -> SchemaRef {
-        self.schema.clone()
-    }
 }
 
 pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), Stop> {
@@ -115,7 +103,7 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
     }
     let mut columns = Columns::default();
     let leaf = |scan: &TableScan, columns: &mut Columns| exchange(scan, columns, &context.fragments);
-    let Relation { tree, columns: result } = tree::import(bound, &mut columns, &leaf).map_err(error)?;
+    let Relation { tree, columns: result } = import(bound, &mut columns, &leaf).map_err(error)?;
     let mut root = distribute::in_place(&tree, &result, &mut columns);
     let cuts =
         spec.split.as_ref().map(|split| split::apply(split, &mut root, &mut columns, &context.fragments));
@@ -147,29 +135,4 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
         partitioning,
     };
     Ok((blueprint.build(&context.fragments, &columns)?.0, target))
-}
-
-/// A leaf for a scan of `fragment.ID`. The scan itself stands for the fragment, under the exchange.
-fn exchange(scan: &TableScan, columns: &mut Columns, fragments: &[Fragment]) -> Option<Relation> {
-    let Received { from, schema } = scan.source.downcast_ref()?;
-    let all: Vec<_> =
-        schema.fields().iter().map(|field| columns.add(field.name(), field.data_type())).collect();
-    let mut sender =
-        Node::new(Op::Opaque { plan: LogicalPlan::TableScan(scan.clone()), columns: all.clone() }, vec![]);
-    Rc::make_mut(&mut sender).estimate.rows = fragments[from.index()].estimated_rows;
-    let route = match fragments[from.index()].program.output.units() {
-        Some(_) => Route::Units { space: distribute::Space::Hash, by: Vec::new() },
-        None => Route::Broadcast,
-    };
-    let tree: Tree = Node::new(Op::Exchange { from: Spread::Single(None), route }, vec![sender]);
-    let read = scan.projection.as_ref().map_or(all.clone(), |read| read.iter().map(|at| all[*at]).collect());
-    Some(Relation { tree, columns: read })
-}
-
-/// The fragment that an exchange from [`exchange`] reads.
-pub fn sender(exchange: &Node) -> Option<FragmentId> {
-    let Op::Opaque { plan: LogicalPlan::TableScan(scan), .. } = &exchange.inputs.first()?.op else {
-        return None;
-    };
-    scan.source.downcast_ref::<Received>().map(|received| received.from)
 }

@@ -8,11 +8,10 @@ use berth_plan::{
     BucketSet, Code, Cut, Fragment, FragmentId, Layout, Output, Partitioning, Result, Split, Table,
 };
 
-use super::body::sender;
 use super::document::{OutputSpec, Spec, Whole, find, refusal};
+use super::received::sender;
 use crate::Tables;
-use crate::prune::unite;
-use crate::tree::{Node, Op, Scan, Side};
+use crate::tree::{Node, Op, Scan, Side, unite};
 
 pub enum Leaf<'a> {
     Scan(&'a Scan),

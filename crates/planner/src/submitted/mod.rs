@@ -7,6 +7,7 @@ mod body;
 mod document;
 mod export;
 mod layout;
+mod received;
 mod split;
 mod substrait;
 

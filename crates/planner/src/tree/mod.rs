@@ -3,25 +3,29 @@
 //! It holds DataFusion's expressions, but none of its names: there are no aliases and no projections,
 //! only columns that an operator adds and the list of those that it passes on.
 
+mod bucket_sets;
 mod columns;
-mod decorrelate;
-mod import;
-mod subquery;
+pub mod conditions;
+pub mod estimate;
+pub mod spread;
 
 use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
 use berth_plan::{BucketSet, ColumnRange, TableState};
-use datafusion::common::JoinType;
+use datafusion::catalog::cte_worktable::CteWorkTable;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::common::{JoinType, Result};
+use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Unnest};
 
+pub use bucket_sets::{intersect, unite};
 pub use columns::{Col, ColSet, Columns, substitute};
-pub use import::{Relation, import, recurses};
+use estimate::Estimate;
+pub use spread::{Route, Space, Spread};
 
 use crate::JoinStrategy;
-use crate::distribute::{Route, Spread};
-use crate::estimate::Estimate;
 
 pub type Tree = Rc<Node>;
 
@@ -222,6 +226,19 @@ impl Op {
 
 pub fn is_literal(plan: &LogicalPlan) -> bool {
     matches!(plan, LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_))
+}
+
+/// Whether it reads the previous round of a recursive query.
+pub fn recurses(plan: &LogicalPlan) -> Result<bool> {
+    let found = plan.apply_with_subqueries(|part| match part {
+        LogicalPlan::TableScan(scan)
+            if source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>()) =>
+        {
+            Ok(TreeNodeRecursion::Stop)
+        }
+        _ => Ok(TreeNodeRecursion::Continue),
+    })?;
+    Ok(found == TreeNodeRecursion::Stop)
 }
 
 /// Whether an aggregate call gives exactly the same value whatever the order of its rows.

@@ -12,10 +12,9 @@ use berth_plan::{
     Cut, Fragment, Graph, Input, Layout, Output, Partitioning, Piece, Result, Scan, Unit, Value, hash,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use rand::RngExt;
-use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
+use rand::{RngExt, SeedableRng};
 
 use crate::tables::Data;
 

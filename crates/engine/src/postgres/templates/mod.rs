@@ -11,8 +11,9 @@ use arrow::datatypes::{DataType, Decimal128Type, Float64Type, TimestampMicroseco
 use berth_plan::{Code, ColumnType};
 use datafusion::error::Result;
 
+use super::arithmetic::decimal;
+use super::print;
 use super::scalar::{Scalar, is_untyped};
-use super::{decimal, print};
 use crate::error::wrap;
 
 /// It bounds a result too, which no memory pool sees.

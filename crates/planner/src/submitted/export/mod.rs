@@ -13,9 +13,8 @@ use berth_plan::{BucketSet, Code, Error, Layout, Partitioning, Result};
 
 use self::select::Writer;
 use super::document::{Document, OutputSpec, Spec, SplitSpec, Whole};
-use crate::distribute::{Route, Space, Spread};
 use crate::fragment::leaves;
-use crate::tree::{Col, Columns, Node, Op, Tree};
+use crate::tree::{Col, Columns, Node, Op, Route, Space, Spread, Tree};
 use crate::{Distributed, Options, Tables, distributed, split, sql};
 
 /// The JSON of a plan that gives the same answer as `sql`.

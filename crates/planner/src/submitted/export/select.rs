@@ -13,8 +13,7 @@ use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
 
 use super::expression::{Printer, quoted};
 use super::{aggregate, unsupported};
-use crate::distribute::Route;
-use crate::tree::{Col, Columns, Join, Node, Op, Scan, SortKey, Tree};
+use crate::tree::{Col, Columns, Join, Node, Op, Route, Scan, SortKey, Tree};
 
 pub struct Writer<'a> {
     pub columns: &'a Columns,

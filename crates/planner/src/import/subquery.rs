@@ -8,10 +8,10 @@ use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
 use super::decorrelate::{self, Decorrelated};
-use super::import::{Importer, Relation, Scope};
-use super::{Aggregate, Col, Join, Node, Op, Tree};
+use super::{Importer, Relation, Scope};
 use crate::prune;
 use crate::sql::{Lateral, SubqueryCall};
+use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
 impl Importer<'_> {
     pub(super) fn expr(&mut self, expr: &Expr, scope: &mut Scope) -> Result<Expr> {

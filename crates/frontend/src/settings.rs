@@ -1,13 +1,11 @@
-//! SET and SHOW. The coordinator owns the settings that shape a query; these are the ones drivers expect.
+//! A session's settings. The coordinator owns those that shape a query; these are the ones drivers expect.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{RecordBatch, StringArray};
-use berth_plan::{Code, Error, Result};
+use berth_plan::{Code, Result};
 
-use super::{Outcome, Session, done, text_row};
 use crate::users::{Login, Role};
 use crate::values::text;
 
@@ -95,8 +93,13 @@ fn definition(name: &str) -> Result<&'static Definition> {
     })
 }
 
+/// The name as PostgreSQL capitalises it.
+pub fn spelling(name: &str) -> &str {
+    definition(name).map_or(name, |known| known.name)
+}
+
 impl Settings {
-    pub(super) fn new(login: &Login) -> Settings {
+    pub fn new(login: &Login) -> Settings {
         let mut changed = BTreeMap::from([("session_authorization", login.name.to_string())]);
         if login.role == Role::Admin {
             changed.insert("is_superuser", "on".to_owned());
@@ -107,6 +110,14 @@ impl Settings {
     /// From here on, RESET goes back to the present values.
     pub fn keep_as_defaults(&mut self) {
         self.at_start = Some(Arc::new(self.clone()));
+    }
+
+    /// What RESET goes back to.
+    pub fn defaults(&self, login: &Login) -> Settings {
+        match &self.at_start {
+            Some(at_start) => Settings { at_start: Some(at_start.clone()), ..Settings::clone(at_start) },
+            None => Settings::new(login),
+        }
     }
 
     pub fn get(&self, name: &str) -> Result<String> {
@@ -164,7 +175,7 @@ impl Settings {
         self.changed.get(IDLE_TIMEOUT).and_then(|value| duration(value)).unwrap_or(LONGEST_IDLE)
     }
 
-    pub(super) fn read_only_by_default(&self) -> bool {
+    pub fn read_only_by_default(&self) -> bool {
         self.changed.get(READ_ONLY).is_some_and(|value| value == "on")
     }
 
@@ -178,47 +189,4 @@ fn duration(text: &str) -> Option<Duration> {
     let units = [("", 1), ("ms", 1), ("s", 1000), ("min", 60_000), ("h", 3_600_000), ("d", 86_400_000)];
     let (_, unit_ms) = units.into_iter().find(|(name, _)| *name == unit.trim())?;
     Some(Duration::from_millis(u64::from(amount.parse::<u32>().ok()?) * unit_ms))
-}
-
-impl Session {
-    fn default_settings(&self) -> Settings {
-        match &self.settings.at_start {
-            Some(at_start) => Settings { at_start: Some(at_start.clone()), ..Settings::clone(at_start) },
-            None => Settings::new(&self.login),
-        }
-    }
-
-    pub(super) fn reset_settings(&mut self) {
-        let defaults = self.default_settings();
-        self.transaction.settings_before.get_or_insert(std::mem::replace(&mut self.settings, defaults));
-        self.transaction.settings_after = None;
-    }
-
-    pub(super) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<Outcome> {
-        let tag = if value.is_some() { "SET" } else { "RESET" };
-        let value = value.map_or_else(|| self.default_settings().get(name), |value| Ok(value.to_owned()))?;
-        let transaction = &mut self.transaction;
-        transaction.settings_before.get_or_insert_with(|| self.settings.clone());
-        if local {
-            transaction.settings_after.get_or_insert_with(|| self.settings.clone());
-        } else if let Some(after) = &mut transaction.settings_after {
-            after.set(name, &value)?;
-        }
-        self.settings.set(name, &value).map(|()| done(tag))
-    }
-
-    pub(super) fn show(&self, name: &str) -> Result<RecordBatch> {
-        if name == "transaction_read_only" {
-            return Ok(text_row(&[(name, if self.is_read_only() { "on" } else { "off" })]));
-        }
-        if name != "all" {
-            return Ok(text_row(&[(
-                definition(name).map_or(name, |known| known.name),
-                &self.settings.get(name)?,
-            )]));
-        }
-        let (names, values): (Vec<_>, Vec<_>) = self.settings.all().unzip();
-        let (names, values) = (Arc::new(StringArray::from(names)), Arc::new(StringArray::from(values)));
-        RecordBatch::try_from_iter([("name", names as _), ("setting", values as _)]).map_err(Error::internal)
-    }
 }

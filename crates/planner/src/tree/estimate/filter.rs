@@ -4,8 +4,8 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
 use super::{Estimate, Values};
-use crate::prune::{comparison, nanoseconds};
 use crate::tree::Col;
+use crate::tree::conditions::{comparison, nanoseconds};
 
 const UNKNOWN: f64 = 0.4;
 const PATTERN: f64 = 0.1;

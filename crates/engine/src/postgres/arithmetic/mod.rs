@@ -1,5 +1,7 @@
 //! Arithmetic that fails where DataFusion's operators would wrap, or give an infinity.
 
+pub(super) mod decimal;
+
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{ArrayRef, Datum, Scalar};
@@ -15,7 +17,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::scalar::ScalarValue;
 
-use super::{decimal, floats};
+use super::floats;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Arithmetic {

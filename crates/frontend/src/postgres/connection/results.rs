@@ -11,7 +11,7 @@ use pgwire::messages::copy::{
 };
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW as DATA_ROW, RowDescription};
 
-use super::connection::Connection;
+use super::Connection;
 use crate::copy::{Format, Output};
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;

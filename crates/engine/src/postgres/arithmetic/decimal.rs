@@ -6,15 +6,15 @@ use arrow::array::{Array, ArrayRef, AsArray, Datum, Decimal128Array};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION as MOST_DIGITS, DataType, Decimal128Type, i256};
 use arrow::error::ArrowError;
 
-use super::arithmetic::Arithmetic;
+use super::Arithmetic;
 
 /// Digits after the point in a quotient or an average. DataFusion's own keep four more than their input.
-pub(super) const QUOTIENT_SCALE: i8 = 16;
+pub const QUOTIENT_SCALE: i8 = 16;
 /// A product that might not fit is rounded to this, so that quotients can be multiplied.
 const PRODUCT_SCALE: i8 = 20;
 
 /// The decimal type that holds every value of `kind`, if there is one.
-pub(super) fn holding(kind: &DataType) -> Option<DataType> {
+pub fn holding(kind: &DataType) -> Option<DataType> {
     let (precision, scale) = match kind {
         DataType::Decimal32(precision, scale)
         | DataType::Decimal64(precision, scale)
@@ -28,7 +28,7 @@ pub(super) fn holding(kind: &DataType) -> Option<DataType> {
 }
 
 /// Arrow's rules, except for quotients and for products that might not fit.
-pub(super) fn result_type(operation: Arithmetic, (p1, s1): (u8, i8), (p2, s2): (u8, i8)) -> DataType {
+pub fn result_type(operation: Arithmetic, (p1, s1): (u8, i8), (p2, s2): (u8, i8)) -> DataType {
     let whole = [p1.saturating_sub(s1 as u8), p2.saturating_sub(s2 as u8)];
     let scale = s1.max(s2);
     let (precision, scale) = match operation {
@@ -41,7 +41,7 @@ pub(super) fn result_type(operation: Arithmetic, (p1, s1): (u8, i8), (p2, s2): (
     DataType::Decimal128(precision.min(MOST_DIGITS), scale)
 }
 
-pub(super) fn compute(
+pub fn compute(
     operation: Arithmetic,
     left: &dyn Datum,
     right: &dyn Datum,

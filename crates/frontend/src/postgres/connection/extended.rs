@@ -13,10 +13,10 @@ use pgwire::messages::extendedquery::{
 };
 use pgwire::messages::response::EmptyQueryResponse;
 
-use super::connection::{Connection, Started};
 use super::results::{Formats, row_tag};
-use super::statements::Kept;
+use super::{Connection, Started};
 use crate::interrupt::Interrupt;
+use crate::postgres::statements::Kept;
 use crate::rows::Rows;
 use crate::session::Prepared;
 use crate::sql::Statement;

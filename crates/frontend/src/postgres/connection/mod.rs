@@ -1,5 +1,8 @@
 //! A session's loop over its client's messages, and the simple query protocol.
 
+mod extended;
+mod results;
+
 use std::time::Duration;
 
 use berth_coordinator::Registration;
@@ -11,14 +14,15 @@ use pgwire::messages::startup::ParameterStatus;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use super::extended::Portals;
-use super::results::{Formats, row_tag};
+use self::extended::Portals;
+use self::results::{Formats, row_tag};
 use super::statements::Statements;
 use super::wire::Wire;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
 use crate::session::{Block, Outcome, Session};
-use crate::sql::{self, Control, Statement, skim};
+use crate::skim;
+use crate::sql::{self, Control, Statement};
 
 /// How long a client may take none of the rows that wait for it.
 const LONGEST_STALL: Duration = Duration::from_secs(60);
@@ -27,11 +31,11 @@ pub struct Connection {
     pub wire: Wire,
     pub session: Session,
     registration: Registration,
-    pub statements: Statements,
-    pub portals: Portals,
+    statements: Statements,
+    portals: Portals,
     /// The last statement's tag waits here, in case a commit follows that fails: some drivers take the tag
     /// for the confirmation.
-    pub unconfirmed: Option<String>,
+    unconfirmed: Option<String>,
     /// After an error in the extended protocol, messages are dropped until Sync.
     skipping: bool,
     /// Nothing has come since the client was told that it is in no transaction.
@@ -41,7 +45,7 @@ pub struct Connection {
 }
 
 /// A statement that has begun.
-pub enum Started {
+enum Started {
     Rows(Rows),
     Done(String),
 }
@@ -93,7 +97,7 @@ impl Connection {
         }
     }
 
-    pub async fn receive_in_time(&mut self) -> Result<Received> {
+    async fn receive_in_time(&mut self) -> Result<Received> {
         timeout(self.session.settings.idle_timeout(), self.wire.receive()).await.unwrap_or_else(|_| {
             let message = "terminating connection due to idle-in-transaction timeout: nothing was committed";
             Err(self.wire.fatal(Code::IdleInTransaction, message))
@@ -166,16 +170,16 @@ impl Connection {
     }
 
     /// From here on, a cancel request means this statement.
-    pub fn interrupt(&self) -> Interrupt {
+    fn interrupt(&self) -> Interrupt {
         self.resume(self.session.interrupt())
     }
 
-    pub fn resume(&self, interrupt: Interrupt) -> Interrupt {
+    fn resume(&self, interrupt: Interrupt) -> Interrupt {
         self.registration.now_running(&interrupt.cancel);
         interrupt
     }
 
-    pub async fn start(
+    async fn start(
         &mut self,
         statement: &Statement,
         parameters: &[ScalarValue],
@@ -255,7 +259,7 @@ impl Connection {
         Ok(())
     }
 
-    pub async fn flush(&mut self) -> Result<()> {
+    async fn flush(&mut self) -> Result<()> {
         self.wire.flush(self.session.settings.idle_timeout().min(LONGEST_STALL)).await
     }
 }

@@ -1,21 +1,24 @@
 //! From DataFusion's optimised plan to a [`Tree`].
 
+mod decorrelate;
+mod subquery;
+
 use std::collections::HashMap;
 
 use arrow::compute::SortOptions;
 use berth_engine::InputNode;
-use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinType, NullEquality, Result, internal_err, not_impl_err};
-use datafusion::datasource::source_as_provider;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
 use datafusion::logical_expr::{
     self as logical, Expr, FetchType, GroupingSet, LogicalPlan, Operator, SkipType, SortExpr, binary_expr,
 };
 
-use super::{Aggregate, Col, Columns, GroupingSets, Join, Node, Op, Phase, Scan, SortKey, Tree, Window};
 use crate::prune;
 use crate::sql::{Bound, Lateral, SharedRef, Source, SubqueryCall, has_call};
+use crate::tree::{
+    Aggregate, Col, Columns, GroupingSets, Join, Node, Op, Phase, Scan, SortKey, Tree, Window, recurses,
+};
 
 /// A tree, and its columns in the order of the plan's schema.
 #[derive(Debug, Clone)]
@@ -36,7 +39,7 @@ pub fn import(bound: &Bound, columns: &mut Columns, other_leaf: OtherLeaf) -> Re
     importer.relation(&bound.plan)
 }
 
-pub(super) struct Importer<'a> {
+struct Importer<'a> {
     pub columns: &'a mut Columns,
     other_leaf: OtherLeaf<'a>,
     shared: Vec<Relation>,
@@ -45,7 +48,7 @@ pub(super) struct Importer<'a> {
 }
 
 /// An operator's input while its expressions are imported, which may add to it.
-pub(super) struct Scope<'a> {
+struct Scope<'a> {
     pub tree: Tree,
     pub schema: &'a DFSchema,
     pub columns: Vec<Col>,
@@ -340,19 +343,6 @@ fn refers_to(condition: &Expr, side: &DFSchema) -> Result<bool> {
     let is_call = |part: &Expr| SubqueryCall::of(part).is_some();
     condition
         .exists(|part| Ok(is_call(part) && part.column_refs().iter().any(|column| side.has_column(column))))
-}
-
-/// Whether it reads the previous round of a recursive query.
-pub fn recurses(plan: &LogicalPlan) -> Result<bool> {
-    let found = plan.apply_with_subqueries(|part| match part {
-        LogicalPlan::TableScan(scan)
-            if source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>()) =>
-        {
-            Ok(TreeNodeRecursion::Stop)
-        }
-        _ => Ok(TreeNodeRecursion::Continue),
-    })?;
-    Ok(found == TreeNodeRecursion::Stop)
 }
 
 fn nulled(sets: &GroupingSet, all: &[&Expr]) -> Vec<Vec<bool>> {

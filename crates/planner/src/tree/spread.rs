@@ -3,8 +3,7 @@
 use berth_plan::{BucketSet, GroupId};
 use datafusion::common::JoinType;
 
-use crate::prune::{intersect, unite};
-use crate::tree::{Col, Side};
+use crate::tree::{Col, Side, intersect, unite};
 
 #[derive(Debug, Clone, PartialEq)]
 pub enum Spread {

@@ -9,7 +9,7 @@ use datafusion::common::{JoinType, Result, ScalarValue, not_impl_err};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr, lit, when};
 
-use super::{Aggregate, Col, ColSet, Columns, Join, Node, Op, SortKey, Tree, Window, substitute};
+use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, SortKey, Tree, Window, substitute};
 
 pub struct Decorrelated {
     pub tree: Tree,

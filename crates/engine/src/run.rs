@@ -1,0 +1,42 @@
+//! What one run of a body is given: a way to open its inputs, and its memory.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use berth_plan::{Result, Sieve};
+use datafusion::execution::runtime_env::RuntimeEnv;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+
+pub type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+/// Asks for an input from its start. A run may ask for the same rows again.
+#[derive(Debug)]
+pub struct Request {
+    pub index: usize,
+    /// Positions among the run's [`Units`], if not all of them are wanted.
+    pub part: Option<Range<usize>>,
+    /// The rows that any of these rejects may be left out.
+    pub sieves: Vec<Sieve>,
+}
+
+/// The units that a run covers, for inputs that can be read a few units at a time.
+#[derive(Debug)]
+pub struct Units {
+    pub count: usize,
+    /// So many are surely small together.
+    pub in_first_part: usize,
+    /// For each input, whether it is divided among them.
+    pub partitioned: Vec<bool>,
+}
+
+pub(crate) type Open = dyn Fn(Request) -> Batches + Send + Sync;
+
+#[derive(Clone)]
+pub(crate) struct Run {
+    pub open: Arc<Open>,
+    /// `None` if the inputs cannot be read in parts.
+    pub units: Option<Arc<Units>>,
+    pub runtime: Arc<RuntimeEnv>,
+}
