@@ -8,7 +8,8 @@ use berth_freight::Generator;
 use indicatif::HumanCount;
 
 use crate::client::{self, Session};
-use crate::local::layout::{Layout, Role};
+use crate::local::layout::Layout;
+use crate::local::role::Role;
 use crate::local::{down, up};
 use crate::node::StopSignals;
 

@@ -9,8 +9,9 @@ use futures::StreamExt;
 use crate::client::Session;
 use crate::client::output::{self, Rows};
 use crate::http;
-use crate::local::layout::{Layout, Node, Role};
+use crate::local::layout::{Layout, Node};
 use crate::local::processes;
+use crate::local::role::Role;
 
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 const CHECKS_AT_ONCE: usize = 64;

@@ -13,7 +13,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::holds::Holds;
-use crate::log::Log;
+use crate::log::{Log, Swap};
 use crate::sessions::{self, BEAT_EVERY, Session};
 use crate::store::{self, Embedded, Etcd, Store, Transaction, Write};
 use crate::{Change, EtcdConfig, Hold, Presence, Roll, SessionId, Snapshot};
@@ -55,13 +55,6 @@ struct Shared {
 pub struct Pinned {
     snapshot: Arc<Snapshot>,
     _hold: Hold,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Swap {
-    Won(Version),
-    /// Another change took that place in the log.
-    Lost,
 }
 
 /// Whether the log is known to be no older than what the workers remember of it.

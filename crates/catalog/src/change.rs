@@ -2,11 +2,13 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
+use berth_plan::hash::mix;
 use berth_plan::{Bucket, BucketMap, CommitId, GroupId, Table, TableId, Version, WorkerId, WriterId};
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnSummary, Incoming, SessionId, Ticket, Turn};
+use crate::{ColumnSummary, SessionId};
 
 /// Stored by position: add new variants at the end.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -91,4 +93,38 @@ pub struct Joiner {
     pub cores: u32,
     /// Its disk is empty. That is how a dismissed worker's name is put to use again.
     pub is_new: bool,
+}
+
+/// A worker that keeps a bucket and is sent its commits, but does not vote yet.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incoming {
+    pub bucket: Bucket,
+    /// The holder that it will replace. None if every bucket of the group is gaining a replica.
+    pub from: Option<WorkerId>,
+    pub to: WorkerId,
+    /// The version that planned it.
+    pub since: Version,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+impl From<CommitId> for Ticket {
+    fn from(commit: CommitId) -> Ticket {
+        Ticket(mix(commit.writer.0) ^ commit.sequence)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Turn {
+    pub ticket: Ticket,
+    pub tables: Vec<TableId>,
+    /// How long others hold back once it is first.
+    pub patience: Duration,
+}
+
+impl Turn {
+    pub(crate) fn touches(&self, tables: &[TableId]) -> bool {
+        self.tables.iter().any(|table| tables.contains(table))
+    }
 }

@@ -14,11 +14,12 @@ mod store;
 mod summary;
 mod turns;
 
-pub use catalog::{Catalog, Pinned, Swap, Trust, coordinators_in};
-pub use change::{BucketDelta, Change, Commit, Joiner, NewGroup, TableDelta};
+pub use catalog::{Catalog, Pinned, Trust, coordinators_in};
+pub use change::{BucketDelta, Change, Commit, Incoming, Joiner, NewGroup, TableDelta, Ticket, Turn};
 pub use holds::Hold;
+pub use log::Swap;
 pub use sessions::{Presence, Roll, SessionId};
-pub use snapshot::{Group, Incoming, Member, MemberState, Registration, Snapshot};
+pub use snapshot::{Group, Member, MemberState, Registration, Snapshot};
 pub use store::{EtcdConfig, Tls};
 pub use summary::ColumnSummary;
-pub use turns::{Place, Ticket, Turn};
+pub use turns::Place;

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::store::{Read, Reply, Store, Transaction, Write, decode, encode};
-use crate::{Change, Snapshot, Swap};
+use crate::{Change, Snapshot};
 
 const TIP: &str = "tip";
 const CHECKPOINT: &str = "checkpoint";
@@ -24,6 +24,13 @@ const CHUNK_BYTES: usize = 512 << 10;
 const ENTRIES_PER_READ: usize = 128;
 /// A swap whose outcome is in doubt is repeated, since the reply then shows who won.
 const SWAP_TRIES: usize = 3;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Swap {
+    Won(Version),
+    /// Another change took that place in the log.
+    Lost,
+}
 
 /// The nonce tells apart two changes that were proposed for one version, and so two histories as well.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

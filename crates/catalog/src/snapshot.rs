@@ -10,7 +10,7 @@ use berth_plan::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnSummary, Commit, SessionId, Turn};
+use crate::{ColumnSummary, Commit, Incoming, SessionId, Turn};
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -55,17 +55,6 @@ pub struct Group {
     pub incoming: Vec<Incoming>,
     /// Holders that gave a bucket up at a version after the floor, so that queries may still ask them.
     pub former: Vec<(Version, Bucket, WorkerId)>,
-}
-
-/// A worker that keeps a bucket and is sent its commits, but does not vote yet.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Incoming {
-    pub bucket: Bucket,
-    /// The holder that it will replace. None if every bucket of the group is gaining a replica.
-    pub from: Option<WorkerId>,
-    pub to: WorkerId,
-    /// The version that planned it.
-    pub since: Version,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,37 +6,12 @@
 
 use std::time::Duration;
 
-use berth_plan::hash::mix;
-use berth_plan::{CommitId, TableId};
-use serde::{Deserialize, Serialize};
+use berth_plan::TableId;
 
-use crate::{Change, Snapshot};
+use crate::{Change, Snapshot, Ticket, Turn};
 
 const PATIENCE_MIN: Duration = Duration::from_millis(500);
 const PATIENCE_MAX: Duration = Duration::from_secs(5);
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ticket(pub u64);
-
-impl From<CommitId> for Ticket {
-    fn from(commit: CommitId) -> Ticket {
-        Ticket(mix(commit.writer.0) ^ commit.sequence)
-    }
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Turn {
-    pub ticket: Ticket,
-    pub tables: Vec<TableId>,
-    /// How long others hold back once it is first.
-    pub patience: Duration,
-}
-
-impl Turn {
-    pub(crate) fn touches(&self, tables: &[TableId]) -> bool {
-        self.tables.iter().any(|table| tables.contains(table))
-    }
-}
 
 /// One contender's view of the queue.
 #[derive(Debug, Clone)]

@@ -1,17 +1,14 @@
 //! The last few minutes, second by second. A query only adds to a tally; a timer does the rest.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use berth_protocol::coordinators::Second;
 use parking_lot::Mutex;
 use serde::Serialize;
 
-use crate::Coordinator;
-
 const SECONDS_KEPT: usize = 300;
-const LOOK_EVERY: Duration = Duration::from_millis(200);
+pub const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A backlog comes and goes within milliseconds, so it is shown as an average over about three seconds.
 const NEWEST_LOOK_WEIGHT: f64 = 1.0 / 15.0;
 /// A percentile is then within 5% of the truth, and 256 bins reach past an hour.
@@ -55,6 +52,11 @@ impl Tally {
         self.failed += u32::from(has_failed);
     }
 
+    /// As the second in which they ended, with the most queries that ran and that waited in it.
+    pub fn into_second(self, unix_s: u64, running: u32, waiting: u32) -> Second {
+        Second { unix_s, times: self.bins().collect(), failed: self.failed, running, waiting }
+    }
+
     fn bins(&self) -> impl Iterator<Item = (u8, u32)> {
         (0..=u8::MAX).zip(self.times).filter(|&(_, count)| count > 0)
     }
@@ -82,7 +84,7 @@ impl History {
         self.mean_backlogs_us.lock().clone()
     }
 
-    fn note_second(&self, second: Second) {
+    pub fn note_second(&self, second: Second) {
         let mut seconds = self.seconds.lock();
         if seconds.len() == SECONDS_KEPT {
             seconds.pop_front();
@@ -90,33 +92,12 @@ impl History {
         seconds.push_back(second);
     }
 
-    fn note_backlogs(&self, backlogs_us: Vec<u64>) {
+    /// To be called every [`LOOK_EVERY`].
+    pub fn note_backlogs(&self, backlogs_us: Vec<u64>) {
         let mut means_us = self.mean_backlogs_us.lock();
         means_us.resize(backlogs_us.len(), 0.0);
         for (mean_us, backlog_us) in means_us.iter_mut().zip(backlogs_us) {
             *mean_us += (backlog_us as f64 - *mean_us) * NEWEST_LOOK_WEIGHT;
-        }
-    }
-}
-
-impl Coordinator {
-    pub(crate) async fn keep_history(self: Arc<Self>) {
-        let (mut unix_s, mut running, mut waiting) = (since_epoch().as_secs(), 0, 0);
-        loop {
-            // On the clock's own beat, so that all coordinators end a second together.
-            let past_us = since_epoch().as_micros() % LOOK_EVERY.as_micros();
-            tokio::time::sleep(LOOK_EVERY - Duration::from_micros(past_us as u64)).await;
-            self.history.note_backlogs(self.ledger.backlogs_us());
-            let occupancy = self.gate.occupancy();
-            running = running.max(occupancy.running as u32);
-            waiting = waiting.max(occupancy.waiting as u32);
-            let now_s = since_epoch().as_secs();
-            if now_s != unix_s {
-                let tally = self.records.take_tally();
-                let (times, failed) = (tally.bins().collect(), tally.failed);
-                self.history.note_second(Second { unix_s, times, failed, running, waiting });
-                (unix_s, running, waiting) = (now_s, 0, 0);
-            }
         }
     }
 }

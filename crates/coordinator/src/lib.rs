@@ -3,11 +3,9 @@
 
 mod coordinator;
 mod costs;
-mod delivery;
 mod detours;
 mod driver;
 mod explain;
-mod forward;
 mod gate;
 mod history;
 mod ledger;
@@ -20,6 +18,7 @@ mod races;
 mod recent;
 mod records;
 mod renewal;
+mod request;
 mod sessions;
 mod settings;
 mod suspicion;
@@ -30,7 +29,7 @@ pub use berth_planner::Description;
 pub use coordinator::{Config, Coordinator};
 pub use gate::{Limits, ResourceGroup};
 pub use overview::Overview;
-pub use query::{Answer, Mode, Request, Source};
+pub use request::{Answer, Mode, Request, Source};
 pub use sessions::{Registration, Sessions};
 pub use settings::Settings;
 pub use system::system_schema;

@@ -1,12 +1,15 @@
 //! The cluster at a glance, as this coordinator and the others that answer see it.
 
+use std::sync::Arc;
+use std::time::Duration;
+
 use berth_catalog::Snapshot;
 use berth_plan::{Version, WorkerId};
 use berth_protocol::coordinators::ListSeconds;
 use serde::Serialize;
 
 use crate::Coordinator;
-use crate::history::{self, Point};
+use crate::history::{self, LOOK_EVERY, Point, since_epoch};
 use crate::system::worker_state;
 
 #[derive(Serialize)]
@@ -48,6 +51,24 @@ struct Holdings {
 }
 
 impl Coordinator {
+    pub(crate) async fn keep_history(self: Arc<Self>) {
+        let (mut unix_s, mut running, mut waiting) = (since_epoch().as_secs(), 0, 0);
+        loop {
+            // On the clock's own beat, so that all coordinators end a second together.
+            let past_us = since_epoch().as_micros() % LOOK_EVERY.as_micros();
+            tokio::time::sleep(LOOK_EVERY - Duration::from_micros(past_us as u64)).await;
+            self.history.note_backlogs(self.ledger.backlogs_us());
+            let occupancy = self.gate.occupancy();
+            running = running.max(occupancy.running as u32);
+            waiting = waiting.max(occupancy.waiting as u32);
+            let now_s = since_epoch().as_secs();
+            if now_s != unix_s {
+                self.history.note_second(self.records.take_tally().into_second(unix_s, running, waiting));
+                (unix_s, running, waiting) = (now_s, 0, 0);
+            }
+        }
+    }
+
     pub async fn overview(&self) -> Overview {
         let (others, lagging) = tokio::join!(self.ask_others(&ListSeconds), self.lagging());
         let answers: Vec<_> = others.chain([(self.incarnation, self.history.seconds())]).collect();
@@ -79,7 +100,7 @@ impl Coordinator {
             unready: self.ready().err().map(|error| error.message),
             coordinators,
             workers: workers.collect(),
-            history: history::add_up(seconds, history::since_epoch().as_secs()),
+            history: history::add_up(seconds, since_epoch().as_secs()),
         }
     }
 }

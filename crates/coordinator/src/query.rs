@@ -4,67 +4,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::SchemaRef;
 use berth_catalog::{Pinned, Snapshot};
 use berth_engine::Batches;
-use berth_plan::{Code, Error, Result, Table, Version};
+use berth_plan::{Code, Error, Result};
 use berth_planner::Description;
 use berth_protocol::coordinators::QueryState;
 use berth_supervisor::Sizes;
-use datafusion::common::ScalarValue;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::delivery::{Pages, Rows};
-use crate::driver::Driver;
+use crate::driver::{Driver, Pages, Rows};
 use crate::gate::Weight;
 use crate::ledger::FIXED_COST_US;
 use crate::plans::Planned;
 use crate::records::Live;
 use crate::workers::Workers;
-use crate::{Coordinator, Settings, explain};
+use crate::{Answer, Coordinator, Mode, Request, Settings, Source, explain};
 
 /// How long a client may leave a large result unread while a worker holds the rest of it.
 const UNREAD_MAX: Duration = Duration::from_secs(60);
-
-pub struct Request {
-    pub source: Source,
-    pub mode: Mode,
-    pub user: String,
-    pub settings: Settings,
-    pub cancel: CancellationToken,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub enum Source {
-    Sql {
-        text: String,
-        parameters: Vec<ScalarValue>,
-    },
-    /// A fragmented plan, as JSON.
-    Plan(String),
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Mode {
-    Run,
-    Explain,
-    Analyze,
-    /// One row, with the query as a fragmented plan in JSON.
-    Export,
-}
-
-/// Dropping it, or the future that makes it, frees all that the query holds.
-pub struct Answer {
-    pub schema: SchemaRef,
-    pub batches: Batches,
-    /// The table that the statement wants these rows in. Inserting them is the caller's job.
-    pub insert_into: Option<Arc<Table>>,
-    pub version: Version,
-}
 
 /// What ends a query from outside.
 struct Bounds {
@@ -247,14 +208,6 @@ impl Bounds {
                 "canceling statement due to statement timeout ({:?}); SET statement_timeout changes it",
                 self.timeout
             ))),
-        }
-    }
-}
-
-impl Source {
-    pub fn text(&self) -> &str {
-        match self {
-            Source::Sql { text, .. } | Source::Plan(text) => text,
         }
     }
 }

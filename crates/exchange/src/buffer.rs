@@ -6,7 +6,12 @@ use arrow::array::RecordBatch;
 use berth_plan::{Result, Unit};
 
 use crate::spill::{Extent, SpillFile};
-use crate::{Budget, Selection, rows};
+use crate::{Selection, rows};
+
+/// Memory that is given back on drop.
+pub trait Budget: Send + Sync {
+    fn try_grow(&mut self, bytes: usize) -> bool;
+}
 
 #[derive(Default)]
 pub struct Buffer {

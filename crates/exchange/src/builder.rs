@@ -9,7 +9,7 @@ use berth_plan::{Result, Unit};
 
 use crate::buffer::{Block, Place};
 use crate::spill::SpillFile;
-use crate::{Buffer, rows};
+use crate::{Budget, Buffer, rows};
 
 /// A longer run gives each reader fewer and larger slices, but is memory that no budget has granted yet.
 const RUN_BYTES: usize = 2 << 20;
@@ -24,11 +24,6 @@ const SPILLED_BLOCK_BYTES: usize = 64 << 10;
 const HEAVY_ONE_IN: usize = 200;
 const HEAVY_ROWS_MIN: usize = 32;
 const HEAVY_UNITS_MAX: usize = 32;
-
-/// Memory that is given back on drop.
-pub trait Budget: Send + Sync {
-    fn try_grow(&mut self, bytes: usize) -> bool;
-}
 
 /// Where a buffer may keep its rows.
 pub struct Room {

@@ -7,7 +7,7 @@ mod rows;
 mod select;
 mod spill;
 
-pub use buffer::{Buffer, Page};
-pub use builder::{Budget, Builder, Room};
+pub use buffer::{Budget, Buffer, Page};
+pub use builder::{Builder, Room};
 pub use rows::{decode, encode, route, size_bytes, without_units};
 pub use select::{Selection, keep_piece};

@@ -2,7 +2,6 @@
 //! read them. The crate's README describes the traffic and how it is scored.
 
 mod dice;
-mod facts;
 mod generator;
 mod parameters;
 mod queries;

@@ -2,7 +2,7 @@
 
 use arrow::datatypes::Date32Type;
 
-use crate::facts::LAST_DAY;
+use crate::generator::facts::LAST_DAY;
 use crate::generator::{Generator, PORTS, REGIONS};
 
 /// Each placeholder's name and text.

@@ -4,7 +4,6 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::hash::mix;
 use crate::{Code, Error};
 
 macro_rules! identifier {
@@ -84,11 +83,6 @@ impl FragmentId {
 impl Head {
     /// A bucket that nothing was ever committed to.
     pub const EMPTY: Head = Head(0);
-
-    /// The head after `commit` is added to this one.
-    pub fn then(self, commit: CommitId) -> Head {
-        Head(mix(mix(mix(self.0) ^ commit.writer.0) ^ commit.sequence).max(1))
-    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

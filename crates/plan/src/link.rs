@@ -19,6 +19,13 @@ pub struct Link {
     pub segments: Vec<SegmentId>,
 }
 
+impl Head {
+    /// The head after `commit` is added to this one.
+    pub fn then(self, commit: CommitId) -> Head {
+        Head(mix(mix(mix(self.0) ^ commit.writer.0) ^ commit.sequence).max(1))
+    }
+}
+
 /// Names a set of rows within one replica, whatever their bytes. Merging adds ids up, so replicas that
 /// merged the same rows in different steps still agree, and repair need not copy what is already there.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -13,9 +13,10 @@ use rand::prelude::*;
 use crate::Bug;
 use crate::checks::{Ending, Outcome};
 use crate::ledger::Ledger;
-use crate::network::{CONNECTION_PATIENCE, Message, Network, Node, Read};
+use crate::network::{CONNECTION_PATIENCE, Message, Network, Read};
+use crate::queries::bodies;
 use crate::rows::{self, Row};
-use crate::scenario::Harm;
+use crate::scenario::{Harm, Node};
 use crate::worker::{FETCH_PATIENCE, refusal};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -270,7 +271,7 @@ impl Query {
             Delivery::Merge(feeds) => {
                 let model = &network.scenario.queries[self.position];
                 let last = FragmentId(model.graph.fragments.len() as u16 - 1);
-                rows::run(model, last, &self.forwarded(&feeds), &mut network.random)
+                bodies::run(model, last, &self.forwarded(&feeds), &mut network.random)
             }
             Delivery::Read(sources) if sources.held.is_empty() => self.rows(&sources),
             Delivery::Read(sources) => {

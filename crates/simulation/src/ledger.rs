@@ -10,8 +10,8 @@ use berth_supervisor::{Cluster, Demand, Race};
 use rand::prelude::*;
 
 use crate::Bug;
-use crate::network::{CONNECTION_PATIENCE, Network, Node};
-use crate::scenario::Harm;
+use crate::network::{CONNECTION_PATIENCE, Network};
+use crate::scenario::{Harm, Node};
 
 pub const FIXED_COST_US: f32 = 500.0;
 const SILENT_AFTER: Duration = Duration::from_millis(400);

@@ -4,6 +4,7 @@
 
 mod checks;
 mod coordinator;
+mod data;
 mod ledger;
 mod network;
 mod queries;

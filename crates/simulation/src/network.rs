@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use berth_plan::{AttemptId, Cut, QueryId, Share, WorkerId};
+use berth_plan::{AttemptId, Cut, QueryId, Share};
 use berth_protocol::query::{Failure, Product, Renew};
 use berth_supervisor::Order;
 use rand::prelude::*;
@@ -12,17 +12,11 @@ use rand::prelude::*;
 use crate::Bug;
 use crate::checks::{Computing, Counts, Ending};
 use crate::rows::Row;
-use crate::scenario::{Fault, Harm, Scenario};
+use crate::scenario::{Fault, Harm, Node, Scenario};
 
 /// A connection outlives a cut this long, and then delivers what was sent meanwhile.
 pub const CONNECTION_PATIENCE: Duration = Duration::from_secs(3);
 const LATE_MAX_US: u64 = 1_500_000;
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Node {
-    Coordinator(usize),
-    Worker(WorkerId),
-}
 
 #[derive(Debug, Clone)]
 pub enum Message {

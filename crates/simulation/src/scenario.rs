@@ -1,19 +1,14 @@
 //! All that a seed decides before the run starts: the cluster, its data, the queries and the faults.
 
-use std::collections::BTreeMap;
-use std::num::Wrapping;
-use std::sync::Arc;
 use std::time::Duration;
 
-use berth_placement::layout::{self, Member};
+use berth_placement::layout::Member;
 use berth_plan::*;
 use rand::prelude::*;
 
-use crate::network::Node;
+use crate::data::Data;
 use crate::queries::Query;
-use crate::rows::Row;
 
-pub const GROUP: GroupId = GroupId(0);
 /// One seed in so many has the full 600 workers and 8,192 buckets.
 const LARGE_ONE_IN: u64 = 50;
 
@@ -38,11 +33,10 @@ pub enum Weather {
     Storm,
 }
 
-pub struct Data {
-    pub map: BucketMap,
-    /// Table by table, and bucket by bucket.
-    pub tables: Vec<Vec<Vec<Row>>>,
-    pub states: BTreeMap<TableId, Arc<TableState>>,
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Node {
+    Coordinator(usize),
+    Worker(WorkerId),
 }
 
 #[derive(Debug, Clone)]
@@ -109,29 +103,6 @@ impl Scenario {
             data,
             mishap_chance,
         }
-    }
-}
-
-impl Data {
-    fn draw(buckets: u32, members: &[Member], random: &mut StdRng) -> Data {
-        let mut bucket = |unit: Bucket| -> Vec<Row> {
-            let count = if unit == 1 { 100 } else { random.random_range(0..4) };
-            (0..count)
-                .map(|_| Row { unit, key: random.random(), value: random.random(), noise: Wrapping(0) })
-                .collect()
-        };
-        let tables: Vec<Vec<Vec<Row>>> = (0..2).map(|_| (0..buckets).map(&mut bucket).collect()).collect();
-        let state = |(id, rows): (TableId, &Vec<Vec<Row>>)| {
-            let layout = Layout::Bucketed { key: vec![0], buckets };
-            let table =
-                Table { id, name: id.to_string(), columns: vec![], group: GROUP, layout, sort_by: vec![] };
-            let count = |rows: &Vec<Row>| BucketState { head: Head(1), rows: rows.len() as u64, bytes: 0 };
-            let buckets: Vec<_> = rows.iter().map(count).collect();
-            let rows = buckets.iter().map(|bucket| bucket.rows).sum();
-            (id, Arc::new(TableState { table: Arc::new(table), buckets, rows, bytes: 0, columns: vec![] }))
-        };
-        let states = (0..).map(TableId).zip(&tables).map(state).collect();
-        Data { map: layout::deal(buckets, 3, members, random.random()), tables, states }
     }
 }
 

@@ -11,9 +11,10 @@ use berth_supervisor::{Order, Role};
 use rand::prelude::*;
 
 use crate::Bug;
-use crate::network::{Message, Network, Node, Read};
+use crate::network::{Message, Network, Read};
+use crate::queries::bodies;
 use crate::rows::{self, Row};
-use crate::scenario::Harm;
+use crate::scenario::{Harm, Node};
 
 const TICK: Duration = Duration::from_millis(250);
 pub const FETCH_PATIENCE: Duration = Duration::from_millis(1200);
@@ -205,7 +206,7 @@ impl Worker {
             Role::Relay { .. } => attempt.inputs[0].clone(),
             Role::Body => {
                 let model = &scenario.queries[network.positions[&query]];
-                rows::run(model, task.fragment, &attempt.inputs, &mut network.random)
+                bodies::run(model, task.fragment, &attempt.inputs, &mut network.random)
             }
         };
         if network.bug == Some(Bug::DroppedRow) && network.random.random_bool(0.002) {

@@ -9,8 +9,8 @@ use rand::prelude::*;
 use crate::Setup;
 use crate::checks::{self, Counts, ENDED_WITHIN, FREED_WITHIN, Outcome, Violation};
 use crate::coordinator::{self, Coordinator};
-use crate::network::{Envelope, Message, Network, Node};
-use crate::scenario::{Harm, Scenario, Weather};
+use crate::network::{Envelope, Message, Network};
+use crate::scenario::{Harm, Node, Scenario, Weather};
 use crate::worker::Worker;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);

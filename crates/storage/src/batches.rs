@@ -7,10 +7,10 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
 use berth_plan::{ColumnType, Error, Result};
 
-use crate::cache::Columns;
 use crate::gather::Gather;
 use crate::segment::Shape;
 use crate::select::Rows;
+use crate::stored::cache::Columns;
 
 const BATCH_ROWS: usize = 8192;
 /// A batch of long strings ends early. A top N keeps many whole batches alive, and reserves none of them.

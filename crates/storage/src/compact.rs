@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow::array::{Array, ArrayRef};
 use berth_plan::{Error, Head, Link, ReplicaKey, Result, SegmentId};
 
-use crate::cache::Wanted;
 use crate::stored::Segment;
+use crate::stored::cache::Wanted;
 use crate::{Arrival, Store};
 
 /// The most that one merge holds, as Arrow. A segment of half this size is never rewritten.

@@ -5,12 +5,10 @@
 //! Everything here blocks, except [`Store::read`].
 
 mod batches;
-mod cache;
 mod collect;
 mod compact;
 mod contents;
 mod decoded;
-mod frame;
 mod gather;
 mod log;
 mod prefetch;

@@ -6,8 +6,8 @@ use berth_plan::{Link, ReplicaKey, Result};
 use rustc_hash::FxHashMap;
 
 use crate::Store;
-use crate::frame::Manifest;
 use crate::log::Pack;
+use crate::log::frame::Manifest;
 use crate::segment::Summary;
 use crate::store::disk_error;
 use crate::stored::Segment;

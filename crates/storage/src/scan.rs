@@ -11,10 +11,10 @@ use berth_plan::{KeySet, Result, Scan, Sieve};
 use smallvec::SmallVec;
 
 use crate::batches::Batches;
-use crate::cache::{Columns, Wanted};
 use crate::prefetch::prefetch;
 use crate::segment::Shape;
 use crate::select::{Rows, guess};
+use crate::stored::cache::{Columns, Wanted};
 use crate::stored::{Group, Segment};
 use crate::zone::Zone;
 use crate::{Contents, Store};

@@ -13,13 +13,13 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::Contents;
-use crate::cache::Cache;
-use crate::frame::{self, Manifest};
+use crate::log::frame::{self, Label, Manifest};
 use crate::log::{Log, Place, Tail};
 use crate::prefetch::prefetch;
 use crate::replica::Replica;
 use crate::segment::{Shape, Summary};
-use crate::stored::{Label, Segment};
+use crate::stored::Segment;
+use crate::stored::cache::Cache;
 
 const READ_TOGETHER: usize = 32;
 

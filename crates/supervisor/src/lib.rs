@@ -8,12 +8,9 @@ mod attempts;
 mod cost;
 mod grid;
 pub mod lease;
-mod lost_output;
 pub mod pacing;
 mod preview;
 mod query;
-mod recovery;
-mod relaying;
 mod stage;
 mod vocabulary;
 

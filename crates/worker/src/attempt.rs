@@ -18,10 +18,11 @@ use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
 
 use crate::cpu::Account;
+use crate::fetch;
 use crate::lanes::{self, Outlook};
 use crate::listing::Listed;
 use crate::programs::Prepared;
-use crate::{Worker, fetch};
+use crate::resources::Resources;
 
 /// Beyond this a lane's hash table gains nothing, and misses the processor's caches more.
 const LANE_BYTES_MAX: u64 = 64 << 20;
@@ -33,7 +34,7 @@ const BYTES_FOR_EACH_VALUE: u64 = 12;
 const COLLECTED_BYTES_A_US: u64 = 500;
 
 pub struct Attempt {
-    pub worker: Arc<Worker>,
+    pub worker: Arc<Resources>,
     pub run: Run,
     pub memory: QueryMemory,
     pub memory_bytes_max: u64,

@@ -19,8 +19,8 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::meter::Meter;
 use crate::run_queue::{Place, RunQueue};
+use crate::slowdown::Meter;
 
 const FOREGROUND_US_FOR_EACH_THREAD: u64 = 150_000;
 /// However early it was due, a query gets one part in so many of the cores while others wait.

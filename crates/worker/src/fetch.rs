@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use crate::Worker;
+use crate::resources::Resources;
 
 /// Together these bound the rows that are on their way to one reader.
 const PAGE_BYTES: usize = 512 << 10;
@@ -34,7 +34,7 @@ pub struct Wanted<'a> {
 }
 
 struct Reader<'a> {
-    worker: &'a Worker,
+    worker: &'a Resources,
     wanted: Wanted<'a>,
     detoured_sources: AtomicUsize,
 }
@@ -48,7 +48,7 @@ enum Way {
 }
 
 /// Succeeds only when every source has sent its last page.
-pub async fn collect(worker: &Worker, wanted: Wanted<'_>, into: &mut Builder) -> Result<(), Failure> {
+pub async fn collect(worker: &Resources, wanted: Wanted<'_>, into: &mut Builder) -> Result<(), Failure> {
     let (later, sooner) = wanted.held.split_at(wanted.turn % wanted.held.len());
     let sources: Vec<Source> = [sooner, later].concat();
     let reader = Reader { worker, wanted, detoured_sources: AtomicUsize::new(0) };

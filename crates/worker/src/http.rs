@@ -32,7 +32,7 @@ impl Worker {
 }
 
 async fn health(State(worker): State<Arc<Worker>>) -> (StatusCode, &'static str) {
-    match worker.replicas.identity() {
+    match worker.resources.replicas.identity() {
         Some(_) => (StatusCode::OK, "ok\n"),
         None => (StatusCode::SERVICE_UNAVAILABLE, "no coordinator has let this worker join yet\n"),
     }

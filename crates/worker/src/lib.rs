@@ -8,10 +8,11 @@ mod holdings;
 mod http;
 mod lanes;
 mod listing;
-mod meter;
 mod metrics;
 mod programs;
+mod resources;
 mod run_queue;
+mod slowdown;
 mod worker;
 
 pub use worker::{Config, Worker};

@@ -1,7 +1,7 @@
 //! A worker's parts, and its answers to coordinators' calls.
 
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -23,6 +23,7 @@ use crate::holdings::{Held, Holdings, Tenancy};
 use crate::listing::{Entry, Kind, Listing};
 use crate::metrics::Metrics;
 use crate::programs::Programs;
+use crate::resources::Resources;
 
 /// Admission keeps the count far below this.
 const LISTED_MAX: usize = 20_000;
@@ -44,15 +45,8 @@ pub struct Config {
 }
 
 pub struct Worker {
-    pub(crate) is_overgrown: fn() -> bool,
-    pub(crate) name: String,
-    pub(crate) network: Network,
-    pub(crate) replicas: Arc<Replicas>,
-    pub(crate) cpu: Arc<Cpu>,
-    pub(crate) programs: Programs,
+    pub(crate) resources: Arc<Resources>,
     pub(crate) listing: Arc<Listing>,
-    pub(crate) spill_directory: Arc<Path>,
-    pub(crate) metrics: Metrics,
     pub(crate) registry: Registry,
     holdings: Arc<Holdings>,
     memory: Arc<Memory>,
@@ -65,7 +59,7 @@ impl Worker {
     pub async fn start(config: Config, server: Server, network: Network) -> Result<Arc<Worker>> {
         let worker = Arc::new(Worker::open(config, network)?);
         tokio::spawn(server.serve(worker.router()));
-        tokio::spawn(worker.replicas.clone().maintain());
+        tokio::spawn(worker.resources.replicas.clone().maintain());
         tokio::spawn(worker.clone().expire_leases());
         Ok(worker)
     }
@@ -124,16 +118,12 @@ impl Worker {
         });
         gauge(&mut registry, "berth_slowdown", "Busy time over CPU time", move || meter.slowdown().into());
 
+        let (programs, spill_directory) = (Programs::new(), spill_directory.into());
+        let resources =
+            Resources { name, network, replicas, cpu, programs, spill_directory, metrics, is_overgrown };
         Ok(Worker {
-            is_overgrown,
-            name,
-            network,
-            replicas,
-            cpu,
-            programs: Programs::new(),
+            resources: Arc::new(resources),
             listing,
-            spill_directory: spill_directory.into(),
-            metrics,
             registry,
             holdings: Holdings::new(),
             memory,
@@ -144,7 +134,7 @@ impl Worker {
 
     fn router(self: &Arc<Self>) -> Router {
         let mut router = Router::default();
-        self.replicas.route(&mut router);
+        self.resources.replicas.route(&mut router);
         let worker = self.clone();
         router.on(move |run: Run| worker.run(run));
         let worker = self.clone();
@@ -196,7 +186,7 @@ impl Worker {
         memory_bytes_max: u64,
     ) -> Result<Done, Failure> {
         let began = Instant::now();
-        self.metrics.instances.inc();
+        self.resources.metrics.instances.inc();
         let entry = Entry {
             query: run.query,
             fragment: run.fragment,
@@ -204,11 +194,11 @@ impl Worker {
             kind: Kind::Instance { cost_us: run.cost_us },
         };
         let attempt = Arc::new(Attempt {
-            worker: self.clone(),
+            worker: self.resources.clone(),
             memory: tenancy.shared.memory.clone(),
             memory_bytes_max,
             room: tenancy.shared.room.clone(),
-            account: self.cpu.open_account(run.terms.urgency, tenancy.shared.cpu_us.clone()),
+            account: self.resources.cpu.open_account(run.terms.urgency, tenancy.shared.cpu_us.clone()),
             cancel: tenancy.cancel.clone(),
             scanned_rows: AtomicU64::new(0),
             streams_us: AtomicU64::new(0),
@@ -217,11 +207,11 @@ impl Worker {
         });
         let ended = attempt
             .cancel
-            .run_until_cancelled(self.cpu.spawn(attempt.account.clone(), attempt.clone().finish()))
+            .run_until_cancelled(self.resources.cpu.spawn(attempt.account.clone(), attempt.clone().finish()))
             .await;
         let (cpu_us, scanned_rows) = (attempt.account.used_us(), attempt.scanned_rows.load(Relaxed));
-        self.metrics.cpu_seconds.inc_by(cpu_us as f64 / 1e6);
-        self.metrics.scanned_rows.inc_by(scanned_rows);
+        self.resources.metrics.cpu_seconds.inc_by(cpu_us as f64 / 1e6);
+        self.resources.metrics.scanned_rows.inc_by(scanned_rows);
 
         // A body that saw the cancel ends in an error, which is no fault of the query's.
         let stopped = || self.refusal("stopped the attempt: it was aborted, or its lease ran out");
@@ -248,18 +238,25 @@ impl Worker {
 
     async fn fetch(self: Arc<Self>, fetch: Fetch) -> Option<Page> {
         let held = self.holdings.held(fetch.query, fetch.attempt)?;
-        let page =
-            self.cpu.spawn(held.account.clone(), async move { fetch::serve(&held.buffer, &fetch) }).await;
+        let page = self
+            .resources
+            .cpu
+            .spawn(held.account.clone(), async move { fetch::serve(&held.buffer, &fetch) })
+            .await;
         page.ok()?.inspect_err(|error| tracing::warn!(%error, "a held output cannot be read")).ok()
     }
 
     fn refusal(&self, why: &str) -> Failure {
-        Failure::Worker(Code::Unavailable.error(format!("{} {why}", self.name)))
+        Failure::Worker(Code::Unavailable.error(format!("{} {why}", self.resources.name)))
     }
 
     fn load(&self, asker: Incarnation) -> Load {
         let others_us = self.listing.backlog_of_others_us(asker);
-        Load { others_us, slowdown: self.cpu.slowdown(), is_draining: self.is_draining.load(Relaxed) }
+        Load {
+            others_us,
+            slowdown: self.resources.cpu.slowdown(),
+            is_draining: self.is_draining.load(Relaxed),
+        }
     }
 
     async fn expire_leases(self: Arc<Self>) {
@@ -272,7 +269,7 @@ impl Worker {
             }
             let queries = self.holdings.expire();
             if queries > 0 {
-                self.metrics.expired.inc_by(queries as u64);
+                self.resources.metrics.expired.inc_by(queries as u64);
                 tracing::warn!(queries, "freed the queries of a coordinator that has gone quiet");
             }
         }

@@ -1,7 +1,5 @@
 //! Runs a commit's state machine on real clocks, sockets and the catalog.
 
-use std::time::Duration;
-
 use berth_plan::{Code, Error, Result, Version};
 use berth_transport::Unreachable;
 use futures::future::BoxFuture;
@@ -9,26 +7,23 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep_until};
 
-use crate::commit::{Action, DURATION_MAX, Event, Machine};
+use crate::additions::Additions;
+use crate::commit::{Action, DURATION_MAX, Event, Machine, PATIENCE};
 use crate::ids::OpenCommit;
-use crate::ledger::Ledger;
 use crate::rows::Rows;
 use crate::{Context, witnesses};
 
-/// Of a worker's silence. Nothing waits for it while the other replicas answer.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
-
-/// Commits what `ledger` says is staged, and with it `rest`, which is small enough to travel with the links.
+/// Commits what `additions` lists as staged, and with it `rest`, which is small enough to travel with the links.
 pub(crate) async fn commit(
     context: &Context,
     open: OpenCommit,
-    mut ledger: Ledger,
+    mut additions: Additions,
     rest: Rows,
 ) -> Result<Version> {
-    let unstaged = ledger.enter(context.small_encoder.encode(rest).await?);
+    let unstaged = additions.enter(context.small_encoder.encode(rest).await?);
     // The pin keeps the parents from being compacted away, and finds a lost quorum while that is harmless.
     let pinned = context.catalog.pin().await?;
-    let proposal = ledger.propose(open.id, open.fence_after(), unstaged);
+    let proposal = additions.propose(open.id, open.fence_after(), unstaged);
     let version = drive(context, Machine::new(proposal, pinned.snapshot().clone())).await?;
     witnesses::tell(context, version).await
 }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
-use crate::ledger::Ledger;
+use crate::additions::Additions;
 use crate::rows::Rows;
 use crate::{Context, driver};
 
@@ -66,5 +66,5 @@ async fn commit_group(context: &Context, group: Vec<Request>) {
 }
 
 async fn commit(context: &Context, rows: Rows) -> Result<Version> {
-    driver::commit(context, context.ids.open().await?, Ledger::default(), rows).await
+    driver::commit(context, context.ids.open().await?, Additions::default(), rows).await
 }

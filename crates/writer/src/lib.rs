@@ -3,13 +3,13 @@
 //! A small transaction joins a [`group`] of others, and costs each worker one message. A large one becomes
 //! a [`load`], which stages its rows as they come. Both end in a [`commit`].
 
+mod additions;
 mod budget;
 mod commit;
 mod definition;
 mod driver;
 mod group;
 mod ids;
-mod ledger;
 mod load;
 mod rows;
 mod segments;

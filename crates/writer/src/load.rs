@@ -7,13 +7,15 @@ use berth_plan::{Error, Result, Version};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
+use crate::additions::Additions;
 use crate::budget::{BUFFERS_PER_LOAD, Claim, Reserved};
 use crate::ids::OpenCommit;
-use crate::ledger::Ledger;
 use crate::rows::Rows;
 use crate::staging::Staging;
-use crate::transaction::SMALL_BYTES_MAX;
 use crate::{Context, driver};
+
+/// Up to here a transaction's rows travel with its links, and need no share of the loads' memory.
+pub(crate) const SMALL_BYTES_MAX: usize = 1 << 20;
 
 pub(crate) struct Load {
     context: Arc<Context>,
@@ -29,7 +31,7 @@ pub(crate) struct Load {
 
 #[derive(Default)]
 struct Staged {
-    ledger: Ledger,
+    additions: Additions,
     staging: Staging,
 }
 
@@ -76,8 +78,8 @@ impl Load {
         }
         self.await_flushes(0).await?;
         let (open, _hold) = self.take_open().await?;
-        let ledger = std::mem::take(&mut self.staged.lock().await.ledger);
-        driver::commit(&self.context, open, ledger, self.buffer).await
+        let additions = std::mem::take(&mut self.staged.lock().await.additions);
+        driver::commit(&self.context, open, additions, self.buffer).await
     }
 
     async fn flush(&mut self) -> Result<()> {
@@ -93,7 +95,7 @@ impl Load {
             let _reserved = reserved;
             let encoded = context.load_encoder.encode(rows).await?;
             let mut staged = staged.lock().await;
-            let segments = staged.ledger.enter(encoded);
+            let segments = staged.additions.enter(encoded);
             staged.staging.stage(&context, commit, segments).await
         });
         Ok(())

@@ -16,8 +16,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, sleep};
 
 use crate::Context;
-use crate::commit::{DURATION_MAX, STUCK_MAX, dropped, fenced, no_majority, too_slow};
-use crate::driver::{PATIENCE, unreachable};
+use crate::commit::{DURATION_MAX, PATIENCE, STUCK_MAX, dropped, fenced, no_majority, too_slow};
+use crate::driver::unreachable;
 
 const MESSAGE_BYTES: usize = 8 << 20;
 /// So that a worker receives one while it syncs another.

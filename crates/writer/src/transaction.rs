@@ -8,11 +8,8 @@ use tokio::sync::oneshot;
 
 use crate::Writer;
 use crate::group::Request;
-use crate::load::Load;
+use crate::load::{Load, SMALL_BYTES_MAX};
 use crate::rows::Rows;
-
-/// Up to here a transaction's rows travel with its links, and need no share of the loads' memory.
-pub(crate) const SMALL_BYTES_MAX: usize = 1 << 20;
 
 /// Dropping it aborts it.
 pub struct Transaction {

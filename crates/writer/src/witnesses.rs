@@ -9,8 +9,7 @@ use rustc_hash::FxHashSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Context;
-use crate::commit::{ASK_AGAIN_AFTER, STUCK_MAX};
-use crate::driver::PATIENCE;
+use crate::commit::{ASK_AGAIN_AFTER, PATIENCE, STUCK_MAX};
 
 const REPLIES_AT_ONCE: usize = 256;
 

@@ -12,9 +12,13 @@ use futures::future::{join_all, select_ok};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::{Args, RETRY, relay};
+use super::{Args, RETRY};
 
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Of all the addresses that `relay` makes up, which differ in their ports. The nodes' certificate must cover it. A name would
+/// not do: a member that joins asks DNS for it, for 30 s.
+pub const RELAYED_HOST: &str = "0.0.0.0";
 
 #[derive(Clone)]
 pub struct Member {
@@ -87,7 +91,7 @@ impl Members {
         match self.is_relayed {
             true => {
                 let before = self.others.iter().chain([&self.own]).filter(|each| each.name < member.name);
-                format!("{}:{}", relay::HOST, 1 + before.count())
+                format!("{}:{}", RELAYED_HOST, 1 + before.count())
             }
             false => format!("{}:{}", member.host, self.peer_port),
         }

@@ -12,7 +12,7 @@
 
 mod members;
 mod probe;
-pub mod relay;
+mod relay;
 mod trial;
 pub mod witness;
 
@@ -24,6 +24,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 
+pub use self::members::RELAYED_HOST;
 use self::members::{Member, Members};
 use self::trial::Verdict;
 use self::witness::{Disk, Trust, Witness};

@@ -15,9 +15,6 @@ use tokio::time::timeout;
 use super::RETRY;
 use super::members::{ANSWER_TIMEOUT, Members};
 
-/// Of every made-up address, which differ in their ports. The nodes' certificate must cover it. A name would
-/// not do: a member that joins asks DNS for it, for 30 s.
-pub const HOST: &str = "0.0.0.0";
 const REQUEST_BYTES_MAX: u64 = 4096;
 
 pub async fn serve(listener: TcpListener, from: IpAddr, members: Arc<Members>) {

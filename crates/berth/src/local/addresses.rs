@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
-use super::layout::Role;
+use super::role::Role;
 
 pub const COORDINATORS_MAX: u16 = 32;
 pub const WORKERS_MAX: u16 = 10_000;

@@ -3,7 +3,8 @@
 use anyhow::{Result, anyhow};
 use toml::{Table, Value};
 
-use super::layout::{Layout, Node, Role};
+use super::layout::{Layout, Node};
+use super::role::Role;
 use crate::{Command, etcd, files, host, settings};
 
 const ZONES: u16 = 3;

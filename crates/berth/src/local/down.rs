@@ -8,8 +8,9 @@ use futures::future::join_all;
 use rustix::process::Signal;
 use tokio::time::timeout;
 
-use super::layout::{self, Layout, Node, Role};
+use super::layout::{self, Layout, Node};
 use super::processes::{self, Process};
+use super::role::Role;
 
 const GRACE: Duration = Duration::from_secs(3);
 /// A killed process may still have to finish a write to a busy disk.

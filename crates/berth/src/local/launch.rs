@@ -10,8 +10,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::StreamExt;
 use rustix::process::Signal;
 
-use super::layout::{Layout, Node, Role};
+use super::layout::{Layout, Node};
 use super::processes::{self, Process};
+use super::role::Role;
 use super::{down, manifest};
 use crate::{client, files, http};
 

@@ -9,6 +9,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
 use super::addresses::Addresses;
+use super::role::Role;
 use crate::credentials::{self, Credentials};
 use crate::files;
 
@@ -38,13 +39,6 @@ pub enum CatalogKind {
     Etcd,
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Role {
-    Catalog,
-    Coordinator,
-    Worker,
-}
-
 pub struct Node {
     pub role: Role,
     pub index: u16,
@@ -54,17 +48,6 @@ pub struct Node {
     pub config: PathBuf,
     pub data_dir: PathBuf,
     pub log: PathBuf,
-}
-
-impl Role {
-    /// Also the command that runs it.
-    pub fn name(self) -> &'static str {
-        match self {
-            Role::Catalog => "catalog",
-            Role::Coordinator => "coordinator",
-            Role::Worker => "worker",
-        }
-    }
 }
 
 impl Node {

@@ -7,7 +7,8 @@ use std::path::PathBuf;
 use anyhow::Result;
 use serde::Serialize;
 
-use super::layout::{Layout, Node, Role};
+use super::layout::{Layout, Node};
+use super::role::Role;
 use crate::{credentials, files};
 
 #[derive(Serialize)]

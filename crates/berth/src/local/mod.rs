@@ -15,4 +15,5 @@ mod launch;
 pub mod layout;
 mod manifest;
 pub mod processes;
+pub mod role;
 pub mod up;

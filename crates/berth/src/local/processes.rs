@@ -12,7 +12,8 @@ use rustix::process::{self, Pid, PidfdFlags, Signal};
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 
-use super::layout::{Node, Role};
+use super::layout::Node;
+use super::role::Role;
 use crate::etcd;
 
 pub struct Process {

@@ -9,9 +9,10 @@ use anyhow::{Context, Result, ensure};
 use super::addresses::{Addresses, COORDINATORS_MAX, Claim, WORKERS_MAX};
 use super::config;
 use super::launch::Launch;
-use super::layout::{self, CATALOG_MEMBERS, CatalogKind, Layout, Node, Role};
+use super::layout::{self, CATALOG_MEMBERS, CatalogKind, Layout, Node};
+use super::role::Role;
 use crate::client::output;
-use crate::etcd::relay;
+use crate::etcd::RELAYED_HOST;
 use crate::etcd::witness::{Trust, Witness};
 
 /// What is not given stays as it was. Changed settings reach a node when it next starts.
@@ -187,5 +188,5 @@ fn amend(layout: &mut Layout, args: &Args, launch: &Launch) -> Result<()> {
 fn certified_hosts(addresses: &Addresses) -> Vec<String> {
     let coordinators = (0..COORDINATORS_MAX).map(|index| addresses.host(Role::Coordinator, index));
     let members = (0..CATALOG_MEMBERS).map(|index| addresses.host(Role::Catalog, index));
-    coordinators.chain(members).map(|host| host.to_string()).chain([relay::HOST.into()]).collect()
+    coordinators.chain(members).map(|host| host.to_string()).chain([RELAYED_HOST.into()]).collect()
 }

@@ -26,6 +26,9 @@ use crate::ids::nothing_committed;
 use ballots::Ballots;
 pub(crate) use ballots::CallId;
 
+/// Of a worker's silence. Nothing waits for it while the other replicas answer.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
+
 pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const LOOK_FOR_TURN_EVERY: Duration = Duration::from_millis(3);
 /// How long a bucket may be without a willing majority: time for a worker to restart or catch up.

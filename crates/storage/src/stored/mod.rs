@@ -1,10 +1,12 @@
 //! A segment that this worker holds: where its bytes are, and how they become columns again.
 
+pub(crate) mod cache;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::ArrayRef;
-use berth_plan::{Code, CommitId, Error, ReplicaKey, Result, SegmentId};
+use berth_plan::{Code, Error, Result};
 use bytes::{Buf, Bytes};
 use parking_lot::Mutex;
 use parquet::arrow::ProjectionMask;
@@ -14,11 +16,11 @@ use parquet::arrow::arrow_reader::{
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::reader::{ChunkReader, Length};
-use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::cache::{Cache, Slots};
+use self::cache::{Cache, Slots};
 use crate::log::Place;
+use crate::log::frame::Label;
 use crate::segment::{Extent, Shape, Summary};
 use crate::zone::Zone;
 
@@ -26,16 +28,6 @@ use crate::zone::Zone;
 const READ_WHOLE_BYTES: u32 = 64 << 10;
 /// What follows a Parquet file's metadata: its length and the magic number.
 const PARQUET_TAIL_BYTES: usize = 8;
-
-/// What the log records about a segment, beside its bytes.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Label {
-    pub key: ReplicaKey,
-    pub id: SegmentId,
-    /// While this commit may still win, the segment is kept even if no link lists it.
-    pub commit: CommitId,
-    pub length: u32,
-}
 
 pub(crate) struct Segment {
     pub groups: SmallVec<[Group; 1]>,

@@ -10,11 +10,11 @@ use crate::stage::Pace;
 use crate::{Cause, Cluster, Demand, Feeds, Grid, Role, Sources, Supervisor, Task};
 
 /// What each column of a grid has collected, for the columns that have readers.
-pub(crate) type Columns = BTreeMap<usize, Arc<Sources>>;
+pub(super) type Columns = BTreeMap<usize, Arc<Sources>>;
 
 impl Supervisor {
     /// False if no input needs any.
-    pub(crate) fn start_relays(
+    pub(super) fn start_relays(
         &mut self,
         id: FragmentId,
         feeds: &Feeds,
@@ -57,7 +57,7 @@ impl Supervisor {
     }
 
     /// One for each input, with none for those that are not relayed.
-    pub(crate) fn relayed_sources(&self, id: FragmentId) -> Vec<Option<(Grid, Columns)>> {
+    pub(super) fn relayed_sources(&self, id: FragmentId) -> Vec<Option<(Grid, Columns)>> {
         let stage = &self.stages[id.index()];
         let mut relayed: Vec<_> =
             stage.summary.grids.iter().map(|grid| Some(((*grid)?, Columns::new()))).collect();
@@ -71,7 +71,7 @@ impl Supervisor {
 
     /// The feeds for a stand-in of `id`. Its column's relays may have been replaced since it started, and
     /// while one is being replaced there are none.
-    pub(crate) fn current_feeds(&self, id: AttemptId) -> Option<Feeds> {
+    pub(super) fn current_feeds(&self, id: AttemptId) -> Option<Feeds> {
         let task = &self.attempts[id].task;
         let stage = &self.stages[task.fragment.index()];
         if task.role != Role::Body || !stage.has_lost_a_relay {

@@ -21,7 +21,7 @@ const QUIET_SPELL: Duration = Duration::from_secs(10);
 const ATTEMPTS_MAX: usize = 200_000;
 
 #[derive(Default)]
-pub(crate) struct Trouble {
+pub(super) struct Trouble {
     /// The workers that were blamed for exchanges that failed.
     pub shunned: Vec<WorkerId>,
     /// Attempts that are out and could not be given stand-ins yet, each with the time of its next try.
@@ -43,7 +43,7 @@ struct Spell {
 }
 
 impl Supervisor {
-    pub(crate) fn tick(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
+    pub(super) fn tick(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
         for (id, due) in std::mem::take(&mut self.trouble.unplaced) {
             if self.attempts[id].state != State::Out {
                 continue;
@@ -65,7 +65,7 @@ impl Supervisor {
         Ok(())
     }
 
-    pub(crate) fn recover(
+    pub(super) fn recover(
         &mut self,
         id: AttemptId,
         failure: Failure,
@@ -87,7 +87,7 @@ impl Supervisor {
         }
     }
 
-    pub(crate) fn replace(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+    pub(super) fn replace(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
         self.attempts.end(id, State::Out, &mut self.actions);
         if !self.attempts[id].stand_ins.is_empty() {
             return Ok(());
@@ -138,7 +138,7 @@ impl Supervisor {
             .then_some(Race::Lagging)
     }
 
-    pub(crate) fn race(&mut self, id: AttemptId, why: Race, cluster: &mut dyn Cluster) {
+    pub(super) fn race(&mut self, id: AttemptId, why: Race, cluster: &mut dyn Cluster) {
         let has_tries_left =
             self.attempts.line(id).count() < TRIES_OF_ONE_SHARE_MAX && self.attempts.len() < ATTEMPTS_MAX;
         let Some(feeds) = self.current_feeds(id) else { return };
@@ -184,7 +184,7 @@ impl Supervisor {
     }
 
     /// An error once the wait has been too long.
-    pub(crate) fn wait_for_workers(&mut self, fragment: FragmentId, unplaceable: Unplaceable) -> Result<()> {
+    pub(super) fn wait_for_workers(&mut self, fragment: FragmentId, unplaceable: Unplaceable) -> Result<()> {
         let stuck = self.trouble.stuck.get_or_insert(Spell { since: self.now, last_seen: self.now });
         stuck.last_seen = self.now;
         if self.now - stuck.since < WAIT_FOR_WORKERS_MAX {
@@ -199,7 +199,7 @@ impl Supervisor {
         })
     }
 
-    pub(crate) fn give_up(&self, fragment: FragmentId, why: &str) -> Error {
+    pub(super) fn give_up(&self, fragment: FragmentId, why: &str) -> Error {
         let name = &self.graph.fragment(fragment).name;
         let last =
             self.trouble.last_error.as_ref().map_or(String::new(), |error| format!(" (last: {error})"));

@@ -1,5 +1,8 @@
 //! Carries out one supervisor's orders, and tells it what came of them. Every decision is the supervisor's.
 
+mod delivery;
+mod forward;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,9 +17,9 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use rustc_hash::FxHashMap;
 
-use crate::delivery::Rows;
+pub use self::delivery::{Pages, Rows};
+use self::forward::Forwarder;
 use crate::explain;
-use crate::forward::Forwarder;
 use crate::gate::Permit;
 use crate::ledger::{FIXED_COST_US, Reservation};
 use crate::plans::Planned;
@@ -36,7 +39,7 @@ pub struct Driver {
     pub(crate) workers: Workers,
     pub(crate) live: Arc<Live>,
     pub(crate) planned: Arc<Planned>,
-    pub(crate) forwarder: Forwarder,
+    forwarder: Forwarder,
     supervisor: Supervisor,
     sizes: Sizes,
     /// Kept until the last row has been read.

@@ -1,6 +1,10 @@
 //! One query, when nothing fails: each fragment is placed once its inputs are complete, and is complete
 //! once accepted attempts cover it. `recovery` has the rest.
 
+mod lost_output;
+mod recovery;
+mod relaying;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,10 +15,10 @@ use berth_plan::{
 };
 use berth_protocol::query::Product;
 
+use self::recovery::Trouble;
 use crate::attempts::{Attempts, State};
 use crate::cost::{self, Shuffled};
 use crate::grid::Exchange;
-use crate::recovery::Trouble;
 use crate::stage::{Pace, Phase, Stage};
 use crate::*;
 
@@ -22,13 +26,13 @@ use crate::*;
 const REPLY_BYTES_MAX: u32 = 512 << 10;
 
 pub struct Supervisor {
-    pub(crate) graph: Arc<Graph>,
-    pub(crate) options: Options,
-    pub(crate) stages: Vec<Stage>,
-    pub(crate) attempts: Attempts,
-    pub(crate) trouble: Trouble,
-    pub(crate) actions: Vec<Action>,
-    pub(crate) now: Duration,
+    graph: Arc<Graph>,
+    options: Options,
+    stages: Vec<Stage>,
+    attempts: Attempts,
+    trouble: Trouble,
+    actions: Vec<Action>,
+    now: Duration,
     sizes: Sizes,
     has_failed: bool,
 }
@@ -78,7 +82,7 @@ impl Supervisor {
         matches!(self.attempts[attempt].state, State::Done(_))
     }
 
-    pub(crate) fn start_ready_stages(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
+    fn start_ready_stages(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
         for id in (0..self.stages.len() as u16).map(FragmentId) {
             if matches!(self.stages[id.index()].phase, Phase::Waiting)
                 && let Some(feeds) = self.feeds(id)
@@ -164,7 +168,7 @@ impl Supervisor {
     }
 
     /// Keeps away from workers that have been trouble for this query, unless there is no other way.
-    pub(crate) fn place(&self, demand: &Demand, cluster: &mut dyn Cluster) -> Result<Solution, Unplaceable> {
+    fn place(&self, demand: &Demand, cluster: &mut dyn Cluster) -> Result<Solution, Unplaceable> {
         if self.trouble.shunned.is_empty() {
             return cluster.place(demand);
         }
@@ -199,7 +203,7 @@ impl Supervisor {
         }
     }
 
-    pub(crate) fn sources(&self, roots: &[AttemptId]) -> Sources {
+    fn sources(&self, roots: &[AttemptId]) -> Sources {
         let mut sources = Sources::default();
         for (id, product) in self.attempts.accepted(roots) {
             sources.add(id, self.attempts[id].worker, product);
@@ -207,7 +211,7 @@ impl Supervisor {
         sources
     }
 
-    pub(crate) fn run(&mut self, task: Task, worker: WorkerId, cause: Cause) -> AttemptId {
+    fn run(&mut self, task: Task, worker: WorkerId, cause: Cause) -> AttemptId {
         let inline_bytes_max = match task.role {
             Role::Relay { .. } => 0,
             Role::Body => {

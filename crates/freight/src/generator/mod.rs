@@ -1,12 +1,14 @@
 //! Makes each table in parts that are independent of one another.
 
+pub(crate) mod facts;
+
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int32Array, Int64Array, RecordBatch, StringArray};
 
+use self::facts::Shipment;
 use crate::dice::Dice;
-use crate::facts::{self, Shipment};
 use crate::tables::Table;
 
 pub(crate) const PORTS: i32 = 300;

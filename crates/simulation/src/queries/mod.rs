@@ -1,5 +1,7 @@
 //! Random fragment graphs: scans, every kind of exchange, outputs that are read twice, and splits.
 
+pub mod bodies;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,8 +11,7 @@ use berth_plan::*;
 use berth_supervisor::{Options, Routing};
 use rand::prelude::*;
 
-use crate::rows;
-use crate::scenario::{Data, GROUP};
+use crate::data::{Data, GROUP};
 
 pub struct Query {
     pub graph: Arc<Graph>,
@@ -72,7 +73,7 @@ impl Query {
             cancelled_after: is_cancelled.then(|| Duration::from_millis(random.random_range(0..2000))),
             is_endless,
         };
-        query.answer = rows::reference(&query, &data.tables, random);
+        query.answer = bodies::reference(&query, &data.tables, random);
         query
     }
 }

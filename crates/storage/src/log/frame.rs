@@ -2,18 +2,27 @@
 
 use std::io;
 
-use berth_plan::{Link, ReplicaKey};
+use berth_plan::{CommitId, Link, ReplicaKey, SegmentId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::log::Pack;
-use crate::stored::Label;
+use super::Pack;
 
 /// Its last byte is the format's version.
 const MAGIC: [u8; 8] = *b"\xbe\x72berth\x01";
 /// The magic number, and the manifest's length and checksum.
 const HEADER_BYTES: usize = 16;
 const SEARCH_BYTES: usize = 1 << 20;
+
+/// What the log records about a segment, beside its bytes.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Label {
+    pub key: ReplicaKey,
+    pub id: SegmentId,
+    /// While this commit may still win, the segment is kept even if no link lists it.
+    pub commit: CommitId,
+    pub length: u32,
+}
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Manifest {

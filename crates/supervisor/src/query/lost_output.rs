@@ -12,7 +12,7 @@ const LOSSES_MAX: u32 = 16;
 impl Supervisor {
     /// Moving one reader costs one share, and losing an output costs all of its readers. So the reader is
     /// suspected first, and the holder once there is a second witness.
-    pub(crate) fn blame(
+    pub(super) fn blame(
         &mut self,
         reader: AttemptId,
         source: AttemptId,
@@ -47,7 +47,7 @@ impl Supervisor {
 
     /// Gives up the output, and with it all that is still needed on its worker or under a lapsed lease:
     /// finding those one by one would cost a wait and a rerun of the readers for each.
-    pub(crate) fn lose_output(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+    pub(super) fn lose_output(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
         if !self.is_accepted(id) {
             return Ok(());
         }

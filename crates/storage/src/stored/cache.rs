@@ -8,9 +8,9 @@ use std::sync::{Arc, Weak};
 use berth_plan::Result;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockUpgradableReadGuard, RwLockWriteGuard};
 
+use super::Segment;
 use crate::decoded::Decoded;
 use crate::prefetch::prefetch;
-use crate::stored::Segment;
 
 pub(crate) struct Cache {
     pub capacity_bytes: usize,

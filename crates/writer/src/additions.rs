@@ -11,29 +11,29 @@ use crate::commit::{Part, Proposal};
 use crate::segments::Encoded;
 
 #[derive(Default)]
-pub(crate) struct Ledger {
-    tables: BTreeMap<TableId, TableLedger>,
+pub(crate) struct Additions {
+    tables: BTreeMap<TableId, TableAdditions>,
 }
 
 #[derive(Default)]
-struct TableLedger {
+struct TableAdditions {
     /// Each with its count of segments.
     buckets: BTreeMap<Bucket, (BucketDelta, u32)>,
     columns: Vec<ColumnSummary>,
 }
 
-impl Ledger {
+impl Additions {
     /// Counts the segments in, and numbers them.
     pub fn enter(&mut self, encoded: Vec<Encoded>) -> Vec<StagedSegment> {
         let mut numbered = Vec::new();
         for Encoded { table, segments, columns } in encoded {
-            let ledger = self.tables.entry(table.id).or_default();
-            ledger.columns.resize_with(columns.len(), ColumnSummary::default);
-            ledger.columns.iter_mut().zip(&columns).for_each(|(all, added)| all.merge(added));
+            let additions = self.tables.entry(table.id).or_default();
+            additions.columns.resize_with(columns.len(), ColumnSummary::default);
+            additions.columns.iter_mut().zip(&columns).for_each(|(all, added)| all.merge(added));
             for segment in segments {
                 let bucket = segment.bucket;
                 let (delta, count) =
-                    ledger.buckets.entry(bucket).or_insert((BucketDelta { bucket, rows: 0, bytes: 0 }, 0));
+                    additions.buckets.entry(bucket).or_insert((BucketDelta { bucket, rows: 0, bytes: 0 }, 0));
                 let key = ReplicaKey { table: table.id, bucket };
                 numbered.push(StagedSegment { key, ordinal: *count, bytes: segment.bytes });
                 delta.rows += segment.rows;
@@ -51,7 +51,7 @@ impl Ledger {
             by_key.entry(segment.key).or_default().push(segment);
         }
         let (mut tables, mut parts) = (Vec::new(), Vec::new());
-        for (table, TableLedger { buckets, columns }) in self.tables {
+        for (table, TableAdditions { buckets, columns }) in self.tables {
             for (&bucket, &(_, segments)) in &buckets {
                 let key = ReplicaKey { table, bucket };
                 parts.push(Part { key, segments, unstaged: by_key.remove(&key).unwrap_or_default() });

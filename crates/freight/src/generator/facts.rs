@@ -7,8 +7,8 @@ use arrow::datatypes::{
     ArrowPrimitiveType, Date32Type, Float64Type, Int32Type, Int64Type, TimestampMicrosecondType,
 };
 
+use super::{CARRIERS, Generator, PORTS};
 use crate::dice::Dice;
-use crate::generator::{CARRIERS, Generator, PORTS};
 use crate::tables::MONEY;
 
 /// 2025-01-01, in days since 1970. Bookings run for two years from then.

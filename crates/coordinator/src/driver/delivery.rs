@@ -14,8 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::driver::Driver;
-use crate::forward;
+use super::{Driver, forward};
 
 /// A larger result is passed on as it is read, and losing its worker is then an error.
 const HELD_BACK_BYTES_MAX: usize = 16 << 20;
@@ -36,7 +35,7 @@ pub struct Pages {
 
 impl Driver {
     /// The inner error names an attempt whose output could not be read.
-    pub(crate) async fn deliver(&mut self, delivery: Delivery) -> Result<Result<Rows, AttemptId>> {
+    pub(super) async fn deliver(&mut self, delivery: Delivery) -> Result<Result<Rows, AttemptId>> {
         let schema = self.planned.schema.clone();
         let first = match delivery {
             Delivery::Merge(feeds) => self.merge(&feeds).await?,

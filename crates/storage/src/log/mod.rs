@@ -1,6 +1,8 @@
 //! The disk: a few append-only packs that all replicas share, so that one write and one sync serve any
 //! number of buckets.
 
+pub(crate) mod frame;
+
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -11,7 +13,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::frame::{self, Manifest};
+use self::frame::Manifest;
 
 /// A pack ends at a sixteenth of the store, within these bounds: few open files, and little to rewrite at once.
 const PACK_BYTES_MIN: u64 = 4 << 20;

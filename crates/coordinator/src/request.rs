@@ -1,0 +1,55 @@
+//! What a coordinator is asked, and what it answers.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use berth_engine::Batches;
+use berth_plan::{Table, Version};
+use datafusion::common::ScalarValue;
+use tokio_util::sync::CancellationToken;
+
+use crate::Settings;
+
+pub struct Request {
+    pub source: Source,
+    pub mode: Mode,
+    pub user: String,
+    pub settings: Settings,
+    pub cancel: CancellationToken,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub enum Source {
+    Sql {
+        text: String,
+        parameters: Vec<ScalarValue>,
+    },
+    /// A fragmented plan, as JSON.
+    Plan(String),
+}
+
+impl Source {
+    pub fn text(&self) -> &str {
+        match self {
+            Source::Sql { text, .. } | Source::Plan(text) => text,
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Mode {
+    Run,
+    Explain,
+    Analyze,
+    /// One row, with the query as a fragmented plan in JSON.
+    Export,
+}
+
+/// Dropping it, or the future that makes it, frees all that the query holds.
+pub struct Answer {
+    pub schema: SchemaRef,
+    pub batches: Batches,
+    /// The table that the statement wants these rows in. Inserting them is the caller's job.
+    pub insert_into: Option<Arc<Table>>,
+    pub version: Version,
+}

@@ -1,0 +1,24 @@
+//! What the attempts on one worker all use.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use berth_replication::Replicas;
+use berth_transport::Network;
+
+use crate::cpu::Cpu;
+use crate::metrics::Metrics;
+use crate::programs::Programs;
+
+pub struct Resources {
+    /// The worker's, for errors.
+    pub name: String,
+    pub network: Network,
+    pub replicas: Arc<Replicas>,
+    pub cpu: Arc<Cpu>,
+    pub programs: Programs,
+    pub spill_directory: Arc<Path>,
+    pub metrics: Metrics,
+    /// Whether the process has grown well past its limits, by what the kernel says.
+    pub is_overgrown: fn() -> bool,
+}
