@@ -47,7 +47,27 @@ have forgotten, and any leader needs the vote of one of them. What rejoining had
 compares its hash with another member's. If that differs, or etcd stops, it rejoins as before. The price is that etcd starts twice.
 
 A second reader found that the first form of the trial served coordinators before its data was checked, forgot a failed trial, and failed good disks on a slow hash or an
-idle cluster. Those are mended. What remains is that a damaged member votes during its trial, and could be elected if the leader failed just then. No test has five members.
+idle cluster. Those are mended. No test has five members.
+
+## Why a member may vote in its trial
+
+A third reader asked whether the trial could do without its vote, and found no way that keeps the quorum. None of these was built.
+
+| Option | Why not |
+|---|---|
+| A trial without peers | It cannot catch up, and hashes compare only at a revision that the others have not compacted. A member that was away for longer would have to be a learner again. And an old disk has the right hash for its revision |
+| etcd's own check before it starts Raft | The same limit. It also stops a good member if any one peer differs |
+| An election timeout so long that it never stands | If the leader fails just after the two of them committed an entry, it is the only one that can be elected |
+
+The vote is harmless. A *damaged* member has its log and its votes, which have checksums of their own, so they are as good as anyone's. Its database reaches no coordinator. It
+reaches another member only as a snapshot, for one that is thousands of entries behind, and both others have just committed an entry. So that takes a second lost disk within the trial, and a changed value
+still fails its checksum. An *old* member that fooled the witness has forgotten only entries from before that one. Both others hold them all, any majority includes one of the two,
+and neither votes for a shorter log. `test_etcd.py` kills the one member that shared a commit with it as the trial starts.
+
+**The same reading did find a way to lose a commit.** The witness looked only at its own token. A restore that copies just the files that differ, as `rsync` does, leaves
+the token alone if the copy is from the same run. In the first case on this page, the old member and the lagging one then elected a leader without the commit. Such tools
+set a file's time of modification, which leaves it before its time of change. If that is so of both the log and the database, the disk is now in doubt. One that writes old
+bytes in place, and sets no times, still fools the witness, as a snapshot of both does.
 
 ## Cutting a member off
 

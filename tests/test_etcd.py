@@ -1,5 +1,6 @@
 """etcd members that die, and come back with their own disk, an old one or none."""
 
+import filecmp
 import json
 import os
 import shutil
@@ -58,9 +59,18 @@ def add_row(cluster):
     return rows + 1, sum_so_far + 1
 
 
+def sync(source, target):
+    """As rsync would: a file that is the same in both is not touched."""
+    is_same = lambda old, new: Path(new).exists() and filecmp.cmp(old, new, shallow=False)
+    copy = lambda old, new: is_same(old, new) or shutil.copy2(old, new)
+    shutil.copytree(source, target, copy_function=copy, dirs_exist_ok=True)
+
+
 def spoil(member, disk, old):
     if disk == "old":
         member.restore_disk(old)
+    elif disk == "synced":
+        sync(old, member.data_dir)
     elif disk == "empty":
         member.wipe()
     else:
@@ -161,7 +171,7 @@ def test_a_disk_that_is_lost_while_another_member_restarts_costs_no_quorum_for_g
     assert wait_until(lambda: answer(cluster), "a quorum") == expected
 
 
-@pytest.mark.parametrize("disk", ["empty", "old"])
+@pytest.mark.parametrize("disk", ["empty", "old", "synced"])
 def test_a_forgetful_member_does_not_help_a_lagging_one_to_lose_a_commit(cluster, tmp_path, disk):
     knowing, forgetful, lagging = cluster.catalogs
     forgetful.pause()
@@ -183,6 +193,31 @@ def test_a_forgetful_member_does_not_help_a_lagging_one_to_lose_a_commit(cluster
     knowing.start()
     forgetful.wait_healthy()
     assert wait_until(lambda: answer(cluster), "an answer") == expected
+
+
+def test_an_old_disk_that_fools_the_witness_loses_nothing_by_voting_in_its_trial(cluster):
+    """The only member that shared a commit with it is lost for good just as the trial starts."""
+    knowing, forgetful, lagging = cluster.catalogs
+    forgetful.pause()
+    old = {path: path.read_bytes() for path in forgetful.data_dir.glob("member/*/*") if path.suffix != ".tmp"}
+    forgetful.resume()
+    lagging.kill()
+    expected = add_row(cluster)
+    for node in (forgetful, knowing, *cluster.coordinators):
+        node.kill()
+    # In place, which is all that the witness sees of a snapshot that rolls it back too.
+    for path, content in old.items():
+        path.write_bytes(content)
+    token = forgetful.data_dir / "member/run"
+    before = token.read_text()
+    for member in (knowing, lagging):
+        member.start(wait=False)
+    knowing.wait_healthy()
+    forgetful.start(wait=False)
+    wait_until(lambda: token.read_text() != before, "the trial")
+    knowing.kill()
+    cluster.coordinators[0].start()
+    assert total(cluster) == expected
 
 
 def test_all_crash_just_after_a_promotion_and_one_loses_its_disk(cluster):

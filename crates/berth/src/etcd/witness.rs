@@ -2,7 +2,8 @@
 //!
 //! Each start draws a token, and records it both in the data folder and in a file outside. A copy from an
 //! earlier run has another token. A copy from the last run has the token, but in a file with another
-//! inode and change time, which no copying can preserve.
+//! inode and change time, which no copying can preserve. A tool that copies only what differs, as rsync does,
+//! leaves that file alone, but gives itself away by setting the other files' times.
 
 use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
@@ -50,11 +51,13 @@ impl Witness {
         if !self.record.try_exists()? {
             return Ok(Disk::InDoubt);
         }
-        let has_log = fs::read_dir(self.member().join("wal")).is_ok_and(|mut log| log.next().is_some());
+        let is_own_log = self.newest_log().is_some_and(|log| !self.was_copied_over(&log));
         Ok(match &*files::read(&self.record)? {
             VOUCHED_DISK => Disk::Vouched(Trust::Disk),
             VOUCHED_EMPTY => Disk::Vouched(Trust::Empty),
-            recorded if has_log && self.fingerprint().is_ok_and(|found| found == recorded) => Disk::LastRunOn,
+            recorded if is_own_log && self.fingerprint().is_ok_and(|found| found == recorded) => {
+                Disk::LastRunOn
+            }
             _ => Disk::InDoubt,
         })
     }
@@ -82,6 +85,18 @@ impl Witness {
         unless_absent(fs::remove_dir_all(&aside))
             .and_then(|()| unless_absent(fs::rename(self.member(), &aside)))
             .with_context(|| format!("cannot move etcd's files to {}", aside.display()))
+    }
+
+    fn newest_log(&self) -> Option<PathBuf> {
+        let files = fs::read_dir(self.member().join("wal")).ok()?.flatten().map(|file| file.path());
+        files.filter(|path| path.extension().is_some_and(|kind| kind == "wal")).max()
+    }
+
+    /// A write leaves a file's two times equal. etcd also renames each of these two, but never both at once.
+    fn was_copied_over(&self, log: &Path) -> bool {
+        let is_backdated =
+            |file: fs::Metadata| (file.mtime(), file.mtime_nsec()) < (file.ctime(), file.ctime_nsec());
+        [log, &self.member().join("snap/db")].iter().all(|path| fs::metadata(path).is_ok_and(is_backdated))
     }
 
     fn member(&self) -> PathBuf {
