@@ -66,4 +66,7 @@ the swap can tell. So a majority of workers now sync the version before a change
 waits for half of them, without a time limit. That costs each commit a second round trip and sync, with an embedded catalog only.
 
 A plain majority was wrong: four workers in three zones have half in one, and losing that zone stopped all commits, though every
-bucket kept two replicas. Both quorums are now counted within each zone, and then over the zones.
+bucket kept two replicas. Both quorums were then counted within each zone, and then over the zones.
+
+That was wrong in turn. Six workers are two to a zone, so two that were down in different zones left only one zone with a majority, and every change ended
+in `40003` with four of six running. Zones now count only where one of them has half of all workers.

@@ -237,6 +237,16 @@ def test_an_embedded_catalog_commits_and_restarts_without_its_largest_zone(start
     assert cluster.sql("SELECT id FROM notes") == [(1,)]
 
 
+def test_an_embedded_catalog_commits_and_restarts_without_two_workers_of_different_zones(start_cluster):
+    cluster = start_cluster(workers=6)
+    for name in ["w0", "w1"]:
+        cluster.node(name).kill()
+    cluster.sql("CREATE TABLE notes (id BIGINT) WITH (replicas = 5)")
+    cluster.sql("INSERT INTO notes VALUES (1)")
+    cluster.coordinators[0].restart()
+    assert cluster.sql("SELECT id FROM notes") == [(1,)]
+
+
 def test_a_worker_that_missed_the_last_commit_cannot_vouch_for_a_catalog_alone(start_cluster, tmp_path):
     cluster = start_cluster(workers=3)
     coordinator, absent = cluster.coordinators[0], cluster.workers[0]

@@ -120,12 +120,12 @@ impl Snapshot {
         self.members().filter(|(_, member)| member.state == MemberState::Active)
     }
 
-    /// Most active workers, in most zones. One worker or one zone may be missing, however uneven the zones are.
+    /// Most active workers, or where one zone has half of them, most in most zones. So any zone may be missing.
     pub fn most_workers(&self, counts: impl Fn(&Member) -> bool) -> bool {
         self.enough_workers(counts, |some, all| 2 * some > all)
     }
 
-    /// Half of the active workers, in half of the zones. They always include one of [`Snapshot::most_workers`].
+    /// Half of the active workers, counted likewise. They always include one of [`Snapshot::most_workers`].
     pub fn half_of_the_workers(&self, counts: impl Fn(&Member) -> bool) -> bool {
         self.enough_workers(counts, |some, all| 2 * some >= all)
     }
@@ -136,12 +136,10 @@ impl Snapshot {
             let (some, all) = zones.entry(member.zone).or_default();
             (*some, *all) = (*some + usize::from(counts(member)), *all + 1);
         }
-        // Of two zones, neither can be spared.
-        if zones.len() < 3 {
-            return is_enough(
-                zones.values().map(|zone| zone.0).sum(),
-                zones.values().map(|zone| zone.1).sum(),
-            );
+        let (some, all) = zones.values().fold((0, 0), |sum, zone| (sum.0 + zone.0, sum.1 + zone.1));
+        // A plain count spares the most workers, wherever they are. Of two zones, neither can be spared.
+        if zones.len() < 3 || zones.values().all(|zone| 2 * zone.1 < all) {
+            return is_enough(some, all);
         }
         is_enough(zones.values().filter(|(some, all)| is_enough(*some, *all)).count(), zones.len())
     }
