@@ -97,8 +97,18 @@ def test_a_query_has_a_limit_of_its_own(cluster, gathered):
     with cluster.connect() as db:
         assert db.execute(gathered).fetchall() == [(3_200_000,)]
         db.execute("SET berth.query_memory = '1MB'")
-        with pytest.raises(psycopg.errors.OutOfMemory):
+        with pytest.raises(psycopg.errors.OutOfMemory, match="1024 KiB"):
             db.execute(gathered)
+
+
+def test_a_lane_that_has_given_rows_is_still_divided_and_gives_none_twice(start_cluster):
+    with start_cluster(workers=1, flags=["--worker-set", "threads=1"]).connect() as db:
+        db.execute("CREATE TABLE t (id BIGINT, body TEXT) WITH (buckets = 32)")
+        db.execute("INSERT INTO t SELECT n, repeat(md5(n::TEXT), 30) FROM generate_series(1, 20000) t(n)")
+        db.execute("SET berth.query_memory = '4MB'")
+        join = "SELECT -b.id FROM t a JOIN t b ON a.id = b.id AND a.body <= b.body"
+        ids = [id for (id,) in db.execute(f"SELECT id FROM t UNION ALL {join}")]
+    assert sorted(ids) == [id for id in range(-20000, 20001) if id]
 
 
 def test_buffers_that_wait_for_a_reader_count_against_the_limit(cluster):

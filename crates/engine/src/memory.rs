@@ -120,6 +120,14 @@ impl Budget {
         Budget { limit_bytes, used_bytes: AtomicUsize::new(0) }
     }
 
+    fn limit(&self) -> String {
+        match self.limit_bytes {
+            bytes if bytes < 10 << 10 => format!("{bytes} bytes"),
+            bytes if bytes < 10 << 20 => format!("{} KiB", bytes >> 10),
+            bytes => format!("{} MiB", bytes >> 20),
+        }
+    }
+
     fn take(&self, bytes: usize) -> bool {
         let grown = |used: usize| used.checked_add(bytes).filter(|total| *total <= self.limit_bytes);
         self.used_bytes.fetch_update(Relaxed, Relaxed, grown).is_ok()
@@ -134,8 +142,8 @@ impl Pool {
         if !self.worker.take(bytes) {
             self.query.used_bytes.fetch_sub(bytes, Relaxed);
             return Err(format!(
-                "this query and others have used up a node's {} MiB: try again when fewer are running",
-                self.worker.limit_bytes >> 20
+                "this query and others have used up a node's {}: try again when fewer are running",
+                self.worker.limit()
             ));
         }
         Ok(())
@@ -143,9 +151,9 @@ impl Pool {
 
     fn over_limit(&self) -> String {
         format!(
-            "the query needs more than the {} MiB that it may use on one node: \
+            "the query needs more than the {} that it may use on one node: \
              filter earlier, or select fewer columns",
-            self.query.limit_bytes >> 20
+            self.query.limit()
         )
     }
 

@@ -1,7 +1,7 @@
 //! One attempt, from its inputs to its output.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -68,17 +68,21 @@ enum Ready {
 struct Lanes {
     attempt: Arc<Attempt>,
     prepared: Arc<Prepared>,
-    inputs: Vec<Ready>,
+    inputs: Arc<[Ready]>,
+    /// Each lane keeps its rows until it has ended, so that it can be run again at any point. That costs a copy.
+    is_careful: bool,
     is_only_lane: bool,
     units_in_first_part: usize,
     /// The fewest units, from two up, with which a lane has run out of memory.
     too_many_units: AtomicUsize,
+    /// A lane ran out of memory with some of its rows in the output.
+    is_spoiled: AtomicBool,
     output: Mutex<Option<Builder>>,
 }
 
 enum Ran {
     Whole,
-    /// It gave no row, so it can be run again.
+    /// None of its rows is in the output, so it can be run again.
     ShortOfMemory(Error),
 }
 
@@ -132,29 +136,29 @@ impl Attempt {
             (self.run.share.whole.len() as u64 * FIRST_PART_BYTES / partitioned_bytes).max(1) as usize;
         let shares = self.divide(&program.inputs, &inputs);
         let count = shares.len();
-        let output = Mutex::new(Some(self.builder(program.output.units().is_some())));
-        let lanes = Arc::new(Lanes {
-            attempt: self.clone(),
-            prepared,
-            inputs,
-            is_only_lane: count == 1,
-            units_in_first_part,
-            too_many_units: AtomicUsize::new(usize::MAX),
-            output,
-        });
-        let cpu = &self.worker.cpu;
-        if count == 1 || cpu.threads() == 1 {
-            for share in shares {
-                lanes.clone().run(share).await?;
+        let inputs: Arc<[Ready]> = inputs.into();
+        let lanes = |is_careful| {
+            Arc::new(Lanes {
+                attempt: self.clone(),
+                prepared: prepared.clone(),
+                inputs: inputs.clone(),
+                is_careful,
+                is_only_lane: count == 1,
+                units_in_first_part,
+                too_many_units: AtomicUsize::new(usize::MAX),
+                is_spoiled: AtomicBool::new(false),
+                output: Mutex::new(Some(self.builder(program.output.units().is_some()))),
+            })
+        };
+        let quick = lanes(false);
+        let output = match quick.run_all(&shares).await {
+            Err(error) if error.code == Code::OutOfMemory && quick.is_spoiled.load(Relaxed) => {
+                drop(quick);
+                lanes(true).run_all(&shares).await
             }
-        } else {
-            let running =
-                stream::iter(shares).map(|share| cpu.spawn(self.account.clone(), lanes.clone().run(share)));
-            let ended = running.buffer_unordered(cpu.threads()).map(Result::flatten);
-            ended.try_collect::<()>().await?;
-        }
-        let output = lanes.output.lock().take().expect("the output is taken once");
-        Ok((output.finish()?, received, count))
+            output => output,
+        };
+        Ok((output?, received, count))
     }
 
     async fn read(&self, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<Ready> {
@@ -263,8 +267,24 @@ impl Ready {
 }
 
 impl Lanes {
-    /// Lanes are sized by a guess. One that runs out of memory before it has given a row is run in halves,
-    /// and at the last with none of the query's other lanes beside it.
+    async fn run_all(self: &Arc<Self>, shares: &[Share]) -> Result<Buffer> {
+        let Attempt { worker, account, .. } = &*self.attempt;
+        if shares.len() == 1 || worker.cpu.threads() == 1 {
+            for share in shares {
+                self.clone().run(share.clone()).await?;
+            }
+        } else {
+            let running = stream::iter(shares.to_vec())
+                .map(|share| worker.cpu.spawn(account.clone(), self.clone().run(share)));
+            let ended = running.buffer_unordered(worker.cpu.threads()).map(Result::flatten);
+            ended.try_collect::<()>().await?;
+        }
+        let output = self.output.lock().take().expect("the output is taken once");
+        output.finish()
+    }
+
+    /// Lanes are sized by a guess. One that runs out of memory is run in halves, and at the last with none of
+    /// the query's other lanes beside it.
     async fn run(self: Arc<Self>, share: Share) -> Result<()> {
         let (mut pending, mut is_everything) = (vec![share], self.is_only_lane);
         while let Some(mut share) = pending.pop() {
@@ -313,16 +333,30 @@ impl Lanes {
             Some(error) => Poll::Ready(Some(Err(error))),
             None => batches.poll_next_unpin(context),
         });
+        let give =
+            |routed| self.output.lock().as_mut().expect("lanes end before the output is taken").push(routed);
+        let mut kept = self.is_careful.then(|| self.attempt.builder(program.output.units().is_some()));
         while let Some(batch) = batches.next().await {
             let batch = match batch {
                 Err(error) if error.code == Code::OutOfMemory && !has_output => {
                     return Ok(Ran::ShortOfMemory(error));
                 }
-                batch => batch?,
+                batch => batch.inspect_err(|_| self.is_spoiled.store(true, Relaxed))?,
             };
-            has_output |= batch.num_rows() > 0;
             let routed = berth_exchange::route(&batch, &program.output)?;
-            self.output.lock().as_mut().expect("lanes end before the output is taken").push(routed)?;
+            match &mut kept {
+                Some(kept) => kept.push(routed)?,
+                None => {
+                    has_output |= batch.num_rows() > 0;
+                    give(routed)?
+                }
+            }
+        }
+        for routed in
+            kept.map(Builder::finish).transpose()?.into_iter().flat_map(|kept| Arc::new(kept).read(None))
+        {
+            give(routed?)?;
+            tokio::task::yield_now().await;
         }
         Ok(Ran::Whole)
     }
