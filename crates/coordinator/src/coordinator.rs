@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use berth_catalog::{Catalog, Presence};
 use berth_engine::Memory;
@@ -26,7 +26,6 @@ use crate::races::Races;
 use crate::records::Records;
 use crate::sessions::Sessions;
 
-const DRAIN_MAX: Duration = Duration::from_secs(30);
 /// Planning recurses over the statement.
 const STACK_BYTES: usize = 64 << 20;
 
@@ -150,8 +149,7 @@ impl Coordinator {
     /// Stops being ready, and returns when its queries have ended.
     pub async fn drain(&self) {
         self.is_draining.store(true, Relaxed);
-        let began = Instant::now();
-        while self.records.live() > 0 && began.elapsed() < DRAIN_MAX {
+        while self.records.live() > 0 {
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }

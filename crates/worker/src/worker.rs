@@ -28,7 +28,6 @@ use crate::resources::Resources;
 /// Admission keeps the count far below this.
 const LISTED_MAX: usize = 20_000;
 const EXPIRE_EVERY: Duration = Duration::from_millis(500);
-const DRAIN_MAX: Duration = Duration::from_secs(20);
 
 pub struct Config {
     pub name: String,
@@ -67,10 +66,9 @@ impl Worker {
     /// Tells coordinators to place work elsewhere, and returns when what is here has ended.
     pub async fn drain(&self) {
         self.is_draining.store(true, Relaxed);
-        let began = Instant::now();
         // Every coordinator hears of it in the reply to its next renewal.
         tokio::time::sleep(RENEW_EVERY.mul_f32(1.2)).await;
-        while self.listing.len() > 0 && began.elapsed() < DRAIN_MAX {
+        while self.listing.len() > 0 {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
     }

@@ -45,7 +45,7 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(i32).range(0..20))]
     nice: Option<i32>,
     /// How long to go on with running work after SIGTERM
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "20s", value_parser = humantime::parse_duration)]
     drain_timeout: Duration,
 }
 
