@@ -87,6 +87,9 @@ second, and it gave **104% at twice that load and 98% at ten times.** That is on
   149 to 95 MiB, where a plain scan has 93 and a sort 92. A window over all of that text still reaches 184 MiB, and takes a minute to be refused.
 - **Work that could be divided failed with 53200.** Lanes are sized at 12 bytes a value. A lane that runs short before
   its first row is now halved, and at the last run alone, since a neighbour or a race could hold the memory.
+- **Not after its first row, though.** A union of a scan and a join that needed 20 MB failed under limits of 4 to 16 MB, and passed with its arms swapped. An attempt
+  that meets this now starts again, and each lane then keeps its rows until it has ended. Only such attempts pay for the copy.
+- **A node that was started at once after `kill -9` could find its ports taken,** and ended: 2 of 30 tries. The tests had always waited for the old process to go. It now waits for 5 s.
 - **Every lane read a whole spilled buffer,** because each block spanned all units. Spilled blocks are now 64 KiB. With
   that and halving, a 1.3 GB shuffle join takes 12 s of CPU in all; before, one instance of three took 22 s.
 - **On starved workers, retries fed themselves.** A fetch gave up after a fixed 1.2 s. A query now waits about as long
@@ -133,4 +136,4 @@ Later changes were read in the same way, by another who had written none of them
 | The stale replica's bug is planted in the new store (16601fc) | The same bug. Its patch had stopped applying. Read and applied, not built |
 | A query whose leases all lapse (5e7fa62) | An addition, and no check changes. The simulation answers whether a lease may have lapsed from its own list of faults, so only the test on a real cluster covers the coordinator's answer |
 
-Seeds 123749 and 126818 fail the simulation's new check as hangs. The second reader did not trace them.
+Seeds 123749 and 126818 then failed the new check. [They have been traced](simulation.md), and the check is unchanged.

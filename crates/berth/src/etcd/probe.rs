@@ -13,11 +13,8 @@ use axum::http::StatusCode;
 use axum::routing::get;
 
 use super::members::{Members, in_time};
-use super::{Args, RETRY, relay};
+use super::{Args, relay};
 use crate::http;
-
-/// The probe of the member's last run may hold the port for a moment yet.
-const BIND_TRIES: u32 = 25;
 
 /// Returns the address of its relay, if it is to have one. The listener is handed over as standard input.
 pub fn spawn(with_relay: bool) -> Result<Option<SocketAddr>> {
@@ -53,15 +50,8 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
     let etcd_metrics = SocketAddr::new(args.node.listen, args.metrics_port);
     let metrics = async move || http::get(etcd_metrics, "/metrics").await.map_err(unavailable);
     let routes = axum::Router::new().route("/healthz", get(health)).route("/metrics", get(metrics));
-    let mut tries = 1..BIND_TRIES;
-    let listener = loop {
-        match args.node.bind(args.http_port, "--http-port") {
-            Err(_) if tries.next().is_some() => tokio::time::sleep(RETRY).await,
-            outcome => {
-                break outcome.inspect_err(|error| tracing::error!(%error, "cannot serve /healthz"))?;
-            }
-        }
-    };
+    let listener = args.node.bind(args.http_port, "--http-port");
+    let listener = listener.inspect_err(|error| tracing::error!(%error, "cannot serve /healthz"))?;
     Ok(axum::serve(listener, routes).await?)
 }
 

@@ -11,7 +11,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use berth_transport::{Network, Security, Server};
@@ -23,6 +23,8 @@ use crate::{BUILD, host};
 
 /// Thousands of clients may connect at once, as when another coordinator has died.
 const BACKLOG: u32 = 4096;
+const PORT_WAIT_MAX: Duration = Duration::from_secs(5);
+const BIND_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -87,7 +89,7 @@ impl Node {
 
     pub fn bind(&self, port: u16, flag: &str) -> Result<TcpListener> {
         let address = SocketAddr::new(self.listen, port);
-        listen(address).map_err(|error| cannot_listen(address, flag, error))
+        once_free(|| listen(address)).map_err(|error| cannot_listen(address, flag, error))
     }
 
     fn open_transport(&self, port: u16) -> Result<(Server, Network)> {
@@ -100,7 +102,7 @@ impl Node {
             None => Security::plain(BUILD),
         };
         let address = SocketAddr::new(self.listen, port);
-        let server = Server::bind(address, security.clone())
+        let server = once_free(|| Server::bind(address, security.clone()))
             .map_err(|error| cannot_listen(address, "--node-port", error))?;
         Ok((server, Network::new(self.listen, security)))
     }
@@ -111,6 +113,19 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(BACKLOG)
+}
+
+/// A node that was killed keeps its ports until the kernel has freed its memory, and may be started again sooner.
+fn once_free<T>(bind: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    let began = Instant::now();
+    loop {
+        match bind() {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && began.elapsed() < PORT_WAIT_MAX => {
+                std::thread::sleep(BIND_AGAIN_AFTER)
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 fn cannot_listen(address: SocketAddr, flag: &str, error: io::Error) -> anyhow::Error {
