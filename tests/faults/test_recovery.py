@@ -1,8 +1,10 @@
 """Particular losses, which a random schedule meets too seldom or cannot tell apart."""
 
+import copy
 import os
 import re
 import signal
+import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
@@ -42,6 +44,40 @@ def test_a_query_outlives_its_relay_or_the_holder_of_a_piece(start_cluster, vict
         cluster.node(name).kill() if how == signal.SIGKILL else cluster.node(name).pause()
         assert not answer.done(), "the loss came too late to matter"
         assert answer.result() == [(KEYS * (ROWS // KEYS) ** 2 // 2,)]
+
+
+def test_a_node_may_be_started_before_its_killed_process_has_let_go_of_its_ports(start_cluster):
+    cluster = start_cluster(workers=3, flags=["--catalog", "etcd"])
+    expected = fill(cluster)
+    for node in (cluster.workers[0], cluster.coordinators[0], cluster.catalogs[0]):
+        dying = copy.copy(node)
+        dying.pause()
+        starts = node.log.read_text().count('"starting"')
+        node.start(wait=False)
+        wait_until(lambda: node.log.read_text().count('"starting"') > starts, f"{node.name} to start")
+        time.sleep(0.5)
+        dying.kill()
+        node.wait_healthy()
+    assert total(cluster) == expected
+
+
+def test_a_large_result_outlives_a_pause_of_its_holder(start_cluster):
+    cluster = start_cluster(workers=3)
+    cluster.sql("CREATE TABLE notes (n BIGINT, body TEXT)")
+    rows = 200_000
+    cluster.sql(f"INSERT INTO notes SELECT n, repeat(md5(n::TEXT), 10) FROM generate_series(1, {rows}) t(n)")
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        result = db.cursor().stream("SELECT body FROM notes")
+        next(result)
+        holders = [node for node in cluster.workers if holds_a_buffer(node)]
+        for node in holders:
+            node.pause()
+        rest = pool.submit(sum, (1 for _ in result))
+        time.sleep(3.5)
+        assert holders and not rest.done()
+        for node in holders:
+            node.resume()
+        assert rest.result() == rows - 1
 
 
 def holds_a_buffer(worker):

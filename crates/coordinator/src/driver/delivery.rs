@@ -14,7 +14,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Driver, forward};
+use super::{Driver, PATIENCE_MAX, forward};
 
 /// A larger result is passed on as it is read, and losing its worker is then an error.
 const HELD_BACK_BYTES_MAX: usize = 16 << 20;
@@ -28,6 +28,7 @@ pub struct Rows {
 /// What is left of a result that a worker holds.
 pub struct Pages {
     holder: Peer,
+    patience: Duration,
     next: Option<Fetch>,
     schema: SchemaRef,
     rows_left: u64,
@@ -85,6 +86,7 @@ impl Driver {
         let next = Some(Fetch { query: self.live.id, attempt, part: None, cursor: 0 });
         let mut pages = Pages {
             holder: self.workers.coordinator.ledger.peer(worker),
+            patience: self.patience(PATIENCE),
             next,
             schema,
             rows_left: sources.rows,
@@ -95,7 +97,8 @@ impl Driver {
             bytes += berth_exchange::size_bytes(&batch);
             first.push(batch);
         }
-        Ok(Rows { first, rest: Some(pages) })
+        // Nothing can replace it from here on.
+        Ok(Rows { first, rest: Some(Pages { patience: PATIENCE_MAX, ..pages }) })
     }
 }
 
@@ -103,7 +106,7 @@ impl Pages {
     /// None only after as many rows as the attempt said that it made.
     pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
         while let Some(fetch) = self.next.take() {
-            let Ok(Some(page)) = self.holder.call(&fetch, PATIENCE).await else {
+            let Ok(Some(page)) = self.holder.call(&fetch, self.patience).await else {
                 return Err(Code::Unavailable
                     .error("the worker that held the rest of the result was lost: run the query again"));
             };

@@ -4,7 +4,7 @@ mod delivery;
 mod forward;
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use berth_exchange::Selection;
 use berth_plan::{AttemptId, Code, Cut, FragmentId, Head, Input, Result, Scan, Share, WorkerId};
@@ -44,6 +44,7 @@ pub struct Driver {
     sizes: Sizes,
     /// Kept until the last row has been read.
     permit: Permit,
+    admitted: Instant,
     calls: FuturesUnordered<BoxFuture<'static, (AttemptId, Result<Report, Unreachable>)>>,
     reservations: FxHashMap<AttemptId, Reservation>,
     /// The attempts that are running or whose output is held.
@@ -61,6 +62,7 @@ impl Driver {
             forwarder: Forwarder::default(),
             sizes,
             permit,
+            admitted: Instant::now(),
             calls: FuturesUnordered::new(),
             reservations: FxHashMap::default(),
             on_workers: FxHashMap::default(),
@@ -109,7 +111,6 @@ impl Driver {
         let coordinator = self.workers.coordinator.clone();
         let reservation = coordinator.ledger.reserve(worker, task.cost_us);
         let (job, feeds) = self.job(&task)?;
-        let age = Duration::from_micros(self.live.elapsed_us());
         let run = Run {
             query: self.live.id,
             fragment: task.fragment,
@@ -123,10 +124,10 @@ impl Driver {
                 inline_bytes_max,
                 memory_bytes_max: self.workers.settings.query_memory_bytes,
                 urgency: self.permit.urgency(),
-                patience: age.clamp(FETCH_PATIENCE, PATIENCE_MAX),
+                patience: self.patience(FETCH_PATIENCE),
             },
         };
-        let reply = reservation.peer.call(&run, age.clamp(PATIENCE, PATIENCE_MAX));
+        let reply = reservation.peer.call(&run, self.patience(PATIENCE));
         self.calls.push(Box::pin(async move { (attempt, reply.await) }));
         self.on_workers.insert(attempt, worker);
         if cause == Cause::First {
@@ -135,6 +136,10 @@ impl Driver {
         self.note_start(&task, worker, cause, reservation.backlog_us);
         self.reservations.insert(attempt, reservation);
         Ok(())
+    }
+
+    fn patience(&self, least: Duration) -> Duration {
+        self.admitted.elapsed().clamp(least, PATIENCE_MAX)
     }
 
     fn job(&mut self, task: &Task) -> Result<(Job, Vec<Feed>)> {

@@ -1,11 +1,13 @@
 //! An output that cannot be read: which end is at fault, and what must be made again.
 
+use std::sync::Arc;
+
 use berth_plan::{AttemptId, FragmentId, Input, Result, WorkerId};
 use berth_protocol::query::Product;
 
 use crate::attempts::{Attempt, State};
 use crate::stage::{Phase, Stage};
-use crate::{Cluster, Role, Supervisor};
+use crate::{Action, Cluster, Delivery, Role, Supervisor};
 
 const LOSSES_MAX: u32 = 16;
 
@@ -43,6 +45,19 @@ impl Supervisor {
         self.trouble.complaints.push((reader, holder));
         self.trouble.shunned.push(here);
         self.replace(reader, cluster)
+    }
+
+    /// The result has no other reader to be a witness, and losing it can cost the whole query. So a holder that
+    /// still answers is asked once more.
+    pub(super) fn read_again(&mut self, result: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+        if !self.is_accepted(result)
+            || cluster.is_silent(self.attempts[result].worker)
+            || self.trouble.unread.replace(result) == Some(result)
+        {
+            return self.lose_output(result, cluster);
+        }
+        self.actions.push(Action::Deliver(Delivery::Read(Arc::new(self.sources(&[result])))));
+        Ok(())
     }
 
     /// Gives up the output, and with it all that is still needed on its worker or under a lapsed lease:

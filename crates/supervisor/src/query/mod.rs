@@ -64,7 +64,7 @@ impl Supervisor {
             Event::Done(id, _) | Event::Failed(id, _) if self.attempts[id].state != State::Running => Ok(()),
             Event::Done(id, product) => self.accept(id, product, cluster),
             Event::Failed(id, failure) => self.recover(id, failure, cluster),
-            Event::Undelivered(id) => self.lose_output(id, cluster),
+            Event::Undelivered(id) => self.read_again(id, cluster),
         };
         if let Err(error) = outcome {
             self.has_failed = true;

@@ -32,6 +32,8 @@ pub(super) struct Trouble {
     failing: Option<Spell>,
     /// Readers that could not read from a worker that has not been blamed for it yet.
     pub complaints: Vec<(AttemptId, WorkerId)>,
+    /// The result that the coordinator has failed to read once.
+    pub unread: Option<AttemptId>,
     pub losses: u32,
     last_error: Option<Error>,
 }
