@@ -22,7 +22,8 @@ const MERGED: &str = "1 instance, on the coordinator: it only merges, and its in
 
 pub fn preview(planned: &Planned, workers: &mut Workers) -> Answer {
     let snapshot = workers.snapshot.clone();
-    let previews = berth_supervisor::preview(&planned.graph, &planned.sizes(&snapshot), workers);
+    let sizes = planned.sizes(&snapshot, planned.costs.ns_per_row());
+    let previews = berth_supervisor::preview(&planned.graph, &sizes, workers);
     let mut lines = Vec::new();
     for (fragment, preview) in planned.graph.fragments.iter().zip(previews) {
         lines.push(heading(fragment));

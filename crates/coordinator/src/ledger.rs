@@ -221,8 +221,7 @@ impl Ledger {
             (std::mem::take(&mut book.since_guests_chosen), views)
         };
         let bytes = |group, bucket: Bucket| {
-            let tables = snapshot.tables.values().filter(|state| state.table.group == group);
-            tables.map(|state| state.buckets[bucket as usize].bytes).max().unwrap_or(0)
+            snapshot.tables_in(group).map(|state| state.buckets[bucket as usize].bytes).max().unwrap_or(0)
         };
         self.popularity.write().tick(
             elapsed,

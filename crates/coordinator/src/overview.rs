@@ -109,7 +109,7 @@ impl Coordinator {
 fn holdings(snapshot: &Snapshot, lagging: impl Iterator<Item = WorkerId>) -> Vec<Holdings> {
     let mut all = vec![Holdings::default(); snapshot.workers.len()];
     for (id, group) in &snapshot.groups {
-        let tables = snapshot.tables.values().filter(|state| state.table.group == *id).count();
+        let tables = snapshot.tables_in(*id).count();
         for holder in (0..group.map.buckets()).flat_map(|bucket| group.map.holders(bucket)) {
             all[holder.index()].replicas += tables;
         }

@@ -158,19 +158,17 @@ impl Planned {
         self.is_valid(snapshot) && !self.tables.iter().any(has_doubled)
     }
 
-    /// The plan must be valid in `snapshot`.
-    pub fn sizes(&self, snapshot: &Snapshot) -> Sizes {
+    /// Its tables in `snapshot`, where it must be valid, with one of the estimates of [`Costs`].
+    pub fn sizes(&self, snapshot: &Snapshot, ns_per_row: Vec<f64>) -> Sizes {
         let named = self.tables.iter().map(|(table, _)| &snapshot.tables[&table.name]);
         // A submitted plan can send rows to the buckets of a table that it never scans.
         let of_groups = self.graph.fragments.iter().filter_map(|fragment| match fragment.partitioning {
-            Partitioning::Buckets { group, .. } => {
-                snapshot.tables.values().find(|state| state.table.group == group)
-            }
+            Partitioning::Buckets { group, .. } => snapshot.tables_in(group).next(),
             _ => None,
         });
         Sizes {
             tables: named.chain(of_groups).map(|state| (state.table.id, state.clone())).collect(),
-            ns_per_row: self.costs.ns_per_row(),
+            ns_per_row,
         }
     }
 }

@@ -9,7 +9,6 @@ use berth_engine::Batches;
 use berth_plan::{Code, Error, Result};
 use berth_planner::Description;
 use berth_protocol::coordinators::QueryState;
-use berth_supervisor::Sizes;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
@@ -132,7 +131,7 @@ impl Coordinator {
             Ok((planned, snapshot))
         };
         let (mut planned, mut snapshot): (Arc<Planned>, _) = self.with_fresh_names(plan).await?;
-        let sizes = Sizes { ns_per_row: planned.costs.least_ns_per_row(), ..planned.sizes(&snapshot) };
+        let sizes = planned.sizes(&snapshot, planned.costs.least_ns_per_row());
         let cost_us = berth_supervisor::estimate_us(
             &planned.graph,
             &sizes,

@@ -53,7 +53,7 @@ pub struct Driver {
 
 impl Driver {
     pub fn new(workers: Workers, live: Arc<Live>, planned: Arc<Planned>, permit: Permit) -> Driver {
-        let sizes = planned.sizes(&workers.snapshot);
+        let sizes = planned.sizes(&workers.snapshot, planned.costs.ns_per_row());
         Driver {
             supervisor: Supervisor::new(planned.graph.clone(), sizes.clone(), workers.settings.supervisor),
             workers,
