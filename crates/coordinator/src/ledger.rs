@@ -42,20 +42,20 @@ struct Book {
     since_guests_chosen: Duration,
 }
 
-#[derive(Clone)]
-pub struct Account {
-    pub peer: Peer,
-    pub intended_us: u64,
+/// One worker's load and health.
+struct Account {
+    peer: Peer,
+    intended_us: u64,
     /// All that this coordinator has given it, fading with age.
     recent_us: f32,
-    pub observed: Load,
+    observed: Load,
     /// Whether that has come in since the last tick.
     is_fresh: bool,
     /// Its whole backlog at the last renewal, which is all that the least-loaded baseline may know.
     reported_us: u64,
     /// The last call failed, and no renewal has been answered since.
-    pub is_unreachable: bool,
-    pub is_silent: bool,
+    is_unreachable: bool,
+    is_silent: bool,
     renewed_at: Instant,
     /// When it last answered a renewal after more than a lease's term without one.
     lapsed_at: Option<Instant>,
@@ -68,6 +68,13 @@ pub struct Reservation {
     cost_us: u64,
     pub peer: Peer,
     pub backlog_us: u64,
+}
+
+/// A copy of all that is known of one worker, for showing.
+pub struct Standing {
+    pub member: Member,
+    pub view: WorkerView,
+    is_silent: bool,
 }
 
 impl Ledger {
@@ -258,11 +265,15 @@ impl Ledger {
         self.book.lock().views.iter().map(|view| view.backlog_us).collect()
     }
 
-    pub fn statement(&self) -> Vec<(Member, Account, WorkerView)> {
+    /// By worker.
+    pub fn standings(&self) -> Vec<Standing> {
         let book = self.book.lock();
-        (0..book.views.len())
-            .map(|index| (book.members[index].clone(), book.accounts[index].clone(), book.views[index]))
-            .collect()
+        let standing = |index: usize| Standing {
+            member: book.members[index].clone(),
+            view: book.views[index],
+            is_silent: book.accounts[index].is_silent,
+        };
+        (0..book.views.len()).map(standing).collect()
     }
 
     fn change<T>(&self, worker: WorkerId, change: impl FnOnce(&mut Account) -> T) -> T {
@@ -270,6 +281,19 @@ impl Ledger {
         let result = change(&mut book.accounts[worker.index()]);
         book.derive(worker.index());
         result
+    }
+}
+
+impl Standing {
+    /// As `system.workers` and the console call it.
+    pub fn state(&self) -> &'static str {
+        match (self.member.state, self.view.health) {
+            (MemberState::Removed, _) => "removed",
+            (_, Health::Down) => "down",
+            (_, Health::Suspect) if self.is_silent => "suspect",
+            (MemberState::Draining, _) | (_, Health::Suspect) => "draining",
+            (MemberState::Active, Health::Up) => "up",
+        }
     }
 }
 

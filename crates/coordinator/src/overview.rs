@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::Coordinator;
 use crate::history::{self, LOOK_EVERY, Point, since_epoch};
-use crate::system::worker_state;
+use crate::ledger::Standing;
 
 #[derive(Serialize)]
 pub struct Overview {
@@ -80,14 +80,14 @@ impl Coordinator {
 
         let snapshot = self.catalog.cached();
         self.ledger.follow(&snapshot);
-        let (statement, backlogs_us) = (self.ledger.statement(), self.history.mean_backlogs_us());
+        let (standings, backlogs_us) = (self.ledger.standings(), self.history.mean_backlogs_us());
         let holdings = holdings(&snapshot, lagging.into_iter().map(|(worker, _)| worker));
-        let workers = statement.iter().zip(holdings).enumerate().map(|(index, (row, holdings))| {
-            let (member, _, view) = row;
+        let workers = standings.iter().zip(holdings).enumerate().map(|(index, (row, holdings))| {
+            let Standing { member, view, .. } = row;
             WorkerRow {
                 name: member.name.clone(),
                 zone: member.zone_name.clone(),
-                state: worker_state(row),
+                state: row.state(),
                 cores: member.cores,
                 backlog_us: backlogs_us.get(index).map_or(0, |&mean_us| mean_us as u64),
                 slowdown: view.slowdown,

@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
 use arrow::datatypes::SchemaRef;
-use berth_catalog::{Member, MemberState, Snapshot};
-use berth_placement::{Health, WorkerView};
+use berth_catalog::{Member, Snapshot};
 use berth_plan::{BucketState, Code, ReplicaKey, Result, Table, WorkerId};
 use berth_protocol::coordinators::{AttemptRecord, Detail, QueryRecord, QueryState};
 
-use crate::ledger::Account;
+use crate::ledger::Standing;
 use crate::{Coordinator, explain};
 
 pub fn system_schema(name: &str) -> Option<SchemaRef> {
@@ -44,7 +43,7 @@ impl Coordinator {
             }
             "workers" => {
                 self.ledger.follow(&self.catalog.cached());
-                Ok(workers(&self.ledger.statement()))
+                Ok(workers(&self.ledger.standings()))
             }
             "replicas" => {
                 let snapshot = self.catalog.latest().await?;
@@ -118,27 +117,17 @@ fn instances(rows: &[Instance]) -> RecordBatch {
     ])
 }
 
-pub fn worker_state((member, account, view): &(Member, Account, WorkerView)) -> &'static str {
-    match (member.state, view.health) {
-        (MemberState::Removed, _) => "removed",
-        (_, Health::Down) => "down",
-        (_, Health::Suspect) if account.is_silent => "suspect",
-        (MemberState::Draining, _) | (_, Health::Suspect) => "draining",
-        (MemberState::Active, Health::Up) => "up",
-    }
-}
-
-fn workers(rows: &[(Member, Account, WorkerView)]) -> RecordBatch {
+fn workers(rows: &[Standing]) -> RecordBatch {
     table([
-        ("name", texts(rows, |(member, ..)| Some(&member.name))),
-        ("zone", texts(rows, |(member, ..)| Some(&member.zone_name))),
-        ("address", texts(rows, |(member, ..)| Some(member.address.to_string()))),
-        ("state", texts(rows, |row| Some(worker_state(row)))),
-        ("cores", counts(rows, |(member, ..)| Some(member.cores.into()))),
-        ("backlog_ms", milliseconds(rows, |(.., view)| Some(view.backlog_us))),
+        ("name", texts(rows, |row| Some(&row.member.name))),
+        ("zone", texts(rows, |row| Some(&row.member.zone_name))),
+        ("address", texts(rows, |row| Some(row.member.address.to_string()))),
+        ("state", texts(rows, |row| Some(row.state()))),
+        ("cores", counts(rows, |row| Some(row.member.cores.into()))),
+        ("backlog_ms", milliseconds(rows, |row| Some(row.view.backlog_us))),
         (
             "slowdown",
-            Arc::new(Float64Array::from_iter_values(rows.iter().map(|(.., view)| view.slowdown.into()))),
+            Arc::new(Float64Array::from_iter_values(rows.iter().map(|row| row.view.slowdown.into()))),
         ),
     ])
 }
