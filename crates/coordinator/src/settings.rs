@@ -30,86 +30,124 @@ const ROUTING: &[(&str, Routing)] =
 const RACING: &[(&str, (bool, bool))] =
     &[("auto", (false, false)), ("off", (true, false)), ("always", (false, true))];
 
+struct Setting {
+    name: &'static str,
+    /// Given the value in lower case.
+    set: fn(&mut Settings, &str) -> Result<()>,
+    show: fn(&Settings) -> String,
+}
+
+const ALL: &[Setting] = &[
+    Setting {
+        name: "statement_timeout",
+        set: |all, value| {
+            quantity(value, TIME_UNITS_US).map(|us| all.statement_timeout = Some(Duration::from_micros(us)))
+        },
+        show: |all| match all.statement_timeout.unwrap_or_default().as_millis() {
+            0 => "0".into(),
+            milliseconds if milliseconds % 1000 == 0 => format!("{}s", milliseconds / 1000),
+            milliseconds => format!("{milliseconds}ms"),
+        },
+    },
+    Setting {
+        name: "berth.query_memory",
+        set: |all, value| unless_auto(value, size_bytes).map(|bytes| all.query_memory_bytes = bytes),
+        show: |all| or_auto(all.query_memory_bytes),
+    },
+    Setting {
+        name: "berth.join",
+        set: |all, value| unless_auto(value, parse).map(|join| all.planner.join = join),
+        show: |all| or_auto(all.planner.join),
+    },
+    Setting {
+        name: "berth.join_filters",
+        set: |all, value| unless_auto(value, switch).map(|on| all.planner.join_filters = on),
+        show: |all| or_auto(all.planner.join_filters.map(|on| word_for(on, SWITCH))),
+    },
+    Setting {
+        name: "berth.always_split",
+        set: |all, value| switch(value).map(|on| all.planner.always_split = on),
+        show: |all| word_for(all.planner.always_split, SWITCH),
+    },
+    Setting {
+        name: "berth.replica_choice",
+        set: |all, value| parse(value).map(|choice| all.policy.choice = choice),
+        show: |all| all.policy.choice.to_string(),
+    },
+    Setting {
+        name: "berth.guests",
+        set: |all, value| switch(value).map(|on| all.no_guests = !on),
+        show: |all| word_for(!all.no_guests, SWITCH),
+    },
+    Setting {
+        name: "berth.width",
+        set: |all, value| parse(value).map(|width| all.policy.width = width),
+        show: |all| all.policy.width.to_string(),
+    },
+    Setting {
+        name: "berth.cutting",
+        set: |all, value| parse(value).map(|cutting| all.policy.cutting = cutting),
+        show: |all| all.policy.cutting.to_string(),
+    },
+    Setting {
+        name: "berth.inline_bytes",
+        set: |all, value| {
+            let most = u64::from(berth_supervisor::Options::default().inline_bytes);
+            size_bytes(value).map(|bytes| all.supervisor.inline_bytes = bytes.min(most) as u32)
+        },
+        show: |all| all.supervisor.inline_bytes.to_string(),
+    },
+    Setting {
+        name: "berth.routing",
+        set: |all, value| one_of(value, ROUTING).map(|routing| all.supervisor.routing = routing),
+        show: |all| word_for(all.supervisor.routing, ROUTING),
+    },
+    Setting {
+        name: "berth.racing",
+        set: |all, value| {
+            one_of(value, RACING).map(|racing| (all.never_race, all.supervisor.always_race) = racing)
+        },
+        show: |all| word_for((all.never_race, all.supervisor.always_race), RACING),
+    },
+];
+
 impl Settings {
-    pub const NAMES: &[&str] = &[
-        "statement_timeout",
-        "berth.query_memory",
-        "berth.join",
-        "berth.join_filters",
-        "berth.always_split",
-        "berth.replica_choice",
-        "berth.guests",
-        "berth.width",
-        "berth.cutting",
-        "berth.inline_bytes",
-        "berth.routing",
-        "berth.racing",
-    ];
+    pub fn names() -> impl Iterator<Item = &'static str> {
+        ALL.iter().map(|setting| setting.name)
+    }
 
     /// False if the name is none of ours.
     pub fn set(&mut self, name: &str, value: &str) -> Result<bool> {
-        let value = value.trim().to_ascii_lowercase();
-        self.set_lowercase(name, &value)
-            .map_err(|error| Code::InvalidData.error(format!("cannot set {name}: {error}")))
-    }
-
-    fn set_lowercase(&mut self, name: &str, value: &str) -> Result<bool> {
-        let unless_auto = (value != "auto").then_some(value);
-        match name {
-            "statement_timeout" => {
-                self.statement_timeout = Some(Duration::from_micros(quantity(value, TIME_UNITS_US)?))
+        let outcome = match ALL.iter().find(|setting| setting.name == name) {
+            Some(setting) => (setting.set)(self, &value.trim().to_ascii_lowercase()),
+            None if name.starts_with("berth.") => {
+                let names = Vec::from_iter(Settings::names()).join(", ");
+                Err(invalid(format!("there is no such setting; there are {names}")))
             }
-            "berth.query_memory" => {
-                self.query_memory_bytes = unless_auto.map(|size| quantity(size, SIZE_UNITS)).transpose()?
-            }
-            "berth.join" => self.planner.join = unless_auto.map(parse).transpose()?,
-            "berth.join_filters" => {
-                self.planner.join_filters = unless_auto.map(|word| one_of(word, SWITCH)).transpose()?
-            }
-            "berth.always_split" => self.planner.always_split = one_of(value, SWITCH)?,
-            "berth.replica_choice" => self.policy.choice = parse(value)?,
-            "berth.guests" => self.no_guests = !one_of(value, SWITCH)?,
-            "berth.width" => self.policy.width = parse(value)?,
-            "berth.cutting" => self.policy.cutting = parse(value)?,
-            "berth.inline_bytes" => {
-                let most = u64::from(berth_supervisor::Options::default().inline_bytes);
-                self.supervisor.inline_bytes = quantity(value, SIZE_UNITS)?.min(most) as u32;
-            }
-            "berth.routing" => self.supervisor.routing = one_of(value, ROUTING)?,
-            "berth.racing" => (self.never_race, self.supervisor.always_race) = one_of(value, RACING)?,
-            _ if name.starts_with("berth.") => {
-                return Err(invalid(format!(
-                    "there is no such setting; there are {}",
-                    Self::NAMES.join(", ")
-                )));
-            }
-            _ => return Ok(false),
-        }
-        Ok(true)
+            None => return Ok(false),
+        };
+        outcome.map(|()| true).map_err(|error| invalid(format!("cannot set {name}: {error}")))
     }
 
     pub fn show(&self, name: &str) -> Option<String> {
-        let or_auto = |value: Option<String>| value.unwrap_or_else(|| "auto".into());
-        Some(match name {
-            "statement_timeout" => match self.statement_timeout.unwrap_or_default().as_millis() {
-                0 => "0".into(),
-                milliseconds if milliseconds % 1000 == 0 => format!("{}s", milliseconds / 1000),
-                milliseconds => format!("{milliseconds}ms"),
-            },
-            "berth.query_memory" => or_auto(self.query_memory_bytes.map(|bytes| bytes.to_string())),
-            "berth.join" => or_auto(self.planner.join.map(|join| join.to_string())),
-            "berth.join_filters" => or_auto(self.planner.join_filters.map(|on| word_for(on, SWITCH))),
-            "berth.always_split" => word_for(self.planner.always_split, SWITCH),
-            "berth.replica_choice" => self.policy.choice.to_string(),
-            "berth.guests" => word_for(!self.no_guests, SWITCH),
-            "berth.width" => self.policy.width.to_string(),
-            "berth.cutting" => self.policy.cutting.to_string(),
-            "berth.inline_bytes" => self.supervisor.inline_bytes.to_string(),
-            "berth.routing" => word_for(self.supervisor.routing, ROUTING),
-            "berth.racing" => word_for((self.never_race, self.supervisor.always_race), RACING),
-            _ => return None,
-        })
+        ALL.iter().find(|setting| setting.name == name).map(|setting| (setting.show)(self))
     }
+}
+
+fn unless_auto<T>(value: &str, read: fn(&str) -> Result<T>) -> Result<Option<T>> {
+    (value != "auto").then(|| read(value)).transpose()
+}
+
+fn or_auto(value: Option<impl ToString>) -> String {
+    value.map_or_else(|| "auto".into(), |value| value.to_string())
+}
+
+fn switch(word: &str) -> Result<bool> {
+    one_of(word, SWITCH)
+}
+
+fn size_bytes(value: &str) -> Result<u64> {
+    quantity(value, SIZE_UNITS)
 }
 
 fn quantity(value: &str, units: &[(&str, f64)]) -> Result<u64> {
@@ -147,7 +185,7 @@ mod tests {
     #[test]
     fn what_is_shown_can_be_set() {
         let mut settings = Settings::default();
-        for name in Settings::NAMES {
+        for name in Settings::names() {
             assert_eq!(settings.set(name, &settings.show(name).unwrap()), Ok(true), "{name}");
         }
     }

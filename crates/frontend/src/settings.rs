@@ -164,10 +164,7 @@ impl Settings {
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&'static str, String)> {
-        let names = DEFINITIONS
-            .iter()
-            .map(|known| known.name)
-            .chain(berth_coordinator::Settings::NAMES.iter().copied());
+        let names = DEFINITIONS.iter().map(|known| known.name).chain(berth_coordinator::Settings::names());
         names.filter_map(|name| Some((name, self.get(name).ok()?)))
     }
 
