@@ -4,14 +4,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::task::Poll;
 
-use berth_plan::{Code, Result};
+use berth_plan::{Code, Error, Result};
 use bytes::Bytes;
 use futures::stream::{self};
 use futures::{FutureExt, StreamExt};
 use tokio_util::sync::CancellationToken;
 
 use crate::direct::{self, Flow, Step};
-use crate::error::from_panic;
 use crate::operators::Operators;
 use crate::pace::{Turn, paced};
 use crate::run::{Batches, Request, Run, Units};
@@ -87,11 +86,11 @@ fn supervised(output: Flow, cancel: CancellationToken) -> Batches {
     batches.boxed()
 }
 
-fn cancelled() -> berth_plan::Error {
+fn cancelled() -> Error {
     Code::Cancelled.error("the query was cancelled")
 }
 
 /// A panic in an operator fails its query, and no other.
 fn contain<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
-    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|payload| Err(from_panic(payload)))
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|payload| Err(Error::from_panic(payload)))
 }

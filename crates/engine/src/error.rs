@@ -1,6 +1,5 @@
 //! DataFusion's errors, sorted by what the caller should do about them.
 
-use std::any::Any;
 use std::error::Error as StdError;
 use std::io;
 
@@ -43,11 +42,6 @@ pub fn error(cause: DataFusionError) -> Error {
 
 pub(crate) fn wrap(error: Error) -> DataFusionError {
     DataFusionError::External(Box::new(error))
-}
-
-pub(crate) fn from_panic(payload: Box<dyn Any + Send>) -> Error {
-    let text = payload.downcast_ref::<String>().map(String::as_str);
-    Error::internal(text.or(payload.downcast_ref::<&str>().copied()).unwrap_or("a panic"))
 }
 
 fn from_datafusion(cause: &DataFusionError) -> Error {

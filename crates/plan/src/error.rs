@@ -115,4 +115,9 @@ impl Error {
     pub fn internal(cause: impl std::fmt::Display) -> Error {
         Code::Internal.error(format!("internal error, please report it: {cause}"))
     }
+
+    pub fn from_panic(payload: Box<dyn std::any::Any + Send>) -> Error {
+        let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
+        Error::internal(format!("a panic: {}", text.unwrap_or("see the log")))
+    }
 }

@@ -71,12 +71,8 @@ impl Replicas {
             lagging: self.lagging.lock().iter().copied().collect(),
         };
         let sent_at = Instant::now();
-        let reply =
-            tokio::time::timeout(DEADLINE, self.network.peer(coordinator).call(&check_in, PATIENCE)).await;
-        let reply =
-            reply.map_err(|_| Code::Unavailable.error(format!("{coordinator} did not answer in time")))?;
         let CheckedIn { cluster, worker, assignment } =
-            reply.map_err(|error| Code::Unavailable.error(error.to_string()))??;
+            self.call_within(coordinator, &check_in, PATIENCE, DEADLINE).await?;
 
         let version = assignment.as_ref().map(|assignment| assignment.version);
         if version.is_some() || self.identity.joined() != Some((cluster, worker)) {

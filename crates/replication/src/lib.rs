@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use berth_plan::{Bucket, ClusterId, Code, Error, Head, ReplicaKey, Result, Scan, TableId, WorkerId};
 use berth_storage::{Contents, Scanner, Store};
-use berth_transport::{Network, Router};
+use berth_transport::{Call, Network, Router};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::watch;
@@ -137,6 +137,18 @@ impl Replicas {
             }
             None => Err(Code::Unavailable.error(format!("{} has not joined yet", self.config.name))),
         }
+    }
+
+    /// `patience` bounds the peer's silence, and `deadline` the wait for one that answers probes and nothing else.
+    async fn call_within<T>(
+        &self,
+        to: SocketAddr,
+        call: &impl Call<Reply = Result<T>>,
+        patience: Duration,
+        deadline: Duration,
+    ) -> Result<T> {
+        let reply = tokio::time::timeout(deadline, self.network.peer(to).call(call, patience)).await;
+        reply.map_err(|_| Code::Unavailable.error(format!("{to} did not answer in time")))??
     }
 
     /// Runs `work` off the I/O thread.

@@ -121,11 +121,7 @@ impl Replicas {
     }
 
     pub(crate) async fn call<T, C: Call<Reply = Result<T>>>(&self, to: SocketAddr, call: &C) -> Result<T> {
-        match tokio::time::timeout(CALL_DEADLINE, self.network.peer(to).call(call, PATIENCE)).await {
-            Ok(Ok(reply)) => reply,
-            Ok(Err(unreachable)) => Err(Code::Unavailable.error(unreachable.to_string())),
-            Err(_) => Err(Code::Unavailable.error(format!("{to} did not answer in time"))),
-        }
+        self.call_within(to, call, PATIENCE, CALL_DEADLINE).await
     }
 
     /// Claims only what it is fetching right now, so that a query or a commit can get a replica ahead of its turn.

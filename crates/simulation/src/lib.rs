@@ -45,10 +45,6 @@ pub struct Setup {
 }
 
 pub fn run(setup: Setup) -> Result<Counts, Violation> {
-    catch_unwind(|| world::World::new(setup).run()).unwrap_or_else(|panic| {
-        let message = panic.downcast_ref::<String>().cloned();
-        Err(Violation::Panic(
-            message.or(panic.downcast_ref::<&str>().map(|s| s.to_string())).unwrap_or_default(),
-        ))
-    })
+    catch_unwind(|| world::World::new(setup).run())
+        .unwrap_or_else(|panic| Err(Violation::Panic(berth_plan::Error::from_panic(panic).message)))
 }

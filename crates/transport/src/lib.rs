@@ -40,3 +40,9 @@ pub struct Unreachable {
     pub peer: std::net::SocketAddr,
     pub reason: String,
 }
+
+impl From<Unreachable> for berth_plan::Error {
+    fn from(unreachable: Unreachable) -> berth_plan::Error {
+        berth_plan::Code::Unavailable.error(unreachable.to_string())
+    }
+}

@@ -141,13 +141,7 @@ async fn metered<F: Future>(meter: Arc<Mutex<Meter>>, account: Arc<Account>, wor
         meter.lock().got(used);
         poll
     });
-    ended.await.map_err(|panic| {
-        let text = panic.downcast_ref::<String>().map(String::as_str);
-        Error::internal(format!(
-            "a panic: {}",
-            text.or(panic.downcast_ref().copied()).unwrap_or("see the log")
-        ))
-    })
+    ended.await.map_err(Error::from_panic)
 }
 
 impl Account {

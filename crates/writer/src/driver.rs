@@ -1,7 +1,6 @@
 //! Runs a commit's state machine on real clocks, sockets and the catalog.
 
-use berth_plan::{Code, Error, Result, Version};
-use berth_transport::Unreachable;
+use berth_plan::{Error, Result, Version};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -40,13 +39,7 @@ async fn drive(context: &Context, mut machine: Machine) -> Result<Version> {
                     // A task, so that the slowest replica's call outlives the commit and is seen to its end.
                     let reply = context.network.peer(address).call(&message, PATIENCE);
                     let reply = tokio::spawn(tokio::time::timeout(DURATION_MAX, reply));
-                    let reply = async {
-                        reply
-                            .await
-                            .map_err(Error::internal)?
-                            .map_err(Error::internal)?
-                            .map_err(unreachable)?
-                    };
+                    let reply = async { reply.await.map_err(Error::internal)?.map_err(Error::internal)?? };
                     reply.map(move |reply| Event::Linked(call, reply)).boxed()
                 }
                 Action::Refresh => catalog.latest().map(Event::Refreshed).boxed(),
@@ -64,8 +57,4 @@ async fn drive(context: &Context, mut machine: Machine) -> Result<Version> {
             () = sleep_until(began + wake_at.unwrap_or_default()), if wake_at.is_some() => Event::Tick,
         };
     }
-}
-
-pub(crate) fn unreachable(error: Unreachable) -> Error {
-    Code::Unavailable.error(error.to_string())
 }

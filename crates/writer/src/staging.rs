@@ -17,7 +17,6 @@ use tokio::time::{Instant, sleep};
 
 use crate::Context;
 use crate::commit::{DURATION_MAX, PATIENCE, STUCK_MAX, dropped, fenced, no_majority, too_slow};
-use crate::driver::unreachable;
 
 const MESSAGE_BYTES: usize = 8 << 20;
 /// So that a worker receives one while it syncs another.
@@ -151,15 +150,8 @@ impl Round<'_> {
     async fn send(&self, worker: WorkerId, message: Stage) {
         loop {
             let address = self.context.catalog.cached().workers[worker.index()].address;
-            match self
-                .context
-                .network
-                .peer(address)
-                .call(&message, PATIENCE)
-                .await
-                .map_err(unreachable)
-                .flatten()
-            {
+            let reply = self.context.network.peer(address).call(&message, PATIENCE).await;
+            match reply.map_err(Error::from).flatten() {
                 Ok(()) => return drop(self.failures.lock().remove(&worker)),
                 Err(error) => drop(self.failures.lock().insert(worker, error)),
             }

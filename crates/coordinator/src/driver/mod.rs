@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use berth_exchange::Selection;
-use berth_plan::{AttemptId, Code, Cut, FragmentId, Head, Input, Result, Scan, Share, WorkerId};
+use berth_plan::{AttemptId, Cut, FragmentId, Head, Input, Result, Scan, Share, WorkerId};
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, Trouble};
 use berth_protocol::query::{Abort, Failure, Feed, Job, Release, Report, Run, Source, Terms, Usage};
 use berth_supervisor::{Action, Cause, Event, Order, Race, Role, Sizes, Sources, Supervisor, Task};
@@ -203,10 +203,8 @@ impl Driver {
         let mut query = self.live.record();
         let worker = query.attempts[attempt.0 as usize].worker;
         self.workers.coordinator.ledger.observe(worker, reply.as_ref().ok().map(|report| report.load));
-        let outcome = reply.map_or_else(
-            |unreachable| Err(Failure::Worker(Code::Unavailable.error(unreachable.to_string()))),
-            |report| report.outcome,
-        );
+        let outcome = reply
+            .map_or_else(|unreachable| Err(Failure::Worker(unreachable.into())), |report| report.outcome);
         query.totals.cpu_us += outcome.as_ref().map_or(0, |done| done.usage.cpu_us);
         let record = &mut query.attempts[attempt.0 as usize];
         if self.reservations.remove(&attempt).is_some() {
