@@ -28,7 +28,7 @@ impl ColumnSummary {
         *register = (*register).max(hash.leading_zeros().min(u64::BITS - REGISTER_BITS) as u8 + 1);
     }
 
-    pub fn add_range(&mut self, (least, greatest): (f64, f64)) {
+    fn add_range(&mut self, (least, greatest): (f64, f64)) {
         let (low, high) = self.range.unwrap_or((least, greatest));
         self.range = Some((low.min(least), high.max(greatest)));
     }

@@ -70,7 +70,7 @@ impl Collector for Metrics {
             ("berth_pulled_links", "Links fetched from peers", counters.pulled_links.load(Relaxed)),
             ("berth_pulled_bytes", "Segment bytes fetched from peers", counters.pulled_bytes.load(Relaxed)),
             (
-                "reads_refused",
+                "berth_reads_refused",
                 "Reads of heads that could not be proved",
                 counters.refused_reads.load(Relaxed),
             ),
