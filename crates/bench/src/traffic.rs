@@ -17,7 +17,7 @@ use crate::record::{Kind, Recorder};
 
 const BURST_EVERY_S: f64 = 15.0;
 /// Arrivals beyond this many at once wait for a connection, and the wait counts.
-const MOST_CONNECTIONS: usize = 4_000;
+const CONNECTIONS_MAX: usize = 4_000;
 /// Keeps a refused client from spinning.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
@@ -56,7 +56,7 @@ impl Traffic {
     /// Sends a query at each of the times, on an idle connection or else a new one.
     pub async fn scheduled(self, target: Arc<Target>, idle: Vec<Client>, times_s: Vec<f64>, seed: u64) {
         let mut rng = SmallRng::seed_from_u64(seed);
-        let pool = Arc::new((Semaphore::new(MOST_CONNECTIONS), Mutex::new(VecDeque::from(idle))));
+        let pool = Arc::new((Semaphore::new(CONNECTIONS_MAX), Mutex::new(VecDeque::from(idle))));
         let mut running = JoinSet::new();
         for (number, due_s) in times_s.into_iter().enumerate() {
             if due_s > self.recorder.now_s() {

@@ -27,7 +27,7 @@ use crate::error::wrap;
 
 const LEVELS_IN_MESSAGE: usize = 28;
 /// Decoding and running recurse this deep on a worker's stack.
-const MOST_LEVELS: usize = 200;
+const LEVELS_MAX: usize = 200;
 /// Starts a carried plan. No operator of ours starts so.
 const CARRIED: u8 = 0x7f;
 
@@ -59,7 +59,7 @@ fn unpack<T: Message + Default>(bytes: &[u8]) -> Result<T> {
 impl Encoder {
     fn one_down<T: Message>(&self, encode: impl FnOnce() -> Result<T>, carry: fn(Vec<u8>) -> T) -> Result<T> {
         let level = self.level.get() + 1;
-        if level > MOST_LEVELS {
+        if level > LEVELS_MAX {
             return Err(wrap(
                 Code::TooComplex.error("the query is nested too deeply for workers: split it up"),
             ));

@@ -91,7 +91,7 @@ impl Frontend {
         http::routes()
             .route_service("/arrow.flight.protocol.FlightService/{method}", flight::service(self.clone()))
             .merge(console::routes())
-            .layer(DefaultBodyLimit::max(http::MOST_REQUEST_BYTES))
+            .layer(DefaultBodyLimit::max(http::REQUEST_BYTES_MAX))
             .with_state(self.clone())
     }
 

@@ -12,8 +12,8 @@ use crate::values::text;
 const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
 const READ_ONLY: &str = "default_transaction_read_only";
 /// A session may lower it, but nobody can keep staged rows or a query alive for longer by doing nothing.
-pub const LONGEST_IDLE: Duration = Duration::from_secs(600);
-const MOST_VALUE_BYTES: usize = 1024;
+pub const IDLE_MAX: Duration = Duration::from_secs(600);
+const VALUE_BYTES_MAX: usize = 1024;
 
 enum Accepts {
     Nothing,
@@ -134,7 +134,7 @@ impl Settings {
         let known = definition(name)?;
         let invalid = |why: &str| Code::InvalidSetting.error(format!("{} {why}", known.name));
         let value = match known.accepts {
-            _ if value.len() > MOST_VALUE_BYTES => return Err(invalid("cannot be that long")),
+            _ if value.len() > VALUE_BYTES_MAX => return Err(invalid("cannot be that long")),
             Accepts::Nothing => return Err(invalid("cannot be changed")),
             Accepts::Anything => value.to_owned(),
             Accepts::Only(spellings) => {
@@ -149,10 +149,7 @@ impl Settings {
             Accepts::Boolean => if text::boolean(value)? { "on" } else { "off" }.to_owned(),
             Accepts::Duration => {
                 let timeout = duration(value).ok_or_else(|| invalid("must be a time, such as '30s'"))?;
-                format!(
-                    "{}ms",
-                    if timeout.is_zero() { LONGEST_IDLE } else { timeout.min(LONGEST_IDLE) }.as_millis()
-                )
+                format!("{}ms", if timeout.is_zero() { IDLE_MAX } else { timeout.min(IDLE_MAX) }.as_millis())
             }
         };
         self.changed.insert(known.name, value);
@@ -169,7 +166,7 @@ impl Settings {
     }
 
     pub fn idle_timeout(&self) -> Duration {
-        self.changed.get(IDLE_TIMEOUT).and_then(|value| duration(value)).unwrap_or(LONGEST_IDLE)
+        self.changed.get(IDLE_TIMEOUT).and_then(|value| duration(value)).unwrap_or(IDLE_MAX)
     }
 
     pub fn read_only_by_default(&self) -> bool {

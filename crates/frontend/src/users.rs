@@ -12,7 +12,7 @@ use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_p
 
 const TOKEN_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// For each user.
-const MOST_REVOKED_TOKENS: usize = 1024;
+const REVOKED_TOKENS_MAX: usize = 1024;
 
 #[derive(Clone)]
 pub struct User {
@@ -70,7 +70,7 @@ impl Revoked {
 
     fn insert(&mut self, issued: Duration) {
         self.later.insert(issued);
-        if self.later.len() > MOST_REVOKED_TOKENS {
+        if self.later.len() > REVOKED_TOKENS_MAX {
             self.all_up_to = self.all_up_to.max(self.later.pop_first());
         }
     }

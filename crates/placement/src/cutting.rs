@@ -7,9 +7,9 @@ use rustc_hash::FxHashMap;
 use crate::{Cutting, Health, Problem, Work, WorkerView};
 
 /// Every piece reads the whole unit to find its own rows. This is the part of the unit's cost that it
-/// repeats, and the reason why more than [`MOST_PIECES`] gain nothing.
+/// repeats, and the reason why more than [`PIECES_MAX`] gain nothing.
 const REREAD: f32 = 0.1;
-const MOST_PIECES: u16 = 16;
+const PIECES_MAX: u16 = 16;
 
 /// A piece aims at this part of one core's fair load, and settles for the second if rereading leaves no room.
 const PIECE_AIM: f32 = 0.8;
@@ -18,12 +18,12 @@ const PIECE_AIM_MIN: f32 = 0.35;
 const PIECE_MARGIN: f32 = 1.4;
 
 /// In fixed costs: no piece is smaller, and no guest is asked to save less.
-const LEAST_PIECE: f32 = 20.0;
+const PIECE_MIN: f32 = 20.0;
 const LEAST_FOR_A_COPY: f32 = 200.0;
 
 /// Only this many of the largest units get guests, so that one query never copies a whole table.
-const MOST_WITH_GUESTS: usize = 8;
-const MOST_FORCED: usize = 48;
+const WITH_GUESTS_MAX: usize = 8;
+const FORCED_MAX: usize = 48;
 
 pub struct Knife<'a> {
     problem: &'a Problem<'a>,
@@ -47,7 +47,7 @@ impl Pieces {
 
 impl<'a> Knife<'a> {
     pub fn new(problem: &'a Problem<'a>, fair_us: f32) -> Knife<'a> {
-        Knife { problem, fair_us: fair_us.max(LEAST_PIECE * problem.fixed_cost_us) }
+        Knife { problem, fair_us: fair_us.max(PIECE_MIN * problem.fixed_cost_us) }
     }
 
     /// Work that costs this or less is never cut.
@@ -68,16 +68,16 @@ impl<'a> Knife<'a> {
         }
         let (of, guests) = if self.problem.policy.cutting == Cutting::Always {
             let draw = mix(self.problem.seed ^ u64::from(work.unit));
-            (if rank < MOST_FORCED { 2 + (draw % 3) as u16 } else { 1 }, usize::from(draw >> 62 == 0))
+            (if rank < FORCED_MAX { 2 + (draw % 3) as u16 } else { 1 }, usize::from(draw >> 62 == 0))
         } else {
             // Cutting adds work, which a long queue cannot afford for a gain that is small beside it.
             let target_us = self.fair_us.max(wait_us);
             let room_us = (PIECE_AIM * target_us - REREAD * work.cost_us).max(PIECE_AIM_MIN * target_us);
             let wanted = if work.cost_us > target_us { (work.cost_us / room_us).ceil() } else { 1.0 };
-            let wanted = (wanted as u16).min(MOST_PIECES);
-            let at_home = wanted.min(cores.min(u32::from(MOST_PIECES)) as u16).max(1);
+            let wanted = (wanted as u16).min(PIECES_MAX);
+            let at_home = wanted.min(cores.min(u32::from(PIECES_MAX)) as u16).max(1);
             let saved_us = work.cost_us / f32::from(at_home) - work.cost_us / f32::from(wanted);
-            if rank < MOST_WITH_GUESTS && saved_us > LEAST_FOR_A_COPY * self.problem.fixed_cost_us {
+            if rank < WITH_GUESTS_MAX && saved_us > LEAST_FOR_A_COPY * self.problem.fixed_cost_us {
                 (wanted, usize::from(wanted - at_home))
             } else {
                 (at_home, 0)

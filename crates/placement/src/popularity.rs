@@ -26,8 +26,8 @@ const HYSTERESIS: f64 = 0.5;
 /// that copying at worst doubles what it has cost.
 const COPY_US_A_BYTE: f64 = 0.005;
 
-const MOST_GUESTS: usize = 29;
-const MOST_BUCKETS: usize = 64;
+const GUESTS_MAX: usize = 29;
+const BUCKETS_MAX: usize = 64;
 
 /// Demand, in cores, below which a bucket is forgotten.
 const FORGOTTEN: f64 = 1e-4;
@@ -113,7 +113,7 @@ impl Popularity {
             let needed = |limit: f64| ((demand.cores / limit).ceil() as usize).saturating_sub(holders.len());
             let paid_for =
                 || (demand.total_us / (COPY_US_A_BYTE * bytes(group, bucket).max(1) as f64)) as usize;
-            let most = if rank < MOST_BUCKETS { MOST_GUESTS.min(paid_for()) } else { 0 };
+            let most = if rank < BUCKETS_MAX { GUESTS_MAX.min(paid_for()) } else { 0 };
             demand.guests = demand.guests.clamp(needed(limit), needed(HYSTERESIS * limit)).min(most);
             let others = up().map(|(worker, _)| worker).filter(|worker| !holders.contains(worker));
             let guests = rendezvous(bucket, demand.guests, others, workers);

@@ -8,7 +8,7 @@ use berth_plan::Layout;
 use crate::tree::{Col, Columns, Join, Node, Op, Phase, Route, Side};
 
 /// No unit is cut into many more pieces.
-const MOST_PIECES: f64 = 64.0;
+const PIECES_MAX: f64 = 64.0;
 /// A unit is mostly large because of one key, so cutting by the key that chose the unit gains little.
 const PIECES_BY_UNIT_KEY: f64 = 1.5;
 /// Nothing is known of an exchange's hot keys but its NULLs. This is 50 times the mean of 8,192 buckets.
@@ -95,7 +95,7 @@ fn of_leaf(leaf: &Node, all: &[Col], unit_key: &[Col], share: f64) -> Vec<Way> {
         true => PIECES_BY_UNIT_KEY,
         false => leaf.estimate.column(*column).distinct.max(2.0),
     };
-    let gain = |pieces: f64| share * leaf.rows() * (1.0 - 1.0 / pieces.min(MOST_PIECES));
+    let gain = |pieces: f64| share * leaf.rows() * (1.0 - 1.0 / pieces.min(PIECES_MAX));
     let by_all =
         Way { cuts: vec![all.to_vec()], follows: vec![], gain: gain(all.iter().map(pieces).product()) };
     let by_one =

@@ -15,7 +15,7 @@ use super::floats;
 use crate::error::wrap;
 
 /// For one batch. No memory pool sees a function's result, and a failed allocation ends the process.
-const MOST_RESULT_BYTES: f64 = (256 << 20) as f64;
+const RESULT_BYTES_MAX: f64 = (256 << 20) as f64;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 enum Check {
@@ -117,12 +117,12 @@ fn is_too_large(check: Check, arguments: &[ColumnarValue], rows: usize) -> Resul
         });
     }
     let bytes = match (check, &sizes[..]) {
-        _ if copied > MOST_RESULT_BYTES => copied,
+        _ if copied > RESULT_BYTES_MAX => copied,
         (Check::Concatenates, parts) => parts.iter().sum(),
         (Check::Separates, [separator, parts @ ..]) => parts.iter().map(|part| part + separator).sum(),
         _ => result_bytes(check, &ColumnarValue::values_to_arrays(arguments)?)?,
     };
-    Ok(bytes > MOST_RESULT_BYTES)
+    Ok(bytes > RESULT_BYTES_MAX)
 }
 
 /// Views can share their bytes, which a result would not.

@@ -128,8 +128,8 @@ impl Accumulator for Extreme {
 
     fn size(&self) -> usize {
         /// What a node of the tree has room for, however few it holds.
-        const LEAST_ENTRIES: usize = 11;
+        const ENTRIES_MIN: usize = 11;
         size_of::<Self>()
-            + self.counts.len().max(LEAST_ENTRIES) * size_of::<(i128, IntervalMonthDayNano, usize)>()
+            + self.counts.len().max(ENTRIES_MIN) * size_of::<(i128, IntervalMonthDayNano, usize)>()
     }
 }

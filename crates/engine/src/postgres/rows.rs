@@ -8,8 +8,8 @@ use super::refusals::refusal;
 use super::syntax::{call, is_name};
 
 /// Fields are written more than once, which nesting would multiply. Longer comparisons are refused.
-const MOST_SQL_BYTES: usize = 16 << 10;
-const MOST_FIELDS: usize = 32;
+const SQL_BYTES_MAX: usize = 16 << 10;
+const FIELDS_MAX: usize = 32;
 
 /// The same comparison in terms of the fields, if it is one of rows.
 pub(super) fn field_by_field(comparison: &Expr) -> Option<Expr> {
@@ -47,7 +47,7 @@ fn is_too_long(comparison: &Expr) -> bool {
         _ => return false,
     };
     fields(row).is_some_and(|fields| {
-        copies > 0 && (fields.len() > MOST_FIELDS || repeated.to_string().len() * copies > MOST_SQL_BYTES)
+        copies > 0 && (fields.len() > FIELDS_MAX || repeated.to_string().len() * copies > SQL_BYTES_MAX)
     })
 }
 

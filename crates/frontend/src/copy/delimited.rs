@@ -7,7 +7,7 @@ use super::builder::{TextColumn, text_column};
 use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Dialect, Header, Quoting, Target, malformed, null_refused};
 use crate::values::text;
 
-const MOST_RECORD_BYTES: usize = 64 << 20;
+const RECORD_BYTES_MAX: usize = 64 << 20;
 
 pub struct Delimited {
     target: Target,
@@ -98,7 +98,7 @@ impl Delimited {
                 return Ok(Some(self.searched));
             }
         }
-        if self.searched - self.start > MOST_RECORD_BYTES {
+        if self.searched - self.start > RECORD_BYTES_MAX {
             return Err(self.error(malformed("the row is longer than 64 MiB: is a quote not closed?")));
         }
         if self.ended && (self.in_quotes || self.searched < self.input.len()) {

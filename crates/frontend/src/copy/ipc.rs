@@ -7,7 +7,7 @@ use berth_plan::{Code, Result};
 use super::messages::{Messages, invalid};
 use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Target, convert, malformed};
 
-const MOST_HEADER_BYTES: usize = 1 << 20;
+const HEADER_BYTES_MAX: usize = 1 << 20;
 
 pub struct Ipc {
     target: Target,
@@ -118,7 +118,7 @@ impl Ipc {
 fn frame(input: &[u8]) -> Result<Option<(&[u8], &[u8])>> {
     let Some((prefix, rest)) = input.split_first_chunk::<8>() else { return Ok(None) };
     let header_len = (u64::from_le_bytes(*prefix) >> 32) as usize;
-    if *prefix != Messages::prefix(header_len) || header_len > MOST_HEADER_BYTES {
+    if *prefix != Messages::prefix(header_len) || header_len > HEADER_BYTES_MAX {
         return Err(invalid("this is not the IPC streaming format"));
     }
     let Some((header, rest)) = rest.split_at_checked(header_len) else { return Ok(None) };

@@ -12,9 +12,9 @@ use berth_plan::{Code, Error, Result};
 
 use super::malformed;
 
-const MOST_BODY_BYTES: usize = 256 << 20;
+const BODY_BYTES_MAX: usize = 256 << 20;
 /// A column of type Null has any number of rows in no bytes.
-const MOST_ROWS: i64 = 1 << 24;
+const ROWS_MAX: i64 = 1 << 24;
 
 #[derive(Default)]
 pub struct Messages {
@@ -38,7 +38,7 @@ impl Messages {
     }
 
     pub fn body_len(header: &[u8]) -> Result<usize> {
-        let len = usize::try_from(parse(header)?.bodyLength()).ok().filter(|len| *len <= MOST_BODY_BYTES);
+        let len = usize::try_from(parse(header)?.bodyLength()).ok().filter(|len| *len <= BODY_BYTES_MAX);
         len.ok_or_else(|| invalid("a batch is larger than 256 MiB: send smaller ones"))
     }
 
@@ -62,7 +62,7 @@ impl Messages {
             reader::read_dictionary(&body, dictionary, schema, &mut self.dictionaries, &version)
                 .map_err(invalid)?;
             if self.dictionaries.values().map(|values| values.get_buffer_memory_size()).sum::<usize>()
-                > MOST_BODY_BYTES
+                > BODY_BYTES_MAX
             {
                 return Err(invalid("its dictionaries take more than 256 MiB"));
             }
@@ -134,8 +134,8 @@ fn check_batch<'a>(
     if batch.compression().is_some() {
         return Err(Code::Unsupported.error("a compressed Arrow stream is not supported"));
     }
-    if !(0..=MOST_ROWS).contains(&batch.length()) {
-        return Err(invalid(format!("a batch may have {MOST_ROWS} rows at most")));
+    if !(0..=ROWS_MAX).contains(&batch.length()) {
+        return Err(invalid(format!("a batch may have {ROWS_MAX} rows at most")));
     }
     fits(batch, columns, body_len as i64)
         .ok_or_else(|| invalid("a batch does not fit its schema or its size"))

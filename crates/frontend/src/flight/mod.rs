@@ -21,7 +21,7 @@ use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::Frontend;
-use crate::http::MOST_REQUEST_BYTES;
+use crate::http::REQUEST_BYTES_MAX;
 use crate::rows::Rows;
 use crate::session::Session;
 use crate::values::{portable, portable_schema};
@@ -34,7 +34,7 @@ type Upload = Request<PeekableFlightDataStream>;
 pub struct Flight(Arc<Frontend>);
 
 pub fn service(frontend: Arc<Frontend>) -> FlightServiceServer<Flight> {
-    FlightServiceServer::new(Flight(frontend)).max_decoding_message_size(MOST_REQUEST_BYTES)
+    FlightServiceServer::new(Flight(frontend)).max_decoding_message_size(REQUEST_BYTES_MAX)
 }
 
 fn status(Error { code, message }: Error) -> Status {

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::copy::{Format, Messages};
 use crate::rows::Rows;
 use crate::session::{Outcome, Prepared, Session, columns_for};
-use crate::settings::LONGEST_IDLE;
+use crate::settings::IDLE_MAX;
 use crate::sql::{self, Statement};
 use crate::values::{Encoder, arrow_type, parameter, pg_type};
 
@@ -153,7 +153,7 @@ fn row_as_text(batch: &RecordBatch, row: usize) -> Result<Vec<(u32, Option<Strin
 /// Skips messages that hold only a descriptor. A client that goes silent is given up.
 async fn next_data(upload: &mut Upload) -> Result<Option<FlightData>> {
     loop {
-        let next = tokio::time::timeout(LONGEST_IDLE, upload.try_next()).await;
+        let next = tokio::time::timeout(IDLE_MAX, upload.try_next()).await;
         match next.map_err(malformed)?.map_err(|status| malformed(status.message()))? {
             Some(data) if data.data_header.is_empty() => {}
             next => return Ok(next),

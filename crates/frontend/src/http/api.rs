@@ -25,7 +25,7 @@ use crate::users::Login;
 use crate::values::{Encoder, parameter, pg_type, sql_name};
 use crate::{Frontend, skim};
 
-const MOST_REPLY_BYTES: usize = 64 << 20;
+const REPLY_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -162,7 +162,7 @@ impl Reply {
                     );
                 }
                 self.json.push(b']');
-                if self.json.len() > MOST_REPLY_BYTES {
+                if self.json.len() > REPLY_BYTES_MAX {
                     return Err(Code::OutOfMemory
                         .error("the reply is larger than 64 MiB: give a limit, or use a driver"));
                 }

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 use crate::Frontend;
 use crate::socket::{GREETING_TIMEOUT, Socket, accept, is_on_this_machine};
 
-const MOST_CONNECTIONS: usize = 4096;
+const CONNECTIONS_MAX: usize = 4096;
 const TLS_HANDSHAKE: u8 = 0x16;
 
 /// Marks a request that crossed the network in the clear, although there is a certificate.
@@ -26,7 +26,7 @@ pub struct Exposed;
 impl Frontend {
     pub async fn serve_http(self: Arc<Self>, listener: TcpListener) {
         let routes = self.routes();
-        let places = Arc::new(Semaphore::new(MOST_CONNECTIONS));
+        let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
         while let Ok(place) = places.clone().acquire_owned().await {
             let (socket, client) = accept(&listener).await;
             let (frontend, routes) = (self.clone(), routes.clone());

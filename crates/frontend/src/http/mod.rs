@@ -19,7 +19,7 @@ use serde_json::json;
 use crate::Frontend;
 use crate::users::Login;
 
-pub const MOST_REQUEST_BYTES: usize = 16 << 20;
+pub const REQUEST_BYTES_MAX: usize = 16 << 20;
 
 pub fn routes() -> Router<Arc<Frontend>> {
     Router::new()

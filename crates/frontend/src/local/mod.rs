@@ -34,11 +34,11 @@ use crate::users::Login;
 
 pub use facts::{DATABASE, Relation, relations};
 
-const MOST_AT_ONCE: usize = 4;
+const QUERIES_AT_ONCE_MAX: usize = 4;
 /// For the wait for a turn, and again for the run.
-const LONGEST: Duration = Duration::from_secs(20);
+const DURATION_MAX: Duration = Duration::from_secs(20);
 /// For a query's operators, and again for its result.
-const MOST_BYTES: usize = 256 << 20;
+const BYTES_MAX: usize = 256 << 20;
 
 pub struct Local {
     coordinator: Arc<Coordinator>,
@@ -69,7 +69,7 @@ pub fn is_table_function(table: &TableReference) -> bool {
 impl Local {
     pub fn new(coordinator: Arc<Coordinator>, mut users: Vec<Login>) -> Local {
         users.sort_by(|left, right| left.name.cmp(&right.name));
-        Local { coordinator, users, turns: Arc::new(Semaphore::new(MOST_AT_ONCE)) }
+        Local { coordinator, users, turns: Arc::new(Semaphore::new(QUERIES_AT_ONCE_MAX)) }
     }
 
     pub async fn describe(&self, sql: &str, login: &Login, settings: &Settings) -> Result<Description> {
@@ -128,7 +128,7 @@ impl Local {
 
         let busy =
             |_| Code::Busy.error("too many queries on system tables are running: try again in a few seconds");
-        let turn = timeout(LONGEST, self.turns.clone().acquire_owned())
+        let turn = timeout(DURATION_MAX, self.turns.clone().acquire_owned())
             .await
             .map_err(busy)?
             .map_err(Error::internal)?;
@@ -141,9 +141,10 @@ impl Local {
                 outcome.unwrap_or_else(|| Err(Code::Cancelled.error("nobody waits for the answer")))
             })
         });
-        let too_long =
-            |_| Code::Cancelled.error(format!("a query on system tables may run for {LONGEST:?} at most"));
-        timeout(LONGEST, blocking).await.map_err(too_long)?.map_err(Error::internal)?
+        let too_long = |_| {
+            Code::Cancelled.error(format!("a query on system tables may run for {DURATION_MAX:?} at most"))
+        };
+        timeout(DURATION_MAX, blocking).await.map_err(too_long)?.map_err(Error::internal)?
     }
 }
 
@@ -161,7 +162,7 @@ async fn collect(state: &SessionState, plan: &LogicalPlan) -> Result<Rows> {
     let (mut batches, mut bytes) = (Vec::new(), 0);
     while let Some(batch) = stream.try_next().await.map_err(error)? {
         bytes += size_of_val(&batch) + batch.get_array_memory_size();
-        if bytes > MOST_BYTES {
+        if bytes > BYTES_MAX {
             return Err(Code::OutOfMemory.error("a result from system tables may take 256 MiB at most"));
         }
         batches.push(batch);

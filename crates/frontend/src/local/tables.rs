@@ -26,7 +26,7 @@ use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
 use datafusion_pg_catalog::pg_catalog::{PG_CATALOG_TABLES, PgCatalogSchemaProvider};
 
 use super::facts::{DATABASE, Facts, POSTGRES, SCHEMAS};
-use super::{MOST_BYTES, functions};
+use super::{BYTES_MAX, functions};
 use crate::skim;
 
 /// By schema and name.
@@ -62,7 +62,7 @@ pub fn state(facts: &Arc<Facts>) -> datafusion::error::Result<SessionState> {
     }
     catalogs.register_catalog(DATABASE.to_owned(), Arc::new(catalog));
     let base = berth_engine::session();
-    let runtime = RuntimeEnvBuilder::from_runtime_env(base.runtime_env()).with_memory_limit(MOST_BYTES, 1.0);
+    let runtime = RuntimeEnvBuilder::from_runtime_env(base.runtime_env()).with_memory_limit(BYTES_MAX, 1.0);
     let config = base.config().clone().with_default_catalog_and_schema(DATABASE, "pg_catalog");
     let mut state = SessionStateBuilder::new_from_existing(base)
         .with_config(config.with_create_default_catalog_and_schema(false))

@@ -11,7 +11,7 @@ use pgwire::api::Type;
 use crate::session::Prepared;
 use crate::values::pg_type;
 
-const MOST_BYTES: usize = 128 << 20;
+const BYTES_MAX: usize = 128 << 20;
 /// What a statement is taken to cost beyond its text, which also bounds their number.
 const OVERHEAD_BYTES: usize = 8 << 10;
 
@@ -59,7 +59,7 @@ impl Statements {
                 Code::DuplicateStatement.error(format!("prepared statement \"{name}\" already exists"))
             );
         }
-        if self.bytes + bytes > MOST_BYTES {
+        if self.bytes + bytes > BYTES_MAX {
             return Err(Code::OutOfMemory.error("this session has too many prepared statements: close some"));
         }
         self.bytes += bytes;

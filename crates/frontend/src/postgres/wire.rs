@@ -13,15 +13,15 @@ use tokio::time::timeout;
 use crate::socket::Socket;
 
 /// COPY data has no such limit, since it is passed on as it arrives.
-const MOST_MESSAGE_BYTES: usize = 16 << 20;
-const MOST_BYTES_BEFORE_LOGIN: usize = 10_000;
+const MESSAGE_BYTES_MAX: usize = 16 << 20;
+const BYTES_BEFORE_LOGIN_MAX: usize = 10_000;
 /// How far ahead we read while a statement runs, to learn that the client has gone.
 const READ_AHEAD_BYTES: usize = 256 << 10;
 /// Output is sent once this much has gathered.
 const FLUSH_BYTES: usize = 64 << 10;
 /// What each buffer of an idle connection keeps.
 const IDLE_BYTES: usize = 2048;
-const MOST_ERROR_CHARS: usize = 16 << 10;
+const ERROR_CHARS_MAX: usize = 16 << 10;
 
 pub struct Wire {
     socket: Box<dyn Socket>,
@@ -100,7 +100,7 @@ impl Wire {
             };
             let len = i32::from_be_bytes(len).checked_sub(4).and_then(|len| usize::try_from(len).ok());
             let logging_in = self.context.authentication_in_progress;
-            let most = if logging_in { MOST_BYTES_BEFORE_LOGIN } else { MOST_MESSAGE_BYTES };
+            let most = if logging_in { BYTES_BEFORE_LOGIN_MAX } else { MESSAGE_BYTES_MAX };
             match len {
                 Some(len @ 1..) if kind == b'd' && !logging_in => {
                     self.input.advance(5);
@@ -206,6 +206,6 @@ fn check_encoding(kind: u8, body: &[u8]) -> Result<(), String> {
 }
 
 fn report(severity: &str, sqlstate: &str, message: &str) -> Vec<(u8, String)> {
-    let message = message.chars().filter(|c| *c != '\0').take(MOST_ERROR_CHARS).collect();
+    let message = message.chars().filter(|c| *c != '\0').take(ERROR_CHARS_MAX).collect();
     vec![(b'S', severity.into()), (b'V', severity.into()), (b'C', sqlstate.into()), (b'M', message)]
 }

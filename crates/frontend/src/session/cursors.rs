@@ -10,7 +10,7 @@ use tokio::sync::Mutex;
 use super::{Block, Outcome, Session, done};
 use crate::rows::Rows;
 
-const MOST_CURSORS: usize = 32;
+const CURSORS_MAX: usize = 32;
 
 fn missing(name: &str) -> Error {
     Code::UndefinedCursor.error(format!("cursor \"{name}\" does not exist"))
@@ -27,8 +27,8 @@ impl Session {
             Err(Code::NoTransaction.error("DECLARE CURSOR can only be used after BEGIN"))
         } else if cursors.contains_key(name) {
             Err(Code::DuplicateCursor.error(format!("cursor \"{name}\" already exists")))
-        } else if cursors.len() == MOST_CURSORS {
-            Err(Code::TooComplex.error(format!("a session may have {MOST_CURSORS} open cursors: close one")))
+        } else if cursors.len() == CURSORS_MAX {
+            Err(Code::TooComplex.error(format!("a session may have {CURSORS_MAX} open cursors: close one")))
         } else {
             Ok(())
         }

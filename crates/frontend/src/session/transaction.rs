@@ -20,7 +20,7 @@ use crate::rows::Rows;
 use crate::settings::Settings;
 use crate::sql::Control;
 
-const MOST_SAVEPOINTS: usize = 1000;
+const SAVEPOINTS_MAX: usize = 1000;
 
 /// By name.
 type Cursors = HashMap<String, (SchemaRef, Arc<Mutex<Rows>>)>;
@@ -169,9 +169,9 @@ impl Session {
                 self.roll_back();
                 done("ROLLBACK")
             }
-            Control::Savepoint(_) if transaction.savepoints.len() == MOST_SAVEPOINTS => {
+            Control::Savepoint(_) if transaction.savepoints.len() == SAVEPOINTS_MAX => {
                 return Err(
-                    Code::TooComplex.error(format!("a transaction may hold {MOST_SAVEPOINTS} savepoints"))
+                    Code::TooComplex.error(format!("a transaction may hold {SAVEPOINTS_MAX} savepoints"))
                 );
             }
             Control::Savepoint(name) => {

@@ -14,10 +14,10 @@ const ABSENT: &str = "alter analyze call checkpoint cluster comment do execute g
     prepare reassign refresh reindex revoke security table unlisten vacuum";
 
 /// Parsing takes a few hundred bytes for each word or symbol.
-const MOST_LEXEMES: usize = 2_000_000;
+const LEXEMES_MAX: usize = 2_000_000;
 
 pub fn parse(sql: &str) -> Result<Statement> {
-    if sql.len() > MOST_LEXEMES && skim::lexemes(sql).nth(MOST_LEXEMES).is_some() {
+    if sql.len() > LEXEMES_MAX && skim::lexemes(sql).nth(LEXEMES_MAX).is_some() {
         return Err(Code::TooComplex.error("the statement is too long: use COPY to send many rows"));
     }
     if starts_query(sql) {

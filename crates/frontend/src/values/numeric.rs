@@ -6,7 +6,7 @@ use bytes::{Buf, BufMut};
 
 const NEGATIVE: u16 = 0x4000;
 /// No decimal of ours has this many groups of four digits on either side of the point.
-const MOST_GROUPS: i32 = 100;
+const GROUPS_MAX: i32 = 100;
 
 /// `text` is digits, with an optional sign and point.
 pub fn to_binary(text: &str, out: &mut Vec<u8>) {
@@ -34,7 +34,7 @@ pub fn to_text(mut binary: &[u8]) -> Option<String> {
     let groups: Vec<u16> = binary.chunks_exact(2).map(|mut group| group.get_u16()).collect();
     let fraction_groups = i32::from(scale.div_ceil(4));
     let well_formed = binary.len() == 2 * usize::from(count) && groups.iter().all(|group| *group < 10_000);
-    if !well_formed || sign & !NEGATIVE != 0 || weight.max(fraction_groups) > MOST_GROUPS {
+    if !well_formed || sign & !NEGATIVE != 0 || weight.max(fraction_groups) > GROUPS_MAX {
         return None;
     }
     let mut text = String::from(if sign == NEGATIVE { "-0" } else { "0" });

@@ -11,7 +11,7 @@ use super::types::{arrow_type, item_type};
 use super::{EPOCH_DAYS, EPOCH_US, numeric, text};
 
 /// Each item of an array costs about a hundred bytes while it is planned.
-const MOST_ITEMS: usize = 1 << 20;
+const ITEMS_MAX: usize = 1 << 20;
 
 pub fn parameter(pg: &Type, bytes: Option<&[u8]>, binary: bool) -> Result<ScalarValue> {
     let unsupported = || Code::Unsupported.error(format!("a parameter of type {pg} is not supported"));
@@ -105,7 +105,7 @@ fn array(item: &Type, bytes: &[u8], binary: bool) -> Result<ScalarValue> {
     let items = if binary { binary_items(bytes) } else { text_items(text::utf8(bytes)?) };
     let items = items.ok_or_else(|| {
         Code::InvalidData
-            .error(format!("malformed array: it must have one dimension, of {MOST_ITEMS} items at most"))
+            .error(format!("malformed array: it must have one dimension, of {ITEMS_MAX} items at most"))
     })?;
     let values =
         items.iter().map(|bytes| parameter(item, bytes.as_deref(), binary)).collect::<Result<Vec<_>>>()?;
@@ -127,7 +127,7 @@ fn binary_items(mut bytes: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {
     if dimensions != 1 {
         return (dimensions == 0).then(Vec::new);
     }
-    let count = bytes.try_get_u32().ok().filter(|count| *count as usize <= MOST_ITEMS)?;
+    let count = bytes.try_get_u32().ok().filter(|count| *count as usize <= ITEMS_MAX)?;
     let _lower_bound = bytes.try_get_i32().ok()?;
     let mut item = || match usize::try_from(bytes.try_get_i32().ok()?) {
         Ok(len) => bytes.split_off(..len).map(|item| Some(item.to_vec())),
@@ -147,7 +147,7 @@ pub fn text_items(text: &str) -> Option<Vec<Option<Vec<u8>>>> {
             b'"' => (in_quotes, was_quoted) = (!in_quotes, true),
             _ if in_quotes => item.push(byte),
             b'{' | b'}' => return None,
-            b',' if items.len() == MOST_ITEMS => return None,
+            b',' if items.len() == ITEMS_MAX => return None,
             b',' => {
                 let value = if was_quoted { &item[..] } else { item.trim_ascii() };
                 items.push((was_quoted || !value.eq_ignore_ascii_case(b"null")).then(|| value.to_vec()));

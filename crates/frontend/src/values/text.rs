@@ -8,7 +8,7 @@ use arrow::datatypes::Date32Type;
 use berth_plan::{Code, Error, Result};
 use chrono::NaiveDate;
 
-const MOST_DIGITS: i64 = 38;
+const DIGITS_MAX: i64 = 38;
 
 pub fn invalid(kind: &str, text: &str) -> Error {
     Code::InvalidData.error(format!("invalid input for type {kind}: \"{}\"", excerpt(text)))
@@ -97,8 +97,8 @@ pub fn decimal(text: &str, precision: u8, scale: i8) -> Result<i128> {
 
 /// The value, precision and scale of the smallest decimal that holds the number.
 pub fn exact_decimal(text: &str) -> Result<(i128, u8, i8)> {
-    let scale = written(text)?.scale.clamp(0, MOST_DIGITS) as i8;
-    let value = decimal(text, MOST_DIGITS as u8, scale)?;
+    let scale = written(text)?.scale.clamp(0, DIGITS_MAX) as i8;
+    let value = decimal(text, DIGITS_MAX as u8, scale)?;
     let digits = value.unsigned_abs().checked_ilog10().unwrap_or(0) as u8 + 1;
     Ok((value, digits.max(scale as u8), scale))
 }

@@ -12,9 +12,9 @@ use crate::split;
 use crate::tree::{Aggregate, Col, ColSet, Node, Op, Phase, Route, Space, Spread, Tree};
 
 /// One core merges this many in a few milliseconds, which is less than another stage takes.
-const MOST_GATHERED_ROWS: f64 = 200_000.0;
+const GATHERED_ROWS_MAX: f64 = 200_000.0;
 /// A first phase that leaves more than this fraction of the rows costs more than it saves.
-const LEAST_REDUCTION: f64 = 0.8;
+const REDUCTION_MIN: f64 = 0.8;
 
 impl Distributor<'_> {
     pub(super) fn aggregate(
@@ -47,7 +47,7 @@ impl Distributor<'_> {
                 return local;
             }
             // Merging so many groups takes a shuffle, which only the large buckets' need.
-            if local.tree.rows() > MOST_GATHERED_ROWS
+            if local.tree.rows() > GATHERED_ROWS_MAX
                 && !self.options.for_export
                 && let Some([large, rest]) = large_and_rest(&input)
             {
@@ -70,7 +70,7 @@ impl Distributor<'_> {
         let whole = Node::new(Op::Aggregate(aggregate.clone()), vec![input.tree.clone()]);
         let values = distinct_values(&aggregate, &input.tree);
         let partials = input.each(|arm| self.partial(arm, &aggregate));
-        let route = if aggregate.keys().is_empty() || partials.tree.rows() + values <= MOST_GATHERED_ROWS {
+        let route = if aggregate.keys().is_empty() || partials.tree.rows() + values <= GATHERED_ROWS_MAX {
             Route::Gather
         } else {
             Route::Units { space: Space::Hash, by: if by.is_empty() { aggregate.keys() } else { by } }
@@ -109,9 +109,9 @@ impl Distributor<'_> {
         let groups =
             groups.filter(|values| values.origin.is_some()).map(|values| values.distinct).fold(1.0, f64::max);
         aggregate.sets.is_none()
-            && rows > MOST_GATHERED_ROWS
+            && rows > GATHERED_ROWS_MAX
             && !input.spread.groups_by(&aggregate.groups)
-            && self.costs.after_partial(&input.spread, rows, groups) > LEAST_REDUCTION * rows
+            && self.costs.after_partial(&input.spread, rows, groups) > REDUCTION_MIN * rows
     }
 }
 

@@ -11,7 +11,7 @@ const BUILD_ROW_NS: f64 = 25.0;
 const PROBE_ROW_NS: f64 = 8.0;
 const OUTPUT_BYTE_NS: f64 = 0.4;
 /// However few the workers are, each runs a body once for each of several lanes.
-const LEAST_RUNS: f64 = 16.0;
+const RUNS_MIN: f64 = 16.0;
 /// Work on one core holds up the query while the others wait.
 const SERIAL_PENALTY: f64 = 16.0;
 /// A hash stage is as wide as its bytes deserve, and this is for choosing between small ones.
@@ -37,7 +37,7 @@ impl Costs {
     }
 
     pub fn most_runs(&self) -> f64 {
-        self.workers.max(LEAST_RUNS)
+        self.workers.max(RUNS_MIN)
     }
 
     fn instances(&self, spread: &Spread) -> f64 {

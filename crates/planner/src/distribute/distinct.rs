@@ -12,7 +12,7 @@ use super::{Distributor, Placed};
 use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
 /// Fewer are merged sooner than the input is read again.
-const MOST_MERGED_VALUES: f64 = 1_000_000.0;
+const MERGED_VALUES_MAX: f64 = 1_000_000.0;
 
 /// An argument, the column for its distinct values, and the calls on that column.
 type SharedArgument = (Expr, Col, Vec<(Col, Expr)>);
@@ -69,7 +69,7 @@ impl Distributor<'_> {
     pub(super) fn without_distinct(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
         let groups = input.estimate.groups(&aggregate.groups);
         let is_large =
-            distinct_values(aggregate, input) > MOST_MERGED_VALUES && groups < self.costs.most_runs();
+            distinct_values(aggregate, input) > MERGED_VALUES_MAX && groups < self.costs.most_runs();
         if !is_large || aggregate.sets.is_some() || !input.is_repeatable(self.columns) {
             return None;
         }

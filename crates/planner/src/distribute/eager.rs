@@ -12,8 +12,8 @@ use super::levels::Levels;
 use crate::tree::{Aggregate, Col, Node, Op, Tree};
 
 /// With more keys than this a shuffle is even, and grouping in each run first saves little.
-const MOST_KEYS: f64 = 10_000.0;
-const LEAST_ROWS_PER_KEY: f64 = 100.0;
+const KEYS_MAX: f64 = 10_000.0;
+const ROWS_PER_KEY_MIN: f64 = 100.0;
 
 impl Distributor<'_> {
     pub(super) fn before_outer_join(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
@@ -34,7 +34,7 @@ impl Distributor<'_> {
         let is_apart =
             Col::used_by(others()).iter().chain(&aggregate.groups).all(|used| !events.output.contains(used));
         let keys: f64 = join.keys.iter().map(|(_, key)| events.estimate.value(key).distinct).product();
-        let pays = keys <= MOST_KEYS && keys * LEAST_ROWS_PER_KEY <= events.rows();
+        let pays = keys <= KEYS_MAX && keys * ROWS_PER_KEY_MIN <= events.rows();
         if !is_apart
             || !pays && !self.options.always_split
             || others().any(Expr::is_volatile)

@@ -13,7 +13,7 @@ use crate::JoinStrategy;
 use crate::tree::{Aggregate, Col, Join, Node, Op, Route, Side, Spread, Tree};
 
 /// A filter adds a stage that the large side must wait for, and its estimate may be wrong.
-const LEAST_RETURN: f64 = 2.0;
+const RETURN_MIN: f64 = 2.0;
 
 struct Filter {
     /// The small side's keys, everywhere.
@@ -38,7 +38,7 @@ impl Distributor<'_> {
             || Side::of(join.kind)[side].keeps_unmatched
             || join.nulls_match
             || join.keys.is_empty()
-            || !is_forced && small.tree.rows() * LEAST_RETURN > large.tree.rows()
+            || !is_forced && small.tree.rows() * RETURN_MIN > large.tree.rows()
             || !self.is_same_each_time(&small.tree)
         {
             return large;
@@ -57,7 +57,7 @@ impl Distributor<'_> {
         }
         let filter = Filter { allowed: allowed.tree, keys: names.into_iter().zip(own).collect() };
         match self.below(&large.tree, &filter, None) {
-            Some(Filtered { tree, gain, .. }) if is_forced || gain > LEAST_RETURN * cost => {
+            Some(Filtered { tree, gain, .. }) if is_forced || gain > RETURN_MIN * cost => {
                 Placed { tree, ..large }
             }
             _ => large,

@@ -9,7 +9,7 @@ use crate::prune;
 use crate::tree::{Col, ColSet, Join, Node, Op, Tree};
 
 /// Sets of relations are the bits of one word. Longer runs are ordered in parts.
-const MOST_RELATIONS: usize = 32;
+const RELATIONS_MAX: usize = 32;
 
 #[derive(Default)]
 struct JoinGraph {
@@ -74,7 +74,7 @@ impl JoinGraph {
 impl Distributor<'_> {
     pub(super) fn joins(&mut self, tree: &Tree, needed: &ColSet) -> Placed {
         let mut graph = JoinGraph::default();
-        graph.collect(tree, MOST_RELATIONS);
+        graph.collect(tree, RELATIONS_MAX);
         let classes = self.sort_conditions(&mut graph);
         let mut above = needed.clone();
         above.extend(graph.attached.iter().flat_map(|(join, _)| join.uses()));

@@ -12,7 +12,7 @@ use crate::tree::spread::Pairing;
 use crate::tree::{Col, Spread};
 
 /// Trying every split of every subset takes three to this power steps. More relations are first joined greedily.
-const MOST_EXHAUSTIVE: usize = 9;
+const SEARCHED_EXHAUSTIVELY_MAX: usize = 9;
 
 /// A set of relations, one bit each.
 type Set = u32;
@@ -124,7 +124,7 @@ impl Distributor<'_> {
             })
         };
         let mut parts: Vec<Rc<Order>> = problem.relations.iter().enumerate().map(single).collect();
-        while parts.len() > MOST_EXHAUSTIVE {
+        while parts.len() > SEARCHED_EXHAUSTIVELY_MAX {
             let pairs = || {
                 (0..parts.len())
                     .flat_map(|a| (0..a).map(move |b| (a, b)))

@@ -27,9 +27,9 @@ use crate::Options;
 use crate::tree::{Col, ColSet, Columns, Node, Op, Route, SortKey, Space, Spread, Tree};
 
 /// Larger literal tables are not sent to every instance inside its body.
-const MOST_LITERAL_ROWS_EVERYWHERE: f64 = 1000.0;
+const LITERAL_ROWS_EVERYWHERE_MAX: f64 = 1000.0;
 /// A shared result of more rows than this is partitioned, instead of being read whole by every run.
-const MOST_SHARED_ROWS_EVERYWHERE: f64 = 1000.0;
+const SHARED_ROWS_EVERYWHERE_MAX: f64 = 1000.0;
 /// Hashing by columns with fewer values than this leaves too much to chance.
 const ENOUGH_KEYS: f64 = 100.0;
 
@@ -229,7 +229,7 @@ impl Distributor<'_> {
             self.send(placed, &Route::Gather).tree
         };
         let inputs = tree.inputs.iter().map(&mut input).collect();
-        let is_small = tree.rows() <= MOST_LITERAL_ROWS_EVERYWHERE;
+        let is_small = tree.rows() <= LITERAL_ROWS_EVERYWHERE_MAX;
         let spread = if is_small { Spread::Everywhere } else { Spread::Single(None) };
         self.once_if_unrepeatable(Placed { tree: Node::new(tree.op.clone(), inputs), spread })
     }
@@ -244,7 +244,7 @@ impl Distributor<'_> {
             tree.estimate.column(*a).distinct.total_cmp(&tree.estimate.column(*b).distinct)
         };
         let route = match columns.iter().copied().max_by(most_varied) {
-            Some(column) if placed.tree.rows() > MOST_SHARED_ROWS_EVERYWHERE => {
+            Some(column) if placed.tree.rows() > SHARED_ROWS_EVERYWHERE_MAX => {
                 Route::Units { space: Space::Hash, by: vec![column] }
             }
             _ => Route::Broadcast,

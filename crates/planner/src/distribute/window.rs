@@ -9,7 +9,7 @@ use crate::tree::conditions::comparison;
 use crate::tree::{Col, ColSet, Op, Tree, Window};
 
 /// Rows that are left are sorted twice, so most must go the first time.
-const MOST_KEPT_EARLY: f64 = 0.25;
+const KEPT_EARLY_MAX: f64 = 0.25;
 
 impl Distributor<'_> {
     pub(super) fn filtered_window(
@@ -77,7 +77,7 @@ impl Distributor<'_> {
         let rows = input.tree.rows();
         let partitions = input.tree.estimate.groups(&window.partition);
         let kept = self.costs.after_partial(&input.spread, rows, partitions) * last as f64;
-        if kept > MOST_KEPT_EARLY * rows && !self.options.always_split {
+        if kept > KEPT_EARLY_MAX * rows && !self.options.always_split {
             return input;
         }
         let (rank, call) = (self.columns.add_copy(window.calls[0].0), window.calls[0].1.clone());

@@ -21,7 +21,7 @@ use crate::distribute::Placed;
 use crate::split;
 use crate::tree::{Col, Columns, Node, Op, Route, Scan, Space, Spread, Tree, intersect};
 
-pub const MOST_FRAGMENTS: usize = 1000;
+pub const FRAGMENTS_MAX: usize = 1000;
 
 /// `result` is the answer's columns, with their names.
 pub fn graph(root: &Placed, result: &[(Col, String)], columns: &Columns) -> Result<Graph> {
@@ -104,9 +104,9 @@ impl Cutter<'_> {
         if let Some(same) = self.fragments.iter().position(is_same).filter(|_| !is_volatile) {
             return Ok(FragmentId(same as u16));
         }
-        if self.fragments.len() == MOST_FRAGMENTS {
+        if self.fragments.len() == FRAGMENTS_MAX {
             return Err(Code::TooComplex
-                .error(format!("the query needs over {MOST_FRAGMENTS} fragments: split it up")));
+                .error(format!("the query needs over {FRAGMENTS_MAX} fragments: split it up")));
         }
         self.fragments.push(fragment);
         Ok(FragmentId(self.fragments.len() as u16 - 1))

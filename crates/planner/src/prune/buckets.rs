@@ -8,7 +8,7 @@ use crate::tree::conditions::{comparison, membership};
 use crate::tree::{Columns, Scan};
 
 /// So many keys reach nearly every bucket anyway.
-const MOST_KEYS: usize = 50_000;
+const KEYS_MAX: usize = 50_000;
 
 /// Some of a bucket key's values. `None` stands for any.
 type Key<'a> = Vec<Option<&'a ScalarValue>>;
@@ -72,7 +72,7 @@ impl<'a> Finder<'a> {
 }
 
 fn both<'a>(a: Vec<Key<'a>>, b: Vec<Key<'a>>) -> Vec<Key<'a>> {
-    if a.len() * b.len() > MOST_KEYS {
+    if a.len() * b.len() > KEYS_MAX {
         return if a.len() < b.len() { a } else { b };
     }
     let merge = |a: &Key<'a>, b: &Key<'a>| {

@@ -19,21 +19,21 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 /// About 1,500 terms joined by OR, or 1,000 arms of a union.
-const MOST_DEPTH: usize = 5000;
-const MOST_BRACKETS: usize = 120;
+const DEPTH_MAX: usize = 5000;
+const BRACKETS_MAX: usize = 120;
 /// About 20 calls, each inside the last.
-const MOST_REREADS: u64 = 1 << 22;
+const REREADS_MAX: u64 = 1 << 22;
 /// Apart from AND and OR. Typing a chain of additions takes time by the cube of its length.
-const MOST_EXPRESSION_DEPTH: usize = 128;
+const EXPRESSION_DEPTH_MAX: usize = 128;
 /// A relation adds several levels to a plan, wherever in the text it stands.
 const RELATION_DEPTH: usize = 4;
 /// More than it needs of the stack, as 400 joins already take seconds to bind.
 const JOIN_DEPTH: usize = 12;
 const STACK_BYTES_PER_LEVEL: usize = 8 << 10;
-const LEAST_STACK_BYTES: usize = 256 << 10;
+const STACK_BYTES_MIN: usize = 256 << 10;
 /// Common table expressions are copied to each use, which can double a plan with each line of SQL.
-const MOST_RELATIONS: usize = 1000;
-const MOST_OPERATORS: usize = 5000;
+const RELATIONS_MAX: usize = 1000;
+const OPERATORS_MAX: usize = 5000;
 
 /// Parses one statement and calls `work` with it. What `work` returns must not be deep.
 pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -> Result<T> {
@@ -43,12 +43,12 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
         .map(super::signs::split_off)
         .map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))?;
     let depth = depth(&tokens)
-        .filter(|depth| *depth <= MOST_DEPTH && rereads(&tokens) <= MOST_REREADS)
+        .filter(|depth| *depth <= DEPTH_MAX && rereads(&tokens) <= REREADS_MAX)
         .ok_or_else(too_deep)?;
-    let stack_bytes = LEAST_STACK_BYTES + depth * STACK_BYTES_PER_LEVEL;
+    let stack_bytes = STACK_BYTES_MIN + depth * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
         // The parser must not reach its own limit: it would back up, and report a syntax error.
-        let parser = DFParserBuilder::new(tokens).with_dialect(&dialect).with_recursion_limit(2 * MOST_DEPTH);
+        let parser = DFParserBuilder::new(tokens).with_dialect(&dialect).with_recursion_limit(2 * DEPTH_MAX);
         let mut statements =
             parser.build().and_then(|mut parser| parser.parse_statements()).map_err(error)?;
         match (statements.pop_front(), statements.is_empty()) {
@@ -89,7 +89,7 @@ impl Visitor for Shape {
 
     fn pre_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
         self.expression_depth += levels(expr);
-        if self.expression_depth > MOST_EXPRESSION_DEPTH {
+        if self.expression_depth > EXPRESSION_DEPTH_MAX {
             ControlFlow::Break(too_deep())
         } else {
             ControlFlow::Continue(())
@@ -123,7 +123,7 @@ impl Visitor for Shape {
     fn pre_visit_relation(&mut self, name: &ObjectName) -> ControlFlow<Error> {
         let name = name.0.last().and_then(|part| part.as_ident()).map(folded);
         self.relations += 1 + name.and_then(|name| self.with_sizes.get(&name)).unwrap_or(&0);
-        if self.relations > MOST_RELATIONS {
+        if self.relations > RELATIONS_MAX {
             ControlFlow::Break(too_large())
         } else {
             ControlFlow::Continue(())
@@ -148,7 +148,7 @@ fn depth(tokens: &[TokenWithSpan]) -> Option<usize> {
     for token in tokens {
         match &token.token {
             Token::Whitespace(_) | Token::Number(..) | Token::SingleQuotedString(_) | Token::Period => {}
-            Token::LParen | Token::LBracket | Token::LBrace if outer.len() == MOST_BRACKETS => return None,
+            Token::LParen | Token::LBracket | Token::LBrace if outer.len() == BRACKETS_MAX => return None,
             Token::LParen | Token::LBracket | Token::LBrace => outer.push(std::mem::take(&mut level)),
             Token::RParen | Token::RBracket | Token::RBrace if !outer.is_empty() => {
                 let inside = close(&level);
@@ -205,7 +205,7 @@ pub fn check_size(plan: &LogicalPlan) -> datafusion::common::Result<()> {
     let mut operators = 0;
     let counted = plan.apply_with_subqueries(|_| {
         operators += 1;
-        Ok(if operators > MOST_OPERATORS { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        Ok(if operators > OPERATORS_MAX { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     })?;
     match counted {
         TreeNodeRecursion::Stop => Err(DataFusionError::External(Box::new(too_large()))),

@@ -6,7 +6,7 @@ use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
 /// PostgreSQL's wire protocol counts parameters in 16 bits.
-const MOST_PARAMETERS: usize = u16::MAX as usize;
+const PARAMETERS_MAX: usize = u16::MAX as usize;
 
 /// From `$1` on. Where one is used twice, the first use that has a type decides.
 ///
@@ -16,7 +16,7 @@ pub fn parameter_types(plan: &LogicalPlan) -> Result<Vec<Option<DataType>>> {
     let mut note = |expr: &Expr, wanted: Option<&DataType>| {
         let Expr::Placeholder(parameter) = expr else { return Ok(()) };
         let number = parameter.id.strip_prefix('$').and_then(|digits| digits.parse().ok());
-        let Some(number @ 1..=MOST_PARAMETERS) = number else {
+        let Some(number @ 1..=PARAMETERS_MAX) = number else {
             return plan_err!("{} is no parameter: number them from $1", parameter.id);
         };
         types.resize(types.len().max(number), None);

@@ -6,7 +6,7 @@ use berth_plan::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::fragment::MOST_FRAGMENTS;
+use crate::fragment::FRAGMENTS_MAX;
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, expecting = r#"an object like {"fragments": [...]}"#)]
@@ -64,8 +64,8 @@ pub enum SplitSpec {
 pub fn parse(json: &str) -> Result<Vec<Spec>> {
     let document: Document<Value> = serde_json::from_str(json)
         .map_err(|cause| Code::Syntax.error(format!("the plan is malformed: {cause}")))?;
-    if document.fragments.len() > MOST_FRAGMENTS {
-        return Err(Code::TooComplex.error(format!("a plan may have at most {MOST_FRAGMENTS} fragments")));
+    if document.fragments.len() > FRAGMENTS_MAX {
+        return Err(Code::TooComplex.error(format!("a plan may have at most {FRAGMENTS_MAX} fragments")));
     }
     let mut specs = Vec::new();
     let mut ids = HashSet::new();

@@ -29,7 +29,7 @@ use prost::Message;
 use crate::sql::{self, Bound, Provider, SESSION};
 
 /// Protobuf nests at most 100 deep, but a long list, of a union's arms say, can become as deep a tree.
-const MOST_BYTES: usize = 256 << 10;
+const BYTES_MAX: usize = 256 << 10;
 const STACK_BYTES: usize = 256 << 20;
 
 type Sources = HashMap<TableReference, Arc<dyn TableSource>>;
@@ -40,9 +40,9 @@ pub fn with_plan<T>(encoded: &str, provider: Provider, work: impl FnOnce(Bound) 
         |cause: &dyn std::fmt::Display| Code::Syntax.error(format!("its Substrait is malformed: {cause}"));
     let bytes =
         BASE64_STANDARD.decode(encoded).map_err(|cause| malformed(&format!("it is not base64: {cause}")))?;
-    if bytes.len() > MOST_BYTES {
+    if bytes.len() > BYTES_MAX {
         return Err(
-            Code::TooComplex.error(format!("its Substrait is over {} KiB: split it up", MOST_BYTES >> 10))
+            Code::TooComplex.error(format!("its Substrait is over {} KiB: split it up", BYTES_MAX >> 10))
         );
     }
     stacker::grow(STACK_BYTES, || {

@@ -78,7 +78,7 @@ impl Supervisor {
     }
 
     /// Whether this attempt's rows are among those that its fragment's readers get.
-    pub fn is_accepted(&self, attempt: AttemptId) -> bool {
+    fn is_accepted(&self, attempt: AttemptId) -> bool {
         matches!(self.attempts[attempt].state, State::Done(_))
     }
 

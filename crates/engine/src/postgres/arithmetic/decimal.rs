@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, Datum, Decimal128Array};
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION as MOST_DIGITS, DataType, Decimal128Type, i256};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION as DIGITS_MAX, DataType, Decimal128Type, i256};
 use arrow::error::ArrowError;
 
 use super::Arithmetic;
@@ -32,13 +32,13 @@ pub fn result_type(operation: Arithmetic, (p1, s1): (u8, i8), (p2, s2): (u8, i8)
     let whole = [p1.saturating_sub(s1 as u8), p2.saturating_sub(s2 as u8)];
     let scale = s1.max(s2);
     let (precision, scale) = match operation {
-        Arithmetic::Divide => (MOST_DIGITS, s1.max(QUOTIENT_SCALE)),
-        Arithmetic::Multiply if p1 + p2 < MOST_DIGITS => (p1 + p2 + 1, s1 + s2),
-        Arithmetic::Multiply => (MOST_DIGITS, (s1 + s2).min(scale.max(PRODUCT_SCALE))),
+        Arithmetic::Divide => (DIGITS_MAX, s1.max(QUOTIENT_SCALE)),
+        Arithmetic::Multiply if p1 + p2 < DIGITS_MAX => (p1 + p2 + 1, s1 + s2),
+        Arithmetic::Multiply => (DIGITS_MAX, (s1 + s2).min(scale.max(PRODUCT_SCALE))),
         Arithmetic::Remainder => (whole[0].min(whole[1]) + scale as u8, scale),
         _ => (whole[0].max(whole[1]) + scale as u8 + 1, scale),
     };
-    DataType::Decimal128(precision.min(MOST_DIGITS), scale)
+    DataType::Decimal128(precision.min(DIGITS_MAX), scale)
 }
 
 pub fn compute(
@@ -66,7 +66,7 @@ pub fn compute(
     };
     let result = result.with_precision_and_scale(precision, scale)?;
     // An i128 holds some numbers of 39 digits, which Arrow would print without the last.
-    if precision == MOST_DIGITS {
+    if precision == DIGITS_MAX {
         result.validate_decimal_precision(precision)?;
     }
     Ok(Arc::new(result))

@@ -17,7 +17,7 @@ use super::scalar::{Scalar, is_untyped};
 use crate::error::wrap;
 
 /// It bounds a result too, which no memory pool sees.
-const MOST_TEMPLATE_BYTES: usize = 1000;
+const TEMPLATE_BYTES_MAX: usize = 1000;
 
 pub(super) const TO_CHAR: Scalar = Scalar {
     name: "to_char",
@@ -64,9 +64,9 @@ impl<'a, T> Templates<'a, T> {
     }
 
     fn get(&mut self, text: &'a str) -> Result<&T> {
-        if text.len() > MOST_TEMPLATE_BYTES {
+        if text.len() > TEMPLATE_BYTES_MAX {
             return Err(wrap(
-                Code::TooComplex.error(format!("a template may have {MOST_TEMPLATE_BYTES} bytes")),
+                Code::TooComplex.error(format!("a template may have {TEMPLATE_BYTES_MAX} bytes")),
             ));
         }
         self.last.take_if(|(last, _)| *last != text);

@@ -22,9 +22,9 @@ use crate::session::Prepared;
 use crate::sql::Statement;
 use crate::values::parameter;
 
-const MOST_PORTALS: usize = 1000;
-const MOST_RUNNING_PORTALS: usize = 32;
-const MOST_PARAMETER_BYTES: usize = 256 << 20;
+const PORTALS_MAX: usize = 1000;
+const RUNNING_PORTALS_MAX: usize = 32;
+const PARAMETER_BYTES_MAX: usize = 256 << 20;
 
 struct Portal {
     kept: Arc<Kept>,
@@ -75,8 +75,8 @@ impl Portals {
             State::Bound(parameters) => ScalarValue::size_of_vec(parameters),
             _ => 0,
         };
-        let too_large = self.0.values().map(parameter_bytes).sum::<usize>() > MOST_PARAMETER_BYTES;
-        if too_large || self.0.len() > MOST_PORTALS || self.running() > MOST_RUNNING_PORTALS {
+        let too_large = self.0.values().map(parameter_bytes).sum::<usize>() > PARAMETER_BYTES_MAX;
+        if too_large || self.0.len() > PORTALS_MAX || self.running() > RUNNING_PORTALS_MAX {
             return Err(Code::OutOfMemory.error("this session has too many open portals: close some"));
         }
         Ok(())

@@ -25,7 +25,7 @@ use crate::skim;
 use crate::sql::{self, Control, Statement};
 
 /// How long a client may take none of the rows that wait for it.
-const LONGEST_STALL: Duration = Duration::from_secs(60);
+const STALL_MAX: Duration = Duration::from_secs(60);
 
 pub struct Connection {
     pub wire: Wire,
@@ -260,6 +260,6 @@ impl Connection {
     }
 
     async fn flush(&mut self) -> Result<()> {
-        self.wire.flush(self.session.settings.idle_timeout().min(LONGEST_STALL)).await
+        self.wire.flush(self.session.settings.idle_timeout().min(STALL_MAX)).await
     }
 }

@@ -19,7 +19,7 @@ use crate::session::Load;
 use crate::sql::Statement;
 use crate::values::{Encoder, pg_type, type_modifier, type_size};
 
-const MOST_COLUMNS: usize = 10_000;
+const COLUMNS_MAX: usize = 10_000;
 
 /// None for all in text, one for all alike, or one for each.
 #[derive(Default)]
@@ -51,8 +51,8 @@ pub fn row_tag(statement: &Statement, rows: u64) -> String {
 
 fn column_count(schema: &Schema) -> Result<i16> {
     match schema.fields().len() {
-        count @ ..=MOST_COLUMNS => Ok(count as i16),
-        _ => Err(Code::TooComplex.error(format!("a result may have {MOST_COLUMNS} columns at most"))),
+        count @ ..=COLUMNS_MAX => Ok(count as i16),
+        _ => Err(Code::TooComplex.error(format!("a result may have {COLUMNS_MAX} columns at most"))),
     }
 }
 

@@ -6,7 +6,7 @@ use super::{Estimate, Values, selectivity};
 use crate::tree::{Col, Join, Side};
 
 /// An anti join is written because some rows are expected to have no match.
-const LEAST_UNMATCHED: f64 = 0.1;
+const UNMATCHED_MIN: f64 = 0.1;
 
 /// The left and right values of one equality.
 pub type KeyPair = (Values, Values);
@@ -67,8 +67,8 @@ impl Estimate {
             JoinType::Full => pairs + left.rows * (1.0 - left_matched) + right.rows * (1.0 - right_matched),
             JoinType::LeftSemi => left.rows * left_matched,
             JoinType::RightSemi => right.rows * right_matched,
-            JoinType::LeftAnti => left.rows * (1.0 - left_matched).max(LEAST_UNMATCHED),
-            JoinType::RightAnti => right.rows * (1.0 - right_matched).max(LEAST_UNMATCHED),
+            JoinType::LeftAnti => left.rows * (1.0 - left_matched).max(UNMATCHED_MIN),
+            JoinType::RightAnti => right.rows * (1.0 - right_matched).max(UNMATCHED_MIN),
             JoinType::LeftMark => left.rows,
             JoinType::RightMark => right.rows,
         };
