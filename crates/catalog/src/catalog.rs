@@ -28,7 +28,7 @@ const CHANGE_TRIES: u32 = 100;
 /// A coordinator that starts replays this many at most, and the store keeps twice as many.
 const ENTRIES_BETWEEN_CHECKPOINTS: u64 = 1000;
 
-/// Cheap to clone. Its background work stops with the last clone.
+/// Reads and appends to the log. Cheap to clone. Its background work stops with the last clone.
 #[derive(Clone)]
 pub struct Catalog {
     shared: Arc<Shared>,

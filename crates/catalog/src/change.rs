@@ -61,7 +61,8 @@ pub struct NewGroup {
     pub map: BucketMap,
 }
 
-/// Names no parents: they are the heads at the version that it is appended to.
+/// Rows that are added to tables. It names no parents: they are the heads at the version that it is appended
+/// to.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
     pub id: CommitId,
@@ -115,6 +116,7 @@ impl From<CommitId> for Ticket {
     }
 }
 
+/// A place in the queue of those who keep losing the swap: see [`Place`](crate::Place).
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Turn {
     pub ticket: Ticket,

@@ -25,6 +25,7 @@ const ENTRIES_PER_READ: usize = 128;
 /// A swap whose outcome is in doubt is repeated, since the reply then shows who won.
 const SWAP_TRIES: usize = 3;
 
+/// The outcome of a compare-and-swap that appends to the log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Swap {
     Won(Version),

@@ -57,6 +57,7 @@ pub struct Group {
     pub former: Vec<(Version, Bucket, WorkerId)>,
 }
 
+/// A worker that has joined the cluster.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {
     pub name: String,
@@ -78,6 +79,7 @@ pub enum MemberState {
     Removed,
 }
 
+/// A coordinator's right to commit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Registration {
     pub session: SessionId,

@@ -1,4 +1,4 @@
-//! A coordinator's parts.
+//! A coordinator's parts, and how it starts and stops.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -43,6 +43,8 @@ pub struct Config {
     pub writer: berth_writer::Config,
 }
 
+/// One coordinator process. Queries come in through [`Coordinator::query`], and commits through its
+/// [`Writer`].
 pub struct Coordinator {
     pub(crate) incarnation: Incarnation,
     pub(crate) address: SocketAddr,

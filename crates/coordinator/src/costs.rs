@@ -19,6 +19,7 @@ const NS_PER_ROW_MIN: f64 = 0.1;
 /// For each fragment, its observed cost over the planner's guess, once a run has shown it.
 struct Corrections(Mutex<Vec<Option<f64>>>);
 
+/// Corrections by the hash of a query's shape: its words without its constants, and the tables that it scans.
 pub struct Shapes(Cache<u64, Arc<Corrections>>);
 
 /// One plan's costs.

@@ -19,7 +19,8 @@ const LIGHT_COST_US_MAX: u64 = 30_000;
 /// A query is heavy if it would keep the whole cluster busy for this long, and one core for a second.
 const HEAVY_CLUSTER_US: f64 = 25_000.0;
 const HEAVY_COST_US_MIN: f64 = 1e6;
-/// Of the workers' queue, so that a coordinator that was idle does not meet a burst with no window.
+/// The least part of the workers' queue that this coordinator may fill, so that one which was idle has room
+/// for a burst.
 const OWN_PART_MIN: f64 = 0.2;
 /// Workers that share cores wake with cold caches, which costs less for each instance if they find many.
 const INSTANCES_FOR_EACH_WORKER_MIN: f64 = 6.0;
@@ -70,6 +71,8 @@ impl Default for Limits {
     }
 }
 
+/// Where queries wait. The pacer first holds them back while the workers have enough to do, and admission
+/// then bounds the work in flight and shares it among resource groups.
 pub struct Gate {
     pub limits: Limits,
     began: Instant,
@@ -90,6 +93,7 @@ struct Waiter {
     verdict: oneshot::Sender<Result<()>>,
 }
 
+/// What a query is expected to ask of the workers.
 #[derive(Debug, Clone, Copy)]
 pub struct Weight {
     pub cost_us: u64,

@@ -19,11 +19,13 @@ use crate::suspicion::Suspicion;
 
 /// The CPU time of an instance that reads nothing, with its two messages.
 pub const FIXED_COST_US: f32 = 500.0;
-/// Workers of one kind differ by this much from moment to moment.
+/// A worker counts as slow once it is this many times slower than the median. Like workers differ by nearly
+/// as much from moment to moment.
 const SLOWDOWN_NOTICED: f32 = 2.0;
 const RECENT_HALF_LIFE: Duration = Duration::from_secs(2);
 const CHOOSE_GUESTS_EVERY: Duration = Duration::from_millis(500);
 
+/// This coordinator's account of every worker, which all its queries share.
 pub struct Ledger {
     network: Network,
     book: Mutex<Book>,
@@ -114,7 +116,8 @@ impl Ledger {
         }
     }
 
-    /// `unreserved` is work that has been placed, but not yet reserved.
+    /// Places a fragment by the present load. `unreserved` is work that has been placed, but not yet
+    /// reserved.
     pub fn place(
         &self,
         demand: &Demand,

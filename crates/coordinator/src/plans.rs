@@ -21,6 +21,7 @@ const CACHE_BYTES: u64 = 256 << 20;
 /// A decoded plan is about this many times the size of its encoding.
 const DECODED_OVER_ENCODED: u64 = 8;
 
+/// A query's graph, with all that can be prepared once for its many runs.
 pub struct Planned {
     pub graph: Arc<Graph>,
     /// Of the result. Any column may be NULL, since an outer join or a union can belie a planner's promise.

@@ -40,6 +40,7 @@ struct Admitted {
 }
 
 impl Coordinator {
+    /// Returns once the first rows are ready. All but very large results are complete by then.
     pub async fn query(self: &Arc<Self>, request: Request) -> Result<Answer> {
         let limits = &self.gate.limits;
         let timeout = match request.settings.statement_timeout.unwrap_or(limits.statement_timeout) {
@@ -124,6 +125,7 @@ impl Coordinator {
         Ok(explain::preview(&planned, &mut self.workers(snapshot, settings)))
     }
 
+    /// Plans the query, waits for its turn at the gate, and pins the version that it will read.
     async fn admit(self: &Arc<Self>, request: &Request, live: &Arc<Live>) -> Result<Admitted> {
         let Request { source, settings, user, .. } = request;
         let plan = |snapshot: Arc<Snapshot>| async move {

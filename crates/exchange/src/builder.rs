@@ -31,6 +31,7 @@ pub struct Room {
     pub spill_directory: Arc<Path>,
 }
 
+/// Rows are routed if their last column says which unit each goes to.
 pub struct Builder {
     is_routed: bool,
     /// None if the caller has bounded the rows already.

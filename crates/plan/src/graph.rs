@@ -16,12 +16,15 @@ use crate::{Bucket, Error, FragmentId, GroupId, Result, TableId};
 /// after its bytes are known. It divides evenly by most widths up to 600.
 pub const HASH_PARTITIONS: u32 = 2400;
 
+/// A query, cut into fragments.
 #[derive(Debug, Clone)]
 pub struct Graph {
     /// Each after all that it reads. The last, and no other, has [`Output::Result`].
     pub fragments: Vec<Fragment>,
 }
 
+/// A part of a query that runs without moving rows: it reads tables and other fragments' outputs, and has one
+/// output.
 #[derive(Debug, Clone)]
 pub struct Fragment {
     pub name: String,
@@ -53,6 +56,7 @@ pub enum Partitioning {
     Hash,
 }
 
+/// The buckets that pruning has left.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub enum BucketSet {
     #[default]
@@ -112,6 +116,7 @@ pub enum Value {
     Text(String),
 }
 
+/// Where a fragment's rows go.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Output {
     /// To the one instance of each reader.
@@ -138,6 +143,7 @@ pub struct Split {
     pub cuts: Vec<Cut>,
 }
 
+/// What the pieces of a unit read of one input.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cut {
     /// Every piece reads all of the unit.

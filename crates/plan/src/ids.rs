@@ -66,6 +66,7 @@ identifier!(
     Head(u64), "{:016x}"
 );
 
+/// A bucket's number within its table, from zero.
 pub type Bucket = u32;
 
 impl WorkerId {

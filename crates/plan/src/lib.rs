@@ -1,5 +1,5 @@
 //! The words that every other crate uses: tables, the fragment graph, shares, identifiers, errors and
-//! the bucket hash. Nothing here does I/O.
+//! the bucket hash. Nothing here does I/O. `docs/glossary.md` explains the words.
 
 mod bucket_map;
 mod error;

@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize};
 /// A bucket or a hash partition, whichever the fragment is partitioned by.
 pub type Unit = u32;
 
-/// A fragment that is not partitioned has the empty share.
+/// What one instance reads: whole units, and pieces of large ones. A fragment that is not partitioned has the
+/// empty share.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Share {
     /// Ascending.

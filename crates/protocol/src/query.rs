@@ -28,6 +28,7 @@ pub struct Run {
 }
 call!(1, Control, Run => Report);
 
+/// What an attempt runs.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Job {
     /// An encoded [`berth_plan::Program`].
@@ -36,6 +37,7 @@ pub enum Job {
     Relay { partitioned: bool },
 }
 
+/// The limits and the priority that an attempt runs under.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Terms {
     /// An output up to this size goes back in the reply.
@@ -55,6 +57,7 @@ pub struct Urgency {
     pub is_background: bool,
 }
 
+/// Where one input of an attempt comes from.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Feed {
     /// The buckets to scan, ascending. Those left out are pruned, or empty at the query's version.
@@ -63,6 +66,7 @@ pub enum Feed {
     Rows { inline: Vec<Bytes>, held: Vec<Source> },
 }
 
+/// An attempt whose output a worker holds.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Source {
     pub worker: WorkerId,
@@ -70,6 +74,7 @@ pub struct Source {
     pub attempt: AttemptId,
 }
 
+/// The reply to [`Run`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Report {
     pub outcome: Result<Done, Failure>,
@@ -106,6 +111,7 @@ pub struct Usage {
     pub lanes: u32,
 }
 
+/// Why an attempt failed, by what the supervisor should do about it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Failure {
     /// It would fail anywhere.
@@ -116,7 +122,7 @@ pub enum Failure {
     Source(AttemptId),
 }
 
-/// Rides on every reply, and brings in what one coordinator cannot see for itself.
+/// How busy a worker is. It rides on every reply, and brings in what one coordinator cannot see for itself.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Load {
     /// The estimated cost of what other coordinators have running here.

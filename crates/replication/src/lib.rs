@@ -45,6 +45,7 @@ pub struct Config {
     pub coordinators: watch::Receiver<Vec<SocketAddr>>,
 }
 
+/// A worker's store, with the tasks that keep it at what the cluster has assigned.
 pub struct Replicas {
     config: Config,
     network: Network,

@@ -24,6 +24,7 @@ pub trait Intent {
     fn guest_lifetime(&self, table: TableId) -> Option<Duration>;
 }
 
+/// What a worker must keep of a bucket whose commits it votes on.
 #[derive(Debug, Clone, Copy)]
 pub struct Vote {
     pub head: Head,

@@ -8,8 +8,9 @@ use crate::prefetch::{prefetch, prefetch_line};
 use crate::stored::Segment;
 use crate::zone::Zone;
 
-/// It exists only if every link down to the empty head does, with all their segments: holding one is the
-/// proof. The segments stay readable while it lives, whatever is compacted or collected meanwhile.
+/// The rows of one bucket at one head. It exists only if every link down to the empty head does, with all
+/// their segments, so having one proves that it is complete. The segments stay readable while it lives,
+/// whatever is compacted or collected meanwhile.
 #[derive(Clone, Default)]
 pub struct Contents(Option<Arc<Layer>>);
 

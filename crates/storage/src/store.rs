@@ -30,6 +30,7 @@ const SUMMARY_BYTES_GUESS: usize = 1024;
 /// A replica that is never compacted takes a peer's compacted chain once its own is this much longer.
 const CHAIN_SLACK: usize = 32;
 
+/// An index in memory of every replica, over the log on disk that holds them.
 pub struct Store {
     pub(crate) log: Log,
     /// Links and segments are added and removed only under [`Log::tail`].

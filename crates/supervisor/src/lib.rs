@@ -1,4 +1,4 @@
-//! The decisions behind the four promises, as state machines: events and time go in, and actions come out.
+//! A query's life, pacing, admission and leases, as state machines: events and time go in, actions come out.
 //! Nothing here reads a clock or a socket, so a seed can replay any run. See the README beside this crate.
 //!
 //! Time is a [`Duration`](std::time::Duration) since any fixed moment, by the caller's monotonic clock.

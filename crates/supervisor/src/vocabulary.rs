@@ -19,6 +19,7 @@ pub trait Cluster {
     fn may_race(&mut self, why: Race, cost_us: u64) -> bool;
 }
 
+/// Work that is to be placed on workers.
 pub struct Demand<'a> {
     pub work: &'a [Work],
     /// Whose replicas the units are. With none, any worker will do, and those in `prefer` come first.
@@ -37,6 +38,7 @@ pub struct Options {
     pub always_race: bool,
 }
 
+/// Whether readers fetch an exchange from its sources, or by way of relays.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Routing {
     Cheapest,
@@ -129,6 +131,7 @@ pub enum Cause {
     Race { of: AttemptId, why: Race },
 }
 
+/// Why an attempt is run again elsewhere while it is still running.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Race {
     /// Its worker has stopped answering.

@@ -33,6 +33,7 @@ const BYTES_FOR_EACH_VALUE: u64 = 12;
 /// A reader takes in full pages at about this rate. Whatever more it spends is the price of many small ones.
 const COLLECTED_BYTES_A_US: u64 = 500;
 
+/// One run of a fragment over a share, from the coordinator's [`Run`] until its output is complete.
 pub struct Attempt {
     pub worker: Arc<Resources>,
     pub run: Run,

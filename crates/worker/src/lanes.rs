@@ -6,6 +6,7 @@ use berth_plan::{Share, Unit};
 /// A lane's fixed cost is a fraction of a millisecond.
 const LANE_COST_US_MIN: u64 = 8_000;
 
+/// What is known of an attempt when its lanes are chosen.
 pub struct Outlook {
     pub cost_us: u64,
     /// Of the inputs that lanes divide among them.

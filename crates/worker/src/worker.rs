@@ -43,6 +43,7 @@ pub struct Config {
     pub coordinators: watch::Receiver<Vec<SocketAddr>>,
 }
 
+/// One worker process.
 pub struct Worker {
     pub(crate) resources: Arc<Resources>,
     pub(crate) listing: Arc<Listing>,

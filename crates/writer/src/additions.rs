@@ -10,6 +10,7 @@ use berth_protocol::data::StagedSegment;
 use crate::commit::{Part, Proposal};
 use crate::segments::Encoded;
 
+/// By table and bucket.
 #[derive(Default)]
 pub(crate) struct Additions {
     tables: BTreeMap<TableId, TableAdditions>,

@@ -45,7 +45,8 @@ impl Default for Config {
     }
 }
 
-/// Cheap to clone. Its background work stops with the last clone.
+/// A coordinator's way to change tables and add rows. Cheap to clone. Its background work stops with the last
+/// clone.
 #[derive(Clone)]
 pub struct Writer {
     context: Arc<Context>,

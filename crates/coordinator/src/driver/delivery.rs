@@ -20,6 +20,7 @@ use super::{Driver, PATIENCE_MAX, forward};
 const HELD_BACK_BYTES_MAX: usize = 16 << 20;
 const PATIENCE: Duration = Duration::from_secs(2);
 
+/// A result: the batches that have been read, and for a large one the rest.
 pub struct Rows {
     pub first: Vec<RecordBatch>,
     pub rest: Option<Pages>,

@@ -27,14 +27,16 @@ use crate::records::Live;
 use crate::workers::Workers;
 
 const TICK: Duration = Duration::from_millis(50);
-/// A silent worker is raced long before this, unless the budget is spent.
+/// How long a worker may be silent before its attempt fails. It is raced long before, unless the budget for
+/// races is spent.
 const PATIENCE: Duration = Duration::from_millis(2500);
+/// How long a reader waits for a silent worker that holds its input.
 const FETCH_PATIENCE: Duration = Duration::from_millis(1200);
 /// Giving up on a worker can cost a query all that it has done, so it waits about as long as it has run.
 /// Where workers are silent only because they are starved, its retries then slow down instead of adding to that.
 const PATIENCE_MAX: Duration = Duration::from_secs(8);
 
-/// Dropping it frees all that the query has on workers.
+/// The I/O of one admitted query. Dropping it frees all that the query has on workers.
 pub struct Driver {
     pub(crate) workers: Workers,
     pub(crate) live: Arc<Live>,
@@ -199,6 +201,7 @@ impl Driver {
         }
     }
 
+    /// Records an attempt's reply, and turns it into an event for the supervisor.
     fn hear(&mut self, attempt: AttemptId, reply: Result<Report, Unreachable>) -> Event {
         let mut query = self.live.record();
         let worker = query.attempts[attempt.0 as usize].worker;

@@ -19,6 +19,7 @@ use self::frame::Manifest;
 const PACK_BYTES_MIN: u64 = 4 << 20;
 const PACK_BYTES_MAX: u64 = 2 << 30;
 
+/// One file of the log: a sequence of frames.
 pub(crate) struct Pack {
     pub number: u64,
     /// Stays readable after it is deleted, for the scans that still hold it.
@@ -29,6 +30,7 @@ pub(crate) struct Pack {
     pub tainted: AtomicBool,
 }
 
+/// Where a segment's bytes begin.
 #[derive(Clone)]
 pub(crate) struct Place {
     pub pack: Arc<Pack>,

@@ -45,6 +45,7 @@ pub(crate) struct Segment {
     cache: Arc<Cache>,
 }
 
+/// One of a segment's Parquet row groups.
 pub(crate) struct Group {
     pub rows: usize,
     /// Of the first column that it is sorted by.

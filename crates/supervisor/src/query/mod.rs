@@ -1,5 +1,5 @@
 //! One query, when nothing fails: each fragment is placed once its inputs are complete, and is complete
-//! once accepted attempts cover it. `recovery` has the rest.
+//! once accepted attempts cover it. The modules below have the rest.
 
 mod lost_output;
 mod recovery;
@@ -25,6 +25,7 @@ use crate::*;
 /// One reply shares a connection with leases and cancels, and must not hold them up.
 const REPLY_BYTES_MAX: u32 = 512 << 10;
 
+/// Decides what one query runs, where and when. It is given [`Event`]s, and returns [`Action`]s.
 pub struct Supervisor {
     graph: Arc<Graph>,
     options: Options,

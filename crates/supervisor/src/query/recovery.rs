@@ -20,6 +20,7 @@ const FAILING_FOR_MAX: Duration = Duration::from_secs(30);
 const QUIET_SPELL: Duration = Duration::from_secs(10);
 const ATTEMPTS_MAX: usize = 200_000;
 
+/// What has gone wrong in this query so far.
 #[derive(Default)]
 pub(super) struct Trouble {
     /// The workers that were blamed for exchanges that failed.
@@ -38,6 +39,7 @@ pub(super) struct Trouble {
     last_error: Option<Error>,
 }
 
+/// A stretch of time over which something kept happening.
 #[derive(Clone, Copy)]
 struct Spell {
     since: Duration,

@@ -23,6 +23,8 @@ pub(super) struct Ballots {
     failures: FxHashMap<WorkerId, Error>,
 }
 
+/// The vote on one bucket. It is carried once a majority of the holders have synced the commit on top of
+/// `parent`.
 struct Ballot {
     part: Part,
     parent: Head,

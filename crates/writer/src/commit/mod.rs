@@ -37,6 +37,7 @@ pub(crate) const STUCK_MAX: Duration = Duration::from_secs(8);
 pub(crate) const DURATION_MAX: Duration = Duration::from_secs(120);
 const RELINKS_BEFORE_QUEUEING: u32 = 2;
 
+/// The entry for the catalog's log, and what the workers must hold before it is appended.
 pub(crate) struct Proposal {
     pub commit: Arc<Commit>,
     pub parts: Vec<Part>,
