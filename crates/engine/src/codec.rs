@@ -27,7 +27,7 @@ use crate::meter::metered;
 use crate::pace::pace;
 use crate::session::SESSION;
 use crate::wrapper::{Execute, WrapperExec};
-use crate::{InputExec, deep, error};
+use crate::{InputExec, deep_plans, error};
 
 /// Where functions are looked up by name.
 static FUNCTIONS: LazyLock<Arc<TaskContext>> = LazyLock::new(|| SESSION.task_ctx());
@@ -35,7 +35,7 @@ static FUNCTIONS: LazyLock<Arc<TaskContext>> = LazyLock::new(|| SESSION.task_ctx
 /// Makes a `Program.body`. Only an identical build can decode it.
 pub fn encode(plan: Arc<dyn ExecutionPlan>) -> berth_plan::Result<Bytes> {
     let plan = crate::concat(plan);
-    let node = deep::Encoder::default().execution_plan_to_proto(&plan, &Codec).map_err(|cause| {
+    let node = deep_plans::Encoder::default().execution_plan_to_proto(&plan, &Codec).map_err(|cause| {
         if matches!(cause.find_root(), DataFusionError::External(_)) {
             return error(cause);
         }
@@ -95,7 +95,7 @@ impl PhysicalProtoConverterExtension for Decoder {
         context: &PhysicalPlanDecodeContext<'_>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         use PhysicalPlanType::*;
-        if let Some(carried) = deep::carried_plan(node)? {
+        if let Some(carried) = deep_plans::carried_plan(node)? {
             return self.proto_to_execution_plan(&carried, context);
         }
         let decode = || self.default_proto_to_execution_plan(node, context);
@@ -140,7 +140,7 @@ impl PhysicalProtoConverterExtension for Decoder {
         context: &PhysicalPlanDecodeContext<'_>,
     ) -> Result<Arc<dyn PhysicalExpr>> {
         self.default_proto_to_physical_expr(
-            deep::carried_expr(expr)?.as_ref().unwrap_or(expr),
+            deep_plans::carried_expr(expr)?.as_ref().unwrap_or(expr),
             schema,
             context,
         )

@@ -6,7 +6,7 @@
 mod body;
 mod codec;
 mod concat;
-mod deep;
+mod deep_plans;
 mod direct;
 mod error;
 mod input;

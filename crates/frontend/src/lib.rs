@@ -39,12 +39,12 @@ pub struct Config {
     pub users: Vec<User>,
     /// With it, clients on other machines must use TLS.
     pub tls: Option<Tls>,
-    pub most_connections: usize,
+    pub connections_max: usize,
 }
 
 impl Default for Config {
     fn default() -> Config {
-        Config { users: Vec::new(), tls: None, most_connections: 10_000 }
+        Config { users: Vec::new(), tls: None, connections_max: 10_000 }
     }
 }
 
@@ -52,7 +52,7 @@ pub struct Frontend {
     coordinator: Arc<Coordinator>,
     users: users::Users,
     security: postgres::Security,
-    most_connections: usize,
+    connections_max: usize,
     http_tls: Option<tokio_rustls::TlsAcceptor>,
     local: local::Local,
     stopping: CancellationToken,
@@ -69,7 +69,7 @@ impl Frontend {
         Ok(Arc::new(Frontend {
             local: local::Local::new(coordinator.clone(), users.all().cloned().collect()),
             security: postgres::Security::new(config.tls.as_ref())?,
-            most_connections: config.most_connections,
+            connections_max: config.connections_max,
             http_tls: config.tls.map(|tls| tls.acceptor(&[b"h2", b"http/1.1"])).transpose()?,
             stopping: CancellationToken::new(),
             sessions: TaskTracker::new(),

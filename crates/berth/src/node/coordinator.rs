@@ -126,7 +126,7 @@ async fn open_catalog(args: &Args) -> Result<Catalog> {
 
 fn frontend_config(args: &Args) -> Result<berth_frontend::Config> {
     let mut config =
-        berth_frontend::Config { most_connections: args.limits.connections_max, ..Default::default() };
+        berth_frontend::Config { connections_max: args.limits.connections_max, ..Default::default() };
     if let Some(credentials) = args.node.credentials() {
         let own = credentials.identity()?;
         config.tls = Some(berth_frontend::Tls { certificate: own.certificate, key: own.key });

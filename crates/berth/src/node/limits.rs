@@ -41,7 +41,7 @@ pub struct Args {
     #[arg(long, value_delimiter = ',', value_parser = resource_group)]
     resource_groups: Vec<ResourceGroup>,
     /// Client connections to this coordinator
-    #[arg(long, default_value_t = berth_frontend::Config::default().most_connections)]
+    #[arg(long, default_value_t = berth_frontend::Config::default().connections_max)]
     pub connections_max: usize,
     /// How long a worker may be away before its buckets are copied to others
     #[arg(long, default_value_t = berth_keeper::Config::default().replace_after.into())]

@@ -20,8 +20,8 @@ use datafusion::logical_expr::{
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
 
 use super::arithmetic::decimal::QUOTIENT_SCALE;
+use super::interval_order::Extreme;
 use super::intervals::INTERVAL;
-use super::lengths::Extreme;
 use super::sum::{DistinctSum, GroupSums, Sum};
 
 /// The sum of bigints is a bigint, so that optimisers may put one sum on top of another.

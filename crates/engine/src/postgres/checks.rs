@@ -17,8 +17,8 @@ use super::aggregates::{SQL_SUM, SUM};
 use super::arithmetic::{Arithmetic, decimal};
 use super::concatenation::CONCATENATE;
 use super::interval_groups::regroup;
+use super::interval_order::{LONGEST, SHORTEST, by_spans, has_fields};
 use super::intervals::{DURATION, IN_DAYS};
-use super::lengths::{LONGEST, SHORTEST, by_spans, has_fields};
 use super::print::AS_TEXT;
 use super::{functions, rewrite_node, time, windows};
 

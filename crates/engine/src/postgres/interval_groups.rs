@@ -8,8 +8,8 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{Aggregate, Distinct, Expr, LogicalPlan, Projection, ident};
 
 use super::aggregates::MIN;
+use super::interval_order::has_fields;
 use super::intervals::{INTERVAL, SPAN};
-use super::lengths::has_fields;
 
 /// Groups by the lengths of intervals, and shows one interval of each group.
 pub(super) fn regroup(plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -1,7 +1,7 @@
 //! PostgreSQL's meaning, where DataFusion's own would give another answer.
 //!
 //! A fix that changes a type is made while SQL is planned (`operators`, `types`), so that every schema
-//! is right from the start. The rest are analyser rules (`peers`, `checks`), which also see plans that
+//! is right from the start. The rest are analyser rules (`common_type`, `checks`), which also see plans that
 //! came from Substrait. What has to happen at run time is a function, since functions survive both
 //! constant folding and encoding.
 
@@ -9,6 +9,7 @@ mod aggregates;
 mod arithmetic;
 mod checks;
 mod coalesce;
+mod common_type;
 mod concatenation;
 mod dependencies;
 mod distributions;
@@ -16,11 +17,10 @@ mod extract;
 mod floats;
 mod functions;
 mod interval_groups;
+mod interval_order;
 mod intervals;
-mod lengths;
 mod operators;
 mod optimiser;
-mod peers;
 pub mod print;
 mod quoted;
 mod refusals;
@@ -65,8 +65,8 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     intervals::IN_DAYS,
     intervals::MULTIPLY,
     intervals::SPAN,
-    lengths::LONGEST,
-    lengths::SHORTEST,
+    interval_order::LONGEST,
+    interval_order::SHORTEST,
     print::AS_TEXT,
     similar::TO_REGEX,
     subscripts::SUBSCRIPT,
@@ -94,7 +94,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
 
     let mut analyser = Analyzer::new().rules;
     let coercion = analyser.iter().position(|rule| rule.name() == "type_coercion");
-    analyser.insert(coercion.unwrap_or(0), Arc::new(peers::Peers));
+    analyser.insert(coercion.unwrap_or(0), Arc::new(common_type::CommonType));
     analyser.push(Arc::new(checks::Checks));
 
     builder

@@ -61,7 +61,7 @@ pub async fn greet(
             Ok(_) => return None,
             Err(error) => Err(error),
         };
-        let register = || frontend.coordinator.sessions().register(frontend.most_connections);
+        let register = || frontend.coordinator.sessions().register(frontend.connections_max);
         match admitted.and_then(|session| Ok((session, register()?))) {
             Ok((session, registration)) => {
                 wire.send(Authentication::Ok);

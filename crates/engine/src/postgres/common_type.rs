@@ -19,15 +19,15 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
+use super::interval_order::has_range_of_intervals;
 use super::intervals::SPAN;
-use super::lengths::has_range_of_intervals;
 use super::{quoted, rewrite_node};
 
 /// Runs before DataFusion's own coercion, which then has nothing to do.
 #[derive(Debug)]
-pub(super) struct Peers;
+pub(super) struct CommonType;
 
-impl AnalyzerRule for Peers {
+impl AnalyzerRule for CommonType {
     fn name(&self) -> &str {
         "postgres_peers"
     }
