@@ -1,13 +1,17 @@
 # Journal
 
-One file for each design decision: the problem, what was tried, what it measured, and what we got wrong.
+One file for each design decision: the problem, what was tried, what it measured, and what we got wrong. Figures are of
+the build at the time; [Performance](../docs/performance.md) has the present ones. The [glossary](../docs/glossary.md) explains the words.
+
+To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](herding.md), [Skew](skew.md) and
+[Replicas on disk](replicas-on-disk.md) first. For how far it can be trusted, read [Faults](faults.md).
 
 ## Scheduling
 
 - [Herding](herding.md): choosing replicas so that queries that arrive together do not pick the same ones.
 - [Skew](skew.md): cutting a bucket that is fifty times the rest.
 - [Width](width.md): how many workers a query should use.
-- [Exchanges](exchanges.md): stages, pulled outputs, and relays that stay where they are.
+- [Exchanges](exchanges.md): why a fragment waits for its inputs and pulls them, and how 600 workers avoid 360,000 streams.
 - [Queueing](queueing.md): admission, and where queries wait and in what order.
 - [Priorities](priorities.md): who gets the core when there are too few.
 
@@ -16,18 +20,18 @@ One file for each design decision: the problem, what was tried, what it measured
 - [Cutting plans](cutting-plans.md): why the planner has a tree of its own beside DataFusion's.
 - [Subqueries](subqueries.md): which ones are hidden from DataFusion, and joined by us.
 - [Join filters](join-filters.md): a broadcast set of keys, rather than a Bloom filter.
-- [Exporting plans](exporting-plans.md): why an exported plan's bodies are SQL.
-- [Running a body](running-a-body.md): the fixed cost of a run over a few thousand rows.
+- [Exporting plans](exporting-plans.md): why `EXPLAIN (FORMAT plan)` writes each fragment as SQL.
+- [Running a body](running-a-body.md): what it costs to start a fragment's operators, when they have only a few thousand rows.
 - [Our own operators](own-operators.md): joins that stay in the cache, and pass their keys down to the scan.
 - [The cost of an instance](cost-of-an-instance.md): six ways to cut it that did not pay.
 - [Pausing joins](pausing-joins.md): making a join give up its thread, so that it can be cancelled.
 
 ## Data and commits
 
-- [Replicas on disk](replicas-on-disk.md): immutable links and segments, of which a disk may forget any.
+- [Replicas on disk](replicas-on-disk.md): a format in which a lost or damaged write makes a version unreadable, and never wrong.
 - [Scans](scans.md): the cache, and reading a few rows from each of thousands of buckets.
 - [The catalog's log](catalog-log.md): one compare-and-swap for every change, and what a linearizable read costs.
-- [Competing commits](competing-commits.md): turns, so that a slow writer is not starved.
+- [Competing commits](competing-commits.md): a queue for commits to the same buckets, so that a slow writer is not starved.
 - [Loads and moves](loads-and-moves.md): loads larger than memory, while buckets move.
 - [etcd members](etcd-members.md): keeping a member with an old or empty disk from voting.
 
