@@ -1,11 +1,21 @@
-//! Names the build by a digest of its sources. Messages and serialised plans carry no version of their
-//! own, so nodes talk only if this is equal; a rebuild of the same sources keeps it.
+//! Names the build, and says how to link it.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 fn main() -> io::Result<()> {
+    // At a fixed address, the tables that every call goes through need no relocating. Processes then share
+    // them, and find them in the processor's caches. See journal/cost-of-an-instance.md.
+    println!("cargo::rustc-link-arg-bins=-no-pie");
+    // Code can be mapped with huge pages only if it is aligned to them.
+    println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size={}", 2 << 20);
+    name_build()
+}
+
+/// By a digest of its sources. Messages and serialised plans carry no version of their own, so nodes talk only
+/// if this is equal; a rebuild of the same sources keeps it.
+fn name_build() -> io::Result<()> {
     let mut inputs = vec![PathBuf::from("../../Cargo.lock")];
     inputs
         .extend(children(Path::new(".."))?.iter().map(|krate| krate.join("src")).filter(|src| src.is_dir()));

@@ -12,7 +12,7 @@ const CHECK_EVERY_BYTES: usize = 16 << 20;
 /// For what no limit counts: the program's own state, and rows on their way.
 const SLACK_BYTES_MIN: usize = 96 << 20;
 /// Of a worker's limits, for each of its threads.
-const HUGE_PAGES_BYTES_MIN: usize = 512 << 20;
+const HUGE_PAGES_BYTES_MIN: usize = 256 << 20;
 
 #[global_allocator]
 static ALLOCATOR: Thrifty = Thrifty {
@@ -30,10 +30,12 @@ static ALLOCATOR: Thrifty = Thrifty {
 static SETTINGS: &[u8; 59] = b"background_thread:true,max_background_threads:1,thp:always\0";
 
 /// They spare scans and joins a quarter of their time, but round each arena up to megabytes. So they are only
-/// for a worker with memory to spare.
-pub fn allow_huge_pages(bytes_for_each_thread: usize) {
+/// for a worker with memory to spare. Returns whether this is one.
+pub fn allow_huge_pages(bytes_for_each_thread: usize) -> bool {
+    let is_allowed = bytes_for_each_thread >= HUGE_PAGES_BYTES_MIN;
     // A kernel that refuses this has no huge pages to give.
-    _ = rustix::thread::disable_transparent_huge_pages(bytes_for_each_thread < HUGE_PAGES_BYTES_MIN);
+    _ = rustix::thread::disable_transparent_huge_pages(!is_allowed);
+    is_allowed
 }
 
 /// Freed pages stay resident for ten seconds, in which a query can take and free several times a worker's

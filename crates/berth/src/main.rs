@@ -8,6 +8,7 @@ mod etcd;
 mod files;
 mod host;
 mod http;
+mod kernel;
 mod local;
 mod node;
 mod settings;

@@ -74,6 +74,10 @@ impl Worker {
         }
     }
 
+    pub fn instances_started(&self) -> u64 {
+        self.resources.metrics.instances.get()
+    }
+
     fn open(config: Config, network: Network) -> Result<Worker> {
         let Config {
             name,
