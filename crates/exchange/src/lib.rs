@@ -3,11 +3,14 @@
 
 mod buffer;
 mod builder;
+mod narrow;
 mod rows;
 mod select;
 mod spill;
+mod wire;
 
 pub use buffer::{Budget, Buffer, Page};
 pub use builder::{Builder, Room};
-pub use rows::{decode, encode, route, size_bytes, without_units};
+pub use rows::{route, size_bytes, without_units};
 pub use select::{Selection, keep_piece};
+pub use wire::{decode, encode};

@@ -3,13 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
-use arrow::buffer::Buffer;
 use arrow::datatypes::{DataType, Field, Schema, UInt32Type};
-use arrow::ipc::MetadataVersion;
-use arrow::ipc::reader::StreamDecoder;
-use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use berth_plan::{Error, Output, Result, Unit, hash};
-use bytes::Bytes;
 
 /// Makes a body's batch ready for its exchange.
 pub fn route(batch: &RecordBatch, output: &Output) -> Result<RecordBatch> {
@@ -22,32 +17,18 @@ pub fn route(batch: &RecordBatch, output: &Output) -> Result<RecordBatch> {
         Output::Gather | Output::Broadcast | Output::Result => None,
     };
     columns.extend(units.map(|units| Arc::new(units) as ArrayRef));
+    nameless(columns, batch.num_rows())
+}
+
+pub(crate) fn nameless(columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
     let fields: Vec<Field> =
         columns.iter().map(|column| Field::new("", column.data_type().clone(), true)).collect();
-    assemble(Arc::new(Schema::new(fields)), columns, batch.num_rows())
+    assemble(Arc::new(Schema::new(fields)), columns, rows)
 }
 
 pub fn without_units(mut routed: RecordBatch) -> RecordBatch {
     routed.remove_column(routed.num_columns() - 1);
     routed
-}
-
-pub fn encode(batch: &RecordBatch) -> Result<Bytes> {
-    let batch = compact(batch)?;
-    let write = || {
-        // The default pads every buffer to 64 bytes, which doubles a typical partial aggregate.
-        let options = IpcWriteOptions::try_new(8, false, MetadataVersion::V5)?;
-        let bytes = Vec::with_capacity(size_bytes(&batch) + 1024);
-        let mut writer = StreamWriter::try_new_with_options(bytes, batch.schema_ref(), options)?;
-        writer.write(&batch)?;
-        writer.into_inner()
-    };
-    write().map(Bytes::from).map_err(Error::internal)
-}
-
-pub fn decode(bytes: Bytes) -> Result<RecordBatch> {
-    let batch = StreamDecoder::new().decode(&mut Buffer::from(bytes)).map_err(Error::internal)?;
-    batch.ok_or_else(|| Error::internal("an exchange's rows were cut short"))
 }
 
 pub(crate) fn units(routed: &RecordBatch) -> &[Unit] {

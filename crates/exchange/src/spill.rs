@@ -7,7 +7,7 @@ use std::path::Path;
 use arrow::array::RecordBatch;
 use berth_plan::{Code, Result};
 
-use crate::rows;
+use crate::wire;
 
 const FILE_BYTES_MAX: u64 = 256 << 30;
 
@@ -34,7 +34,7 @@ impl SpillFile {
         if self.length > FILE_BYTES_MAX {
             return Err(Code::OutOfMemory.error("one instance's rows pass 256 GiB: filter or aggregate more"));
         }
-        let bytes = rows::encode(batch)?;
+        let bytes = wire::encode(batch)?;
         let extent = Extent { offset: self.length, length: bytes.len(), checksum: crc32fast::hash(&bytes) };
         self.file.write_all_at(&bytes, extent.offset).map_err(cannot_spill)?;
         self.length += bytes.len() as u64;
@@ -44,7 +44,7 @@ impl SpillFile {
     pub fn read(&self, extent: Extent) -> Result<RecordBatch> {
         let mut bytes = vec![0; extent.length];
         match self.file.read_exact_at(&mut bytes, extent.offset) {
-            Ok(()) if crc32fast::hash(&bytes) == extent.checksum => rows::decode(bytes.into()),
+            Ok(()) if crc32fast::hash(&bytes) == extent.checksum => wire::decode(bytes.into()),
             Ok(()) => Err(Code::Unavailable.error("spilled rows were damaged on disk")),
             Err(error) => Err(Code::Unavailable.error(format!("cannot read spilled rows: {error}"))),
         }
