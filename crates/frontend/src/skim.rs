@@ -113,7 +113,7 @@ fn blank_len(bytes: &[u8]) -> usize {
     loop {
         at += match &bytes[at..] {
             [byte, ..] if byte.is_ascii_whitespace() => 1,
-            line @ [b'-', b'-', ..] => line.iter().take_while(|byte| **byte != b'\n').count(),
+            line @ [b'-', b'-', ..] => line.iter().take_while(|byte| !matches!(byte, b'\n' | b'\r')).count(),
             comment @ [b'/', b'*', ..] => match block_comment_len(comment) {
                 Some(len) => len,
                 None => return at,
@@ -150,6 +150,11 @@ mod tests {
     #[test]
     fn an_unterminated_comment_stays_in_its_statement() {
         assert_eq!(statements("a /* b; /* c").collect::<Vec<_>>(), ["a /* b; /* c"]);
+    }
+
+    #[test]
+    fn a_carriage_return_ends_a_comment() {
+        assert_eq!(statements("a -- b\rc; d").collect::<Vec<_>>(), ["a -- b\rc", "d"]);
     }
 
     #[test]
