@@ -190,7 +190,7 @@ fn write_parquet(
 }
 
 /// Of these rows alone, however large the buffers are that they were cut from.
-fn arrow_bytes(column: &ArrayRef) -> u64 {
+pub fn arrow_bytes(column: &ArrayRef) -> u64 {
     let bytes = match column.as_string_view_opt() {
         Some(strings) => 16 * column.len() + strings.total_buffer_bytes_used(),
         None => column.data_type().primitive_width().unwrap_or(1) * column.len(),

@@ -3,10 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::array::{Array, RecordBatch};
 use berth_plan::{Code, Error, Result, Table, TableId};
 
-const VIEW_BYTES: usize = 16;
 /// What an array costs besides its values, which is what counts when rows come one by one.
 const ARRAY_BYTES: usize = 256;
 
@@ -58,9 +57,5 @@ impl Rows {
 
 /// The bytes of the values alone. Arrow's own figure counts whole buffers, which slices and columns share.
 pub(crate) fn bytes_of(batch: &RecordBatch) -> usize {
-    let column_bytes = |column: &Arc<dyn Array>| match column.as_string_view_opt() {
-        Some(strings) => strings.len() * VIEW_BYTES + strings.total_buffer_bytes_used(),
-        None => column.len() * column.data_type().primitive_width().unwrap_or(1),
-    };
-    batch.columns().iter().map(column_bytes).sum()
+    batch.columns().iter().map(berth_storage::segment::arrow_bytes).sum::<u64>() as usize
 }

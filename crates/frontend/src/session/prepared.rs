@@ -28,7 +28,8 @@ impl Prepared {
             return Err(Code::TooComplex.error("a statement may have 65,535 parameters at most"));
         }
         let declared = |index: usize| match type_oids.get(index).copied() {
-            None | Some(0 | 705) => Ok(None),
+            None => Ok(None),
+            Some(oid) if oid == 0 || oid == Type::UNKNOWN.oid() => Ok(None),
             Some(oid) => {
                 Type::from_oid(oid).filter(|pg| arrow_type(pg).is_some()).map(Some).ok_or_else(|| {
                     let name = Type::from_oid(oid).map_or(oid.to_string(), |pg| pg.to_string());
