@@ -89,6 +89,8 @@ second, and it gave **104% at twice that load and 98% at ten times.** That is on
   its first row is now halved, and at the last run alone, since a neighbour or a race could hold the memory.
 - **Not after its first row, though.** A union of a scan and a join that needed 20 MB failed under limits of 4 to 16 MB, and passed with its arms swapped. An attempt
   that meets this now starts again, and each lane then keeps its rows until it has ended. Only such attempts pay for the copy.
+- **Replacing three disks in turn lost a whole table,** though we waited for each worker's `/healthz`, as the documents say to. That only meant that it had joined. The harness
+  missed it by also waiting for `berth_replicas_lagging`. A worker is now healthy once its first repair is complete, or twice fetches nothing.
 - **A node that was started at once after `kill -9` could find its ports taken,** and ended: 2 of 30 tries. The tests had always waited for the old process to go. It now waits for 5 s.
 - **Every lane read a whole spilled buffer,** because each block spanned all units. Spilled blocks are now 64 KiB. With
   that and halving, a 1.3 GB shuffle join takes 12 s of CPU in all; before, one instance of three took 22 s.

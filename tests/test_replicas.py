@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from cluster import wait_until
+from cluster import fill, total, wait_until
 
 BUCKETS = 64
 LOADED = 100_000
@@ -110,6 +110,27 @@ def test_a_harmed_worker_ends_up_able_to_answer_alone(trickle, tmp_path, harm):
     trickle.stop()
     others[1].kill()
     trickle.check()
+
+
+def test_every_disk_may_be_emptied_in_turn_once_the_last_worker_is_healthy(start_cluster):
+    cluster = start_cluster(workers=3)
+    expected = fill(cluster)
+    for worker in cluster.workers:
+        worker.kill()
+        worker.wipe()
+        worker.start()
+    assert total(cluster) == expected
+
+
+def test_a_worker_becomes_healthy_though_a_bucket_is_lost_for_good(start_cluster):
+    cluster = start_cluster(workers=3)
+    cluster.sql("CREATE TABLE fragile (n BIGINT) WITH (replicas = 1, buckets = 32)")
+    cluster.sql("INSERT INTO fragile SELECT * FROM generate_series(1, 1000)")
+    worker = cluster.workers[0]
+    worker.kill()
+    worker.wipe()
+    worker.start()
+    assert worker.metric("berth_replicas_lagging") > 0
 
 
 def test_compaction_keeps_segments_few_and_a_dropped_table_leaves_nothing(trickle):

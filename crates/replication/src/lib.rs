@@ -14,7 +14,7 @@ mod upkeep;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use berth_plan::{Bucket, ClusterId, Code, Error, Head, ReplicaKey, Result, Scan, TableId, WorkerId};
@@ -60,6 +60,7 @@ pub struct Replicas {
     coordinator: Mutex<Option<SocketAddr>>,
     /// Assigned replicas that it cannot serve yet.
     lagging: Mutex<FxHashSet<ReplicaKey>>,
+    has_caught_up: AtomicBool,
     counters: Counters,
 }
 
@@ -79,6 +80,7 @@ impl Replicas {
             current: watch::Sender::new(None),
             coordinator: Mutex::default(),
             lagging: Mutex::default(),
+            has_caught_up: AtomicBool::new(false),
             counters: Counters::default(),
         }))
     }

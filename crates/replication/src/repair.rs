@@ -13,20 +13,34 @@ use crate::assignment::Current;
 const IN_FLIGHT_GRACE: Duration = Duration::from_millis(200);
 /// After this it starts over from the newest assignment, whose heads the peers are sure to have.
 const PASS_MAX: Duration = Duration::from_secs(5);
+/// What no peer gives may be lost for good, and must not keep the worker from being ready for ever.
+const FRUITLESS_PASSES_MAX: u64 = 2;
 
 impl Replicas {
+    /// Whether, since it started, it has fetched all that it lacked, or all of that which its peers give.
+    /// Until then another worker's disk may hold the only copy.
+    pub fn has_caught_up(&self) -> bool {
+        self.has_caught_up.load(Relaxed)
+    }
+
     pub(crate) async fn keep_repairing(self: &Arc<Self>) {
         let mut assignments = self.current.subscribe();
-        let mut whole_at = None;
+        let (mut whole_at, mut fruitless_passes) = (None, 0);
         while assignments.changed().await.is_ok() {
             let Some(current) = assignments.borrow_and_update().clone() else { continue };
             let state = Some((current.assignment.stamp, self.store.damaged_segments()));
+            let pulled_bytes = self.counters.pulled_bytes.load(Relaxed);
             if state != whole_at {
                 match self.repair(current).await {
                     Ok(true) => whole_at = state,
                     Ok(false) => {}
                     Err(error) => tracing::warn!(%error, "cannot repair replicas"),
                 }
+            }
+            let is_fruitless = self.counters.pulled_bytes.load(Relaxed) == pulled_bytes;
+            fruitless_passes = if is_fruitless { fruitless_passes + 1 } else { 0 };
+            if state == whole_at || fruitless_passes >= FRUITLESS_PASSES_MAX {
+                self.has_caught_up.store(true, Relaxed);
             }
         }
     }

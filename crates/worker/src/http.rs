@@ -32,8 +32,10 @@ impl Worker {
 }
 
 async fn health(State(worker): State<Arc<Worker>>) -> (StatusCode, &'static str) {
-    match worker.resources.replicas.identity() {
-        Some(_) => (StatusCode::OK, "ok\n"),
+    let replicas = &worker.resources.replicas;
+    match replicas.identity() {
+        Some(_) if replicas.has_caught_up() => (StatusCode::OK, "ok\n"),
+        Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "fetching from its peers what its disk lacks\n"),
         None => (StatusCode::SERVICE_UNAVAILABLE, "no coordinator has let this worker join yet\n"),
     }
 }
