@@ -8,7 +8,8 @@ use berth_plan::{Incarnation, Result};
 use berth_protocol::coordinators::InFlight;
 use berth_protocol::query::Urgency;
 use berth_supervisor::admission::{Admission, Capacity, Claim, Class, Rules, Ticket, Verdict};
-use berth_supervisor::pacing::{Bounds, Crowd, Pacer, Window, slack};
+use berth_supervisor::pacing::{Bounds, Pacer, Window};
+use berth_supervisor::slack::{Crowd, Slack};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
@@ -80,6 +81,7 @@ pub struct Gate {
 }
 
 struct State {
+    slack: Slack,
     pacer: Pacer,
     admission: Admission,
     waiters: FxHashMap<Ticket, Waiter>,
@@ -122,6 +124,7 @@ impl Gate {
         let weights = limits.groups.iter().map(|group| group.weight.get()).chain([1]).collect();
         let overdue_max = (limits.latency_goal / 3).min(wait_max / 4);
         let state = State {
+            slack: Slack::new(limits.latency_goal, wait_max / 2),
             pacer: Pacer::new(Bounds { held_max: waiting_max, overdue_max }),
             admission: Admission::new(
                 Rules { running_max, waiting_max, wait_max, weights },
@@ -135,7 +138,7 @@ impl Gate {
     }
 
     pub async fn enter(self: &Arc<Self>, ticket: Ticket, user: &str, weight: Weight) -> Result<Permit> {
-        let Limits { groups, latency_goal, wait_max, .. } = &self.limits;
+        let groups = &self.limits.groups;
         let group = groups.iter().position(|group| group.users.iter().any(|member| member == user));
         let (tell, verdict) = oneshot::channel();
         let permit = {
@@ -143,7 +146,8 @@ impl Gate {
             let Weight { cost_us, scans } = weight;
             let class = state.class_of(cost_us);
             let claim = Claim { class, cost_us, group: group.unwrap_or(groups.len()) };
-            let due = now + slack(cost_us, state.crowd(), *latency_goal, *wait_max / 2);
+            let crowd = state.crowd();
+            let due = now + state.slack.allot(cost_us, crowd);
             state.waiters.insert(ticket, Waiter { since: now, claim, verdict: tell });
             let paced = match (scans, class) {
                 // Such as the rows of an INSERT, which workers hardly notice.

@@ -11,6 +11,7 @@ pub mod lease;
 pub mod pacing;
 mod preview;
 mod query;
+pub mod slack;
 mod stage;
 mod vocabulary;
 

@@ -16,27 +16,6 @@ const COUNTS_FOR: Duration = Duration::from_millis(500);
 /// A query that is due later than this only takes time that nobody else wants.
 const SOON: Duration = Duration::from_millis(250);
 
-/// What a query finds when it arrives.
-#[derive(Debug, Clone, Copy)]
-pub struct Crowd {
-    /// Running or waiting, on all coordinators.
-    pub queries: usize,
-    pub cores: f64,
-}
-
-/// How long after its arrival a query is due.
-///
-/// If the crowd shared the cores evenly, the query would take some part of the goal. While that is well under
-/// one it hardly gives way, since taking dashboards in order of arrival is what keeps the slowest of them quick.
-/// One that would miss the goal anyway gives way for longer than it would have taken.
-pub fn slack(cost_us: u64, crowd: Crowd, goal: Duration, slack_max: Duration) -> Duration {
-    /// Just enough for a lookup to pass the scans that arrive with it.
-    const AT_LEAST: f64 = 1.0 / 32.0;
-    let goal_s = goal.as_secs_f64();
-    let part = cost_us as f64 / 1e6 * crowd.queries as f64 / crowd.cores / goal_s;
-    Duration::from_secs_f64((goal_s * part.powi(4).max(part * AT_LEAST)).min(slack_max.as_secs_f64()))
-}
-
 #[derive(Debug, Clone, Copy)]
 pub struct Bounds {
     pub held_max: usize,
@@ -181,18 +160,5 @@ mod tests {
         let mut pacer = full();
         hold(&mut pacer, 10, 9);
         assert_eq!(pacer.tick(COUNTS_FOR, WINDOW), [10]);
-    }
-
-    #[test]
-    fn only_a_costly_query_in_a_crowd_gives_way_for_long() {
-        let slack_ms = |cost_ms: u64, queries| {
-            let crowd = Crowd { queries, cores: 32.0 };
-            slack(cost_ms * 1000, crowd, Duration::from_secs(3), Duration::from_secs(10)).as_millis()
-        };
-        assert_eq!(
-            [1, 100, 300, 600, 2000].map(|cost_ms| slack_ms(cost_ms, 160)),
-            [0, 15, 187, 3000, 10_000]
-        );
-        assert_eq!(slack_ms(2000, 0), 0);
     }
 }
