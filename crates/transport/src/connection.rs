@@ -24,7 +24,8 @@ const SILENCE_BEFORE_HANGING_UP: Duration = Duration::from_secs(2);
 /// If the peer's kernel has taken all that was sent, the path is sound and the process is paused or starved.
 /// A new connection would only cost it another handshake.
 const SILENCE_OF_A_PROCESS_BEFORE_HANGING_UP: Duration = Duration::from_secs(20);
-const IDLE_BEFORE_HANGING_UP: Duration = Duration::from_secs(60);
+/// Two workers may share a shuffle only once in minutes, and a handshake costs more than their stream does.
+const IDLE_BEFORE_HANGING_UP: Duration = Duration::from_secs(600);
 const QUEUED_BYTES_MAX: usize = 1 << 30;
 
 type Outcome = Result<Bytes, String>;

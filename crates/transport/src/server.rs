@@ -18,7 +18,7 @@ use crate::{Call, Security};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Callers probe while they wait and hang up when idle, so a connection this quiet has lost its caller.
-const QUIET_MAX: Duration = Duration::from_secs(120);
+const QUIET_MAX: Duration = Duration::from_secs(720);
 
 type Handler = Box<dyn Fn(&Frame) -> postcard::Result<BoxFuture<'static, Vec<u8>>> + Send + Sync>;
 
