@@ -1,10 +1,10 @@
-//! mimalloc, set up so that hundreds of nodes fit on one host. `journal/allocator.md` has the figures.
+//! jemalloc, set up so that hundreds of nodes fit on one host. `journal/allocator.md` has the figures.
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
-use mimalloc::MiMalloc;
+use tikv_jemallocator::Jemalloc;
 
 /// Smaller allocations are not counted, which also keeps the check from counting its own.
 const LARGE_BYTES: usize = 256 << 10;
@@ -13,7 +13,6 @@ const CHECK_EVERY_BYTES: usize = 16 << 20;
 const SLACK_BYTES_MIN: usize = 96 << 20;
 /// Of a worker's limits, for each of its threads.
 const HUGE_PAGES_BYTES_MIN: usize = 256 << 20;
-const SWEEP_EVERY: Duration = Duration::from_secs(5);
 
 #[global_allocator]
 static ALLOCATOR: Thrifty = Thrifty {
@@ -22,19 +21,15 @@ static ALLOCATOR: Thrifty = Thrifty {
     is_overgrown: AtomicBool::new(false),
 };
 
-/// The allocator gives freed pages back only while it is being used, so a node would keep what its last large load
-/// or query took.
-pub fn give_back_when_idle() -> std::io::Result<()> {
-    let sweep = || {
-        loop {
-            std::thread::sleep(SWEEP_EVERY);
-            mimalloc::collect(true);
-        }
-    };
-    std::thread::Builder::new().name("sweeper".into()).spawn(sweep).map(drop)
-}
+/// Without a background thread, an arena gives pages back only while it is in use, so a node keeps what
+/// its last large load or query took. It asks for huge pages, and [`allow_huge_pages`] decides.
+/// `_RJEM_MALLOC_CONF` in the environment overrides this.
+#[expect(unsafe_code)]
+// SAFETY: jemalloc reads this symbol as a pointer to a string that ends in a zero byte.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static SETTINGS: &[u8; 59] = b"background_thread:true,max_background_threads:1,thp:always\0";
 
-/// They spare scans and joins a quarter of their time, but round the heap up to megabytes. So they are only
+/// They spare scans and joins a quarter of their time, but round each arena up to megabytes. So they are only
 /// for a worker with memory to spare. Returns whether this is one.
 pub fn allow_huge_pages(bytes_for_each_thread: usize) -> bool {
     let is_allowed = bytes_for_each_thread >= HUGE_PAGES_BYTES_MIN;
@@ -43,7 +38,7 @@ pub fn allow_huge_pages(bytes_for_each_thread: usize) -> bool {
     is_allowed
 }
 
-/// Freed pages stay resident for some seconds, in which a query can take and free several times a worker's
+/// Freed pages stay resident for ten seconds, in which a query can take and free several times a worker's
 /// limits. From now on they are given back at once whenever the process is over `limit_bytes`.
 pub fn keep_within(limit_bytes: usize) {
     ALLOCATOR.limit_bytes.store(limit_bytes, Relaxed);
@@ -73,7 +68,7 @@ impl Thrifty {
         let limit_bytes = self.limit_bytes.load(Relaxed);
         let excess_bytes = || anonymous_bytes().unwrap_or(0).saturating_sub(limit_bytes);
         let is_overgrown = excess_bytes() > 0 && {
-            mimalloc::collect(true);
+            purge();
             excess_bytes() > SLACK_BYTES_MIN.max(limit_bytes / 8)
         };
         self.is_overgrown.store(is_overgrown, Relaxed);
@@ -82,25 +77,25 @@ impl Thrifty {
 }
 
 #[expect(unsafe_code)]
-// SAFETY: every call is passed on to mimalloc as it came.
+// SAFETY: every call is passed on to jemalloc as it came.
 unsafe impl GlobalAlloc for Thrifty {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         self.before_taking(layout.size());
-        unsafe { MiMalloc.alloc(layout) }
+        unsafe { Jemalloc.alloc(layout) }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         self.before_taking(layout.size());
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        unsafe { Jemalloc.alloc_zeroed(layout) }
     }
 
     unsafe fn realloc(&self, pointer: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         self.before_taking(new_size);
-        unsafe { MiMalloc.realloc(pointer, layout, new_size) }
+        unsafe { Jemalloc.realloc(pointer, layout, new_size) }
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        unsafe { MiMalloc.dealloc(pointer, layout) }
+        unsafe { Jemalloc.dealloc(pointer, layout) }
     }
 }
 
@@ -109,4 +104,11 @@ fn anonymous_bytes() -> Option<usize> {
     let mut pages = statm.split(' ').skip(1).map(|field| field.parse::<usize>().ok());
     let (resident, shared) = (pages.next()??, pages.next()??);
     Some(resident.saturating_sub(shared) * rustix::param::page_size())
+}
+
+#[expect(unsafe_code)]
+fn purge() {
+    const ALL_ARENAS: &std::ffi::CStr = c"arena.4096.purge";
+    // SAFETY: the name ends in a zero byte, and this control neither reads nor writes a value.
+    unsafe { tikv_jemalloc_sys::mallctl(ALL_ARENAS.as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
 }

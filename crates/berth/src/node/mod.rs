@@ -69,7 +69,6 @@ impl Node {
         (DirBuilder::new().recursive(true).mode(0o700).create(&self.data_dir))
             .with_context(|| format!("cannot make the data folder {}", self.data_dir.display()))?;
         self.logging.start()?;
-        crate::allocator::give_back_when_idle()?;
         tracing::info!(role, name = self.name, build = BUILD, listen = %self.listen, "starting");
         Ok(())
     }

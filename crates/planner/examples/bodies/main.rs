@@ -24,7 +24,7 @@ use rustix::time::{ClockId, clock_gettime};
 use self::data::{Loaded, SHARES};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const TURNS: usize = 200;
 /// Twice a core's own caches.
