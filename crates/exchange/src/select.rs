@@ -18,7 +18,9 @@ impl Selection {
     pub fn new(share: &Share, cut: &Cut) -> Selection {
         match cut {
             Cut::Repeat => Selection { units: share.units(), pieces: Vec::new(), by: Vec::new() },
-            Cut::By(by) => Selection { units: share.units(), pieces: share.pieces.clone(), by: by.clone() },
+            Cut::By(by) | Cut::Rows(by) => {
+                Selection { units: share.units(), pieces: share.pieces.clone(), by: by.clone() }
+            }
         }
     }
 

@@ -150,6 +150,8 @@ pub enum Cut {
     Repeat,
     /// Each row goes to the piece that these columns of the input hash to.
     By(Vec<usize>),
+    /// Likewise, but no other input has to agree on the hash, so a scan may use a cheaper one.
+    Rows(Vec<usize>),
 }
 
 impl Graph {

@@ -59,8 +59,8 @@ impl Batches {
     }
 
     /// The table's column at this position in a batch.
-    pub fn column(&self, position: usize) -> usize {
-        self.columns[position].0
+    pub fn column(&self, position: usize) -> (usize, ColumnType) {
+        self.columns[position]
     }
 
     pub fn is_ready(&self) -> bool {

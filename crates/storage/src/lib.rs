@@ -8,6 +8,7 @@ mod batches;
 mod collect;
 mod compact;
 mod contents;
+mod deal;
 mod decoded;
 mod gather;
 mod log;

@@ -7,10 +7,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_plan::{KeySet, Result, Scan, Sieve};
+use berth_plan::{KeySet, Piece, Result, Scan, Sieve};
 use smallvec::SmallVec;
 
 use crate::batches::Batches;
+use crate::deal::Dealer;
 use crate::prefetch::prefetch;
 use crate::segment::Shape;
 use crate::select::{Rows, guess};
@@ -64,6 +65,8 @@ struct Filter {
     /// From the least to the greatest of a join's keys.
     spans: Vec<(usize, Zone)>,
     sieves: Vec<Trial>,
+    /// If only a piece is wanted.
+    dealer: Option<Dealer>,
     /// The rows of a window that have passed, row group after row group.
     picked: Vec<u32>,
 }
@@ -110,10 +113,18 @@ impl Scanner {
         self
     }
 
+    /// Reads only one piece of the rows. Their values in `by`, which are positions in a batch, decide which.
+    pub fn piece(mut self, piece: Piece, by: &[usize]) -> Scanner {
+        if let Some((filter, batches)) = &mut self.reader {
+            filter.dealer = Some(Dealer::new(by.iter().map(|at| batches.column(*at)).collect(), piece));
+        }
+        self
+    }
+
     /// Leaves out the rows that `sieves` reject, as far as that pays.
     pub fn through(mut self, sieves: Vec<Sieve>) -> Scanner {
         if let Some((filter, batches)) = &mut self.reader {
-            sieves.into_iter().for_each(|sieve| filter.add(batches.column(sieve.column), sieve.keys));
+            sieves.into_iter().for_each(|sieve| filter.add(batches.column(sieve.column).0, sieve.keys));
         }
         self
     }
@@ -180,7 +191,16 @@ impl Filter {
         let wanted = Wanted::new(scan.columns.iter().copied().chain(sifts.iter().map(|(column, _)| *column)));
         let sorted_by = shape.sort_by.first().copied();
         let search = sifts.extract_if(.., |(column, _)| sorted_by == Some(*column)).next();
-        Filter { wanted, sorted_by, search, sifts, spans: Vec::new(), sieves: Vec::new(), picked: Vec::new() }
+        Filter {
+            wanted,
+            sorted_by,
+            search,
+            sifts,
+            spans: Vec::new(),
+            sieves: Vec::new(),
+            dealer: None,
+            picked: Vec::new(),
+        }
     }
 
     fn add(&mut self, column: usize, keys: Arc<KeySet>) {
@@ -265,11 +285,12 @@ impl Filter {
     }
 
     fn pick(&mut self, visit: &mut Visit) {
-        if self.sifts.is_empty() && self.sieves.is_empty() {
-            return;
-        }
         let start = self.picked.len();
-        self.picked.extend(visit.rows.start as u32..visit.rows.end as u32);
+        match &mut self.dealer {
+            Some(dealer) => dealer.pick(&visit.columns, visit.rows.clone(), &mut self.picked),
+            None if self.sifts.is_empty() && self.sieves.is_empty() => return,
+            None => self.picked.extend(visit.rows.start as u32..visit.rows.end as u32),
+        }
         let mut picked = &mut self.picked[start..];
         for (column, zone) in &self.sifts {
             let values = visit.columns.get(*column);

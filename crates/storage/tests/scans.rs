@@ -232,11 +232,40 @@ fn check(seed: u64, most_rows: usize) {
     }
 }
 
+/// A replica that has all the rows in one segment, and in another order, must deal them alike.
+fn check_pieces(seed: u64, most_rows: usize) {
+    let (random, directory) = (&mut SmallRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
+    let store = Store::open(directory.path(), 1 << 30).unwrap();
+    let Fixture { table, rows, heads, .. } = fill(&store, random, most_rows);
+    let all = batch(&table, &rows.iter().rev().collect::<Vec<_>>());
+    let (key, id) = (ReplicaKey { table: table.id, bucket: 9 }, SegmentId::staged(COMMIT, 0));
+    store
+        .stage(vec![Arrival { key, id, commit: COMMIT, bytes: segment::encode(&table, &all).unwrap() }])
+        .unwrap();
+    store.link(COMMIT, Vec::new(), &[(key, Head::EMPTY, 1)]).unwrap();
+
+    let (columns, buckets) = (vec![0, 1, 2, 3], BucketSet::All);
+    let scan = Scan { table: table.id, replicated: false, columns, buckets, ranges: Vec::new() };
+    let (by, of) = ([random.random_range(0..4), random.random_range(0..4)], random.random_range(1..7));
+    let mut found = Vec::new();
+    for index in 0..of {
+        let [piece, merged] = [&heads[..], &[(9, Head::EMPTY.then(COMMIT))]].map(|heads| {
+            let scanner = store.scan(store.read(table.id, heads).unwrap(), &scan);
+            comparable(scanner.piece(Piece { unit: 0, index, of }, &by).map(Result::unwrap))
+        });
+        assert!(piece == merged, "replicas differ on piece {index} of {of} by {by:?} of {table:?}");
+        found.extend(piece);
+    }
+    found.sort();
+    assert!(found == comparable([all].into_iter()), "{of} pieces by {by:?} do not add up to {table:?}");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(1500))]
     #[test]
     fn small_segments(seed: u64) {
         check(seed, 200);
+        check_pieces(seed, 200);
     }
 }
 
@@ -245,5 +274,6 @@ proptest! {
     #[test]
     fn segments_of_several_row_groups(seed: u64) {
         check(seed, 30_000);
+        check_pieces(seed, 30_000);
     }
 }

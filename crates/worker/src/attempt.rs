@@ -373,6 +373,9 @@ impl Lanes {
                         share.units().iter().filter_map(|unit| buckets.binary_search(unit).ok()).collect(),
                     );
                 }
+                if let (&[piece], Cut::Rows(by)) = (share.pieces.as_slice(), program.cut(index)) {
+                    scanner = scanner.piece(piece, by);
+                }
                 let batches = stream::iter(scanner).inspect_ok(move |batch| {
                     _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed)
                 });

@@ -78,6 +78,7 @@ fn lanes(fragment: &Fragment, inputs: &[Rows], rng: &mut StdRng) -> Vec<Vec<Piec
 fn batches_of(rows: &Rows, lane: &[Piece], cut: &Cut, rng: &mut StdRng) -> Vec<RecordBatch> {
     let cut_by = match cut {
         Cut::By(columns) => Some(hashes(&rows.batch, columns)),
+        Cut::Rows(columns) => Some(hashes(&rows.batch, columns).into_iter().map(hash::mix).collect()),
         Cut::Repeat => None,
     };
     let is_here = |row: &usize| {

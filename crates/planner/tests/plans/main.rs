@@ -68,6 +68,7 @@ fn heading(fragment: &Fragment) -> String {
     let cut = |cut: &Cut| match cut {
         Cut::Repeat => "repeat".into(),
         Cut::By(columns) => format!("{columns:?}"),
+        Cut::Rows(columns) => format!("rows{columns:?}"),
     };
     let cuts = fragment.program.split.iter().flat_map(|split| &split.cuts).map(cut).collect::<Vec<_>>();
     let split = if cuts.is_empty() { String::new() } else { format!(", split {}", cuts.join(" ")) };
