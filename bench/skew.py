@@ -15,6 +15,7 @@ import lab
 SHAPES = ["even", "many keys", "one key"]
 WARM_UP_S = 25
 MATCH = "e.k = f.k AND e.id = f.id"
+RARE = "EXISTS (SELECT 1 FROM {facts} f WHERE f.k = o.k AND f.id % 1009 < o.w)"
 QUERIES = {
     "inner join": f"SELECT count(*), sum(f.v + e.w) FROM {{facts}} f JOIN {{events}} e ON {MATCH}",
     "left join": f"SELECT count(e.w), sum(f.v) FROM {{facts}} f LEFT JOIN {{events}} e ON {MATCH}",
@@ -25,6 +26,14 @@ QUERIES = {
     "group by the key": "SELECT k, max(md5(CAST(id AS VARCHAR))) AS m FROM {facts} GROUP BY k ORDER BY m DESC LIMIT 5",
     "group by key and more": "SELECT k, id / 2 AS pair, sum(v) AS s FROM {facts} GROUP BY 1, 2 ORDER BY 3 DESC, 1, 2 LIMIT 5",
 }
+# The large bucket is on the side that only decides which of the other side's rows have a match.
+PROBED = {
+    "left join to the hot side": "SELECT count(*), count(f.v), sum(f.v + o.w) FROM {owners} o LEFT JOIN {facts} f ON f.k = o.k",
+    "full join to the hot side": "SELECT count(*), count(o.w), sum(f.v) FROM {owners} o FULL JOIN {facts} f ON f.k = o.k AND f.v > o.w",
+    "semi join to the hot side": f"SELECT sum(o.w) FROM {{owners}} o WHERE {RARE}",
+    "anti join to the hot side": f"SELECT sum(o.w) FROM {{owners}} o WHERE NOT {RARE}",
+}
+QUERIES |= PROBED
 # Run as a shuffle join. In the second, the hot key's rows have no key.
 SHUFFLED = "SELECT count(o.w), sum(f.v) FROM {{facts}} f LEFT JOIN {{owners}} o ON o.k = {} WHERE f.v < 250"
 QUERIES["shuffle join"] = SHUFFLED.format("f.k")
@@ -62,7 +71,8 @@ def load(cluster, rows: int, with_answers: bool) -> dict[str, list]:
             "facts": f"SELECT k, id, id * 7919 % 1000 AS v FROM {keyed}",
             # Half of the facts have an event, and a few events have no fact.
             "events": f"SELECT k, id + if(id % 100 = 0, {rows}, 0) AS id, id % 97 AS w FROM {keyed} WHERE id % 2 = 0",
-            "owners": f"SELECT k, k % 7 AS w FROM (SELECT range AS k FROM range({rows // 100}) UNION FROM hot)",
+            # A tenth of the owners have no facts.
+            "owners": f"SELECT k, k % 7 AS w FROM (SELECT range AS k FROM range({rows // 90}) UNION FROM hot)",
         }
         for table, query in contents.items():
             lab.load(cluster, db, names[table], query, buckets, "skew")

@@ -4,8 +4,9 @@
 //! to its output over the whole. An operator that needs rows together passes on only the ways that keep them so.
 
 use berth_plan::Layout;
+use datafusion::common::JoinType;
 
-use crate::tree::{Col, Columns, Join, Node, Op, Phase, Route, Side};
+use crate::tree::{Aggregate, Col, Columns, Join, Node, Op, Phase, Route, Side};
 
 /// No unit is cut into many more pieces.
 const PIECES_MAX: f64 = 64.0;
@@ -13,19 +14,39 @@ const PIECES_MAX: f64 = 64.0;
 const PIECES_BY_UNIT_KEY: f64 = 1.5;
 /// Nothing is known of an exchange's hot keys but its NULLs. This is 50 times the mean of 8,192 buckets.
 const HOT_KEY_SHARE: f64 = 0.006;
+/// Each is read for every row by every piece. A second makes up for one that hardly varies in the large unit.
+const COLUMNS_TO_DEAL_BY: usize = 2;
+
+/// A [`berth_plan::Cut`], before columns have positions.
+#[derive(Debug, Clone)]
+pub enum LeafCut {
+    Repeat,
+    By(Col),
+    Rows(Vec<Col>),
+}
+
+impl LeafCut {
+    pub fn columns(&self) -> &[Col] {
+        match self {
+            LeafCut::Repeat => &[],
+            LeafCut::By(column) => std::slice::from_ref(column),
+            LeafCut::Rows(columns) => columns,
+        }
+    }
+}
 
 #[derive(Debug, Clone)]
 struct Way {
-    /// For each leaf from left to right, the columns to cut it by. None to repeat it.
-    cuts: Vec<Vec<Col>>,
+    /// For each leaf from left to right.
+    cuts: Vec<LeafCut>,
     /// Output columns whose hash says which piece a row is in. They are all equal.
     follows: Vec<Col>,
     /// The rows that the largest piece is spared.
     gain: f64,
 }
 
-/// For each scan and exchange of the fragment at `root`, from left to right, the columns to cut it by.
-pub fn best(root: &Node, columns: &Columns) -> Option<Vec<Vec<Col>>> {
+/// For each scan and exchange of the fragment at `root`, from left to right.
+pub fn best(root: &Node, columns: &Columns) -> Option<Vec<LeafCut>> {
     best_of(ways(root, columns)).map(|way| way.cuts)
 }
 
@@ -76,7 +97,15 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Way> {
             }
             ways
         }
-        Op::Join(join) => of_join(node, join, columns),
+        Op::Join(join) => of_join(node, join, Side::of(join.kind), columns),
+        // Several pieces may find the same row of a semi join, if only its distinct values are wanted.
+        Op::Aggregate(Aggregate { phase: Phase::Partial, calls, .. })
+            if let Op::Join(join @ Join { kind: JoinType::LeftSemi, .. }) = &node.inputs[0].op
+                && calls.is_empty() =>
+        {
+            let found = best_of(of_join(&node.inputs[0], join, Side::of(JoinType::Inner), columns));
+            Vec::from_iter(found.map(|way| Way { follows: vec![], ..way }))
+        }
         Op::Aggregate(aggregate) if aggregate.phase == Phase::Partial => untraced(),
         Op::Aggregate(aggregate) if aggregate.phase == Phase::Whole && aggregate.sets.is_some() => vec![],
         Op::Aggregate(aggregate) => within(&aggregate.keys()),
@@ -89,23 +118,35 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Way> {
     }
 }
 
-/// By all its columns, or by any one. The largest unit has `share` of its rows.
+/// By its most varied columns, or by any one. The largest unit has `share` of its rows.
 fn of_leaf(leaf: &Node, all: &[Col], unit_key: &[Col], share: f64) -> Vec<Way> {
     let pieces = |column: &Col| match unit_key.contains(column) {
         true => PIECES_BY_UNIT_KEY,
         false => leaf.estimate.column(*column).distinct.max(2.0),
     };
     let gain = |pieces: f64| share * leaf.rows() * (1.0 - 1.0 / pieces.min(PIECES_MAX));
-    let by_all =
-        Way { cuts: vec![all.to_vec()], follows: vec![], gain: gain(all.iter().map(pieces).product()) };
-    let by_one =
-        |column: &Col| Way { cuts: vec![vec![*column]], follows: vec![*column], gain: gain(pieces(column)) };
-    (all.len() > 1).then_some(by_all).into_iter().chain(all.iter().map(by_one)).collect()
+    let mut varied = all.to_vec();
+    if matches!(leaf.op, Op::Scan(_)) {
+        // Wide values take longer to hash.
+        let worth = |column: &Col| pieces(column) / leaf.estimate.column(*column).bytes;
+        varied.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
+        varied.truncate(COLUMNS_TO_DEAL_BY);
+    }
+    let by_rows = Way {
+        gain: gain(varied.iter().map(pieces).product()),
+        cuts: vec![LeafCut::Rows(varied)],
+        follows: vec![],
+    };
+    let by_one = |column: &Col| Way {
+        cuts: vec![LeafCut::By(*column)],
+        follows: vec![*column],
+        gain: gain(pieces(column)),
+    };
+    (!all.is_empty()).then_some(by_rows).into_iter().chain(all.iter().map(by_one)).collect()
 }
 
 /// Both sides by a key, or one side in any way while every piece reads all of the other.
-fn of_join(node: &Node, join: &Join, columns: &Columns) -> Vec<Way> {
-    let sides = Side::of(join.kind);
+fn of_join(node: &Node, join: &Join, sides: [Side; 2], columns: &Columns) -> Vec<Way> {
     let keys = join.key_columns();
     let offered = [0, 1].map(|side| ways(&node.inputs[side], columns));
     let combine = |left: &Way, right: &Way| {
@@ -130,8 +171,11 @@ fn of_join(node: &Node, join: &Join, columns: &Columns) -> Vec<Way> {
     }
     for (cut, repeated) in [(0, 1), (1, 0)] {
         if !sides[repeated].preserved && node.inputs[repeated].is_repeatable(columns) {
-            let whole =
-                Way { cuts: vec![vec![]; leaves(&node.inputs[repeated])], follows: vec![], gain: 0.0 };
+            let whole = Way {
+                cuts: vec![LeafCut::Repeat; leaves(&node.inputs[repeated])],
+                follows: vec![],
+                gain: 0.0,
+            };
             found.extend(
                 offered[cut]
                     .iter()

@@ -13,23 +13,24 @@ use crate::tree::{Node, Op, Route, Spread, Tree, intersect};
 pub fn large_and_rest(input: &Placed) -> Option<[Placed; 2]> {
     let Spread::Units(units) = &input.spread else { return None };
     let large = intersect(&units.large, &units.occupied);
-    let mut rest = match &units.occupied {
-        BucketSet::All => (0..units.count() as u32).collect(),
-        BucketSet::Only(buckets) => buckets.clone(),
-    };
-    rest.retain(|bucket| !large.contains(*bucket));
-    if rest.is_empty() {
+    let rest = units.except(&large);
+    if rest == NONE {
         return None;
     }
     let part = |occupied: BucketSet, large| {
-        let (tree, _) = only(&input.tree, &occupied)?;
+        let tree = only(&input.tree, &occupied)?;
         Some(Placed { tree, spread: Spread::Units(Units { occupied, large, ..units.clone() }) })
     };
-    Some([part(large.clone(), large)?, part(BucketSet::Only(rest), NONE)?])
+    Some([part(large.clone(), large)?, part(rest, NONE)?])
 }
 
-/// The tree with its scans kept to `buckets`, and the part of their rows that is left, if it has any scans.
-fn only(tree: &Tree, buckets: &BucketSet) -> Option<(Tree, Option<f64>)> {
+/// The tree with its scans kept to `buckets`. None if it reads a shuffle.
+pub fn only(tree: &Tree, buckets: &BucketSet) -> Option<Tree> {
+    narrowed(tree, buckets).map(|(tree, _)| tree)
+}
+
+/// Also gives the part of its scans' rows that is left, if it has any scans.
+fn narrowed(tree: &Tree, buckets: &BucketSet) -> Option<(Tree, Option<f64>)> {
     let mut node = Node::clone(tree);
     let part = match &mut node.op {
         Op::Exchange { route: Route::Units { .. }, .. } => return None,
@@ -40,7 +41,12 @@ fn only(tree: &Tree, buckets: &BucketSet) -> Option<(Tree, Option<f64>)> {
             Some(scan.rows() / before.max(1.0))
         }
         _ => {
-            let inputs = tree.inputs.iter().map(|input| only(input, buckets)).collect::<Option<Vec<_>>>()?;
+            // A side that is only searched may keep rows of other buckets, which match nothing.
+            let is_searched = |side| matches!(&tree.op, Op::Join(join) if !join.gives_side(side));
+            let input = |(side, input): (usize, &Tree)| {
+                narrowed(input, buckets).or_else(|| is_searched(side).then(|| (input.clone(), None)))
+            };
+            let inputs = tree.inputs.iter().enumerate().map(input).collect::<Option<Vec<_>>>()?;
             let part = inputs.iter().filter_map(|(_, part)| *part).reduce(f64::max);
             node.inputs = inputs.into_iter().map(|(input, _)| input).collect();
             part

@@ -50,8 +50,9 @@ impl Distributor<'_> {
         let mut joined = left.each(|left| {
             right.clone().each(|right| {
                 let spread = pairing.joined([&left.spread, &right.spread]).expect("the sides have met");
-                self.once_if_unrepeatable(Placed { tree: smaller_first(&join, &left, &right), spread })
-                    .keep(needed)
+                let tree = self.around_hot_keys(&join, &keys, [&left, &right], needed);
+                let tree = tree.unwrap_or_else(|| smaller_first(&join, &left, &right));
+                self.once_if_unrepeatable(Placed { tree, spread }).keep(needed)
             })
         });
         Rc::make_mut(&mut joined.tree).estimate = estimate.estimate.clone();
@@ -222,7 +223,7 @@ fn fixed_value<'a>(tree: &'a Node, key: &Expr) -> Option<&'a ScalarValue> {
     }
 }
 
-fn smaller_first(join: &Join, left: &Placed, right: &Placed) -> Tree {
+pub(super) fn smaller_first(join: &Join, left: &Placed, right: &Placed) -> Tree {
     // A row's entry in the hash table weighs about as much as a few columns.
     let weight = |side: &Placed| side.tree.rows() * (24.0 + side.tree.row_bytes());
     if weight(left) <= weight(right) {

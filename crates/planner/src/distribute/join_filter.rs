@@ -118,7 +118,7 @@ impl Distributor<'_> {
     }
 
     /// Whether a second evaluation gives the same rows, even if a later filter makes its exchanges anew.
-    fn is_same_each_time(&self, tree: &Node) -> bool {
+    pub(super) fn is_same_each_time(&self, tree: &Node) -> bool {
         self.is_shared(tree)
             || tree.op.is_repeatable(self.columns)
                 && tree.inputs.iter().all(|input| self.is_same_each_time(input))

@@ -6,6 +6,7 @@ mod apart;
 mod cost;
 mod distinct;
 mod eager;
+mod hot_side;
 mod join;
 mod join_filter;
 mod join_graph;

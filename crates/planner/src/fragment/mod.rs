@@ -18,7 +18,7 @@ use datafusion::physical_plan::ExecutionPlan;
 
 use self::lower::Lowering;
 use crate::distribute::Placed;
-use crate::split;
+use crate::split::{self, LeafCut};
 use crate::tree::{Col, Columns, Node, Op, Route, Scan, Space, Spread, Tree, intersect};
 
 pub const FRAGMENTS_MAX: usize = 1000;
@@ -187,8 +187,13 @@ fn output(route: &Route, columns: &[Col]) -> Output {
     }
 }
 
-fn cut(by: &[Col], leaf: &Node) -> Cut {
-    if by.is_empty() { Cut::Repeat } else { Cut::By(positions(by, &leaf.op.columns(&leaf.inputs))) }
+fn cut(cut: &LeafCut, leaf: &Node) -> Cut {
+    let by = positions(cut.columns(), &leaf.op.columns(&leaf.inputs));
+    match cut {
+        LeafCut::Repeat => Cut::Repeat,
+        LeafCut::By(_) => Cut::By(by),
+        LeafCut::Rows(_) => Cut::Rows(by),
+    }
 }
 
 fn positions(wanted: &[Col], among: &[Col]) -> Vec<usize> {

@@ -19,13 +19,15 @@ pub fn apply(
 ) -> Result<Split> {
     let inputs =
         leaves(root).into_iter().map(|node| Leaf::of(node, fragments)).collect::<Result<Vec<_>>>()?;
-    let wanted = match spec {
-        SplitSpec::By { by } => by_columns(by, &inputs)?,
-        SplitSpec::RowsOf { rows_of } => by_rows(rows_of, &inputs)?,
+    let (wanted, kind): (_, fn(_) -> _) = match spec {
+        SplitSpec::By { by } => (by_columns(by, &inputs)?, Cut::By),
+        SplitSpec::RowsOf { rows_of } => (by_rows(rows_of, &inputs)?, Cut::Rows),
     };
     let mut cuts = Vec::new();
     cut(root, &mut wanted.into_iter(), columns, &mut cuts);
-    Ok(Split { cuts })
+    Ok(Split {
+        cuts: cuts.into_iter().map(|by| if by.is_empty() { Cut::Repeat } else { kind(by) }).collect(),
+    })
 }
 
 /// For each input, positions in its table or its sender's output. None to repeat it.
@@ -78,20 +80,18 @@ fn by_rows(name: &str, inputs: &[Leaf]) -> Result<Wanted> {
 fn varied_columns(scan: &Scan) -> Vec<usize> {
     let distinct = |position: &usize| scan.state.columns.get(*position).map_or(0, |stats| stats.distinct);
     let is_key = |position: &usize| matches!(&scan.state.table.layout, berth_plan::Layout::Bucketed { key, .. } if key.contains(position));
-    let most_varied =
-        (0..scan.state.table.columns.len()).max_by_key(|position| (!is_key(position), distinct(position)));
-    let mut columns: Vec<usize> =
-        scan.columns.iter().map(|(_, position)| *position).chain(most_varied).collect();
-    columns.sort_unstable();
-    columns.dedup();
-    columns
+    let variety = |position: &usize| (!is_key(position), distinct(position));
+    let most_varied = (0..scan.state.table.columns.len()).max_by_key(variety);
+    let read = scan.columns.iter().map(|(_, position)| *position);
+    let second = read.filter(|position| Some(*position) != most_varied).max_by_key(variety);
+    most_varied.into_iter().chain(second).collect()
 }
 
 fn cut(
     tree: &mut Tree,
     wanted: &mut impl Iterator<Item = Vec<usize>>,
     columns: &mut Columns,
-    cuts: &mut Vec<Cut>,
+    cuts: &mut Vec<Vec<usize>>,
 ) {
     let node = Rc::make_mut(tree);
     let mut next = || wanted.next().expect("there is one for each leaf");
@@ -100,7 +100,7 @@ fn cut(
         Op::Exchange { .. } => next(),
         _ => return node.inputs.iter_mut().for_each(|input| cut(input, wanted, columns, cuts)),
     };
-    cuts.push(if by.is_empty() { Cut::Repeat } else { Cut::By(by) });
+    cuts.push(by);
 }
 
 /// Where the table's column at `position` is among those that the scan reads.

@@ -173,6 +173,16 @@ impl Units {
         intersect(&self.large, &self.occupied) != NONE
     }
 
+    /// The occupied units that are not among these.
+    pub fn except(&self, units: &BucketSet) -> BucketSet {
+        let mut rest = match &self.occupied {
+            BucketSet::All => (0..self.count() as u32).collect(),
+            BucketSet::Only(buckets) => buckets.clone(),
+        };
+        rest.retain(|unit| !units.contains(*unit));
+        BucketSet::Only(rest)
+    }
+
     pub fn count(&self) -> f64 {
         match (&self.occupied, self.space) {
             (BucketSet::Only(buckets), _) => buckets.len().max(1) as f64,

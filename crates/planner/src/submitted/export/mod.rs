@@ -107,7 +107,7 @@ impl Exporter<'_> {
 /// The planner's split, if it cuts only tables, and all of them by columns of the same names.
 fn split_by(root: &Node, columns: &Columns) -> Option<SplitSpec> {
     let mut names: Vec<Vec<String>> = Vec::new();
-    for (by, leaf) in split::best(root, columns)?.into_iter().zip(leaves(root)) {
+    for (cut, leaf) in split::best(root, columns)?.into_iter().zip(leaves(root)) {
         match &leaf.op {
             Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => {
                 let name = |column: &Col| {
@@ -117,7 +117,7 @@ fn split_by(root: &Node, columns: &Columns) -> Option<SplitSpec> {
                             .clone(),
                     )
                 };
-                names.push(by.iter().map(name).collect::<Option<_>>()?);
+                names.push(cut.columns().iter().map(name).collect::<Option<_>>()?);
             }
             Op::Exchange { route: Route::Units { .. }, .. } => return None,
             _ => {}

@@ -52,3 +52,14 @@ SELECT a.v, b.n FROM {(SELECT * FROM lone WHERE v = 3)|everywhere} a {JOIN|LEFT 
 -- A key with one value on both sides is not compared.
 SELECT a.v, b.s FROM (SELECT * FROM orders WHERE k = 3) a {JOIN|LEFT JOIN|FULL JOIN}
 (SELECT y.k, x.v, x.s FROM lines x {JOIN|LEFT JOIN} (SELECT * FROM {lines|pairs} WHERE {k = 3|k = 4}) y ON x.v = y.v + 1) b ON a.k = b.k AND a.v = b.v
+
+-- A hot key on the side that is only searched, with a preserved side that stays, is shuffled, or is pruned.
+SELECT a.k, a.s, b.k, b.v FROM {lines|visits|everywhere|(SELECT * FROM lines WHERE k IN (3, 4))} a {LEFT|FULL} JOIN
+{orders|(SELECT x.k, y.v, x.s FROM orders x LEFT JOIN lines y ON x.k = y.k)} b
+ON {a.k = b.k|(a.k IS NOT DISTINCT FROM b.k)} {|AND a.v > b.v|AND (a.v IS NULL OR a.s = b.s)}
+
+SELECT a.k, count(*), count(a.v) FROM {lines|visits} a WHERE {EXISTS|NOT EXISTS|v = 1 OR EXISTS}
+(SELECT 1 FROM orders b WHERE a.k = b.k {|AND coalesce(a.v, 5) > b.v + 3|AND a.s < b.s AND b.v = 2}) GROUP BY a.k
+
+SELECT a.k, count(b.v), count(c.v), count(d.v) FROM lines a LEFT JOIN orders b ON a.k = b.k AND a.v = b.v + 1
+{LEFT|FULL} JOIN orders c ON c.k = {a|b}.k AND c.v > 4 LEFT JOIN lines d ON d.k = a.k AND d.s > c.s GROUP BY a.k

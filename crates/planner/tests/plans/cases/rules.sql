@@ -14,8 +14,11 @@ SELECT user_id, session_id, count(*) FROM events GROUP BY 1, 2 ORDER BY 3 DESC L
 -- A join on the bucket key alone is cut on its larger side.
 SELECT country, count(*) FROM events JOIN users USING (user_id) GROUP BY country
 
--- But never by repeating its preserved side.
+-- But not by repeating its preserved side: an earlier fragment finds which of the hot bucket's rows have a match.
 SELECT country, count(kind) FROM users LEFT JOIN events USING (user_id) GROUP BY country
+
+-- Which is all that an anti join needs of that bucket.
+SELECT count(*) FROM users u WHERE NOT EXISTS (SELECT 1 FROM events e WHERE e.user_id = u.user_id AND kind > country)
 
 -- Buckets are pruned through OR and IS NULL.
 SELECT count(*) FROM shipments WHERE customer_id = 7 OR customer_id IN (8, 9) OR customer_id IS NULL

@@ -1,0 +1,181 @@
+//! Joins whose hot key is on the side that is only searched for matches, as in `customers LEFT JOIN shipments`.
+//!
+//! Cutting by the key leaves all its rows in one piece. Cutting by rows repeats the preserved side, and no piece
+//! knows whether another found a match. So for the hot buckets an earlier fragment, which any cut suits, finds
+//! out which preserved rows have one, and tells the join.
+
+use arrow::datatypes::DataType;
+use berth_plan::{BucketSet, Layout};
+use datafusion::common::JoinType;
+use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
+
+use super::apart::only;
+use super::join::smaller_first;
+use super::{Distributor, Placed};
+use crate::tree::spread::{Pairing, Units};
+use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Side, Spread, Tree};
+use crate::{JoinStrategy, split};
+
+/// Keys are hashed, so a bucket only gets this much larger than the mean through a few of them.
+const HOT_OVER_MEAN: f64 = 8.0;
+/// One core joins fewer rows sooner than a further stage would run.
+const HOT_ROWS_MIN: f64 = 1_000_000.0;
+/// The preserved side is planned three times over, and a chain of such joins would triple the plan at each.
+const OPERATORS_MAX: usize = 64;
+
+/// A join, turned so that its preserved side is on the left.
+struct Lopsided {
+    join: Join,
+    /// As they decided where rows meet. The join may since have dropped some.
+    keys: Vec<(Col, Col)>,
+    kept: Placed,
+    searched: Placed,
+}
+
+impl Distributor<'_> {
+    /// The join's rows, in the same units, by a plan that can be cut. None if the plain one will do.
+    pub(super) fn around_hot_keys(
+        &mut self,
+        join: &Join,
+        keys: &[(Col, Col)],
+        sides: [&Placed; 2],
+        needed: &ColSet,
+    ) -> Option<Tree> {
+        let preserved = Side::of(join.kind).map(|side| side.preserved);
+        (0..2).filter(|kept| preserved[*kept] && !self.options.for_export).find_map(|kept| {
+            let hot = self.hot_buckets(sides[1 - kept]).filter(|_| self.may_repeat(join, sides))?;
+            let lopsided = Lopsided {
+                join: if kept == 0 { join.clone() } else { join.swapped() },
+                keys: keys.iter().map(|&(a, b)| if kept == 0 { (a, b) } else { (b, a) }).collect(),
+                kept: sides[kept].clone(),
+                searched: sides[1 - kept].clone(),
+            };
+            self.is_held_up(&lopsided).then(|| self.apart(&lopsided, hot, needed))?
+        })
+    }
+
+    fn hot_buckets(&self, side: &Placed) -> Option<BucketSet> {
+        let Spread::Units(units) = &side.spread else { return None };
+        let (mut hot, mut pending) = (Vec::new(), vec![&side.tree]);
+        while let Some(node) = pending.pop().filter(|_| units.is_large()) {
+            match &node.op {
+                Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => {
+                    let buckets = &scan.state.buckets;
+                    let mean = scan.state.rows as f64 / buckets.len() as f64;
+                    let least = match self.options.always_split {
+                        true => mean,
+                        false => (HOT_OVER_MEAN * mean).max(HOT_ROWS_MIN / scan.fraction_read()),
+                    };
+                    let is_read =
+                        |bucket: u32| scan.buckets.contains(bucket) && units.occupied.contains(bucket);
+                    let is_hot =
+                        |bucket: &u32| buckets[*bucket as usize].rows as f64 >= least && is_read(*bucket);
+                    hot.extend((0..buckets.len() as u32).filter(is_hot));
+                }
+                Op::Exchange { .. } => {}
+                _ => pending.extend(&node.inputs),
+            }
+        }
+        hot.sort_unstable();
+        hot.dedup();
+        (!hot.is_empty()).then_some(BucketSet::Only(hot))
+    }
+
+    fn may_repeat(&self, join: &Join, sides: [&Placed; 2]) -> bool {
+        let mut pending = Vec::from(sides.map(|side| &side.tree));
+        for _ in 0..OPERATORS_MAX {
+            let Some(node) = pending.pop() else { break };
+            pending.extend(&node.inputs);
+        }
+        pending.is_empty()
+            && !join.conditions.iter().any(Expr::is_volatile)
+            && sides.iter().all(|side| self.is_same_each_time(&side.tree))
+    }
+
+    /// Whether it is the preserved side that keeps the join from being cut well. Another key would do instead.
+    fn is_held_up(&self, Lopsided { join, kept, searched, .. }: &Lopsided) -> bool {
+        let gain = |kind| split::gain(&joined(join, kind, &kept.tree, &searched.tree), self.columns);
+        self.options.always_split || gain(join.kind) < 0.75 * gain(JoinType::Inner)
+    }
+
+    fn apart(&mut self, lopsided: &Lopsided, hot: BucketSet, needed: &ColSet) -> Option<Tree> {
+        let Lopsided { join, kept, searched, .. } = lopsided;
+        let Spread::Units(units) = &searched.spread else { return None };
+        let cool =
+            Placed { tree: only(&searched.tree, &units.except(&hot))?, spread: searched.spread.clone() };
+        let spread = Spread::Units(Units { occupied: hot.clone(), ..units.clone() });
+        let searched = Placed { tree: only(&searched.tree, &hot)?, spread };
+        // Rows of other buckets find no match there, so it does no harm if they cannot be left out.
+        let near = only(&kept.tree, &hot).unwrap_or_else(|| kept.tree.clone());
+        let (is_among, matched) = self.matched(lopsided, &near, &searched)?;
+
+        let unmatched = Placed {
+            tree: joined(&is_among, JoinType::RightAnti, &matched, &kept.tree),
+            spread: kept.spread.clone(),
+        };
+        let found = || joined(&is_among, JoinType::RightSemi, &matched, &near);
+        let hot_arm = match join.kind {
+            JoinType::Left => Some(joined(join, JoinType::Inner, &near, &searched.tree)),
+            JoinType::Full => Some(joined(join, JoinType::Right, &near, &searched.tree)),
+            JoinType::LeftSemi => Some(found()),
+            JoinType::LeftMark => Some(Node::compute(found(), vec![(join.mark?, lit(true))])),
+            _ => None,
+        };
+        let unmatched = if join.kind == JoinType::LeftSemi { kept } else { &unmatched };
+        let unmatched = unmatched.clone().with_rows(kept.tree.rows());
+        let usual = smaller_first(join, &unmatched, &cool).keep(needed);
+        Some(match hot_arm {
+            Some(arm) => Node::new(Op::Union, vec![usual, arm.keep(needed)]),
+            None => usual,
+        })
+    }
+
+    /// What the join reads of each row of `near` that has a match, back in the row's own bucket. With it comes
+    /// the join that finds those rows again.
+    fn matched(&mut self, lopsided: &Lopsided, near: &Tree, searched: &Placed) -> Option<(Join, Tree)> {
+        let Lopsided { join, keys, kept, .. } = lopsided;
+        let Spread::Units(units) = &kept.spread else { return None };
+        let own_keys: ColSet = keys.iter().map(|key| key.0).collect();
+        let read = &own_keys | &Col::used_by(&join.conditions);
+        let read: Vec<Col> = near.output.iter().copied().filter(|column| read.contains(column)).collect();
+        if !read.iter().all(|column| equal_means_same(self.columns.kind(*column))) {
+            return None;
+        }
+        let copies: Vec<(Col, Col)> = read.iter().map(|own| (self.columns.add_copy(*own), *own)).collect();
+        let (key_copies, others): (Vec<_>, Vec<_>) =
+            copies.iter().partition(|(_, own)| own_keys.contains(own));
+        let same =
+            |(copy, own): &(Col, Col)| binary_expr(copy.expr(), Operator::IsNotDistinctFrom, own.expr());
+        let is_among = Join {
+            keys: key_copies.iter().map(|(copy, own): &(Col, Col)| (copy.expr(), own.expr())).collect(),
+            conditions: others.iter().map(same).collect(),
+            strategy: Some(JoinStrategy::BucketShuffle),
+            ..join.clone()
+        };
+        let pairing = Pairing { kind: JoinType::RightSemi, keys: &key_copies, nulls_match: join.nulls_match };
+        let route = pairing.route_to(1, units)?;
+
+        let names: Vec<Col> = copies.iter().map(|(copy, _)| *copy).collect();
+        let copied =
+            Node::compute(near.clone(), copies.iter().map(|(copy, own)| (*copy, own.expr())).collect());
+        let tree =
+            joined(join, JoinType::LeftSemi, &copied, &searched.tree).keep(&names.iter().copied().collect());
+        let found = Placed { tree, spread: searched.spread.clone().within(&[]) };
+        let distinct = self.partial(found, &Aggregate::new(names, vec![]));
+        Some((is_among, self.send(distinct, &route).tree))
+    }
+}
+
+/// As `join` but of another kind, with `left` in memory.
+fn joined(join: &Join, kind: JoinType, left: &Tree, right: &Tree) -> Tree {
+    let mark = join.mark.filter(|_| kind == join.kind);
+    Node::new(Op::Join(Join { kind, mark, ..join.clone() }), vec![left.clone(), right.clone()])
+}
+
+/// A condition can tell 0.0 from -0.0, and a day from 24 hours, though they are equal.
+fn equal_means_same(kind: &DataType) -> bool {
+    kind.is_integer()
+        || kind.is_decimal()
+        || kind.is_string()
+        || matches!(kind, DataType::Boolean | DataType::Date32 | DataType::Timestamp(..))
+}
