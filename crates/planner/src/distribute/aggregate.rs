@@ -37,7 +37,8 @@ impl Distributor<'_> {
         let by = if aggregate.sets.is_none() { preferred(&aggregate.groups, wanted, input) } else { vec![] };
         let mut used = Col::used_by(aggregate.calls.iter().map(|(_, call)| call));
         used.extend(&aggregate.groups);
-        let input = self.place(input, &used, &by);
+        let loose = self.place_loosely(input, &used, &by);
+        let input = loose.clone().rejoined();
         let whole = Op::Aggregate(aggregate.clone());
         let has_phases = !aggregate.calls.iter().any(|(_, call)| keeps_all_rows(call));
 
@@ -63,7 +64,7 @@ impl Distributor<'_> {
         if input.spread.as_single().is_some() || !has_phases || self.barely_reduces(&aggregate, &input) {
             return self.bring_together(input, by).then(whole);
         }
-        self.in_two_phases(aggregate, input, by)
+        self.in_two_phases(aggregate, loose, by)
     }
 
     pub(super) fn in_two_phases(&mut self, aggregate: Aggregate, input: Placed, by: Vec<Col>) -> Placed {

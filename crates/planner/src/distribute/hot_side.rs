@@ -2,7 +2,7 @@
 //!
 //! Cutting by the key leaves all its rows in one piece. Cutting by rows repeats the preserved side, and no piece
 //! knows whether another found a match. So for the hot buckets an earlier fragment, which any cut suits, finds
-//! out which preserved rows have one, and tells the join.
+//! out which preserved rows have one. Only the rows that are given without a partner wait for it.
 
 use arrow::datatypes::DataType;
 use berth_plan::{BucketSet, Layout};
@@ -12,8 +12,8 @@ use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 use super::apart::only;
 use super::join::smaller_first;
 use super::{Distributor, Placed};
-use crate::tree::spread::{Pairing, Units};
-use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Side, Spread, Tree};
+use crate::tree::spread::{NONE, Pairing, Units};
+use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Side, Spread, Tree, intersect};
 use crate::{JoinStrategy, split};
 
 /// Keys are hashed, so a bucket only gets this much larger than the mean through a few of them.
@@ -39,8 +39,9 @@ impl Distributor<'_> {
         join: &Join,
         keys: &[(Col, Col)],
         sides: [&Placed; 2],
+        spread: &Spread,
         needed: &ColSet,
-    ) -> Option<Tree> {
+    ) -> Option<Placed> {
         let preserved = Side::of(join.kind).map(|side| side.preserved);
         (0..2).filter(|kept| preserved[*kept] && !self.options.for_export).find_map(|kept| {
             let hot = self.hot_buckets(sides[1 - kept]).filter(|_| self.may_repeat(join, sides))?;
@@ -50,7 +51,7 @@ impl Distributor<'_> {
                 kept: sides[kept].clone(),
                 searched: sides[1 - kept].clone(),
             };
-            self.is_held_up(&lopsided).then(|| self.apart(&lopsided, hot, needed))?
+            self.is_held_up(&lopsided).then(|| self.apart(&lopsided, &hot, spread, needed))?
         })
     }
 
@@ -98,41 +99,69 @@ impl Distributor<'_> {
         self.options.always_split || gain(join.kind) < 0.75 * gain(JoinType::Inner)
     }
 
-    fn apart(&mut self, lopsided: &Lopsided, hot: BucketSet, needed: &ColSet) -> Option<Tree> {
+    fn apart(
+        &mut self,
+        lopsided: &Lopsided,
+        hot: &BucketSet,
+        spread: &Spread,
+        needed: &ColSet,
+    ) -> Option<Placed> {
         let Lopsided { join, kept, searched, .. } = lopsided;
-        let Spread::Units(units) = &searched.spread else { return None };
-        let cool =
-            Placed { tree: only(&searched.tree, &units.except(&hot))?, spread: searched.spread.clone() };
-        let spread = Spread::Units(Units { occupied: hot.clone(), ..units.clone() });
-        let searched = Placed { tree: only(&searched.tree, &hot)?, spread };
-        // Rows of other buckets find no match there, so it does no harm if they cannot be left out.
-        let near = only(&kept.tree, &hot).unwrap_or_else(|| kept.tree.clone());
-        let (is_among, matched) = self.matched(lopsided, &near, &searched)?;
+        let [Spread::Units(kept_units), Spread::Units(searched_units), Spread::Units(units)] =
+            [&kept.spread, &searched.spread, spread]
+        else {
+            return None;
+        };
+        let [searched_hot, searched_rest] =
+            [only(&searched.tree, hot)?, only(&searched.tree, &searched_units.except(hot))?];
+        // Rows that were shuffled cannot be left out, and find no match in buckets that are not theirs.
+        let kept_hot = only(&kept.tree, hot).unwrap_or_else(|| kept.tree.clone());
+        let in_hot = |units: &Units| Units { occupied: intersect(hot, &units.occupied), ..units.clone() };
+        let (is_among, matched) = self.matched(lopsided, &kept_hot, &searched_hot, in_hot(searched_units))?;
 
-        let unmatched = Placed {
-            tree: joined(&is_among, JoinType::RightAnti, &matched, &kept.tree),
-            spread: kept.spread.clone(),
+        let found = joined(&is_among, JoinType::RightSemi, &matched, &kept_hot);
+        let pairs = |kind| {
+            let pairs = Placed { tree: joined(join, kind, &kept_hot, &searched_hot), spread: spread.clone() };
+            pairs.with_rows(searched_hot.rows()).tree
         };
-        let found = || joined(&is_among, JoinType::RightSemi, &matched, &near);
-        let hot_arm = match join.kind {
-            JoinType::Left => Some(joined(join, JoinType::Inner, &near, &searched.tree)),
-            JoinType::Full => Some(joined(join, JoinType::Right, &near, &searched.tree)),
-            JoinType::LeftSemi => Some(found()),
-            JoinType::LeftMark => Some(Node::compute(found(), vec![(join.mark?, lit(true))])),
-            _ => None,
+        let (mut early, mut late) = match join.kind {
+            JoinType::Left => (vec![pairs(JoinType::Inner)], vec![]),
+            JoinType::Full => (vec![pairs(JoinType::Right)], vec![]),
+            JoinType::LeftSemi => (vec![], vec![found]),
+            JoinType::LeftMark => (vec![], vec![Node::compute(found, vec![(join.mark?, lit(true))])]),
+            _ => (vec![], vec![]),
         };
-        let unmatched = if join.kind == JoinType::LeftSemi { kept } else { &unmatched };
-        let unmatched = unmatched.clone().with_rows(kept.tree.rows());
-        let usual = smaller_first(join, &unmatched, &cool).keep(needed);
-        Some(match hot_arm {
-            Some(arm) => Node::new(Op::Union, vec![usual, arm.keep(needed)]),
-            None => usual,
-        })
+        let others = |kept: &Tree| joined(&is_among, JoinType::RightAnti, &matched, kept);
+        let mut late_units = Units { is_late: true, ..in_hot(units) };
+        match only(&kept.tree, &kept_units.except(hot)) {
+            _ if join.kind == JoinType::LeftSemi => {
+                early.push(smaller_first(join, &kept.tree, &searched_rest))
+            }
+            Some(kept_rest) => {
+                early.push(smaller_first(join, &kept_rest, &searched_rest));
+                late.push(joined(join, join.kind, &others(&kept_hot), &only(&searched.tree, &NONE)?));
+            }
+            None => {
+                late.push(smaller_first(join, &others(&kept.tree), &searched_rest));
+                late_units = units.clone();
+            }
+        }
+        // In this order the fragment that the late arm waits for is placed first, and the others make way for it.
+        let arms = [(late, Spread::Units(late_units)), (early, spread.clone())].map(|(trees, spread)| {
+            trees.into_iter().map(move |tree| Placed { tree, spread: spread.clone() }.keep(needed))
+        });
+        Some(Placed::union(arms.into_iter().flatten().collect()))
     }
 
     /// What the join reads of each row of `near` that has a match, back in the row's own bucket. With it comes
     /// the join that finds those rows again.
-    fn matched(&mut self, lopsided: &Lopsided, near: &Tree, searched: &Placed) -> Option<(Join, Tree)> {
+    fn matched(
+        &mut self,
+        lopsided: &Lopsided,
+        near: &Tree,
+        searched: &Tree,
+        hot: Units,
+    ) -> Option<(Join, Tree)> {
         let Lopsided { join, keys, kept, .. } = lopsided;
         let Spread::Units(units) = &kept.spread else { return None };
         let own_keys: ColSet = keys.iter().map(|key| key.0).collect();
@@ -158,9 +187,8 @@ impl Distributor<'_> {
         let names: Vec<Col> = copies.iter().map(|(copy, _)| *copy).collect();
         let copied =
             Node::compute(near.clone(), copies.iter().map(|(copy, own)| (*copy, own.expr())).collect());
-        let tree =
-            joined(join, JoinType::LeftSemi, &copied, &searched.tree).keep(&names.iter().copied().collect());
-        let found = Placed { tree, spread: searched.spread.clone().within(&[]) };
+        let tree = joined(join, JoinType::LeftSemi, &copied, searched).keep(&names.iter().copied().collect());
+        let found = Placed { tree, spread: Spread::Units(hot).within(&[]) };
         let distinct = self.partial(found, &Aggregate::new(names, vec![]));
         Some((is_among, self.send(distinct, &route).tree))
     }

@@ -25,7 +25,7 @@ pub struct Meeting {
 
 impl Distributor<'_> {
     pub(super) fn join(&mut self, mut join: Join, inputs: [Placed; 2], needed: &ColSet) -> Placed {
-        let inputs = self.with_plain_keys(&mut join, inputs);
+        let inputs = self.with_plain_keys(&mut join, inputs.map(Placed::rejoined));
         let used = needed | &join.uses();
         let inputs = inputs.map(|input| input.keep(&used));
         let keys = join.key_columns();
@@ -50,9 +50,12 @@ impl Distributor<'_> {
         let mut joined = left.each(|left| {
             right.clone().each(|right| {
                 let spread = pairing.joined([&left.spread, &right.spread]).expect("the sides have met");
-                let tree = self.around_hot_keys(&join, &keys, [&left, &right], needed);
-                let tree = tree.unwrap_or_else(|| smaller_first(&join, &left, &right));
-                self.once_if_unrepeatable(Placed { tree, spread }).keep(needed)
+                let joined = self.around_hot_keys(&join, &keys, [&left, &right], &spread, needed);
+                let joined = joined.unwrap_or_else(|| Placed {
+                    tree: smaller_first(&join, &left.tree, &right.tree),
+                    spread,
+                });
+                self.once_if_unrepeatable(joined).keep(needed)
             })
         });
         Rc::make_mut(&mut joined.tree).estimate = estimate.estimate.clone();
@@ -223,11 +226,11 @@ fn fixed_value<'a>(tree: &'a Node, key: &Expr) -> Option<&'a ScalarValue> {
     }
 }
 
-pub(super) fn smaller_first(join: &Join, left: &Placed, right: &Placed) -> Tree {
+pub(super) fn smaller_first(join: &Join, left: &Tree, right: &Tree) -> Tree {
     // A row's entry in the hash table weighs about as much as a few columns.
-    let weight = |side: &Placed| side.tree.rows() * (24.0 + side.tree.row_bytes());
+    let weight = |side: &Tree| side.rows() * (24.0 + side.row_bytes());
     if weight(left) <= weight(right) {
-        return Node::new(Op::Join(join.clone()), vec![left.tree.clone(), right.tree.clone()]);
+        return Node::new(Op::Join(join.clone()), vec![left.clone(), right.clone()]);
     }
-    Node::new(Op::Join(join.swapped()), vec![right.tree.clone(), left.tree.clone()])
+    Node::new(Op::Join(join.swapped()), vec![right.clone(), left.clone()])
 }

@@ -94,7 +94,9 @@ impl Distributor<'_> {
             match home.filter(|home| {
                 relations.len() > 1 && is_better_early(&join, &relations[*home], &other, &order)
             }) {
-                Some(home) => relations[home] = self.join(join, [relations[home].clone(), other], &used),
+                Some(home) => {
+                    relations[home] = self.join(join, [relations[home].clone(), other], &used).rejoined()
+                }
                 None => late.push((join, other)),
             }
         }

@@ -44,7 +44,7 @@ pub struct Placed {
 pub fn distribute(tree: &Tree, result: &[Col], columns: &mut Columns, options: &Options) -> Placed {
     let costs = Costs { workers: options.workers.max(1) as f64 };
     let mut distributor = Distributor { columns, options, costs, in_place: false, shared: HashMap::new() };
-    let placed = distributor.place(tree, &result.iter().copied().collect(), &[]);
+    let placed = distributor.place_loosely(tree, &result.iter().copied().collect(), &[]);
     distributor.gather(placed)
 }
 
@@ -98,6 +98,23 @@ impl Placed {
         Placed { spread: self.spread.within(&tree.output), tree }
     }
 
+    /// With its late arms back in the fragment of the others, for an operator that needs a unit's rows together.
+    fn rejoined(self) -> Placed {
+        let is_late = |arm: &Spread| matches!(arm, Spread::Units(units) if units.is_late);
+        if !matches!(&self.spread, Spread::Arms(arms) if arms.iter().any(is_late)) {
+            return self;
+        }
+        let estimate = self.tree.estimate.clone();
+        let mut rejoined = self.each(|mut arm| {
+            if let Spread::Units(units) = &mut arm.spread {
+                units.is_late = false;
+            }
+            arm
+        });
+        Rc::make_mut(&mut rejoined.tree).estimate = estimate;
+        rejoined
+    }
+
     /// Moves no rows: arms that cannot share a fragment stay apart until an exchange brings them together.
     fn union(arms: Vec<Placed>) -> Placed {
         let mut parts: Vec<(Spread, Vec<Tree>)> = Vec::new();
@@ -127,6 +144,11 @@ impl Distributor<'_> {
     /// Gives only the columns that are `needed`. If it must hash rows anyway, it prefers to do so by some
     /// of `wanted`, which spares the caller an exchange.
     fn place(&mut self, tree: &Tree, needed: &ColSet, wanted: &[Col]) -> Placed {
+        self.place_loosely(tree, needed, wanted).rejoined()
+    }
+
+    /// For a caller that may see any part of the rows.
+    fn place_loosely(&mut self, tree: &Tree, needed: &ColSet, wanted: &[Col]) -> Placed {
         let needed = &tree.output.iter().copied().filter(|column| needed.contains(column)).collect();
         let with = |more: ColSet| needed | &more;
         let placed = match &tree.op {
@@ -144,13 +166,13 @@ impl Distributor<'_> {
                 self.join(join.clone(), [left, right], needed)
             }
             Op::Filter(conditions) => {
-                let input = self.place(&tree.inputs[0], &with(Col::used_by(conditions)), wanted);
+                let input = self.place_loosely(&tree.inputs[0], &with(Col::used_by(conditions)), wanted);
                 input.each(|arm| self.once_if_unrepeatable(arm.then(tree.op.clone())))
             }
             Op::Compute(values) => {
                 let values: Vec<_> =
                     values.iter().filter(|(column, _)| needed.contains(column)).cloned().collect();
-                let input = self.place(
+                let input = self.place_loosely(
                     &tree.inputs[0],
                     &with(Col::used_by(values.iter().map(|value| &value.1))),
                     wanted,
@@ -161,7 +183,7 @@ impl Distributor<'_> {
             Op::Window(window) => self.window(window, None, &tree.inputs[0], needed, wanted),
             Op::Sort { order, fetch, .. } => self.sort(order, *fetch, &tree.inputs[0], needed),
             Op::Limit { skip, fetch, .. } => {
-                let input = self.place(&tree.inputs[0], needed, &[]);
+                let input = self.place_loosely(&tree.inputs[0], needed, &[]);
                 let early = fetch.map(|fetch| Op::Limit {
                     skip: 0,
                     fetch: Some(skip.saturating_add(fetch)),
@@ -217,7 +239,7 @@ impl Distributor<'_> {
 
     fn sort(&mut self, order: &[SortKey], fetch: Option<usize>, input: &Tree, needed: &ColSet) -> Placed {
         let needed = order.iter().map(|key| key.column).chain(needed.iter().copied()).collect();
-        let input = self.place(input, &needed, &[]);
+        let input = self.place_loosely(input, &needed, &[]);
         let sort = |early| Op::Sort { order: order.to_vec(), fetch, early };
         self.gather_after(input, fetch.map(|_| sort(true))).then(sort(false))
     }

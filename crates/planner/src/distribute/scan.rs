@@ -44,6 +44,7 @@ impl Distributor<'_> {
             key: key.iter().map(part).collect(),
             occupied: scan.buckets.clone(),
             large: NONE,
+            is_late: false,
         };
         units.large = self.large_buckets(&scan);
         if units.is_large() {

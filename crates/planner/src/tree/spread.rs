@@ -33,6 +33,8 @@ pub struct Units {
     pub occupied: BucketSet,
     /// Those that are too much work for one core.
     pub large: BucketSet,
+    /// They are a few rows that wait for another fragment, and the rest of a union should not wait with them.
+    pub is_late: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -74,7 +76,13 @@ impl Route {
             Route::Broadcast => Spread::Everywhere,
             Route::Units { space, by } => {
                 let key = by.iter().map(|column| KeyPart { exact: vec![*column], or_null: vec![] }).collect();
-                Spread::Units(Units { space: *space, key, occupied: BucketSet::All, large: NONE })
+                Spread::Units(Units {
+                    space: *space,
+                    key,
+                    occupied: BucketSet::All,
+                    large: NONE,
+                    is_late: false,
+                })
             }
         }
     }
@@ -149,6 +157,7 @@ impl Spread {
     pub fn united(&self, other: &Spread) -> Option<Spread> {
         match (self, other) {
             (Spread::Everywhere, Spread::Everywhere) => Some(Spread::Everywhere),
+            (Spread::Units(a), Spread::Units(b)) if a.is_late != b.is_late => None,
             (Spread::Units(a), Spread::Units(b)) if a.space == b.space && a.key.len() == b.key.len() => {
                 let part = |(a, b): (&KeyPart, &KeyPart)| {
                     let common = a.all().filter(|column| b.all().any(|other| other == *column));
@@ -161,6 +170,7 @@ impl Spread {
                     key: a.key.iter().zip(&b.key).map(part).collect(),
                     occupied: unite(&a.occupied, &b.occupied),
                     large: unite(&a.large, &b.large),
+                    is_late: a.is_late,
                 }))
             }
             _ => self.single_with(other),
@@ -276,6 +286,7 @@ impl Pairing<'_> {
             key: (0..first.key.len()).map(part).collect(),
             occupied,
             large,
+            is_late: false,
         })
     }
 }
