@@ -150,7 +150,7 @@ impl Ledger {
                 home,
                 workers: &workers,
                 avoid: demand.avoid,
-                may_cut: demand.may_cut,
+                reread: demand.reread,
                 fixed_cost_us: FIXED_COST_US,
                 policy,
                 seed: rand::random(),

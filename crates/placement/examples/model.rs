@@ -41,7 +41,7 @@ impl Cluster {
     fn place(&self, work: &[Work], workers: &[WorkerView], policy: Policy, seed: u64) -> Solution {
         let home = Home::Replicas { map: &self.map, extra: &self.extra };
         let fixed_cost_us = FIXED_US;
-        place(&Problem { work, home, workers, avoid: &[], may_cut: true, fixed_cost_us, policy, seed })
+        place(&Problem { work, home, workers, avoid: &[], reread: Some(0.1), fixed_cost_us, policy, seed })
             .unwrap()
     }
 

@@ -6,10 +6,11 @@ use rustc_hash::FxHashMap;
 
 use crate::{Cutting, Health, Problem, Work, WorkerView};
 
-/// Every piece reads the whole unit to find its own rows. This is the part of the unit's cost that it
-/// repeats, and the reason why more than [`PIECES_MAX`] gain nothing.
-const REREAD: f32 = 0.1;
+/// Every piece reads the whole unit to find its own rows. It repeats at least this part of the unit's cost.
+const REREAD_MIN: f32 = 0.1;
 const PIECES_MAX: u16 = 16;
+/// No piece spends more than this many times as long on finding its rows as on the rows themselves.
+const REREAD_OVER_WORK_MAX: f32 = 2.0;
 
 /// A piece aims at this part of one core's fair load, and settles for the second if rereading leaves no room.
 const PIECE_AIM: f32 = 0.8;
@@ -53,7 +54,7 @@ impl<'a> Knife<'a> {
     /// Work that costs this or less is never cut.
     pub fn spares_us(&self) -> f32 {
         match self.problem.policy.cutting {
-            _ if !self.problem.may_cut => f32::INFINITY,
+            _ if self.problem.reread.is_none() => f32::INFINITY,
             Cutting::Auto => 1.25 * self.fair_us,
             Cutting::Off => f32::INFINITY,
             Cutting::Always => f32::NEG_INFINITY,
@@ -66,15 +67,17 @@ impl<'a> Knife<'a> {
         if work.piece.is_some() || work.cost_us <= self.spares_us() {
             return None;
         }
+        let reread = self.problem.reread?.clamp(REREAD_MIN, 1.0);
         let (of, guests) = if self.problem.policy.cutting == Cutting::Always {
             let draw = mix(self.problem.seed ^ u64::from(work.unit));
             (if rank < FORCED_MAX { 2 + (draw % 3) as u16 } else { 1 }, usize::from(draw >> 62 == 0))
         } else {
             // Cutting adds work, which a long queue cannot afford for a gain that is small beside it.
             let target_us = self.fair_us.max(wait_us);
-            let room_us = (PIECE_AIM * target_us - REREAD * work.cost_us).max(PIECE_AIM_MIN * target_us);
+            let room_us = (PIECE_AIM * target_us - reread * work.cost_us).max(PIECE_AIM_MIN * target_us);
             let wanted = if work.cost_us > target_us { (work.cost_us / room_us).ceil() } else { 1.0 };
-            let wanted = (wanted as u16).min(PIECES_MAX);
+            let wanted =
+                (wanted.min(REREAD_OVER_WORK_MAX * (1.0 - reread) / reread) as u16).clamp(1, PIECES_MAX);
             let at_home = wanted.min(cores.min(u32::from(PIECES_MAX)) as u16).max(1);
             let saved_us = work.cost_us / f32::from(at_home) - work.cost_us / f32::from(wanted);
             if rank < WITH_GUESTS_MAX && saved_us > LEAST_FOR_A_COPY * self.problem.fixed_cost_us {
@@ -83,7 +86,7 @@ impl<'a> Knife<'a> {
                 (at_home, 0)
             }
         };
-        let each_us = PIECE_MARGIN * work.cost_us * (REREAD + (1.0 - REREAD) / f32::from(of));
+        let each_us = PIECE_MARGIN * work.cost_us * (reread + (1.0 - reread) / f32::from(of));
         (of > 1).then_some(Pieces { unit: work.unit, of, each_us, guests })
     }
 

@@ -20,7 +20,8 @@ pub struct Problem<'a> {
     pub workers: &'a [WorkerView],
     /// Never used: they have already failed this work.
     pub avoid: &'a [WorkerId],
-    pub may_cut: bool,
+    /// The part of a unit's cost that each of its pieces repeats. None if no unit may be cut.
+    pub reread: Option<f32>,
     /// The CPU time that one more instance costs, whatever its share.
     pub fixed_cost_us: f32,
     pub policy: Policy,

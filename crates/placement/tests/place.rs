@@ -15,7 +15,7 @@ struct Case {
     workers: Vec<WorkerView>,
     avoid: Vec<WorkerId>,
     work: Vec<Work>,
-    may_cut: bool,
+    reread: Option<f32>,
     policy: Policy,
     seed: u64,
 }
@@ -31,7 +31,7 @@ impl Case {
             workers: members.iter().map(|member| WorkerView::idle(member.zone, 1)).collect(),
             avoid: Vec::new(),
             work: (0..buckets).map(|unit| Work { unit, piece: None, cost_us }).collect(),
-            may_cut: true,
+            reread: Some(0.1),
             policy: Policy::default(),
             seed: 7,
         }
@@ -42,9 +42,9 @@ impl Case {
             Some(prefer) => Home::Anywhere { prefer },
             None => Home::Replicas { map: &self.map, extra: &self.extra },
         };
-        let Case { work, workers, avoid, may_cut, policy, seed, .. } = self;
-        let (may_cut, policy, seed) = (*may_cut, *policy, *seed);
-        place(&Problem { work, home, workers, avoid, may_cut, fixed_cost_us: 500.0, policy, seed })
+        let Case { work, workers, avoid, reread, policy, seed, .. } = self;
+        let (reread, policy, seed) = (*reread, *policy, *seed);
+        place(&Problem { work, home, workers, avoid, reread, fixed_cost_us: 500.0, policy, seed })
     }
 
     fn place(&self) -> Vec<Instance> {
@@ -99,7 +99,7 @@ prop_compose! {
         avoid in prop::collection::vec(0..workers.len() as u32, 0..3),
         extra in prop::collection::btree_map(0..128u32, 0..workers.len() as u32, 0..20),
         workers in Just(workers), replicas in 1..5usize,
-        may_cut in any::<bool>(), policy in policy(), seed in any::<u64>(),
+        reread in prop::option::of(0f32..1.5), policy in policy(), seed in any::<u64>(),
     ) -> Case {
         let members: Vec<_> = (0..).zip(&workers).map(|(id, view)| Member { id: WorkerId(id), zone: view.zone }).collect();
         let work = costs.into_iter().flat_map(|(unit, (cost_us, cut))| {
@@ -110,7 +110,7 @@ prop_compose! {
         Case {
             map: layout::deal(128, replicas, &members, seed),
             extra: extra.into_iter().map(|(bucket, guest)| (bucket, vec![WorkerId(guest)])).collect(),
-            prefer: prefer.map(ids), avoid: ids(avoid), work: work.collect(), workers, may_cut, policy, seed,
+            prefer: prefer.map(ids), avoid: ids(avoid), work: work.collect(), workers, reread, policy, seed,
         }
     }
 }
@@ -133,7 +133,7 @@ proptest! {
             let mut parts = placed.remove(&unit).unwrap_or_default();
             parts.sort();
             if parts != asked.iter().map(|work| work.piece).collect::<Vec<_>>() {
-                prop_assert!(case.may_cut && case.policy.cutting != Cutting::Off && asked[0].piece.is_none());
+                prop_assert!(case.reread.is_some() && case.policy.cutting != Cutting::Off && asked[0].piece.is_none());
                 let of = parts.len().max(2) as u16;
                 prop_assert_eq!(parts, (0..of).map(|index| Some(Piece { unit, index, of })).collect::<Vec<_>>());
             }
@@ -247,6 +247,17 @@ fn a_bucket_of_fifty_times_the_mean_is_cut_onto_the_same_guests_each_time() {
     case.policy.cutting = Cutting::Off;
     assert!(costliest_us(&case.place()) > 3.0 * mean_us);
     assert!(case.place().iter().all(|i| !i.share.whole.contains(&17) || holders.contains(&i.worker)));
+}
+
+#[test]
+fn a_bucket_gets_fewer_pieces_the_more_of_its_cost_each_would_repeat() {
+    let mut case = Case::even(60, 820, 100_000.0);
+    case.work[17].cost_us *= 50.0;
+    let pieces = [0.15, 0.35, 0.6].map(|reread| {
+        case.reread = Some(reread);
+        case.place().iter().map(|instance| instance.share.pieces.len()).sum::<usize>()
+    });
+    assert!(pieces[0] > 3 && pieces[1..] == [3, 0], "{pieces:?}");
 }
 
 #[test]

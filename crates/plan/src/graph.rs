@@ -36,6 +36,8 @@ pub struct Fragment {
     pub merges_only: bool,
     /// The planner's guess at the CPU time for each row of its units, until one has been observed.
     pub cost_ns_per_row: f64,
+    /// Likewise, what each piece of a unit spends on finding its own rows among the unit's.
+    pub reread_ns_per_row: f64,
     /// The planner's guess at its output, from which EXPLAIN sizes its readers.
     pub estimated_rows: f64,
     /// The operators, one on each line, for EXPLAIN.

@@ -70,14 +70,14 @@ impl Cluster for Ledger<'_> {
             Some(_) => Home::Replicas { map: &scenario.data.map, extra: &BTreeMap::new() },
             None => Home::Anywhere { prefer: demand.prefer },
         };
-        let Demand { work, avoid, may_cut, .. } = *demand;
+        let Demand { work, avoid, reread, .. } = *demand;
         let (policy, seed) = (self.policy, self.network.random.random());
         let problem = Problem {
             work,
             home,
             workers: &workers,
             avoid,
-            may_cut,
+            reread,
             fixed_cost_us: FIXED_COST_US,
             policy,
             seed,

@@ -33,7 +33,7 @@ pub fn preview(graph: &Graph, sizes: &Sizes, cluster: &mut dyn Cluster) -> Vec<P
             fragment.program.inputs.iter().map(workers_of).max_by_key(Vec::len).unwrap_or_default();
         let shuffled = Shuffled { rows: shuffled_rows(graph, fragment), ..Shuffled::default() };
         let work: Vec<Work> = cost::work(fragment, *ns_per_row, sizes, &shuffled);
-        previews.push(Preview::Placed(cluster.place(&query::demand(fragment, &work, &widest))));
+        previews.push(Preview::Placed(cluster.place(&query::demand(fragment, *ns_per_row, &work, &widest))));
     }
     previews
 }

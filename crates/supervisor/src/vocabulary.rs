@@ -26,7 +26,8 @@ pub struct Demand<'a> {
     pub group: Option<GroupId>,
     pub prefer: &'a [WorkerId],
     pub avoid: &'a [WorkerId],
-    pub may_cut: bool,
+    /// As in [`berth_placement::Problem`].
+    pub reread: Option<f32>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_engine::{Body, error};
 use berth_plan::{
-    BucketSet, Code, Cut, Fragment, FragmentId, Graph, Input, Layout, Output, Partitioning, Program, Result,
-    Split,
+    BucketSet, Code, Cut, Fragment, FragmentId, Graph, HASH_PARTITIONS, Input, Layout, Output, Partitioning,
+    Program, Result, Split,
 };
 use datafusion::physical_plan::ExecutionPlan;
 
@@ -61,6 +61,7 @@ impl Blueprint<'_> {
             outline: outline::of(root, &inputs, earlier, columns),
             merges_only: operators.iter().all(|node| merges_only(&node.op)),
             cost_ns_per_row: cost_ns_per_row(&operators),
+            reread_ns_per_row: split.as_ref().map_or(0.0, |split| reread_ns_per_row(&leaves(root), split)),
             estimated_rows: root.rows(),
             program: Arc::new(Program { body: encode(body)?, inputs, output, split }),
         };
@@ -249,4 +250,24 @@ fn cost_ns_per_row(operators: &[&Node]) -> f64 {
     }
     let rows_in = operators.iter().map(|node| node.rows()).fold(1.0, f64::max);
     (work_ns / if unit_rows > 0.0 { unit_rows } else { rows_in }).clamp(0.1, 1e6)
+}
+
+/// In the unit of the leaf that has the most rows in one, since that is the unit to be cut.
+fn reread_ns_per_row(leaves: &[&Node], split: &Split) -> f64 {
+    /// For a row that a scan deals in the cache, and for one that is copied and hashed. They are low, because
+    /// what a piece takes beyond them is learned as work, and too high a guess would teach that there is none.
+    const DEALT_NS: f64 = 0.7;
+    const HASHED_NS: f64 = 3.0;
+    let of_leaf = |(leaf, cut): (&&Node, &Cut)| match (&leaf.op, cut) {
+        (Op::Scan(scan), _) if scan.state.table.layout != Layout::Replicated => {
+            let each_ns = if matches!(cut, Cut::Rows(_)) { DEALT_NS } else { HASHED_NS };
+            Some((scan.largest_share() * scan.rows(), each_ns * scan.fraction_read()))
+        }
+        (Op::Exchange { route: Route::Units { .. }, .. }, _) => {
+            Some((leaf.rows() / f64::from(HASH_PARTITIONS), HASHED_NS))
+        }
+        _ => None,
+    };
+    let largest = leaves.iter().zip(&split.cuts).filter_map(of_leaf).max_by(|a, b| a.0.total_cmp(&b.0));
+    largest.map_or(0.0, |(_, each_ns)| each_ns)
 }

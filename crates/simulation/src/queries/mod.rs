@@ -122,6 +122,7 @@ impl Builder<'_> {
             program: Arc::new(Program { body: Default::default(), inputs, output, split }),
             schema: Arc::new(Schema::empty()),
             merges_only: self.random.random_bool(0.6),
+            reread_ns_per_row: 2_000.0,
             cost_ns_per_row: 10f64.powf(self.random.random_range(4.0..6.3)),
             estimated_rows: 10.0,
             outline: String::new(),

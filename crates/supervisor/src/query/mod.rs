@@ -115,10 +115,11 @@ impl Supervisor {
             return Ok(());
         }
         let (shuffled, prefer) = self.survey_inputs(fragment);
-        let work = cost::work(fragment, self.sizes.ns_per_row[id.index()], &self.sizes, &shuffled);
+        let ns_per_row = self.sizes.ns_per_row[id.index()];
+        let work = cost::work(fragment, ns_per_row, &self.sizes, &shuffled);
         let former_workers = &self.stages[id.index()].former_workers;
         let first_choice = if former_workers.is_empty() { &prefer } else { former_workers };
-        let solution = match self.place(&demand(fragment, &work, first_choice), cluster) {
+        let solution = match self.place(&demand(fragment, ns_per_row, &work, first_choice), cluster) {
             Ok(solution) => solution,
             Err(unplaceable) => return self.wait_for_workers(id, unplaceable),
         };
@@ -289,10 +290,16 @@ pub(crate) fn may_merge(fragment: &Fragment) -> bool {
         && fragment.program.scans().next().is_none()
 }
 
-pub(crate) fn demand<'a>(fragment: &Fragment, work: &'a [Work], prefer: &'a [WorkerId]) -> Demand<'a> {
+pub(crate) fn demand<'a>(
+    fragment: &Fragment,
+    ns_per_row: f64,
+    work: &'a [Work],
+    prefer: &'a [WorkerId],
+) -> Demand<'a> {
     let group = match fragment.partitioning {
         Partitioning::Buckets { group, .. } if !work.is_empty() => Some(group),
         _ => None,
     };
-    Demand { work, group, prefer, avoid: &[], may_cut: fragment.program.split.is_some() }
+    let reread = fragment.program.split.as_ref().map(|_| (fragment.reread_ns_per_row / ns_per_row) as f32);
+    Demand { work, group, prefer, avoid: &[], reread }
 }

@@ -169,13 +169,14 @@ impl Supervisor {
         let stage = &self.stages[task.fragment.index()];
         let Role::Relay { input, row, column, .. } = task.role else {
             let work = cost::work_in(&stage.work, &task.share);
-            let demand =
-                Demand { avoid, ..query::demand(self.graph.fragment(task.fragment), &work, &stage.prefer) };
+            let (fragment, ns_per_row) =
+                (self.graph.fragment(task.fragment), self.sizes.ns_per_row[task.fragment.index()]);
+            let demand = Demand { avoid, ..query::demand(fragment, ns_per_row, &work, &stage.prefer) };
             return Ok(self.place(&demand, cluster)?.instances);
         };
         // The other worker at its crossing already has connections to the same sources and readers.
         let prefer = &stage.summary.grids[input].expect("a relay's input has a grid").crossing(row, column);
-        let anywhere = Demand { work: &[], group: None, prefer, avoid, may_cut: false };
+        let anywhere = Demand { work: &[], group: None, prefer, avoid, reread: None };
         let worker = self.place(&anywhere, cluster)?.instances[0].worker;
         Ok(vec![Instance { worker, share: task.share.clone(), cost_us: task.cost_us }])
     }

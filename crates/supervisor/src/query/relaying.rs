@@ -52,7 +52,7 @@ impl Supervisor {
     }
 
     fn relay_site(&self, prefer: &[WorkerId], cluster: &mut dyn Cluster) -> Option<WorkerId> {
-        let anywhere = Demand { work: &[], group: None, prefer, avoid: &[], may_cut: false };
+        let anywhere = Demand { work: &[], group: None, prefer, avoid: &[], reread: None };
         Some(self.place(&anywhere, cluster).ok()?.instances[0].worker)
     }
 
