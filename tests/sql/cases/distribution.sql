@@ -59,3 +59,11 @@ SELECT a.k, count(b.k) FROM amounts a FULL JOIN {orders|visits} b ON {a.k = b.k|
 -- A nested loop would compute for each row what fails, and what no pair needs.
 -- rows: [(5,)]
 SELECT count(*) FROM sparse l LEFT JOIN nothing r ON {100 / (l.v - 1)|l.v * 2000000000|(l.k * 1000)::SMALLINT|concat(l.v, 'x')::INTEGER} < r.v;
+
+-- The hot key is on the side that an outer join extends with NULLs.
+SELECT a.k, a.v, count(*), count(b.k), sum(b.v) FROM {lines|visits|everywhere} a {LEFT JOIN|FULL JOIN} orders b
+ON a.k = b.k {|AND a.v > b.v + 2} GROUP BY a.k, a.v;
+
+-- Or on the side that is only searched.
+SELECT a.k, a.v FROM {lines|everywhere} a
+WHERE {EXISTS|NOT EXISTS|a.v = 1 OR EXISTS} (SELECT 1 FROM orders b WHERE a.k = b.k {|AND a.v > b.v + 2});
