@@ -96,32 +96,37 @@ def measure(connection, sql: str, cutting: str, answers: dict) -> tuple[float, f
     return seconds, connection.execute(SLOWEST, ["%fragments%" if sql.startswith("SUBMIT") else sql]).fetchone()[0] / 1000
 
 
-def compare(connection, name: str, answers: dict, rounds: int) -> list[dict]:
-    cases = [("even", "auto")] + [(shape, cutting) for shape in SHAPES[1:] for cutting in ("auto", "off")]
+def compare(connection, name: str, shape: str, answers: dict, rounds: int) -> dict:
+    cases = [("even", "auto"), (shape, "auto"), (shape, "off")]
     connection.execute(f"SET berth.join = '{'shuffle' if name.startswith('shuffle') else 'auto'}'")
     run = lambda shape, cutting: measure(connection, statement(name, shape), cutting, answers)
     # These teach the coordinator the costs, and fill the caches.
-    for shape in 2 * SHAPES:
-        run(shape, "auto")
-    medians = dict(zip(cases, np.median([[run(*case) for case in cases] for _ in range(rounds)], axis=0)))
-    even_s, even_cpu_s = medians["even", "auto"]
-    return [
-        {
-            "query": name,
-            "bucket": shape,
-            "even, s": even_s,
-            "cut / even": medians[shape, "auto"][0] / even_s,
-            "uncut / even": medians[shape, "off"][0] / even_s,
-            "slowest instance, CPU s: even": even_cpu_s,
-            "cut": medians[shape, "auto"][1],
-            "uncut": medians[shape, "off"][1],
-        }
-        for shape in SHAPES[1:]
-    ]
+    for case in 2 * cases[:2]:
+        run(*case)
+    even, cut, uncut = np.median([[run(*case) for case in cases] for _ in range(rounds)], axis=0)
+    return {
+        "query": name,
+        "bucket": shape,
+        "even, s": even[0],
+        "cut / even": cut[0] / even[0],
+        "uncut / even": uncut[0] / even[0],
+        "slowest instance, CPU s: even": even[1],
+        "cut": cut[1],
+        "uncut": uncut[1],
+    }
+
+
+def warm_up(connection, shape: str, answers: dict) -> None:
+    """A bucket gains guests as it pays for them, which one that dashboards read has done long ago."""
+    connection.execute("SET berth.join = 'auto'")
+    began = time.monotonic()
+    while time.monotonic() - began < WARM_UP_S:
+        for name in ("inner join", "full join to the hot side"):
+            measure(connection, statement(name, shape), "auto", answers)
 
 
 def draw(figure, rows: list[dict]) -> None:
-    figure.set_figheight(8)
+    figure.set_figheight(10)
     axes = figure.subplots()
     for shift, column in [(-0.2, "uncut / even"), (0.2, "cut / even")]:
         axes.barh(np.arange(len(rows)) + shift, [row[column] for row in rows], 0.4, label=column.split()[0])
@@ -139,18 +144,20 @@ def main() -> None:
     parser.add_argument(
         "--no-duckdb", action="store_true", help="for data too large for it: compare cut and uncut answers only"
     )
+    parser.add_argument("--query-memory", default="auto", help="an uncut join holds half of the large bucket")
     options = parser.parse_args()
     with lab.cluster(options, workers=24, coordinators=1) as cluster:
         if not (saved := cluster.dir / "answers.json").exists():
             saved.write_text(json.dumps(load(cluster, options.rows, not options.no_duckdb)))
         answers, connection = json.loads(saved.read_text()), cluster.connect()
+        connection.execute(f"SET berth.query_memory = '{options.query_memory}'")
         names = [name for name in QUERIES if re.search(options.only, name)]
-        # A bucket gains guests as it pays for them, which one that dashboards read has done long ago.
-        began = time.monotonic()
-        while time.monotonic() - began < WARM_UP_S:
-            for shape in SHAPES[1:]:
-                measure(connection, statement("inner join", shape), "auto", answers)
-        rows = [row for name in names for row in compare(connection, name, answers, options.rounds)]
+        rows = []
+        # One shape after the other, so that the caches need not hold both.
+        for shape in SHAPES[1:]:
+            warm_up(connection, shape, answers)
+            rows += [compare(connection, name, shape, answers, options.rounds) for name in names]
+        rows.sort(key=lambda row: names.index(row["query"]))
     lab.report(options.out, "skew", rows, draw)
 
 

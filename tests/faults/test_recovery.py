@@ -46,6 +46,24 @@ def test_a_query_outlives_its_relay_or_the_holder_of_a_piece(start_cluster, vict
         assert answer.result() == [(KEYS * (ROWS // KEYS) ** 2 // 2,)]
 
 
+@pytest.mark.parametrize("stage", ["f0", "f2"], ids=["finding matches", "pairing"])
+def test_an_outer_join_to_a_hot_key_outlives_the_holder_of_a_piece(start_cluster, stage):
+    cluster = start_cluster(workers=6, flags=["--worker-set", "threads=1"])
+    for table, rows in [("few", 10_000), ("many", 40_000)]:
+        cluster.sql(f"CREATE TABLE {table} (k BIGINT, n BIGINT) WITH (buckets = 12, colocate_with = 'keys')")
+        cluster.sql(f"INSERT INTO {table} SELECT 0, n FROM generate_series(1, {rows}) t(n)")
+    # Each row of `few` from 2,000 up has one match.
+    sql = "SELECT count(*), count(b.n) FROM few a LEFT JOIN many b ON a.k = b.k AND (a.n + b.n) % 42000 = 0"
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        db.execute("SET berth.always_split = on; SET berth.cutting = always")
+        answer = pool.submit(lambda: db.execute(sql).fetchall())
+        running = f"SELECT worker FROM system.instances WHERE fragment = '{stage}' AND pieces > 0 AND state = 'running'"
+        [(name,), *_] = wait_until(lambda: cluster.sql(running), "a piece")
+        cluster.node(name).kill()
+        assert not answer.done(), "the loss came too late to matter"
+        assert answer.result() == [(10_000, 8_001)]
+
+
 def test_a_node_may_be_started_before_its_killed_process_has_let_go_of_its_ports(start_cluster):
     cluster = start_cluster(workers=3, flags=["--catalog", "etcd"])
     expected = fill(cluster)
