@@ -80,3 +80,11 @@ def test_case(db, duckdb, text):
                 expected, rows, ordered=bool(re.search(r"ORDER BY [^()]*$", sql))
             )
             assert not difference, f"{settings}\n{sql}"
+
+
+def test_grouping_sets_stay_apart_when_they_spill(db):
+    db.execute("SET berth.query_memory = '16MB'")
+    numbers = "(SELECT nullif(n, 1) AS a, n % 2 AS b FROM generate_series(1, 400000) AS s (n)) AS t"
+    groups = f"SELECT grouping(a, b) AS set, count(*) AS n FROM {numbers} GROUP BY ROLLUP (a, b)"
+    rows = db.execute(f"SELECT set, count(*), sum(n) FROM ({groups}) AS g GROUP BY set ORDER BY set").fetchall()
+    assert rows == [(0, 400000, 400000), (1, 400000, 400000), (3, 1, 400000)]

@@ -33,6 +33,10 @@ impl Lowering<'_> {
         };
         let calls = self.calls(&aggregate.calls, &arguments)?;
         let (mode, groups) = match aggregate.phase {
+            // In one phase, DataFusion forgets which set a group belongs to once it has spilled.
+            Phase::Whole if aggregate.sets.is_some() => {
+                (AggregateMode::Partial, self.groups(aggregate, &input)?)
+            }
             Phase::Whole => (AggregateMode::Single, self.groups(aggregate, &input)?),
             Phase::Partial => (AggregateMode::Partial, self.groups(aggregate, &input)?),
             Phase::Final => {
@@ -52,8 +56,13 @@ impl Lowering<'_> {
             exec = over(Arc::new(SortExec::new(LexOrdering::from(required.into_single()), input.exec)))?;
         }
         match (&aggregate.sets, aggregate.phase) {
-            // The sets' number has DataFusion's name for it.
-            (Some(_), Phase::Whole) => self.named(Arc::new(exec), &columns, &node.output),
+            (Some(_), Phase::Whole) => {
+                let (calls, filters) = calls.iter().map(|call| (call.aggregate.clone(), None)).unzip();
+                let (mode, groups) = (AggregateMode::Final, groups.as_final());
+                let merged = AggregateExec::try_new(mode, groups, calls, filters, Arc::new(exec), arguments)?;
+                // The sets' number has DataFusion's name for it.
+                self.named(Arc::new(merged), &columns, &node.output)
+            }
             _ => Ok(Lowered { exec: Arc::new(exec), columns }),
         }
     }
