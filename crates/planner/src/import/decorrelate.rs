@@ -124,6 +124,18 @@ impl Carrier<'_> {
             return Ok(joined(JoinType::Inner, None, vec![], tree.clone(), self.values.clone()));
         }
         let carried = match &tree.op {
+            // As a join's conditions, and not above a product of all rows and all arguments.
+            Op::Filter(_) if let Some(pulled) = pull_up(tree) => {
+                joined(JoinType::Inner, None, pulled.conditions, pulled.tree, self.values.clone())
+            }
+            Op::Filter(conditions)
+                if let Op::Compute(values) = &tree.inputs[0].op
+                    && !values.iter().any(|(_, value)| value.is_volatile()) =>
+            {
+                let conditions = conditions.iter().map(|condition| inline(condition, values)).collect();
+                let filtered = Node::new(Op::Filter(conditions), tree.inputs[0].inputs.clone());
+                Node::compute(self.carry(&filtered)?, values.clone())
+            }
             Op::Filter(_) | Op::Compute(_) => Node::new(tree.op.clone(), vec![self.carry(&tree.inputs[0])?]),
             Op::Union => {
                 Node::new(Op::Union, tree.inputs.iter().map(|arm| self.carry(arm)).collect::<Result<_>>()?)
