@@ -144,3 +144,20 @@ def test_at_time_zone_as_postgresql_answers(db):
         "DATE '2026-01-01' AT TIME ZONE 'Europe/Oslo'": datetime(2026, 1, 1, 1),
     }
     assert {sql: db.execute(f"SELECT {sql}").fetchone()[0] for sql in expected} == expected
+
+
+@pytest.mark.parametrize(
+    ("sql", "value", "expected"),
+    [
+        ("SELECT max(CASE WHEN n = 1 THEN $1 ELSE n END) FROM {}", "10", 10),
+        ("SELECT max(n) FROM (SELECT n FROM {} UNION SELECT $1) AS u", "10", 10),
+        ("SELECT max(n * 1.0) / $1 FROM {}", 7, Decimal("0.4285714285714286")),
+        ("SELECT max(round(n / 7.0, $1)) FROM {}", "2", Decimal("0.43")),
+        ("SELECT max(substr('abc', $1)) FROM {}", 2, "bc"),
+        ("SELECT count(*) FROM {} WHERE CAST(n AS TEXT) = ANY ($1)", ["1", "3"], 2),
+        ("SELECT count(*) FROM (SELECT grouping(n = $1) FROM {} GROUP BY ROLLUP (n = $1)) AS g", 2, 3),
+    ],
+)
+def test_a_parameter_has_the_type_that_its_place_calls_for(db, sql, value, expected):
+    rows = psycopg.RawCursor(db).execute(sql.format("(VALUES (1), (2), (3)) AS t (n)"), [value]).fetchall()
+    assert rows == [(expected,)]

@@ -55,3 +55,13 @@ FROM {orders|nothing|sparse|(SELECT l.k, o.v FROM orders o LEFT JOIN lines l ON 
 
 -- The bucket key is counted in all.
 SELECT count(DISTINCT k), avg(DISTINCT k), count(*), {avg(v)|count(DISTINCT v)|count(DISTINCT k / 2)} FROM {orders|nothing|orders WHERE k IN (NULL)};
+
+-- A row in a subquery.
+SELECT k, v FROM orders WHERE v = 6 {AND|OR} (k, v) IN (SELECT k, max(v) + 2 FROM lines GROUP BY k);
+
+-- The distinct values of each group, in order.
+SELECT v, string_agg(DISTINCT CAST(k AS TEXT), ',' ORDER BY CAST(k AS TEXT){| DESC}), array_agg(DISTINCT k ORDER BY k DESC)
+FROM {orders|sparse} GROUP BY v;
+
+-- An average of decimals beside a count of distinct keys.
+SELECT v, count(DISTINCT k), avg(CAST(nullif(v, 5) * k AS DECIMAL(12, 2))) FROM {orders|sparse} GROUP BY v;

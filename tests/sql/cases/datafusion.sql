@@ -201,3 +201,26 @@ SELECT v::TEXT FROM sparse ORDER BY -v LIMIT 2;
 
 -- NOT IN asks about a side that has no column left.
 SELECT k FROM sparse WHERE v NOT IN (SELECT l.v FROM {orders|nothing} o LEFT JOIN lines l ON {false|o.k = l.k AND coalesce(o.v, 0) IS NULL});
+
+-- A float that has left a moving frame stayed in its total.
+SELECT o, {sum|avg}(x) OVER (ORDER BY o ROWS 1 PRECEDING)
+FROM (VALUES (1, CAST({'NaN'|'Infinity'|'1e20'} AS DOUBLE PRECISION)), (2, 1), (3, 2), (4, NULL), (5, NULL)) AS t (o, x);
+
+-- And in its spread.
+SELECT o, {stddev(x)|var_pop(x)|covar_pop(x, o)|bool_and(x > 1)} OVER (ORDER BY o ROWS 1 PRECEDING)
+FROM (VALUES (1, CAST(1e20 AS DOUBLE PRECISION)), (2, 1), (3, 2), (4, 3)) AS t (o, x);
+
+-- Long moving frames.
+SELECT n, {sum|stddev}(CAST(n * n AS DOUBLE PRECISION)) OVER (ORDER BY n ROWS BETWEEN 11 PRECEDING AND 2 FOLLOWING)
+FROM generate_series(1, 60) AS s (n);
+
+-- A small constant is an integer: its sum is no numeric, and is divided as a whole number.
+SELECT k, sum({1|CASE WHEN v > 2 THEN 1 ELSE 0 END|CASE WHEN v > 2 THEN v ELSE 0 END}) / 3 FROM orders GROUP BY k;
+
+-- The rows of one side were counted as all rows.
+-- error: 0A000
+SELECT count(l.*) FROM orders o LEFT JOIN lines l ON o.k = l.k;
+
+-- Each round of a recursive query was rounded to its first term's scale.
+-- error: 0A000
+WITH RECURSIVE r (n) AS (SELECT 1.0 UNION ALL SELECT n * 1.5 FROM r WHERE n < 4) SELECT n FROM r;

@@ -1,4 +1,4 @@
-//! `sum`, `avg`, `min` and `max`: DataFusion's own, with other result types, overflow checked and NaN largest.
+//! DataFusion's own aggregates, with other result types, overflow checked, NaN largest and frames that lose nothing.
 
 use std::cmp::Ordering;
 use std::sync::{Arc, LazyLock};
@@ -9,8 +9,7 @@ use arrow::datatypes::{
 };
 use datafusion::common::plan_err;
 use datafusion::error::Result;
-use datafusion::functions_aggregate::average::avg_udaf;
-use datafusion::functions_aggregate::min_max::{max_udaf, min_udaf};
+use datafusion::functions_aggregate::min_max::min_udaf;
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
@@ -20,6 +19,8 @@ use datafusion::logical_expr::{
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
 
 use super::arithmetic::decimal::QUOTIENT_SCALE;
+use super::average::Rounded;
+use super::frames::{FloatTotal, Recomputed};
 use super::interval_order::Extreme;
 use super::intervals::INTERVAL;
 use super::sum::{DistinctSum, GroupSums, Sum};
@@ -33,8 +34,19 @@ pub(super) static MIN: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate:
 
 static OWN_COERCION: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
 
-pub(super) fn functions() -> [Arc<AggregateUDF>; 4] {
-    [SUM.clone(), Aggregate::of(Kind::Avg, avg_udaf()), MIN.clone(), Aggregate::of(Kind::Max, max_udaf())]
+/// Ours, in place of DataFusion's.
+pub(super) fn checked(builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+    let kind = match builtin.name() {
+        "sum" => return SUM.clone(),
+        "min" => return MIN.clone(),
+        "avg" => Kind::Avg,
+        "max" => Kind::Max,
+        "stddev" | "stddev_pop" | "var" | "var_pop" | "covar_samp" | "covar_pop" | "corr" | "bool_and"
+        | "bool_or" => Kind::Recomputed,
+        name if name.starts_with("regr_") && name != "regr_count" => Kind::Recomputed,
+        _ => return builtin,
+    };
+    Aggregate::of(kind, builtin)
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -50,6 +62,8 @@ enum Kind {
     Avg,
     Min,
     Max,
+    /// It differs only over a moving frame.
+    Recomputed,
 }
 
 /// Returns a checked accumulator if the sum's type can overflow. A decimal below the greatest precision
@@ -72,6 +86,12 @@ macro_rules! return_if_checked {
 impl Aggregate {
     fn of(kind: Kind, builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
         Arc::new(Aggregate { kind, builtin }.into())
+    }
+
+    /// The result's type, if it is an average of decimals.
+    fn decimal_average(&self, call: &AccumulatorArgs) -> Option<DataType> {
+        let kind = call.return_field.data_type();
+        (self.kind == Kind::Avg && matches!(kind, DataType::Decimal128(..))).then(|| kind.clone())
     }
 
     fn compares_intervals(&self, call: &AccumulatorArgs) -> bool {
@@ -125,6 +145,9 @@ impl AggregateUDFImpl for Aggregate {
         if self.compares_intervals(&call) {
             return Ok(Box::new(Extreme::new(self.kind == Kind::Max, false)));
         }
+        if let Some(kind) = self.decimal_average(&call) {
+            return Ok(Box::new(Rounded { sums: self.builtin.accumulator(call)?, kind }));
+        }
         if call.is_distinct {
             return_if_checked!(self, call, DistinctSum(self.builtin.accumulator(call)?));
         } else {
@@ -137,8 +160,19 @@ impl AggregateUDFImpl for Aggregate {
         if self.compares_intervals(&call) {
             return Ok(Box::new(Extreme::new(self.kind == Kind::Max, true)));
         }
+        if self.kind == Kind::Recomputed {
+            return Ok(Box::new(Recomputed::new(self.builtin.clone(), &call)));
+        }
         if !call.is_distinct {
             return_if_checked!(self, call, Sum());
+            if !matches!(self.kind, Kind::Min | Kind::Max)
+                && *call.return_field.data_type() == DataType::Float64
+            {
+                return Ok(Box::new(FloatTotal::new(self.kind == Kind::Avg)));
+            }
+        }
+        if let Some(kind) = self.decimal_average(&call) {
+            return Ok(Box::new(Rounded { sums: self.builtin.create_sliding_accumulator(call)?, kind }));
         }
         self.builtin.create_sliding_accumulator(call)
     }
@@ -149,6 +183,9 @@ impl AggregateUDFImpl for Aggregate {
 
     fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
         return_if_checked!(self, call, GroupSums());
+        if let Some(kind) = self.decimal_average(&call) {
+            return Ok(Box::new(Rounded { sums: self.builtin.create_groups_accumulator(call)?, kind }));
+        }
         match (&self.kind, call.return_field.data_type()) {
             (Kind::Min, DataType::Float32) => Ok(extremes::<Float32Type>(f32::NAN, Ordering::Less)),
             (Kind::Min, DataType::Float64) => Ok(extremes::<Float64Type>(f64::NAN, Ordering::Less)),

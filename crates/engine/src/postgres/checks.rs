@@ -8,7 +8,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams, WindowFunction};
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, SortExpr, TryCast,
-    WindowFunctionDefinition, cast, when,
+    WindowFunctionDefinition, cast, lit, when,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
@@ -16,6 +16,7 @@ use datafusion::scalar::ScalarValue;
 use super::aggregates::{SQL_SUM, SUM};
 use super::arithmetic::{Arithmetic, decimal};
 use super::concatenation::CONCATENATE;
+use super::digits::TO_DECIMAL;
 use super::interval_groups::regroup;
 use super::interval_order::{LONGEST, SHORTEST, by_spans, has_fields};
 use super::intervals::{DURATION, IN_DAYS};
@@ -68,9 +69,15 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             by_spans([&mut value, &mut other], schema);
             when(value.eq(other).is_not_true(), call.args[0].clone()).end()?
         }
+        Expr::ScalarFunction(mut call) if call.name() == "nullif" => {
+            merge_zeros(call.args.iter_mut(), schema)?;
+            Expr::ScalarFunction(call)
+        }
         Expr::Case(mut case) if case.expr.is_some() => {
             let compared = case.when_then_expr.iter_mut().map(|(when, _)| when).chain(&mut case.expr);
-            by_spans(compared.map(Box::as_mut), schema);
+            let mut compared: Vec<&mut Expr> = compared.map(Box::as_mut).collect();
+            by_spans(compared.iter_mut().map(|value| &mut **value), schema);
+            merge_zeros(compared.into_iter(), schema)?;
             Expr::Case(case)
         }
         Expr::BinaryExpr(binary) => checked(binary, schema)?,
@@ -78,6 +85,12 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             kind if kind.is_signed_integer() || kind.is_floating() => Arithmetic::Negate.call(vec![*operand]),
             _ => Expr::Negative(operand),
         },
+        Expr::Cast(Cast { expr, field })
+            if matches!(field.data_type(), DataType::Decimal128(..))
+                && expr.get_type(schema)?.is_floating() =>
+        {
+            TO_DECIMAL.call(vec![*expr, lit(ScalarValue::try_from(field.data_type())?)])
+        }
         Expr::Cast(Cast { expr, field }) => {
             Expr::Cast(Cast { expr: Box::new(before_cast(*expr, field.data_type(), schema)?), field })
         }
@@ -210,8 +223,8 @@ fn distinct_spans(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> 
     Ok(())
 }
 
-/// Comparisons, joins and groups take -0 for 0, but sorts, windows, DISTINCT aggregates and IN lists do not.
-/// Adding 0 makes it so.
+/// Comparisons, joins and groups take -0 for 0, but sorts, windows, DISTINCT aggregates, IN lists, `nullif`
+/// and `CASE x WHEN` do not. Adding 0 makes it so.
 fn merge_zeros<'a>(keys: impl Iterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
     for key in keys {
         let kind = key.get_type(schema)?;

@@ -31,6 +31,11 @@ fn name_of(part: &ScalarValue) -> String {
     part.try_as_str().flatten().unwrap_or_default().trim_matches(['\'', '"']).to_ascii_lowercase()
 }
 
+pub(super) fn has_fraction(part: &ScalarValue) -> bool {
+    let part = name_of(part);
+    part == "epoch" || microseconds_in(&part).is_some()
+}
+
 /// For the parts that have a fraction.
 fn microseconds_in(part: &str) -> Option<f64> {
     match part {

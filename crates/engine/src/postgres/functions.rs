@@ -1,14 +1,17 @@
 //! DataFusion's scalar functions, with a check before or after the call.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, FieldRef, Float64Type, Int64Type, IntervalMonthDayNanoType, TimeUnit};
+use arrow::datatypes::{
+    DECIMAL128_MAX_PRECISION, DataType, FieldRef, Float64Type, Int64Type, IntervalMonthDayNanoType, TimeUnit,
+};
 use berth_plan::Code;
+use datafusion::common::plan_err;
 use datafusion::error::Result;
 use datafusion::logical_expr::{
-    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 
 use super::floats;
@@ -34,6 +37,8 @@ enum Check {
     Concatenates,
     /// The same, with the first between each two of the rest.
     Separates,
+    /// The result may need a digit more than the argument has, as that of `ceil(9.5)` does.
+    Carries,
 }
 
 /// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
@@ -48,6 +53,7 @@ pub(super) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "replace" | "regexp_replace" => Check::Replaces,
         "array_to_string" => Check::Joins,
         "concat" | "||" | "array_concat" => Check::Concatenates,
+        "ceil" | "floor" => Check::Carries,
         "concat_ws" => Check::Separates,
         "range" | "generate_series" => Check::Counts,
         _ => return function,
@@ -69,11 +75,19 @@ impl ScalarUDFImpl for Checked {
     }
 
     fn signature(&self) -> &Signature {
-        self.0.signature()
+        static OWN: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
+        if self.1 == Check::Carries { &OWN } else { self.0.signature() }
     }
 
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
-        self.0.coerce_types(kinds)
+        match kinds {
+            _ if self.1 != Check::Carries => self.0.coerce_types(kinds),
+            [DataType::Decimal128(_, scale)] => {
+                Ok(vec![DataType::Decimal128(DECIMAL128_MAX_PRECISION, *scale)])
+            }
+            [kind] if kind.is_numeric() || kind.is_null() => Ok(vec![DataType::Float64]),
+            _ => plan_err!("{} takes one number", self.name()),
+        }
     }
 
     fn return_type(&self, kinds: &[DataType]) -> Result<DataType> {
@@ -95,7 +109,7 @@ impl ScalarUDFImpl for Checked {
             let result = self.0.invoke_with_args(call)?.into_array(rows)?;
             return Ok(ColumnarValue::Array(floats::check(result, &operands, self.name(), false)?));
         }
-        if is_too_large(self.1, &call.args, call.number_rows)? {
+        if self.1 != Check::Carries && is_too_large(self.1, &call.args, call.number_rows)? {
             let message = format!("the result of {} is too large to hold in memory", self.name());
             return Err(wrap(Code::OutOfMemory.error(message)));
         }

@@ -1,26 +1,32 @@
 //! PostgreSQL's meaning, where DataFusion's own would give another answer.
 //!
 //! A fix that changes a type is made while SQL is planned (`operators`, `types`), so that every schema
-//! is right from the start. The rest are analyser rules (`common_type`, `checks`), which also see plans that
-//! came from Substrait. What has to happen at run time is a function, since functions survive both
-//! constant folding and encoding.
+//! is right from the start, or on the bound plan if it must see where a value came from (`numbers`). The rest
+//! are analyser rules (`common_type`, `checks`), which also see plans that came from Substrait. What has to
+//! happen at run time is a function, since functions survive both constant folding and encoding.
 
 mod aggregates;
 mod arithmetic;
+pub mod array_text;
+mod average;
 mod checks;
 mod coalesce;
 mod common_type;
 mod concatenation;
 mod dependencies;
+mod digits;
 mod distributions;
 mod extract;
 mod floats;
+mod frames;
 mod functions;
 mod interval_groups;
 mod interval_order;
 mod intervals;
+mod numbers;
 mod operators;
 mod optimiser;
+mod patterns;
 pub mod print;
 mod quoted;
 mod refusals;
@@ -33,6 +39,7 @@ mod sum;
 pub mod syntax;
 mod templates;
 mod time;
+mod truncate;
 mod types;
 mod windows;
 mod zone;
@@ -49,12 +56,15 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::Analyzer;
 
 pub(crate) use floats::with_one_nan;
+pub use numbers::follow_numbers;
 pub use respell::respell;
 pub use types::type_planner;
 
 /// The casts make values of any Arrow type, of any size. `to_char` has another name, which ours must not get.
 const LEFT_OUT: [&str; 3] = ["arrow_cast", "arrow_try_cast", "to_char"];
 const OWN_SCALARS: &[scalar::Scalar] = &[
+    digits::ROUND_AS_NUMERIC,
+    digits::TO_DECIMAL,
     distributions::INTERPOLATE,
     distributions::MODE,
     distributions::PERCENTILE,
@@ -67,6 +77,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     intervals::SPAN,
     interval_order::LONGEST,
     interval_order::SHORTEST,
+    patterns::LIKE_ESCAPE,
     print::AS_TEXT,
     similar::TO_REGEX,
     subscripts::SUBSCRIPT,
@@ -85,11 +96,14 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     let scalars = scalars.filter(|function| !LEFT_OUT.contains(&function.name()));
     let scalars =
         scalars.chain(arithmetic::functions()).chain([time::now(), zone::function(), crate::only_row()]);
-    let scalars =
-        scalars.chain([concatenation::CONCATENATE.clone(), coalesce::function(), extract::function()]);
+    let scalars = scalars.chain([
+        concatenation::CONCATENATE.clone(),
+        coalesce::function(),
+        extract::function(),
+        truncate::function(),
+    ]);
     let scalars = scalars.chain(OWN_SCALARS.iter().map(|scalar| scalar.function()));
-    let mut aggregates = SessionStateDefaults::default_aggregate_functions();
-    aggregates.extend(aggregates::functions());
+    let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter().map(aggregates::checked);
     let windows = SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible);
 
     let mut analyser = Analyzer::new().rules;
@@ -102,7 +116,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
         .with_relation_planners(vec![Arc::new(dependencies::Forget)])
         .with_expr_planners(planners)
         .with_scalar_functions(scalars.collect())
-        .with_aggregate_functions(aggregates)
+        .with_aggregate_functions(aggregates.collect())
         .with_window_functions(windows.collect())
         .with_analyzer_rules(analyser)
         .with_optimizer_rules(optimiser::rules())

@@ -8,7 +8,7 @@ use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr,
 };
-use datafusion::logical_expr::{Expr, ExprSchemable, Operator, WindowFunctionDefinition, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, WindowFunctionDefinition, cast};
 use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
@@ -112,29 +112,6 @@ fn on_time(operation: Arithmetic, operands: [&Expr; 2], kinds: [&DataType; 2]) -
     })
 }
 
-/// Whether PostgreSQL has a numeric where we have an integer: it comes from `extract` or `round`.
-fn stands_for_numeric(expr: &Expr) -> bool {
-    match expr {
-        Expr::ScalarFunction(call) if call.name() == "abs" => call.args.iter().any(stands_for_numeric),
-        Expr::ScalarFunction(call) => ["date_part", "round"].contains(&call.name()),
-        Expr::AggregateFunction(call) if ["sum", "min", "max"].contains(&call.func.name()) => {
-            call.params.args.iter().any(stands_for_numeric)
-        }
-        Expr::BinaryExpr(binary) if Arithmetic::of(binary.op).is_some() => {
-            [&binary.left, &binary.right].into_iter().any(|operand| match operand.as_ref() {
-                Expr::Cast(widened)
-                    if binary.op == Operator::Multiply && *widened.field.data_type() == DataType::Int64 =>
-                {
-                    stands_for_numeric(&widened.expr)
-                }
-                other => stands_for_numeric(other),
-            })
-        }
-        Expr::Negative(operand) => stands_for_numeric(operand),
-        _ => false,
-    }
-}
-
 /// Gives one operand the type that PostgreSQL would compute with.
 fn operand(expr: Expr, kind: DataType, other: &DataType, operation: Arithmetic) -> (Expr, DataType) {
     let to = match (&expr, &kind, other) {
@@ -145,15 +122,15 @@ fn operand(expr: Expr, kind: DataType, other: &DataType, operation: Arithmetic) 
                 Err(_) => return (expr, kind),
             }
         }
-        // A numeric neither truncates nor overflows.
-        (_, DataType::Int32, _) if operation == Arithmetic::Divide && stands_for_numeric(&expr) => {
-            DataType::Decimal128(10, 0)
+        (_, DataType::Float32, _) if other.is_numeric() && *other != kind => DataType::Float64,
+        // A quoted constant is what the other operand calls for.
+        (Expr::Literal(ScalarValue::Utf8(_), _), _, _) if other.is_integer() || other.is_floating() => {
+            other.clone()
         }
-        (_, DataType::Int64, _) if operation == Arithmetic::Divide && stands_for_numeric(&expr) => {
-            DataType::Decimal128(20, 0)
-        }
-        (_, DataType::Int32, _) if operation == Arithmetic::Multiply && stands_for_numeric(&expr) => {
-            DataType::Int64
+        (Expr::Literal(ScalarValue::Utf8(_), _), _, DataType::Timestamp(..))
+            if operation == Arithmetic::Add =>
+        {
+            INTERVAL
         }
         // PostgreSQL has no unsigned numbers, whose differences could not be negative.
         (_, DataType::UInt64, _) => DataType::Int64,

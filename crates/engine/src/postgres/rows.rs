@@ -2,7 +2,12 @@
 //! value like any other.
 
 use datafusion::sql::sqlparser::ast::BinaryOperator::{self, And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-use datafusion::sql::sqlparser::ast::{Expr, FunctionArg, FunctionArgExpr, FunctionArguments, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{
+    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, SetExpr, TableAliasColumnDef, TableFactor,
+    UnaryOperator,
+};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
 
 use super::refusals::refusal;
 use super::syntax::{call, is_name};
@@ -52,8 +57,8 @@ fn is_too_long(comparison: &Expr) -> bool {
 }
 
 /// Where NULL and false mean the same, a list of any length can stay one of structs: they are compared
-/// rightly with a row that has no NULL, and no other row is in any list.
-pub(super) fn keep_long_lists(condition: &mut Expr) {
+/// rightly with a row that has no NULL, and no other row is in any list. `IN` a subquery is `EXISTS` there.
+pub(super) fn in_condition(condition: &mut Expr) {
     let mut conditions = vec![condition];
     while let Some(condition) = conditions.pop() {
         if let Expr::InList { expr: row, negated: false, .. } = &*condition
@@ -70,12 +75,36 @@ pub(super) fn keep_long_lists(condition: &mut Expr) {
             *condition = joined(tests, &And).expect("the list is one of the tests");
             continue;
         }
+        if let Expr::InSubquery { expr: row, subquery, negated: false } = &*condition
+            && let Some(test) = exists_in(row, subquery)
+        {
+            *condition = test;
+            continue;
+        }
         match condition {
             Expr::Nested(inner) => conditions.push(inner),
             Expr::BinaryOp { left, op: And | Or, right } => conditions.extend([&mut **left, &mut **right]),
             _ => {}
         }
     }
+}
+
+fn exists_in(row: &Expr, members: &Query) -> Option<Expr> {
+    let fields = fields(row)?;
+    let names: Vec<String> = (0..fields.len()).map(|at| format!("\"field {at}\"")).collect();
+    let sql = format!("SELECT 1 FROM (SELECT 1) AS \"members of a row\" ({})", names.join(", "));
+    let mut subquery = Parser::new(&PostgreSqlDialect {}).try_with_sql(&sql).ok()?.parse_query().ok()?;
+    let SetExpr::Select(select) = subquery.body.as_mut() else { return None };
+    let TableFactor::Derived { subquery: inner, alias: Some(alias), .. } = &mut select.from[0].relation
+    else {
+        return None;
+    };
+    **inner = members.clone();
+    let equal = |(column, field): (&TableAliasColumnDef, &Expr)| {
+        binary(Expr::Identifier(column.name.clone()), Eq, field.clone())
+    };
+    select.selection = joined(alias.columns.iter().zip(fields).map(equal).collect(), &And);
+    Some(Expr::Exists { subquery, negated: false })
 }
 
 pub(super) fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
@@ -125,7 +154,7 @@ fn compare(left: &Expr, op: &BinaryOperator, right: &Expr) -> Option<Expr> {
 }
 
 /// As a balanced tree, which stays shallow.
-fn joined(mut terms: Vec<Expr>, op: &BinaryOperator) -> Option<Expr> {
+pub(super) fn joined(mut terms: Vec<Expr>, op: &BinaryOperator) -> Option<Expr> {
     if terms.len() < 2 {
         return terms.pop();
     }

@@ -3,8 +3,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList, FunctionArguments, Ident, Value,
-    Visit, visit_expressions,
+    CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
+    FunctionArguments, Ident, Value, ValueWithSpan, Visit, visit_expressions,
 };
 
 /// The name that an identifier stands for: in lower case, unless it is quoted.
@@ -59,4 +59,27 @@ pub(super) fn function(name: &str, arguments: impl IntoIterator<Item = Expr>) ->
 
 pub(super) fn text(text: impl Into<String>) -> Expr {
     Expr::value(Value::SingleQuotedString(text.into()))
+}
+
+pub(super) fn quoted(expr: &Expr) -> Option<&str> {
+    let Expr::Value(ValueWithSpan {
+        value: Value::SingleQuotedString(text) | Value::EscapedStringLiteral(text),
+        ..
+    }) = expr
+    else {
+        return None;
+    };
+    Some(text)
+}
+
+pub(super) fn interval(length: &str) -> Expr {
+    cast(text(length), DataType::Interval { fields: None, precision: None })
+}
+
+pub(super) fn whole(number: u64) -> Expr {
+    Expr::value(Value::Number(number.to_string(), false))
+}
+
+pub(super) fn cast(value: Expr, data_type: DataType) -> Expr {
+    Expr::Cast { kind: CastKind::Cast, expr: Box::new(value), data_type, array: false, format: None }
 }

@@ -56,7 +56,11 @@ impl Query {
         if let Statement::Statement(statement) = &mut statement {
             berth_engine::respell(statement);
         }
-        let plan = session.statement_to_plan(statement).await.map_err(error)?;
+        let plan = session
+            .statement_to_plan(statement)
+            .await
+            .and_then(berth_engine::follow_numbers)
+            .map_err(error)?;
         let mut inputs = Vec::new();
         let plan = session.optimize(&plan).map_err(error)?.transform_up_with_subqueries(|node| match node {
             LogicalPlan::TableScan(scan) if scan.table_name.table() == "t" => {

@@ -88,7 +88,7 @@ async fn decimals_are_exact_and_keep_their_digits() {
         ("SELECT 0.1 + 0.2 = 0.3, 1e3, 1.5e-3, 25e-1, 0e0, 1e300 > 1", "true,1000,0.0015,2.5,0,true"),
         ("SELECT 2 / 3.0, -2.0 / 3, 1 / -8.0", "0.6666666666666667,-0.6666666666666667,-0.1250000000000000"),
         ("SELECT (v / 4.0) * (v / 8.0) * (v / 0.001) FROM t WHERE k = 1", "31250.00000000000000000000"),
-        ("SELECT avg(k::numeric(4, 2)) FROM t", "1.6666666666666666"),
+        ("SELECT avg(k::numeric(4, 2)) FROM t", "1.6666666666666667"),
         ("SELECT avg(v::numeric(30, 2)) FROM t GROUP BY k > 0 ORDER BY 1", "15.0000000000000000; 40.0000000000000000"),
         ("SELECT 2.5::int a, (-2.5)::int b, 2.5::float8::int c, 3.5::real::int d, (v / 4.0)::int FROM t WHERE k = 1", "3,-3,2,4,3"),
         ("SELECT extract(month FROM DATE '2026-05-01') / 2 > 2", "true"),

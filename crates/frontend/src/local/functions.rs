@@ -84,7 +84,6 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
     ("format_type regtypeout", TEXT, 1, |_, arguments| Ok(format_type(arguments))),
     // The catalog holds the names of functions, where PostgreSQL has their ids.
     ("to_regproc regprocout", TEXT, 1, |_, arguments| some(arguments[0].trim_start_matches("pg_catalog."))),
-    ("like_escape", TEXT, 2, |_, arguments| some(like_escape(arguments[0], arguments[1].chars().next()))),
 ];
 
 pub fn exists(word: &str) -> bool {
@@ -163,18 +162,6 @@ fn pretty_size(bytes: u64) -> String {
     let units = (0..).step_by(10).zip(["bytes", "kB", "MB", "GB", "TB"]);
     let (shift, unit) = units.into_iter().find(|(shift, _)| bytes >> shift < 10_240).unwrap_or((50, "PB"));
     format!("{:.0} {unit}", bytes as f64 / (1u64 << shift) as f64)
-}
-
-/// The same pattern with the backslash for its escape, which is the only one that DataFusion knows.
-fn like_escape(pattern: &str, escape: Option<char>) -> String {
-    let (mut out, mut chars) = (String::new(), pattern.chars());
-    while let Some(next) = chars.next() {
-        match if Some(next) == escape { chars.next() } else { (next == '\\').then_some(next) } {
-            Some(plain) => out.extend(['\\', plain]),
-            None => out.push(next),
-        }
-    }
-    out
 }
 
 struct Function {

@@ -75,6 +75,7 @@ impl Local {
     pub async fn describe(&self, sql: &str, login: &Login, settings: &Settings) -> Result<Description> {
         let describe = async |state: SessionState, plan: LogicalPlan| {
             let parameters = berth_planner::parameter_types(&plan).map_err(error)?;
+            let plan = berth_engine::follow_numbers(plan).map_err(error)?;
             let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
             Ok(Description { parameters, schema: with_plain_names(coerced.unwrap_or(plan).schema().inner()) })
         };
@@ -90,7 +91,8 @@ impl Local {
     ) -> Result<Rows> {
         let parameters = parameters.to_vec();
         let run = async |state, plan: LogicalPlan| {
-            collect(&state, &plan.with_param_values(parameters).map_err(error)?).await
+            let plan = plan.with_param_values(parameters).and_then(berth_engine::follow_numbers);
+            collect(&state, &plan.map_err(error)?).await
         };
         self.with_plan(sql, login, settings, run).await
     }

@@ -12,7 +12,6 @@ use datafusion::sql::sqlparser::ast::*;
 use super::emptiness::{Emptiness, last_name};
 use super::tables::in_pg_catalog;
 use crate::skim::{self, Lexeme};
-use crate::values::text_items;
 
 /// Ends a column's name once for each earlier column of that name, since DataFusion wants them unique.
 pub const REPEATED: char = '\u{1}';
@@ -124,10 +123,6 @@ impl Rewriter<'_> {
                 Expr::Value(_) => call(&format!("to_{kind}"), [*expr]),
                 _ => call(&format!("{kind}out"), [*expr]),
             },
-            Expr::Like { negated, any, expr, pattern, escape_char: Some(escape) } => {
-                let pattern = Box::new(call("like_escape", [*pattern, Expr::Value(escape)]));
-                Expr::Like { negated, any, expr, pattern, escape_char: None }
-            }
             Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. }
                 if let Some(list) = items(&right) =>
             {
@@ -205,11 +200,6 @@ fn items(array: &Expr) -> Option<Vec<Expr>> {
     let items: Vec<Expr> = match array {
         Expr::Cast { expr, .. } | Expr::Nested(expr) => return items(expr),
         Expr::Array(array) => array.elem.clone(),
-        Expr::Value(ValueWithSpan { value: Value::SingleQuotedString(text), .. }) => {
-            let value =
-                |item: Vec<u8>| Value::SingleQuotedString(String::from_utf8_lossy(&item).into_owned());
-            text_items(text)?.into_iter().map(|item| Expr::value(item.map_or(Value::Null, value))).collect()
-        }
         _ => return None,
     };
     (!items.is_empty()).then_some(items)

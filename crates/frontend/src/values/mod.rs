@@ -8,7 +8,7 @@ pub mod text;
 mod types;
 
 pub use encode::Encoder;
-pub use parameter::{parameter, text_items};
+pub use parameter::parameter;
 pub use portable::{portable, portable_schema};
 pub use types::{arrow_type, column_type, pg_type, sql_name, type_modifier, type_size};
 

@@ -2,6 +2,7 @@
 
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use berth_engine::array_text::{self, ITEMS_MAX};
 use berth_plan::{Code, Error, Result};
 use bytes::Buf;
 use datafusion::scalar::ScalarValue;
@@ -9,9 +10,6 @@ use pgwire::api::Type;
 
 use super::types::{arrow_type, item_type};
 use super::{EPOCH_DAYS, EPOCH_US, numeric, text};
-
-/// Each item of an array costs about a hundred bytes while it is planned.
-const ITEMS_MAX: usize = 1 << 20;
 
 pub fn parameter(pg: &Type, bytes: Option<&[u8]>, binary: bool) -> Result<ScalarValue> {
     let unsupported = || Code::Unsupported.error(format!("a parameter of type {pg} is not supported"));
@@ -102,7 +100,7 @@ fn interval(text: &str) -> Option<IntervalMonthDayNano> {
 }
 
 fn array(item: &Type, bytes: &[u8], binary: bool) -> Result<ScalarValue> {
-    let items = if binary { binary_items(bytes) } else { text_items(text::utf8(bytes)?) };
+    let items = if binary { binary_items(bytes) } else { array_text::items(text::utf8(bytes)?) };
     let items = items.ok_or_else(|| {
         Code::InvalidData
             .error(format!("malformed array: it must have one dimension, of {ITEMS_MAX} items at most"))
@@ -134,29 +132,4 @@ fn binary_items(mut bytes: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {
         Err(_) => Some(None),
     };
     (0..count).map(|_| item()).collect()
-}
-
-pub fn text_items(text: &str) -> Option<Vec<Option<Vec<u8>>>> {
-    let inside = text.trim().strip_prefix('{')?.strip_suffix('}')?.trim();
-    let (mut items, mut item) = (Vec::new(), Vec::new());
-    let (mut in_quotes, mut was_quoted) = (false, false);
-    let mut bytes = inside.bytes().chain((!inside.is_empty()).then_some(b','));
-    while let Some(byte) = bytes.next() {
-        match byte {
-            b'\\' => item.push(bytes.next()?),
-            b'"' => (in_quotes, was_quoted) = (!in_quotes, true),
-            _ if in_quotes => item.push(byte),
-            b'{' | b'}' => return None,
-            b',' if items.len() == ITEMS_MAX => return None,
-            b',' => {
-                let value = if was_quoted { &item[..] } else { item.trim_ascii() };
-                items.push((was_quoted || !value.eq_ignore_ascii_case(b"null")).then(|| value.to_vec()));
-                item.clear();
-                was_quoted = false;
-            }
-            b' ' if was_quoted || item.is_empty() => {}
-            _ => item.push(byte),
-        }
-    }
-    (!in_quotes && item.is_empty()).then_some(items)
 }

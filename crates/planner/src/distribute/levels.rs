@@ -7,6 +7,8 @@ use datafusion::logical_expr::{Expr, cast, lit, when};
 use crate::sql::SESSION;
 use crate::tree::{Col, Columns};
 
+const COUNT: DataType = DataType::Decimal128(20, 0);
+
 #[derive(Default)]
 pub struct Levels {
     pub below: Vec<(Col, Expr)>,
@@ -31,6 +33,10 @@ impl Levels {
             "count" => or(merged("count", "sum")?, 0)?,
             name @ ("sum" | "min" | "max" | "bool_and" | "bool_or") => cast(merged(name, name)?, kind),
             "avg" if kind == DataType::Float64 => merged("sum", "sum")? / cast(merged("count", "sum")?, kind),
+            "avg" if kind.is_decimal() => SESSION
+                .scalar_functions()
+                .get("/")?
+                .call(vec![merged("sum", "sum")?, cast(merged("count", "sum")?, COUNT)]),
             _ => return None,
         };
         self.results.push((column, result));

@@ -24,11 +24,13 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::dml::InsertOp;
+use datafusion::logical_expr::expr_rewriter::coerce_plan_expr_for_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Values, Volatility, WriteOp};
+use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 use datafusion::optimizer::rewrite_set_comparison::RewriteSetComparison;
-use datafusion::optimizer::{OptimizerContext, OptimizerRule};
+use datafusion::optimizer::{AnalyzerRule, OptimizerContext, OptimizerRule};
 use datafusion::sql::parser::Statement;
-use datafusion::sql::planner::{ParserOptions, SqlToRel};
+use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast;
 
 pub use lateral::Lateral;
@@ -54,31 +56,30 @@ pub struct Bound {
 }
 
 pub fn bind(statement: Statement, parameters: &[ScalarValue], provider: Provider) -> Result<Bound> {
-    let (plan, insert_into) = resolve(statement, &provider)?;
-    optimise(plan, insert_into, parameters, provider)
+    let (plan, insert_into) = resolve(statement, parameters, &provider)?;
+    let mut plan = complete(plan, parameters)?;
+    if let Some(table) = &insert_into {
+        plan = coerce_plan_expr_for_schema(plan, &table.schema().try_into()?)?;
+    }
+    optimise(plan, insert_into, provider)
 }
 
 /// `provider` is the one that `plan` was resolved with.
-pub fn optimise(
-    plan: LogicalPlan,
-    insert_into: Option<Arc<Table>>,
-    parameters: &[ScalarValue],
-    provider: Provider,
-) -> Result<Bound> {
+pub fn optimise(plan: LogicalPlan, insert_into: Option<Arc<Table>>, provider: Provider) -> Result<Bound> {
     let reusable = !provider.folded_time() && !is_folded_too_early(&plan)?;
     let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone());
     let finish = |plan| SESSION.optimizer().optimize(analyse(plan)?, &context, |_, _| {});
     let hider = Hider::new(&finish);
-    let optimise = |plan| finish(hider.hide(prepare(plan, parameters)?)?.data);
+    let optimise = |plan| finish(hider.hide(prepare(plan)?)?.data);
     let (plan, shared) = shared::extract(plan, &provider.with_names.take(), &optimise)?;
     Ok(Bound { plan: optimise(plan)?, shared, tables: provider.into_tables(), insert_into, reusable })
 }
 
 pub fn describe(statement: Statement, tables: &Tables) -> Result<Description> {
-    let (plan, _) = resolve(statement, &Provider::new(tables))?;
+    let (plan, _) = resolve(statement, &[], &Provider::new(tables))?;
     let parameters = parameter_types(&plan)?;
     let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
-    let plan = prepare(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?;
+    let plan = prepare(complete(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?)?;
     let plan = analyse(Hider::new(&analyse).hide(plan)?.data)?;
     let fields = plan.schema().fields().iter();
     let fields = fields.map(|field| Field::new(column_name(field.name()), field.data_type().clone(), true));
@@ -86,7 +87,11 @@ pub fn describe(statement: Statement, tables: &Tables) -> Result<Description> {
 }
 
 /// The query, or the rows that an INSERT adds and its table.
-fn resolve(mut statement: Statement, provider: &Provider) -> Result<(LogicalPlan, Option<Arc<Table>>)> {
+fn resolve(
+    mut statement: Statement,
+    parameters: &[ScalarValue],
+    provider: &Provider,
+) -> Result<(LogicalPlan, Option<Arc<Table>>)> {
     let is_ours =
         |inner: &ast::Statement| matches!(inner, ast::Statement::Query(_) | ast::Statement::Insert(_));
     match &mut statement {
@@ -97,7 +102,10 @@ fn resolve(mut statement: Statement, provider: &Provider) -> Result<(LogicalPlan
     }
     let options = ParserOptions::from(&SESSION.config_options().sql_parser);
     casts::name_all(&mut statement);
-    let plan = SqlToRel::new_with_options(provider, options).statement_to_plan(statement)?;
+    let Statement::Statement(statement) = statement else { unreachable!("others were refused") };
+    let context = &mut PlannerContext::new().with_prepare_param_data_types(parameters::fields(parameters));
+    let plan = SqlToRel::new_with_options(provider, options)
+        .sql_statement_to_plan_with_context(*statement, context)?;
     nesting::check_size(&plan)?;
     match plan {
         LogicalPlan::Dml(dml) => match (&dml.op, dml.target.downcast_ref::<Source>()) {
@@ -129,12 +137,19 @@ fn with_nullable_values(rows: LogicalPlan) -> Result<LogicalPlan> {
     Ok(relaxed?.data)
 }
 
-/// Fills in the parameters, and rewrites what DataFusion would get wrong.
-fn prepare(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan> {
-    let mut plan = using::remove_markers(plan)?;
+/// Fills in the parameters, and settles what depends on their types.
+fn complete(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan> {
+    // While the arguments of `grouping` are still written as its keys are.
+    let mut plan =
+        ResolveGroupingFunction::new().analyze(using::remove_markers(plan)?, SESSION.config_options())?;
     if !parameters.is_empty() || !plan.get_parameter_names()?.is_empty() {
-        plan = plan.with_param_values(parameters.to_vec())?;
+        plan = parameters::fill_in(plan, parameters)?;
     }
+    berth_engine::follow_numbers(plan)
+}
+
+/// Rewrites what DataFusion would get wrong.
+fn prepare(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = multiset::count_copies(membership::spell_out_nulls(plan)?)?;
     let plan = distinct_on::number_rows(plan)?;
     // What is left of ANY and ALL becomes EXISTS.

@@ -7,9 +7,10 @@ use berth_engine::respell;
 use berth_engine::syntax::{folded, has_part, is_name};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Distinct, Expr, GroupByExpr, Ident, LimitClause, OrderBy, OrderByExpr, OrderByKind,
-    Query, Select, SelectItem, SetExpr, Statement, TableFactor, UnaryOperator, Value, ValueWithSpan,
-    VisitMut, VisitorMut,
+    BinaryOperator, Distinct, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr,
+    Ident, Join, JoinOperator, LimitClause, OrderBy, OrderByExpr, OrderByKind, Query, Select, SelectItem,
+    SetExpr, Statement, TableFactor, TableWithJoins, UnaryOperator, Value, ValueWithSpan, VisitMut,
+    VisitorMut,
 };
 
 use super::{named_windows, series, using};
@@ -63,6 +64,11 @@ impl VisitorMut for Repairs {
     }
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<Self::Break> {
+        if counts_rows_of_one_side(select) {
+            return ControlFlow::Break(
+                "count(t.*) with an outer join; count a column of t that is never NULL",
+            );
+        }
         write_out_positions(select);
         name_columns(select, false);
         ControlFlow::Continue(())
@@ -95,6 +101,29 @@ impl VisitorMut for Repairs {
         series::in_expression(expr);
         ControlFlow::Continue(())
     }
+}
+
+/// DataFusion takes `count(t.*)` for `count(*)`.
+fn counts_rows_of_one_side(select: &Select) -> bool {
+    fn has_outer_join(from: &TableWithJoins) -> bool {
+        let is_outer = |join: &Join| {
+            !matches!(
+                join.join_operator,
+                JoinOperator::Join(_) | JoinOperator::Inner(_) | JoinOperator::CrossJoin(_)
+            )
+        };
+        let mut relations = from.joins.iter().map(|join| &join.relation).chain([&from.relation]);
+        from.joins.iter().any(is_outer)
+            || relations.any(|relation| {
+                matches!(relation, TableFactor::NestedJoin { table_with_joins, .. } if has_outer_join(table_with_joins))
+            })
+    }
+    let is_row = |argument: &FunctionArg| {
+        matches!(argument, FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(_)))
+    };
+    let takes_row = |part: &Expr| matches!(part, Expr::Function(Function { args: FunctionArguments::List(list), .. }) if list.args.iter().any(is_row));
+    select.from.iter().any(has_outer_join)
+        && (has_part(&select.projection, takes_row) || has_part(&select.having, takes_row))
 }
 
 /// DataFusion refuses `FETCH FIRST`, as it still will `WITH TIES`.
@@ -144,6 +173,10 @@ fn regrouped(expr: Expr) -> Expr {
         }
         Expr::UnaryOp { op: op @ UnaryOperator::Not, expr } => {
             at_start(*expr, LOGICAL, |expr| Expr::UnaryOp { op, expr })
+        }
+        // `-x ^ 2` is `(-x) ^ 2`.
+        Expr::UnaryOp { op: op @ UnaryOperator::Minus, expr } => {
+            at_start(*expr, &[BinaryOperator::PGExp], |expr| Expr::UnaryOp { op, expr })
         }
         Expr::BinaryOp { left, op: op @ BinaryOperator::And, right } => {
             at_start(*right, &[BinaryOperator::Or], |right| Expr::BinaryOp { left, op, right })

@@ -51,7 +51,7 @@ pub fn with_plan<T>(encoded: &str, provider: Provider, work: impl FnOnce(Bound) 
         let plan = catch_unwind(AssertUnwindSafe(|| consume(&plan, &provider)));
         let plan = plan.map_err(|_| malformed(&"a field is missing or out of range"))?.map_err(error)?;
         sql::check_size(&plan).map_err(error)?;
-        work(sql::optimise(plan, None, &[], provider).map_err(error)?)
+        work(sql::optimise(plan, None, provider).map_err(error)?)
     })
 }
 

@@ -137,14 +137,14 @@ fn pairwise(
 }
 
 /// Halves go away from zero.
-fn divide_rounding(dividend: i256, divisor: i256) -> Result<i128, ArrowError> {
+pub fn divide_rounding(dividend: i256, divisor: i256) -> Result<i128, ArrowError> {
     let half = divisor.wrapping_abs() >> 1;
     let nudged = if dividend.is_negative() { dividend.checked_sub(half) } else { dividend.checked_add(half) };
     let quotient = nudged.ok_or_else(too_large)?.checked_div(divisor).ok_or(ArrowError::DivideByZero)?;
     quotient.to_i128().ok_or_else(too_large)
 }
 
-fn power_of_ten(exponent: i8) -> Result<i256, ArrowError> {
+pub fn power_of_ten(exponent: i8) -> Result<i256, ArrowError> {
     i256::from_i128(10).checked_pow(exponent as u32).ok_or_else(too_large)
 }
 

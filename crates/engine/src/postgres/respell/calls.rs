@@ -1,0 +1,175 @@
+//! Functions that DataFusion lacks, or has under another name or with another meaning.
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, DataType, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments,
+    Ident, ObjectNamePart, OrderByExpr, OrderByOptions, TimezoneInfo, Value,
+};
+
+use crate::postgres::distributions::{INTERPOLATE, MODE, PERCENTILE};
+use crate::postgres::syntax::{call, cast, folded, function, interval, plain_arguments, quoted, text, whole};
+use crate::postgres::templates::PARSE;
+use crate::postgres::{patterns, refusals, rows};
+
+/// PostgreSQL's name for a function, and DataFusion's.
+const SYNONYMS: [(&str, &str); 6] = [
+    ("ceiling", "ceil"),
+    ("every", "bool_and"),
+    ("sign", "signum"),
+    ("statement_timestamp", "now"),
+    ("transaction_timestamp", "now"),
+    ("variance", "var_samp"),
+];
+
+/// The functions that [`respelt_call`] writes in other terms. The arguments of the rest are not copied.
+const REWRITTEN: [&str; 18] = [
+    "age",
+    "array_agg",
+    "array_length",
+    "date",
+    "date_trunc",
+    "div",
+    "encode",
+    "format",
+    "localtimestamp",
+    "make_timestamp",
+    "mod",
+    "mode",
+    "percentile_cont",
+    "percentile_disc",
+    "regexp_replace",
+    "string_agg",
+    "to_date",
+    "to_timestamp",
+];
+
+pub(super) fn respelt_call(mut function: Function) -> Expr {
+    let [ObjectNamePart::Identifier(name)] = &function.name.0[..] else { return Expr::Function(function) };
+    let name = folded(name);
+    if let Some((_, known)) = SYNONYMS.iter().find(|(synonym, _)| *synonym == name) {
+        function.name = Ident::new(*known).into();
+    }
+    let given = match &function.args {
+        FunctionArguments::List(list) if REWRITTEN.contains(&&*name) => &list.args[..],
+        FunctionArguments::None if REWRITTEN.contains(&&*name) => &[],
+        _ => return Expr::Function(function),
+    };
+    let Some(arguments) = plain_arguments(given) else {
+        return Expr::Function(function);
+    };
+    let timestamp = DataType::Timestamp(None, TimezoneInfo::None);
+    match (&*name, &arguments[..], &function.within_group[..]) {
+        ("array_agg" | "string_agg", _, []) => {
+            sorted_set(&function, &arguments).unwrap_or(Expr::Function(function))
+        }
+        ("date_trunc", [unit, instant, zone], [])
+            if quoted(zone).is_some() && quoted(unit).is_some_and(is_day_or_longer) =>
+        {
+            let instant = cast(instant.clone(), DataType::Timestamp(None, TimezoneInfo::Tz));
+            call(
+                "timezone",
+                [zone.clone(), call("date_trunc", [unit.clone(), call("timezone", [zone.clone(), instant])])],
+            )
+        }
+        ("div", [left, right], []) => {
+            let exact = rows::binary(
+                left.clone(),
+                BinaryOperator::Multiply,
+                Expr::value(Value::Number("1.".into(), false)),
+            );
+            call("trunc", [rows::binary(exact, BinaryOperator::Divide, right.clone())])
+        }
+        ("encode", [bytes, form], []) if quoted(form) == Some("base64") => {
+            call("encode", [bytes.clone(), text("base64pad")])
+        }
+        ("format", [template, values @ ..], []) => {
+            quoted(template).and_then(|template| patterns::formatted(template, values)).unwrap_or_else(|| {
+                refusals::refusal("format with a template that is not a constant with only %s")
+            })
+        }
+        ("make_timestamp", [year, month, day, clock @ ..], []) if clock.len() == 3 => {
+            let midnight = cast(call("make_date", [year, month, day].map(Expr::clone)), timestamp);
+            clock.iter().zip(["1 hour", "1 minute", "1 second"]).fold(midnight, |sum, (count, unit)| {
+                rows::binary(
+                    sum,
+                    BinaryOperator::Plus,
+                    rows::binary(interval(unit), BinaryOperator::Multiply, count.clone()),
+                )
+            })
+        }
+        ("regexp_replace", [value, pattern, new, flags @ ..], []) if let Some(new) = quoted(new) => call(
+            "regexp_replace",
+            [&[value.clone(), pattern.clone(), text(patterns::replacement(new))], flags].concat(),
+        ),
+        ("localtimestamp", [], []) => cast(call("now", []), timestamp),
+        ("date", [value], []) => cast(value.clone(), DataType::Date),
+        ("age", [since], []) => call("age", [call("current_date", []), since.clone()]),
+        ("array_length", [_, _], []) => call("nullif", [Expr::Function(function), whole(0)]),
+        ("mod", [left, right], []) => rows::binary(left.clone(), BinaryOperator::Modulo, right.clone()),
+        ("to_timestamp", [text, template], []) => call(PARSE.name, [text.clone(), template.clone()]),
+        ("to_date", [text, template], []) => {
+            cast(call(PARSE.name, [text.clone(), template.clone()]), DataType::Date)
+        }
+        ("percentile_disc" | "percentile_cont", [fraction], [order]) => {
+            let pick = if name == "percentile_disc" { PERCENTILE } else { INTERPOLATE };
+            call(pick.name, [values(order, &function), is_descending(order), fraction.clone()])
+        }
+        ("mode", [], [order]) => call(MODE.name, [values(order, &function), is_descending(order)]),
+        _ => Expr::Function(function),
+    }
+}
+
+/// `string_agg` or `array_agg` of DISTINCT values, which PostgreSQL gives in order. They are sorted last, so
+/// that each run can send its own set, and not all its rows.
+fn sorted_set(aggregate: &Function, arguments: &[Expr]) -> Option<Expr> {
+    let (FunctionArguments::List(list), [value, separator @ ..]) = (&aggregate.args, arguments) else {
+        return None;
+    };
+    let order = match &list.clauses[..] {
+        _ if list.duplicate_treatment != Some(DuplicateTreatment::Distinct) || aggregate.over.is_some() => {
+            return None;
+        }
+        [] => OrderByOptions::default(),
+        [FunctionArgumentClause::OrderBy(keys)] if keys.len() == 1 && keys[0].expr == *value => {
+            keys[0].options
+        }
+        _ => return None,
+    };
+    let mut set = Function { filter: aggregate.filter.clone(), ..function("array_agg", [value.clone()]) };
+    if let FunctionArguments::List(own) = &mut set.args {
+        own.duplicate_treatment = list.duplicate_treatment;
+    }
+    if !separator.is_empty() {
+        let present = Expr::IsNotNull(Box::new(Expr::Nested(Box::new(value.clone()))));
+        set.filter = rows::joined(
+            set.filter.map(|filter| *filter).into_iter().chain([present]).collect(),
+            &BinaryOperator::And,
+        )
+        .map(Box::new);
+    }
+    let is_descending = order.asc == Some(false);
+    let direction = text(if is_descending { "DESC" } else { "ASC" });
+    let nulls = text(if order.nulls_first.unwrap_or(is_descending) { "NULLS FIRST" } else { "NULLS LAST" });
+    let sorted = call("array_sort", [Expr::Function(set), direction, nulls]);
+    match separator {
+        [] => Some(sorted),
+        [separator] if quoted(separator).is_some() => {
+            Some(call("array_to_string", [sorted, separator.clone()]))
+        }
+        _ => None,
+    }
+}
+
+/// Below a day, an hour that the clocks show twice would be ambiguous.
+fn is_day_or_longer(unit: &str) -> bool {
+    ["day", "week", "month", "quarter", "year"].contains(&&*unit.to_ascii_lowercase())
+}
+
+/// Those that an ordered-set aggregate is given, as an array.
+fn values(order: &OrderByExpr, aggregate: &Function) -> Expr {
+    let (filter, over) = (aggregate.filter.clone(), aggregate.over.clone());
+    Expr::Function(Function { filter, over, ..function("array_agg", [order.expr.clone()]) })
+}
+
+fn is_descending(order: &OrderByExpr) -> Expr {
+    Expr::value(Value::Boolean(order.options.asc == Some(false)))
+}

@@ -1,0 +1,200 @@
+//! Rewrites what DataFusion lacks, or would misread, in terms of what it has, before a statement is planned.
+
+mod calls;
+
+use std::ops::ControlFlow;
+
+use arrow::datatypes::DECIMAL128_MAX_PRECISION;
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, CharacterLength, DataType, Expr, Interval, Query, Select, Statement, Value,
+    ValueWithSpan, VisitMut, VisitorMut,
+};
+
+use super::patterns::LIKE_ESCAPE;
+use super::similar::TO_REGEX;
+use super::syntax::{call, cast, has_part, interval, is_name, quoted, text, whole};
+use super::{array_text, refusals, rows};
+
+/// Of `LIKE ANY`, in which each pattern gets a copy of the value.
+const PATTERNS_MAX: usize = 256;
+const COPIED_BYTES_MAX: usize = 256;
+
+/// Call this on every statement before planning it.
+pub fn respell(statement: &mut Statement) {
+    let _ = VisitMut::visit(statement, &mut Respeller);
+}
+
+struct Respeller;
+
+impl VisitorMut for Respeller {
+    type Break = ();
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        refusals::guard_aliases(query);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        select.selection.iter_mut().for_each(rows::in_condition);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        *expr = respelt(std::mem::replace(expr, Expr::value(Value::Null)));
+        ControlFlow::Continue(())
+    }
+}
+
+fn respelt(expr: Expr) -> Expr {
+    match expr {
+        Expr::AtTimeZone { timestamp, time_zone } => call("timezone", [*time_zone, *timestamp]),
+        Expr::Extract { field, expr, .. } => call("date_part", [text(field.to_string()), *expr]),
+        Expr::SimilarTo { negated, expr, pattern, escape_char } => {
+            let regex = call(TO_REGEX.name, [*pattern, escape_char.map_or(text("\\"), Expr::Value)]);
+            let op = if negated { BinaryOperator::PGRegexNotMatch } else { BinaryOperator::PGRegexMatch };
+            Expr::BinaryOp { left: expr, op, right: Box::new(regex) }
+        }
+        Expr::Substring { expr, substring_from: Some(pattern), substring_for: None, .. }
+            if quoted(&pattern).is_some() =>
+        {
+            call("array_element", [call("regexp_match", [*expr, *pattern]), whole(1)])
+        }
+        // DataFusion takes no smallint here, which is how drivers send a small number.
+        Expr::Substring { expr, substring_from, substring_for, special, shorthand } => {
+            let widened = |place: Box<Expr>| Box::new(cast(*place, DataType::BigInt(None)));
+            let [substring_from, substring_for] =
+                [substring_from, substring_for].map(|place| place.map(widened));
+            Expr::Substring { expr, substring_from, substring_for, special, shorthand }
+        }
+        Expr::Cast { .. } => respelt_cast(expr),
+        Expr::Interval(interval) => {
+            let value = quoted(&interval.value)
+                .and_then(in_units)
+                .map_or(interval.value, |units| Box::new(text(units)));
+            Expr::Interval(Interval { value, ..interval })
+        }
+        Expr::Collate { expr, collation } if ["\"C\"", "\"POSIX\""].contains(&&*collation.to_string()) => {
+            *expr
+        }
+        Expr::Like { .. } | Expr::ILike { .. } => respelt_like(expr),
+        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } if let Some(list) = items(&right) => {
+            in_list(left, list, false)
+        }
+        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } if let Some(list) = items(&right) => {
+            in_list(left, list, true)
+        }
+        // DataFusion gives `1e18` a negative scale, on which its optimiser panics, and refuses `1e300`.
+        Expr::Value(ValueWithSpan { value: Value::Number(number, long), span }) => match in_full(&number) {
+            Some(plain) => Expr::Value(Value::Number(plain, long).with_span(span)),
+            None => cast(text(number), DataType::DoublePrecision),
+        },
+        // Between its brackets DataFusion does not see the columns of outer queries.
+        Expr::Array(array) if has_part(&array, is_name) => call("make_array", array.elem),
+        Expr::Function(function) => calls::respelt_call(function),
+        other => rows::field_by_field(&other).unwrap_or(other),
+    }
+}
+
+fn respelt_cast(mut expr: Expr) -> Expr {
+    let Expr::Cast { expr: value, data_type, .. } = &mut expr else { return expr };
+    match *data_type {
+        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::Character(Some(CharacterLength::IntegerLength { length, .. })) => {
+            call("left", [expr, whole(length)])
+        }
+        DataType::Timestamp(Some(digits @ (0 | 3)), _) => {
+            let (unit, half) = if digits == 0 {
+                ("second", "500 milliseconds")
+            } else {
+                ("millisecond", "500 microseconds")
+            };
+            call("date_trunc", [text(unit), rows::binary(expr, BinaryOperator::Plus, interval(half))])
+        }
+        DataType::Interval { .. } if let Some(units) = quoted(value).and_then(in_units) => interval(&units),
+        _ => expr,
+    }
+}
+
+fn respelt_like(mut test: Expr) -> Expr {
+    let (Expr::Like { any, pattern, escape_char, .. } | Expr::ILike { any, pattern, escape_char, .. }) =
+        &mut test
+    else {
+        return test;
+    };
+    if let Some(escape) = escape_char.take() {
+        **pattern = call(LIKE_ESCAPE.name, [pattern.as_ref().clone(), Expr::Value(escape)]);
+    }
+    let (true, Some(patterns)) = (*any, elements(pattern)) else { return test };
+    let one = |each: Expr| {
+        let mut one = test.clone();
+        let (Expr::Like { expr, any, pattern, .. } | Expr::ILike { expr, any, pattern, .. }) = &mut one
+        else {
+            return None;
+        };
+        (*any, **pattern) = (false, each);
+        (expr.to_string().len() <= COPIED_BYTES_MAX).then_some(one)
+    };
+    let each = patterns.into_iter().map(one).collect::<Option<Vec<_>>>();
+    each.and_then(|each| rows::joined(each, &BinaryOperator::Or)).unwrap_or(test)
+}
+
+/// An interval that ends in `[-]hours:minutes[:seconds]`, which Arrow does not read.
+fn in_units(interval: &str) -> Option<String> {
+    let (amounts, clock) = interval.trim().rsplit_once(' ').unwrap_or(("", interval.trim()));
+    let (sign, clock) = clock.strip_prefix('-').map_or(("", clock), |clock| ("-", clock));
+    let parts: Vec<&str> = clock.split(':').collect();
+    // With a fraction, two parts would be minutes and seconds.
+    let is_plain = parts.len() == 3 || parts.len() == 2 && !clock.contains('.');
+    let has_units = amounts.chars().last().is_none_or(char::is_alphabetic);
+    let units = parts
+        .iter()
+        .zip(["hours", "minutes", "seconds"])
+        .map(|(count, unit)| format!(" {sign}{count} {unit}"));
+    (is_plain && has_units).then(|| format!("{amounts}{}", units.collect::<String>()).trim_start().into())
+}
+
+/// Those of a quoted array. They take the type of what they are compared with.
+fn items(array: &Expr) -> Option<Vec<Expr>> {
+    if let Expr::Cast { expr, .. } | Expr::Nested(expr) = array {
+        return items(expr);
+    }
+    let item = |item: Option<Vec<u8>>| {
+        item.map_or(Expr::value(Value::Null), |item| text(String::from_utf8_lossy(&item)))
+    };
+    Some(array_text::items(quoted(array)?)?.into_iter().map(item).collect())
+}
+
+/// The same, or those between an array's brackets.
+fn elements(array: &Expr) -> Option<Vec<Expr>> {
+    match array {
+        Expr::Nested(inner) => elements(inner),
+        Expr::Array(array) => Some(array.elem.clone()),
+        other => items(other),
+    }
+    .filter(|elements| elements.len() <= PATTERNS_MAX)
+}
+
+fn in_list(expr: Box<Expr>, list: Vec<Expr>, negated: bool) -> Expr {
+    if list.is_empty() { Expr::value(Value::Boolean(negated)) } else { Expr::InList { expr, list, negated } }
+}
+
+fn in_full(number: &str) -> Option<String> {
+    const MOST: usize = DECIMAL128_MAX_PRECISION as usize;
+    let (mantissa, exponent) = match number.split_once(['e', 'E']) {
+        Some((mantissa, exponent)) => (mantissa, exponent.parse::<i8>().ok()?),
+        None if number.parse::<i64>().is_ok() => return Some(number.into()),
+        // With a point, 9223372036854775808 is a decimal, and not an unsigned integer.
+        None => (number, 0),
+    };
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let point = whole.len() as isize + isize::from(exponent);
+    let zeros = "0".repeat(point.min(0).unsigned_abs());
+    let digits = format!("{zeros}{whole}{fraction}");
+    let point = point.max(0) as usize;
+    let digits = format!("{digits:0<point$}");
+    let (whole, fraction) = digits.split_at_checked(point)?;
+    let whole = whole.trim_start_matches('0');
+    (whole.len() + fraction.len() <= MOST).then(|| format!("{whole:0>1}.{fraction}"))
+}

@@ -1,0 +1,115 @@
+//! `date_trunc`. DataFusion's counts nanoseconds, and so fails on dates such as 9999-12-31.
+
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use arrow::datatypes::{DataType, Date32Type, FieldRef, TimeUnit, TimestampMicrosecondType};
+use arrow::error::ArrowError;
+use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
+use berth_plan::ColumnType;
+use chrono::{Datelike, Days, NaiveDate};
+use datafusion::common::{internal_err, plan_err};
+use datafusion::error::Result;
+use datafusion::functions::datetime::date_trunc;
+use datafusion::logical_expr::{
+    ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+use datafusion::scalar::ScalarValue;
+
+use super::scalar::is_untyped;
+
+pub(super) fn function() -> Arc<ScalarUDF> {
+    Arc::new(DateTrunc(date_trunc(), Signature::user_defined(Volatility::Immutable)).into())
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct DateTrunc(Arc<ScalarUDF>, Signature);
+
+/// For a unit that is longer than a day, its first day.
+fn start_of(unit: &str) -> Option<fn(NaiveDate) -> Option<NaiveDate>> {
+    fn new_year(year: i32) -> Option<NaiveDate> {
+        NaiveDate::from_yo_opt(year, 1)
+    }
+    Some(match unit {
+        "week" => |day| day.checked_sub_days(Days::new(day.weekday().num_days_from_monday().into())),
+        "month" => |day| day.with_day(1),
+        "quarter" => |day| NaiveDate::from_ymd_opt(day.year(), day.month0() / 3 * 3 + 1, 1),
+        "year" => |day| new_year(day.year()),
+        "decade" => |day| new_year(day.year().div_euclid(10) * 10),
+        "century" => |day| new_year((day.year() - 1).div_euclid(100) * 100 + 1),
+        _ => return None,
+    })
+}
+
+fn microseconds_in(unit: &str) -> Option<i64> {
+    Some(match unit {
+        "microsecond" => 1,
+        "millisecond" => 1000,
+        "second" => 1_000_000,
+        "minute" => 60_000_000,
+        "hour" => 3_600_000_000,
+        "day" => MICROSECONDS_IN_DAY,
+        _ => return None,
+    })
+}
+
+impl ScalarUDFImpl for DateTrunc {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        self.0.aliases()
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.1
+    }
+
+    fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
+        let time = match kinds {
+            [_, time @ (DataType::Timestamp(..) | DataType::Time32(_) | DataType::Time64(_))] => time.clone(),
+            [_, time] if *time == DataType::Date32 || is_untyped(time) => ColumnType::Timestamp.arrow(),
+            _ => return plan_err!("date_trunc takes a unit and a timestamp"),
+        };
+        Ok(vec![DataType::Utf8, time])
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        internal_err!("the type of date_trunc comes with its field")
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        self.0.return_field_from_args(call)
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let (
+            ColumnarValue::Scalar(ScalarValue::Utf8(Some(unit))),
+            DataType::Timestamp(TimeUnit::Microsecond, zone),
+        ) = (&call.args[0], call.args[1].data_type())
+        else {
+            return self.0.inner().invoke_with_args(call);
+        };
+        let unit = unit.to_ascii_lowercase();
+        let unit = unit.strip_suffix('s').unwrap_or(&unit);
+        let times = call.args[1].to_array(call.number_rows)?;
+        let times = times.as_primitive::<TimestampMicrosecondType>();
+        let starts = match (microseconds_in(unit), start_of(unit)) {
+            _ if zone.as_deref().is_some_and(|zone| zone != "+00:00") => {
+                return self.0.inner().invoke_with_args(call);
+            }
+            (Some(length), _) => {
+                times.unary::<_, TimestampMicrosecondType>(|us| us.saturating_sub(us.rem_euclid(length)))
+            }
+            (_, Some(start)) => times.try_unary(|us| {
+                let day =
+                    Date32Type::to_naive_date_opt(us.div_euclid(MICROSECONDS_IN_DAY) as i32).and_then(start);
+                let day = day.ok_or_else(|| ArrowError::ArithmeticOverflow("timestamp".into()))?;
+                Ok::<_, ArrowError>(i64::from(Date32Type::from_naive_date(day)) * MICROSECONDS_IN_DAY)
+            })?,
+            _ => return self.0.inner().invoke_with_args(call),
+        };
+        Ok(ColumnarValue::Array(Arc::new(starts.with_timezone_opt(zone))))
+    }
+}
