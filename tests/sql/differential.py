@@ -4,6 +4,8 @@ Each seed makes a set of tables and 100 queries. To run 10,000 on a cluster that
 
     python3 tests/sql/differential.py CLUSTER_DIR 0-99
     python3 tests/sql/differential.py CLUSTER_DIR 17 --query 42
+
+With --large, the tables have up to 200,000 rows, and some queries have little memory.
 """
 
 import argparse
@@ -14,15 +16,19 @@ import os
 import random
 import re
 import sys
+import threading
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import duckdb
 import psycopg
 
+import large_tables
 import overrides
+import parameters
 import random_queries
 import random_tables
 import reference
@@ -31,16 +37,19 @@ from tape import Tape
 QUERIES_PER_SEED = 100
 MOST_SHRINKING_STEPS = 600
 MOST_ROW_STEPS = 80
+# A join of large tables on a key with few values would take hours.
+MOST_REFERENCE_SECONDS = 2
+NOT_FAILURES = ("equal", "0A000", "no reference", "22003 as allowed", "53200 as allowed", "57014 as allowed")
 
 
 class Outcome(NamedTuple):
-    # "equal", "wrong", or a SQLSTATE.
+    # "wrong", a SQLSTATE, or one of NOT_FAILURES.
     kind: str
     detail: str = ""
 
     @property
     def is_failure(self):
-        return self.kind not in ("equal", "0A000")
+        return self.kind not in NOT_FAILURES
 
     @property
     def signature(self):
@@ -55,9 +64,10 @@ class Outcome(NamedTuple):
 class Pair:
     """The same tables on a cluster and in the reference."""
 
-    def __init__(self, url):
-        self.berth = psycopg.connect(url, autocommit=True, prepare_threshold=None)
-        self.berth.execute("SET statement_timeout = '60s'")
+    def __init__(self, url, is_large=False):
+        self.is_large = is_large
+        self.berth = psycopg.connect(url, autocommit=True)
+        self.berth.execute(f"SET statement_timeout = '{20 if is_large else 60}s'")
         self.duckdb = reference.connect()
 
     @contextlib.contextmanager
@@ -77,24 +87,58 @@ class Pair:
                 engine.execute(statement)
 
     def compare(self, query, settings):
-        expected = self.duckdb.execute(query.sql).fetchall()
-        self.berth.execute(overrides.statements(settings))
         try:
-            rows = self.berth.execute(query.sql).fetchall()
+            expected = self.expected(query)
+        except (duckdb.OutOfRangeException, duckdb.ConversionException, duckdb.InterruptException) as error:
+            return Outcome("no reference", type(error).__name__)
+        memory = settings.get("berth.query_memory", "auto")
+        self.berth.execute(f"{overrides.statements(settings)}; SET berth.query_memory = '{memory}'")
+        try:
+            rows = self.answer(query)
         except psycopg.Error as error:
             if error.sqlstate is None:
                 raise
+            # A comparison with ALL or ANY, or a join on a range, looks at every pair of rows.
+            if error.sqlstate == "57014" and self.is_large:
+                return Outcome("57014 as allowed")
+            # SQL does not say whether a row that is later left out is cast first.
+            if error.sqlstate == "22003" and "to type Int32" in str(error) and "AS INTEGER" in query.sql:
+                return Outcome("22003 as allowed")
+            if error.sqlstate == "53200" and memory != "auto":
+                return Outcome("53200 as allowed")
             return Outcome(error.sqlstate, str(error))
         difference = reference.difference(expected, rows, query.ordered)
-        if difference and not reference.difference(self.unoptimised(query), rows, query.ordered):
+        second = self.unoptimised(query) if difference else None
+        if second is not None and not reference.difference(second, rows, query.ordered):
             return Outcome("equal", "once DuckDB's optimiser is off")
         return Outcome("wrong", difference) if difference else Outcome("equal")
+
+    def expected(self, query):
+        timer = threading.Timer(MOST_REFERENCE_SECONDS, self.duckdb.interrupt)
+        timer.start()
+        try:
+            return self.duckdb.execute(query.sql).fetchall()
+        finally:
+            timer.cancel()
+            timer.join()
+
+    def answer(self, query):
+        if not query.prepared:
+            return self.berth.execute(query.sql, prepare=False).fetchall()
+        statement, values, others = parameters.lifted(query.sql)
+        cursor = psycopg.RawCursor(self.berth)
+        # Nothing of the plan for these may be kept for the next.
+        with contextlib.suppress(psycopg.Error):
+            cursor.execute(statement, others, prepare=True)
+        return cursor.execute(statement, values, prepare=True, binary=True).fetchall()
 
     def unoptimised(self, query):
         """The reference has bugs too, and so far they have all been in its optimiser."""
         self.duckdb.execute("PRAGMA disable_optimizer")
         try:
-            return self.duckdb.execute(query.sql).fetchall()
+            return self.expected(query)
+        except duckdb.Error:
+            return None
         finally:
             self.duckdb.execute("PRAGMA enable_optimizer")
 
@@ -118,12 +162,12 @@ class Failure:
             self.query, self.settings, self.outcome = query, settings, outcome
         return self.outcome is outcome
 
-    def shrink_query(self):
+    def shrink_query(self, most_steps):
         tried = set()
 
         def is_better(tape):
             query = random_queries.query(tape, self.tables)
-            if len(query.sql) >= len(self.query.sql) or query in tried or len(tried) >= MOST_SHRINKING_STEPS:
+            if len(query.sql) >= len(self.query.sql) or query in tried or len(tried) >= most_steps:
                 return False
             tried.add(query)
             return self.persists(query, self.settings)
@@ -166,24 +210,27 @@ class Failure:
             for table in used:
                 self.pair.replace(table)
         statements += [f"SET {name} = '{value}'" for name, value in self.settings.items()]
-        return "".join(f"{statement};\n" for statement in (*statements, self.query.sql))
+        sql = self.query.sql + " -- with parameters" * self.query.prepared
+        return "".join(f"{statement};\n" for statement in (*statements, sql))
 
 
-def run_seed(url, seed, only=None, shrink_rows=True):
+def run_seed(url, seed, only=None, shrink_rows=True, large=False):
     """Returns how many queries had each outcome, and a report of each failure."""
-    tables = random_tables.tables(random.Random(seed), f"s{seed}p{os.getpid()}")
-    pair, counts, reports = Pair(url), Counter(), []
+    tables = (large_tables if large else random_tables).tables(random.Random(seed), f"s{seed}p{os.getpid()}")
+    pair, counts, reports = Pair(url, large), Counter(), []
     with pair.berth, pair.holding(tables):
         for number in range(QUERIES_PER_SEED) if only is None else [only]:
             rng = random.Random(f"{seed}/{number}")
             tape = Tape(rng)
             query, settings = random_queries.query(tape, tables), overrides.draw(rng)
+            if large and rng.random() < 0.3:
+                settings["berth.query_memory"] = rng.choice(["8MB", "32MB"])
             outcome = pair.compare(query, settings)
             counts[outcome.signature.strip()] += 1
             if outcome.is_failure or (only is not None and outcome.kind != "equal"):
                 failure = Failure(pair, tables, tape.frozen(), settings, outcome)
-                failure.shrink_query()
-                script = failure.script(shrink_rows).replace(f"s{seed}p{os.getpid()}", "")
+                failure.shrink_query(MOST_SHRINKING_STEPS // (10 if large else 1))
+                script = failure.script(shrink_rows and not large).replace(f"s{seed}p{os.getpid()}", "")
                 reports.append(f"-- seed {seed}, query {number}: {' '.join(failure.outcome)}\n{script}")
     return counts, reports
 
@@ -193,12 +240,13 @@ def main():
     parser.add_argument("cluster", type=Path, help="the folder that `berth up` was given")
     parser.add_argument("seeds", help="one seed, or FIRST-LAST")
     parser.add_argument("--query", type=int, help="only this query of each seed")
+    parser.add_argument("--large", action="store_true")
     parser.add_argument("--jobs", type=int, default=4)
     arguments = parser.parse_args()
     nodes = json.loads((arguments.cluster / "cluster.json").read_text())["nodes"]
     url = next(node["url"] for node in nodes if node["role"] == "coordinator")
     first, _, last = arguments.seeds.partition("-")
-    run = partial(run_seed, url, only=arguments.query, shrink_rows=arguments.query is not None)
+    run = partial(run_seed, url, only=arguments.query, shrink_rows=arguments.query is not None, large=arguments.large)
     totals, failures = Counter(), 0
     with ProcessPoolExecutor(arguments.jobs) as pool:
         for counts, reports in pool.map(run, range(int(first), int(last or first) + 1)):

@@ -36,6 +36,12 @@ FUNCTIONS = {
     "timestamp": ["({} + INTERVAL '1 day')", "date_trunc('day', {})"],
     "bool": ["(NOT {})"],
 }
+FRAMES = [
+    "2 PRECEDING AND 1 FOLLOWING",
+    "3 PRECEDING AND 1 PRECEDING",
+    "1 FOLLOWING AND 2 FOLLOWING",
+    "CURRENT ROW AND UNBOUNDED FOLLOWING",
+]
 # Into a kind, from another. Few of these keep a value's bucket.
 CONVERSIONS = {
     ("int", "text"): "length({})",
@@ -149,7 +155,8 @@ def aggregate(parent, scope, over=None):
         call, kind = name, "int"
     elif name == "string_agg":
         text = column(tape, scope, ["text"]).sql
-        return Value(f"substr(string_agg({text}, ',' ORDER BY {text} || ''), 1, 200)", "text")
+        call = tape.pick(["{0}, ',' ORDER BY {0} || ''", "DISTINCT {0} || '', ',' ORDER BY {0} || ''"]).format(text)
+        return Value(f"substr(string_agg({call}), 1, 200)", "text")
     else:
         value = expression(tape, scope, tape.pick(NUMBERS, [4, 1, 1]) if name == "sum" else None)
         name = {"min": "bool_and", "max": "bool_or"}.get(name, name) if value.kind == "bool" else name
@@ -158,8 +165,9 @@ def aggregate(parent, scope, over=None):
     if not over and tape.chance(0.12):
         call += f" FILTER (WHERE {predicate(tape, scope)})"
     call += f" OVER ({over})" if over else ""
-    # The engines widen a sum of integers differently.
-    return Value(f"CAST({call} AS BIGINT)" if name == "sum" and kind == "int" else call, kind)
+    # The engines widen sums differently, and DuckDB drops digits where two decimals of 38 digits meet.
+    wide = {"int": "BIGINT", "decimal": "DECIMAL(30, 10)"}.get(kind) if name == "sum" else None
+    return Value(f"CAST({call} AS {wide})" if wide else call, kind)
 
 
 def ordering(tape, terms):
@@ -177,7 +185,7 @@ def window(parent, scope, outputs, by_position):
         over, value = f"{partition}ORDER BY {ordering(tape, terms)}", column(tape, outputs)
         form = tape.pick(["row_number()", "ntile(3)", "lag({})", "lead({}, 2)", "first_value({})", "frame"])
         if form == "frame":
-            return aggregate(tape, outputs, f"{over} ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING")
+            return aggregate(tape, outputs, f"{over} ROWS BETWEEN {tape.pick(FRAMES)}")
         if "{}" in form:
             return Value(f"{form.format(value.sql)} OVER ({over})", value.kind)
         return Value(f"{form} OVER ({over})", "int")

@@ -3,6 +3,7 @@
 import itertools
 from typing import NamedTuple
 
+from large_tables import LargeTable
 from random_expressions import (
     COMPARISONS, Value, aggregate, column, constant, expression, matching, ordering, predicate, window,
 )  # fmt: skip
@@ -28,6 +29,8 @@ class Relation(NamedTuple):
 class Query(NamedTuple):
     sql: str
     ordered: bool
+    # Whether its constants are sent as parameters.
+    prepared: bool
 
 
 def query(tape, tables):
@@ -60,9 +63,10 @@ class _Builder:
             self.shared = self.query(tape.child("with"), 1)
             prefix = f"WITH shared AS ({self.shared.sql}) "
         body = self.query(tape, tape.pick([4, 3, 2, 1], [2, 4, 3, 2]))
-        if body.rows > MOST_ANSWER_ROWS or tape.chance(0.05):
+        is_large = isinstance(self.tables[0], LargeTable) and body.rows > 40
+        if is_large or body.rows > MOST_ANSWER_ROWS or tape.chance(0.05):
             body = self.summary(self.aliased(body))
-        return Query(prefix + body.sql, body.ordered)
+        return Query(prefix + body.sql, body.ordered, tape.chance(0.2))
 
     def summary(self, source):
         """Averages are inexact, so they appear only here, where nothing is computed from them."""

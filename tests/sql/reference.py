@@ -40,6 +40,8 @@ def same_row(expected, got):
 def _same_cell(expected, got):
     if expected is None or got is None or not (isinstance(expected, float) or isinstance(got, float)):
         return expected == got
+    if math.isinf(expected) or math.isinf(got):
+        return expected == got
     if math.isnan(expected):
         return math.isnan(got)
     # DuckDB divides and averages decimals as floats. Our decimal must be right to its last digit.
@@ -50,7 +52,8 @@ def _same_cell(expected, got):
 def _sort_key(row):
     def key(cell):
         if isinstance(cell, int | float | Decimal):
-            return (1, math.inf if math.isnan(cell) else round(float(cell), 4))
+            return (1, math.inf, 1) if math.isnan(cell) else (1, round(float(cell), 4), 0)
         return (0, 0) if cell is None else (2, str(cell))
 
-    return tuple(map(key, row))
+    # Floats cannot tell all integers and decimals apart.
+    return (*map(key, row), [cell for cell in row if isinstance(cell, int | Decimal)])
