@@ -120,6 +120,7 @@ def predicate(parent, scope, subquery=None, depth=2):
     if form == "in":
         items = [bound(tape, kind) for _ in range(tape.pick([1, 2, 4, 9]))]
         items += ["NULL"] * tape.chance(0.1)
+        items += [expression(tape, scope, kind).sql] if tape.chance(0.1) else []
         return f"({value.sql} {tape.pick(['IN', 'NOT IN'], [3, 1])} ({', '.join(items)}))"
     if form == "null":
         return f"({value.sql} {tape.pick(['IS NULL', 'IS NOT NULL'])})"

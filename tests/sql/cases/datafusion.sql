@@ -224,3 +224,7 @@ SELECT count(l.*) FROM orders o LEFT JOIN lines l ON o.k = l.k;
 -- Each round of a recursive query was rounded to its first term's scale.
 -- error: 0A000
 WITH RECURSIVE r (n) AS (SELECT 1.0 UNION ALL SELECT n * 1.5 FROM r WHERE n < 4) SELECT n FROM r;
+
+-- An item of a list was taken for a constant, since it gave one value for no rows.
+SELECT k, v FROM orders
+WHERE k {IN|NOT IN} ({CASE 2 WHEN v THEN 3 END|CASE WHEN v = 2 THEN 3 ELSE 4 END|coalesce(nullif(v, 2), 3)}, 11, 12, 13);

@@ -5,7 +5,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
-use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams, WindowFunction};
+use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams, InList, WindowFunction};
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, SortExpr, TryCast,
     WindowFunctionDefinition, cast, lit, when,
@@ -99,7 +99,7 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::InList(mut list) => {
             merge_zeros(list.list.iter_mut().chain([list.expr.as_mut()]), schema)?;
-            Expr::InList(list)
+            without_choices(list)
         }
         Expr::AggregateFunction(call) => aggregate(call, schema)?,
         Expr::WindowFunction(call) => window(*call, schema)?,
@@ -109,6 +109,20 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         other => other,
     })
+}
+
+/// DataFusion takes an item for a constant if it gives one value for no rows, as a CASE can.
+fn without_choices(mut test: InList) -> Expr {
+    let is_choice = |item: &mut Expr| item.exists(|part| Ok(part.short_circuits())).unwrap_or(true);
+    let choices: Vec<Expr> = test.list.extract_if(.., is_choice).collect();
+    if choices.is_empty() {
+        return Expr::InList(test);
+    }
+    let (value, negated) = (test.expr.as_ref().clone(), std::mem::take(&mut test.negated));
+    let rest = (!test.list.is_empty()).then_some(Expr::InList(test));
+    let any = choices.into_iter().map(|choice| value.clone().eq(choice)).chain(rest).reduce(Expr::or);
+    let any = any.expect("there is a choice");
+    if negated { !any } else { any }
 }
 
 fn aggregate(mut call: AggregateFunction, schema: &DFSchema) -> Result<Expr> {

@@ -13,6 +13,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
+use datafusion::scalar::ScalarValue;
 
 use super::floats;
 use crate::error::wrap;
@@ -103,6 +104,11 @@ impl ScalarUDFImpl for Checked {
         if let ("lpad" | "rpad", [_, ColumnarValue::Array(lengths), ..]) = (self.name(), &mut call.args[..]) {
             *lengths =
                 Arc::new(lengths.as_primitive::<Int64Type>().unary::<_, Int64Type>(|length| length.max(0)));
+        }
+        if let ("lpad" | "rpad", [_, ColumnarValue::Scalar(ScalarValue::Int64(Some(length))), ..]) =
+            (self.name(), &mut call.args[..])
+        {
+            *length = (*length).max(0);
         }
         if self.1 == Check::Finite {
             let (operands, rows) = (call.args.clone(), call.number_rows);

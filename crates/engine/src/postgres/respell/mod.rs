@@ -1,6 +1,7 @@
 //! Rewrites what DataFusion lacks, or would misread, in terms of what it has, before a statement is planned.
 
 mod calls;
+mod quantified;
 
 use std::ops::ControlFlow;
 
@@ -10,14 +11,9 @@ use datafusion::sql::sqlparser::ast::{
     ValueWithSpan, VisitMut, VisitorMut,
 };
 
-use super::patterns::LIKE_ESCAPE;
 use super::similar::TO_REGEX;
 use super::syntax::{call, cast, has_part, interval, is_name, quoted, text, whole};
-use super::{array_text, refusals, rows};
-
-/// Of `LIKE ANY`, in which each pattern gets a copy of the value.
-const PATTERNS_MAX: usize = 256;
-const COPIED_BYTES_MAX: usize = 256;
+use super::{refusals, rows};
 
 /// Call this on every statement before planning it.
 pub fn respell(statement: &mut Statement) {
@@ -76,13 +72,8 @@ fn respelt(expr: Expr) -> Expr {
         Expr::Collate { expr, collation } if ["\"C\"", "\"POSIX\""].contains(&&*collation.to_string()) => {
             *expr
         }
-        Expr::Like { .. } | Expr::ILike { .. } => respelt_like(expr),
-        Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } if let Some(list) = items(&right) => {
-            in_list(left, list, false)
-        }
-        Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } if let Some(list) = items(&right) => {
-            in_list(left, list, true)
-        }
+        Expr::Like { .. } | Expr::ILike { .. } => quantified::like(expr),
+        Expr::AnyOp { .. } | Expr::AllOp { .. } => quantified::comparison(expr),
         // DataFusion gives `1e18` a negative scale, on which its optimiser panics, and refuses `1e300`.
         Expr::Value(ValueWithSpan { value: Value::Number(number, long), span }) => match in_full(&number) {
             Some(plain) => Expr::Value(Value::Number(plain, long).with_span(span)),
@@ -117,29 +108,6 @@ fn respelt_cast(mut expr: Expr) -> Expr {
     }
 }
 
-fn respelt_like(mut test: Expr) -> Expr {
-    let (Expr::Like { any, pattern, escape_char, .. } | Expr::ILike { any, pattern, escape_char, .. }) =
-        &mut test
-    else {
-        return test;
-    };
-    if let Some(escape) = escape_char.take() {
-        **pattern = call(LIKE_ESCAPE.name, [pattern.as_ref().clone(), Expr::Value(escape)]);
-    }
-    let (true, Some(patterns)) = (*any, elements(pattern)) else { return test };
-    let one = |each: Expr| {
-        let mut one = test.clone();
-        let (Expr::Like { expr, any, pattern, .. } | Expr::ILike { expr, any, pattern, .. }) = &mut one
-        else {
-            return None;
-        };
-        (*any, **pattern) = (false, each);
-        (expr.to_string().len() <= COPIED_BYTES_MAX).then_some(one)
-    };
-    let each = patterns.into_iter().map(one).collect::<Option<Vec<_>>>();
-    each.and_then(|each| rows::joined(each, &BinaryOperator::Or)).unwrap_or(test)
-}
-
 /// An interval that ends in `[-]hours:minutes[:seconds]`, which Arrow does not read.
 fn in_units(interval: &str) -> Option<String> {
     let (amounts, clock) = interval.trim().rsplit_once(' ').unwrap_or(("", interval.trim()));
@@ -153,31 +121,6 @@ fn in_units(interval: &str) -> Option<String> {
         .zip(["hours", "minutes", "seconds"])
         .map(|(count, unit)| format!(" {sign}{count} {unit}"));
     (is_plain && has_units).then(|| format!("{amounts}{}", units.collect::<String>()).trim_start().into())
-}
-
-/// Those of a quoted array. They take the type of what they are compared with.
-fn items(array: &Expr) -> Option<Vec<Expr>> {
-    if let Expr::Cast { expr, .. } | Expr::Nested(expr) = array {
-        return items(expr);
-    }
-    let item = |item: Option<Vec<u8>>| {
-        item.map_or(Expr::value(Value::Null), |item| text(String::from_utf8_lossy(&item)))
-    };
-    Some(array_text::items(quoted(array)?)?.into_iter().map(item).collect())
-}
-
-/// The same, or those between an array's brackets.
-fn elements(array: &Expr) -> Option<Vec<Expr>> {
-    match array {
-        Expr::Nested(inner) => elements(inner),
-        Expr::Array(array) => Some(array.elem.clone()),
-        other => items(other),
-    }
-    .filter(|elements| elements.len() <= PATTERNS_MAX)
-}
-
-fn in_list(expr: Box<Expr>, list: Vec<Expr>, negated: bool) -> Expr {
-    if list.is_empty() { Expr::value(Value::Boolean(negated)) } else { Expr::InList { expr, list, negated } }
 }
 
 fn in_full(number: &str) -> Option<String> {
