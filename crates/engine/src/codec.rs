@@ -10,10 +10,12 @@ use datafusion::error::{DataFusionError, Result};
 use datafusion::execution::TaskContext;
 use datafusion::logical_expr::AggregateUDF;
 use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::window::WindowExpr;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
+use datafusion_proto::physical_plan::from_proto::parse_physical_window_expr;
 use datafusion_proto::physical_plan::{
     PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalProtoConverterExtension,
 };
@@ -67,6 +69,22 @@ pub(crate) fn decode_expr(
     schema: &Schema,
 ) -> Result<Arc<dyn PhysicalExpr>> {
     Decoder::Plain.proto_to_physical_expr(node, schema, &PhysicalPlanDecodeContext::new(&FUNCTIONS, &Codec))
+}
+
+pub(crate) fn decode_window(
+    node: &protobuf::PhysicalWindowExprNode,
+    schema: &Schema,
+) -> Result<Arc<dyn WindowExpr>> {
+    parse_physical_window_expr(
+        node,
+        &PhysicalPlanDecodeContext::new(&FUNCTIONS, &Codec),
+        schema,
+        &Decoder::Plain,
+    )
+}
+
+pub(crate) fn is_concat(bytes: &[u8]) -> bool {
+    matches!(postcard::from_bytes(bytes), Ok(Operator::Concat))
 }
 
 /// The index and schema of an operator of ours, if it is an input.

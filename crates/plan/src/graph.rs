@@ -95,6 +95,8 @@ pub struct Scan {
     pub replicated: bool,
     /// The table's columns to read, in this order. May be empty, as for `count(*)`.
     pub columns: Vec<usize>,
+    /// The position among those of the bucket key, if that is one integer, and the table's number of buckets.
+    pub bucket_key: Option<(usize, u32)>,
     /// A worker is told the buckets of its own share, and so is spared this list.
     #[serde(skip)]
     pub buckets: BucketSet,

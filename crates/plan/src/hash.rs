@@ -46,11 +46,10 @@ pub fn piece(hash: u64, of: u16) -> u16 {
 }
 
 pub fn bytes(bytes: &[u8]) -> u64 {
-    bytes.chunks(8).fold(bytes.len() as u64, |hash, chunk| {
-        let mut word = [0; 8];
-        word[..chunk.len()].copy_from_slice(chunk);
-        mix(hash ^ u64::from_le_bytes(word))
-    })
+    let (words, rest) = bytes.as_chunks();
+    let hash = words.iter().fold(bytes.len() as u64, |hash, word| mix(hash ^ u64::from_le_bytes(*word)));
+    let last = rest.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte));
+    if rest.is_empty() { hash } else { mix(hash ^ last) }
 }
 
 fn add_column(column: &ArrayRef, hashes: &mut [u64]) -> Result<()> {

@@ -23,5 +23,5 @@ pub use ids::{
 };
 pub use link::{Link, SegmentId};
 pub use share::{Piece, Share, Unit};
-pub use sieve::{KeySet, Sieve};
+pub use sieve::{Cutoff, KeySet, Sieve, Test};
 pub use table::{BucketState, Column, ColumnStats, ColumnType, Layout, Table, TableState};

@@ -1,18 +1,75 @@
-//! What a join tells the scan of its other side about the keys that it can match.
+//! What an operator tells the scan below it about the rows that it can use.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+
+use arrow::array::Int64Array;
+
+use crate::{Bucket, hash};
 
 /// About one key in this many that are not in a set gets through.
 const BITS_FOR_EACH_KEY: u64 = 32;
 /// A larger set would not stay in a core's cache.
 const BITS_MAX: u64 = 1 << 23;
+const LISTED_KEYS_MAX: usize = 2048;
 
-/// Rows whose value in `column` is NULL or not among `keys` are of no use, and an input may leave them out.
+/// Rows whose value in `column` fails `test` are of no use, and an input may leave them out.
 #[derive(Debug, Clone)]
 pub struct Sieve {
     /// A position in the input's batches. It holds whole numbers, days or microseconds.
     pub column: usize,
-    pub keys: Arc<KeySet>,
+    pub test: Test,
+}
+
+#[derive(Debug, Clone)]
+pub enum Test {
+    /// The keys of a join or an IN list. NULL fails.
+    Among(Arc<KeySet>),
+    /// What a join's comparison allows. NULL fails.
+    Between(RangeInclusive<i64>),
+    /// NULL passes, and so does every value of another type.
+    Within(Arc<Cutoff>),
+}
+
+/// The values that can still get into a top N. They become fewer while the scan runs.
+#[derive(Debug)]
+pub struct Cutoff {
+    least: AtomicI64,
+    greatest: AtomicI64,
+}
+
+impl Sieve {
+    /// For a column of integers that is hashed to `buckets`: in order, those in which a row can pass.
+    /// `None` if the keys are too many to leave out much of `reading` buckets.
+    pub fn buckets(&self, buckets: u32, reading: usize) -> Option<Vec<Bucket>> {
+        let Test::Among(keys) = &self.test else { return None };
+        let keys = keys.listed.as_deref().filter(|keys| keys.len() <= reading)?;
+        let hashes = hash::rows(&[Arc::new(Int64Array::from(keys.to_vec()))], keys.len()).ok()?;
+        let mut found: Vec<Bucket> = hashes.into_iter().map(|each| hash::bucket(each, buckets)).collect();
+        found.sort_unstable();
+        found.dedup();
+        Some(found)
+    }
+}
+
+impl Default for Cutoff {
+    fn default() -> Cutoff {
+        Cutoff { least: i64::MIN.into(), greatest: i64::MAX.into() }
+    }
+}
+
+impl Cutoff {
+    pub fn narrow(&self, to: RangeInclusive<i64>) {
+        self.least.fetch_max(*to.start(), Relaxed);
+        self.greatest.fetch_min(*to.end(), Relaxed);
+    }
+
+    /// `None` until it has been narrowed.
+    pub fn range(&self) -> Option<RangeInclusive<i64>> {
+        Some(self.least.load(Relaxed)..=self.greatest.load(Relaxed))
+            .filter(|range| *range != (i64::MIN..=i64::MAX))
+    }
 }
 
 /// Holds all its keys, and maybe others between them. Keys that lie close together are held exactly.
@@ -22,6 +79,8 @@ pub struct KeySet {
     span: u64,
     /// A power of two of them.
     words: Box<[u64]>,
+    /// The keys themselves, unless there are many.
+    listed: Option<Box<[i64]>>,
 }
 
 impl KeySet {
@@ -32,7 +91,9 @@ impl KeySet {
             keys.iter().fold((first, first), |(least, greatest), &key| (least.min(key), greatest.max(key)));
         let span = greatest.abs_diff(least);
         let bits = span.saturating_add(1).min(keys.len() as u64 * BITS_FOR_EACH_KEY).clamp(64, BITS_MAX);
-        let mut set = KeySet { least, span, words: vec![0; bits.next_power_of_two() as usize / 64].into() };
+        let listed = (keys.len() <= LISTED_KEYS_MAX).then(|| keys.into());
+        let mut set =
+            KeySet { least, span, listed, words: vec![0; bits.next_power_of_two() as usize / 64].into() };
         let place = set.placer();
         for key in keys {
             let (word, bit) = place(key.wrapping_sub(least) as u64);
@@ -50,7 +111,7 @@ impl KeySet {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.words)
+        size_of_val(&*self.words) + self.listed.as_deref().map_or(0, size_of_val)
     }
 
     /// Says whether it may hold a key. The function has all it needs by value, so a loop keeps that in registers.
@@ -79,6 +140,15 @@ impl KeySet {
 mod tests {
     use super::*;
     use crate::hash::mix;
+
+    #[test]
+    fn a_few_keys_name_the_buckets_that_a_narrower_column_hashes_to() {
+        let stored = hash::rows(&[Arc::new(arrow::array::Int32Array::from(vec![-7, 12]))], 2).unwrap();
+        let mut expected: Vec<Bucket> = stored.into_iter().map(|each| hash::bucket(each, 8192)).collect();
+        expected.sort_unstable();
+        let sieve = Sieve { column: 0, test: Test::Among(KeySet::of(&[12, -7, 12]).unwrap().into()) };
+        assert_eq!((sieve.buckets(8192, 40), sieve.buckets(8192, 2)), (Some(expected), None));
+    }
 
     #[test]
     fn a_set_holds_its_keys_and_few_others() {

@@ -122,6 +122,7 @@ fn main() {
             let scan = Scan {
                 table: table.id,
                 replicated: false,
+                bucket_key: None,
                 columns: columns.into(),
                 buckets: BucketSet::All,
                 ranges,

@@ -63,13 +63,13 @@ impl Batches {
         self.columns[position]
     }
 
-    pub fn is_ready(&self) -> bool {
-        !self.ready.is_empty()
+    pub fn is_ready(&self, rows_enough: usize) -> bool {
+        !self.ready.is_empty() || self.gathered_rows >= rows_enough
     }
 
     /// A full batch, or else whatever there is.
     pub fn take(&mut self) -> Option<Result<RecordBatch>> {
-        if !self.is_ready() && self.gathered_rows > 0 {
+        if self.ready.is_empty() && self.gathered_rows > 0 {
             self.finish();
         }
         self.ready.pop_front()

@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_plan::{KeySet, Piece, Result, Scan, Sieve};
+use berth_plan::{Cutoff, KeySet, Piece, Result, Scan, Sieve, Test};
 use smallvec::SmallVec;
 
 use crate::batches::Batches;
@@ -67,6 +67,8 @@ struct Filter {
     sieves: Vec<Trial>,
     /// If only a piece is wanted.
     dealer: Option<Dealer>,
+    /// Of a top N by the column that segments are sorted by.
+    cutoff: Option<(usize, Arc<Cutoff>)>,
     /// The rows of a window that have passed, row group after row group.
     picked: Vec<u32>,
 }
@@ -124,7 +126,7 @@ impl Scanner {
     /// Leaves out the rows that `sieves` reject, as far as that pays.
     pub fn through(mut self, sieves: Vec<Sieve>) -> Scanner {
         if let Some((filter, batches)) = &mut self.reader {
-            sieves.into_iter().for_each(|sieve| filter.add(batches.column(sieve.column).0, sieve.keys));
+            sieves.into_iter().for_each(|sieve| filter.add(batches.column(sieve.column).0, sieve.test));
         }
         self
     }
@@ -135,7 +137,9 @@ impl Iterator for Scanner {
 
     fn next(&mut self) -> Option<Result<RecordBatch>> {
         let (filter, batches) = self.reader.as_mut()?;
-        while !batches.is_ready() && self.buckets.get(self.position.bucket).is_some() {
+        // The sooner a top N sees rows, the sooner it narrows its cutoff.
+        let rows_enough = if filter.cutoff.is_some() { 1 } else { usize::MAX };
+        while !batches.is_ready(rows_enough) && self.buckets.get(self.position.bucket).is_some() {
             let window = self.position.advance(&self.buckets, filter);
             if let Err(error) = filter.read(&self.store, window, batches) {
                 self.reader = None;
@@ -199,17 +203,32 @@ impl Filter {
             spans: Vec::new(),
             sieves: Vec::new(),
             dealer: None,
+            cutoff: None,
             picked: Vec::new(),
         }
     }
 
-    fn add(&mut self, column: usize, keys: Arc<KeySet>) {
-        let zone = Zone { least: keys.least().into(), greatest: keys.greatest().into() };
-        match self.sorted_by == Some(column) {
-            true => self.search = Some((column, self.search.map_or(zone, |(_, before)| before.meet(zone)))),
-            false => self.spans.push((column, zone)),
+    fn add(&mut self, column: usize, test: Test) {
+        let is_sorted = self.sorted_by == Some(column);
+        let range = match &test {
+            Test::Among(keys) => keys.least()..=keys.greatest(),
+            Test::Between(range) => range.clone(),
+            Test::Within(cutoff) => {
+                self.cutoff = is_sorted.then(|| (column, cutoff.clone()));
+                return;
+            }
+        };
+        let zone = Zone::from(range);
+        match &test {
+            _ if is_sorted => {
+                self.search = Some((column, self.search.map_or(zone, |(_, before)| before.meet(zone))))
+            }
+            Test::Among(_) => self.spans.push((column, zone)),
+            _ => self.sifts.push((column, zone)),
         }
-        self.sieves.push(Trial { column, keys, seen: 0, kept: 0 });
+        if let Test::Among(keys) = test {
+            self.sieves.push(Trial { column, keys, seen: 0, kept: 0 });
+        }
     }
 
     fn read(&mut self, store: &Store, mut window: Window, batches: &mut Batches) -> Result<()> {
@@ -273,6 +292,19 @@ impl Filter {
         if let Some((column, zone)) = &self.search {
             visit.rows = visit.columns.get(*column).search(visit.group.rows, zone, visit.rows.clone());
         }
+        if let Some((column, cutoff)) = &self.cutoff
+            && let (Some(range), values) = (cutoff.range(), visit.columns.get(*column))
+            && values.nulls.is_none()
+        {
+            let zone = Zone::from(range);
+            let within = values.search(
+                visit.group.rows,
+                &zone,
+                guess(visit.group.rows, &visit.group.sort_zone, &zone),
+            );
+            let start = visit.rows.start.max(within.start);
+            visit.rows = start..visit.rows.end.min(within.end).max(start);
+        }
         let prefetch = |column| visit.columns.get(column).prefetch(visit.rows.clone());
         match self.sifts.is_empty() && self.sieves.is_empty() {
             _ if visit.rows.is_empty() => {}
@@ -294,10 +326,11 @@ impl Filter {
         let mut picked = &mut self.picked[start..];
         for (column, zone) in &self.sifts {
             let values = visit.columns.get(*column);
-            if values.nulls.is_some() || !zone.covers(&visit.group.columns[*column].0) {
-                let kept = values.sift(zone, picked);
-                picked = &mut picked[..kept];
-            }
+            let kept = match zone.covers(&visit.group.columns[*column].0) {
+                true => values.without_nulls(picked),
+                false => values.sift(zone, picked),
+            };
+            picked = &mut picked[..kept];
         }
         for trial in &mut self.sieves {
             let kept = visit.columns.get(trial.column).sieve(&trial.keys, picked);

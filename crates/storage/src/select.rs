@@ -107,7 +107,7 @@ impl Decoded {
         self.without_nulls(&mut picked[..kept])
     }
 
-    fn without_nulls(&self, picked: &mut [u32]) -> usize {
+    pub fn without_nulls(&self, picked: &mut [u32]) -> usize {
         self.nulls.as_ref().map_or(picked.len(), |nulls| keep(picked, |row| get_bit(&nulls.valid, row)))
     }
 }

@@ -1,6 +1,6 @@
 //! The least and greatest value of a column in a row group, for skipping it unread.
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 
 use arrow::array::{Array, AsArray};
 use arrow::compute::{max, max_boolean, max_string_view, min, min_boolean, min_string_view};
@@ -14,6 +14,12 @@ use serde::{Deserialize, Serialize};
 pub(crate) struct Zone {
     pub least: i128,
     pub greatest: i128,
+}
+
+impl From<RangeInclusive<i64>> for Zone {
+    fn from(range: RangeInclusive<i64>) -> Zone {
+        Zone { least: (*range.start()).into(), greatest: (*range.end()).into() }
+    }
 }
 
 impl Zone {

@@ -45,6 +45,7 @@ fn values(store: &Arc<Store>, bucket: usize, head: Head) -> Option<Vec<i64>> {
     let scan = Scan {
         table: TABLE,
         replicated: false,
+        bucket_key: None,
         columns: vec![0],
         buckets: BucketSet::All,
         ranges: Vec::new(),
@@ -373,6 +374,7 @@ fn a_guest_copy_goes_only_when_idle_and_decided() {
     let scan = Scan {
         table: TABLE,
         replicated: false,
+        bucket_key: None,
         columns: vec![0],
         buckets: BucketSet::All,
         ranges: Vec::new(),

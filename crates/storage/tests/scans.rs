@@ -183,7 +183,27 @@ fn random_sieve(fixture: &Fixture, columns: &[usize], column: usize, random: &mu
         Some(Value::Number(key)) if random.random_bool(share * share) => Some(key as i64),
         _ => None,
     });
-    Some(Sieve { column, keys: KeySet::of(&keys.collect::<Vec<_>>())?.into() })
+    let keys = KeySet::of(&keys.collect::<Vec<_>>())?;
+    if random.random() {
+        return Some(Sieve { column, test: Test::Among(keys.into()) });
+    }
+    if random.random() {
+        return Some(Sieve { column, test: Test::Between(keys.least()..=keys.greatest()) });
+    }
+    let cutoff = Cutoff::default();
+    cutoff.narrow(keys.least()..=keys.greatest());
+    Some(Sieve { column, test: Test::Within(cutoff.into()) })
+}
+
+fn passes(value: &Option<Value>, test: &Test) -> bool {
+    match (value, test) {
+        (Some(Value::Number(key)), Test::Among(keys)) => keys.tester()(*key as i64),
+        (Some(Value::Number(key)), Test::Within(cutoff)) => {
+            cutoff.range().is_none_or(|range| range.contains(&(*key as i64)))
+        }
+        (Some(Value::Number(key)), Test::Between(range)) => range.contains(&(*key as i64)),
+        _ => matches!(test, Test::Within(_)),
+    }
 }
 
 fn check(seed: u64, most_rows: usize) {
@@ -204,7 +224,7 @@ fn check(seed: u64, most_rows: usize) {
         let sieves: Vec<_> = (0..columns.len())
             .filter_map(|column| random_sieve(&fixture, &columns, column, random))
             .collect();
-        let passes = |row: &Row, sieve: &Sieve| matches!(row[columns[sieve.column]], Some(Value::Number(key)) if sieve.keys.tester()(key as i64));
+        let passes = |row: &Row, sieve: &Sieve| passes(&row[columns[sieve.column]], &sieve.test);
         let select = |ranges: &[&ColumnRange], sieves: &[Sieve]| {
             let rows = rows.iter().filter(|row| ranges.iter().all(|range| within(row, range)));
             let rows: Vec<&Row> = rows.filter(|row| sieves.iter().all(|sieve| passes(row, sieve))).collect();
@@ -219,6 +239,7 @@ fn check(seed: u64, most_rows: usize) {
         let scan = Scan {
             table: table.id,
             replicated: false,
+            bucket_key: None,
             columns: columns.clone(),
             buckets: BucketSet::All,
             ranges,
@@ -245,7 +266,8 @@ fn check_pieces(seed: u64, most_rows: usize) {
     store.link(COMMIT, Vec::new(), &[(key, Head::EMPTY, 1)]).unwrap();
 
     let (columns, buckets) = (vec![0, 1, 2, 3], BucketSet::All);
-    let scan = Scan { table: table.id, replicated: false, columns, buckets, ranges: Vec::new() };
+    let scan =
+        Scan { table: table.id, replicated: false, bucket_key: None, columns, buckets, ranges: Vec::new() };
     let (by, of) = ([random.random_range(0..4), random.random_range(0..4)], random.random_range(1..7));
     let mut found = Vec::new();
     for index in 0..of {

@@ -367,11 +367,11 @@ impl Lanes {
         match (&self.inputs[index], &program.inputs[index]) {
             (Ready::Buckets(buckets, contents), Input::Scan(scan)) => {
                 let attempt = self.attempt.clone();
+                let wanted = buckets_to_read(scan, share, is_everything, &sieves);
                 let mut scanner = attempt.worker.replicas.scan(contents.clone(), scan).through(sieves);
-                if !scan.replicated && !is_everything {
-                    scanner = scanner.only(
-                        share.units().iter().filter_map(|unit| buckets.binary_search(unit).ok()).collect(),
-                    );
+                if let Some(wanted) = wanted {
+                    scanner = scanner
+                        .only(wanted.iter().filter_map(|unit| buckets.binary_search(unit).ok()).collect());
                 }
                 if let (&[piece], Cut::Rows(by)) = (share.pieces.as_slice(), program.cut(index)) {
                     scanner = scanner.piece(piece, by);
@@ -393,6 +393,19 @@ impl Lanes {
             (Ready::Rows(rows), _) => stream::iter(rows.clone().read(None)).boxed(),
             (Ready::Buckets(..), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
         }
+    }
+}
+
+/// `None` for all that the attempt has. A join with few keys needs only the buckets that those hash to.
+fn buckets_to_read(scan: &Scan, share: &Share, is_everything: bool, sieves: &[Sieve]) -> Option<Vec<Bucket>> {
+    let own = (!scan.replicated && !is_everything).then(|| share.units().to_vec());
+    let Some((key, buckets)) = scan.bucket_key else { return own };
+    let mut on_key = sieves.iter().filter(|sieve| sieve.column == key);
+    match (on_key.find_map(|sieve| sieve.buckets(buckets, share.whole.len())), own) {
+        (Some(keyed), Some(own)) => {
+            Some(own.into_iter().filter(|unit| keyed.binary_search(unit).is_ok()).collect())
+        }
+        (keyed, own) => keyed.or(own),
     }
 }
 

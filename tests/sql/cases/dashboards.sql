@@ -65,3 +65,9 @@ FROM {orders|sparse} GROUP BY v;
 
 -- An average of decimals beside a count of distinct keys.
 SELECT v, count(DISTINCT k), avg(CAST(nullif(v, 5) * k AS DECIMAL(12, 2))) FROM {orders|sparse} GROUP BY v;
+
+-- A truncated time is compared with a constant.
+SELECT count(*), min(n), max(n) FROM (
+  SELECT k * 7 + v AS n, {DATE '2025-12-25' + (k * 7 + v)::INTEGER|TIMESTAMP '2026-03-30 22:00' + (k * 7 + v) * INTERVAL '15 minutes'} AS t FROM orders) o
+WHERE {date_trunc('month', t)|date_trunc('week', t)::DATE|date_trunc('hour', t::TIMESTAMP)::DATE|date_trunc('quarter', t)|date_trunc('hour', t + INTERVAL '1 minute')}
+  {=|<|<=|>|>=} {DATE '2026-04-01'|TIMESTAMP '2026-03-30 00:00'|TIMESTAMP '2026-04-01 00:30'};

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{DataType, SchemaRef};
 use berth_plan::Sieve;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
+use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion_proto::protobuf::physical_aggregate_expr_node::AggregateFunction;
@@ -16,6 +17,7 @@ use datafusion_proto::protobuf::physical_expr_node::ExprType;
 use datafusion_proto::protobuf::{self, AggregateExecNode};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::distinct::DistinctCounts;
 use super::groups::Groups;
 use super::{
     BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, decode, decode_all, evaluate, evaluate_all,
@@ -79,9 +81,6 @@ pub(super) fn compile(node: &AggregateExecNode, input: Arc<dyn Step>) -> Option<
     let raw =
         if merges { Arc::new(node.input_schema.as_ref()?.try_into().ok()?) } else { input.schema().clone() };
     let (keys, calls) = (decode_all(&node.group_expr, input.schema())?, calls(node, &raw, merges)?);
-    if !keys.is_empty() && !calls.iter().all(|call| call.function.groups_accumulator_supported()) {
-        return None;
-    }
     Some(Arc::new(Aggregate { input, keys, calls, mode, raw, schema }))
 }
 
@@ -217,7 +216,7 @@ impl Grouping {
         let Some(mut input) = self.input.take() else { return Ok(None) };
         let Some(mut rows) = input.try_next().await? else { return Ok(None) };
         let mut groups = Groups::new(&schema.fields()[..keys.len()])?;
-        let accumulators = calls.iter().map(|call| call.function.create_groups_accumulator());
+        let accumulators = calls.iter().map(Call::groups_accumulator);
         let mut accumulators = accumulators.collect::<Result<Vec<_>>>()?;
         let (mut numbers, mut read) = (Vec::new(), 0);
         loop {
@@ -252,6 +251,21 @@ impl Grouping {
 }
 
 impl Call {
+    fn groups_accumulator(&self) -> Result<Box<dyn GroupsAccumulator>> {
+        let function = self.function.clone();
+        if function.groups_accumulator_supported() {
+            return function.create_groups_accumulator();
+        }
+        if function.fun().name() == "count"
+            && function.expressions().len() == 1
+            && let DataType::List(item) = function.state_fields()?[0].data_type()
+            && (item.data_type().is_primitive() || item.data_type().is_string())
+        {
+            return Ok(Box::new(DistinctCounts::new(item.clone())));
+        }
+        Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())))
+    }
+
     fn add_to_groups(
         &self,
         accumulator: &mut dyn GroupsAccumulator,

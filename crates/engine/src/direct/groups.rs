@@ -1,12 +1,12 @@
 //! Numbers the distinct keys of an aggregate, from zero.
 //!
-//! Keys of whole numbers and text are packed into a few words for each row, so that one hash and one
+//! Keys of whole numbers, truths and text are packed into a few words for each row, so that one hash and one
 //! comparison do for all their columns. Other types are left to DataFusion.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
-use arrow::compute::{concat, take};
+use arrow::array::{Array, ArrayRef, AsArray, Int16Array, UInt32Array};
+use arrow::compute::{cast, concat, take};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Field, FieldRef, Int16Type, Int32Type, Int64Type, Schema,
     TimeUnit, TimestampMicrosecondType,
@@ -106,14 +106,38 @@ fn any(keys: &[FieldRef]) -> Result<Box<dyn GroupValues>> {
     new_group_values(Arc::new(Schema::new(keys.to_vec())), &GroupOrdering::None)
 }
 
+/// The positions of the rows that have these `numbers`, group after group, and how many each group has.
+pub(super) fn rows_by_group(numbers: &[usize], groups: usize) -> (Vec<u32>, Vec<usize>) {
+    let mut sizes = vec![0; groups];
+    numbers.iter().for_each(|group| sizes[*group] += 1);
+    let mut next: Vec<usize> =
+        sizes.iter().scan(0, |end, size| Some(std::mem::replace(end, *end + size))).collect();
+    let mut rows = vec![0; numbers.len()];
+    for (row, group) in (0..).zip(numbers) {
+        rows[next[*group]] = row;
+        next[*group] += 1;
+    }
+    (rows, sizes)
+}
+
+fn packable(key: &ArrayRef) -> Result<ArrayRef> {
+    Ok(match key.as_boolean_opt() {
+        Some(truths) => {
+            Arc::new(Int16Array::new(truths.values().iter().map(i16::from).collect(), key.nulls().cloned()))
+        }
+        None if *key.data_type() == DataType::Utf8 => cast(key, &DataType::Utf8View)?,
+        None => key.clone(),
+    })
+}
+
 impl Shape {
     /// `None` for a type that is not packed.
     fn least(kind: &DataType) -> Option<Shape> {
         let bits = match kind {
-            DataType::Int16 => 16,
+            DataType::Boolean | DataType::Int16 => 16,
             DataType::Int32 | DataType::Date32 => 32,
             DataType::Int64 | DataType::Timestamp(TimeUnit::Microsecond, _) => 64,
-            DataType::Utf8View => 128,
+            DataType::Utf8 | DataType::Utf8View => 128,
             _ => return None,
         };
         Some(Shape { bits, has_null_bit: false })
@@ -158,8 +182,9 @@ impl Packed {
     }
 
     fn number(&mut self, keys: &[ArrayRef], numbers: &mut Vec<usize>) -> Result<()> {
+        let packable = keys.iter().map(packable).collect::<Result<Vec<_>>>()?;
         let shapes: Vec<Shape> =
-            self.shapes.iter().zip(keys).map(|(shape, key)| shape.fitting(key)).collect();
+            self.shapes.iter().zip(&packable).map(|(shape, key)| shape.fitting(key)).collect();
         if shapes != self.shapes {
             let before = std::mem::replace(self, Packed::new(shapes));
             if before.table.count() > 0 {
@@ -169,7 +194,7 @@ impl Packed {
         let width = self.table.width();
         self.words.clear();
         self.words.resize(keys[0].len() * width, 0);
-        for (column, key) in self.columns.iter_mut().zip(keys) {
+        for (column, key) in self.columns.iter_mut().zip(&packable) {
             column.pack(key, &mut self.words, width)?;
         }
         let firsts = UInt32Array::from(self.table.number(&self.words, numbers));

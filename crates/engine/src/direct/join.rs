@@ -1,20 +1,23 @@
-//! A hash join on keys that are whole numbers. It holds its left side, and streams its right.
+//! A hash join on keys that are whole numbers or text. It holds its left side, and streams its right.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, RecordBatch, UInt32Array, new_null_array};
+use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::{concat_batches, take};
 use arrow::datatypes::SchemaRef;
-use berth_plan::{KeySet, Sieve};
+use berth_plan::{KeySet, Sieve, Test};
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::{JoinSide, JoinType, resources_err};
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::expressions::BinaryExpr;
+use datafusion::physical_expr::split_conjunction;
 use datafusion::physical_plan::joins::utils::build_join_schema;
 use datafusion_proto::protobuf::{self, HashJoinExecNode};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::join_table::{JoinTable, Keys, Pairs, Probe, retain};
+use super::join_table::{JoinTable, Keys, Pairs, Probe, retain, widen};
 use super::{
     BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, decode, evaluate, evaluate_all, parts,
     pass_down, without_slack,
@@ -24,6 +27,8 @@ use crate::pace::pause;
 
 const LEFT: usize = 0;
 const RIGHT: usize = 1;
+/// In place of a side, for the column that says whether a row has a match.
+const MARK: usize = 2;
 
 struct Join {
     sides: [Side; 2],
@@ -36,8 +41,15 @@ struct Join {
 struct Side {
     input: Arc<dyn Step>,
     keys: Vec<Expr>,
-    /// Whether it gives by themselves its rows that have a match, or those that have none, or neither.
-    gives_alone: Option<bool>,
+    gives_alone: Option<Alone>,
+}
+
+/// Which of a side's rows are given by themselves.
+#[derive(Clone, Copy, PartialEq)]
+enum Alone {
+    Matched,
+    Unmatched,
+    AllMarked,
 }
 
 /// Columns of both sides.
@@ -77,14 +89,15 @@ pub(super) fn compile(
     let kind = JoinType::from(protobuf::JoinType::try_from(node.join_type).ok()?);
     let (gives_pairs, alone) = match kind {
         JoinType::Inner => (true, [None, None]),
-        JoinType::Left => (true, [Some(false), None]),
-        JoinType::Right => (true, [None, Some(false)]),
-        JoinType::Full => (true, [Some(false), Some(false)]),
-        JoinType::LeftSemi => (false, [Some(true), None]),
-        JoinType::LeftAnti => (false, [Some(false), None]),
-        JoinType::RightSemi => (false, [None, Some(true)]),
-        JoinType::RightAnti => (false, [None, Some(false)]),
-        JoinType::LeftMark | JoinType::RightMark => return None,
+        JoinType::Left => (true, [Some(Alone::Unmatched), None]),
+        JoinType::Right => (true, [None, Some(Alone::Unmatched)]),
+        JoinType::Full => (true, [Some(Alone::Unmatched), Some(Alone::Unmatched)]),
+        JoinType::LeftSemi => (false, [Some(Alone::Matched), None]),
+        JoinType::LeftAnti => (false, [Some(Alone::Unmatched), None]),
+        JoinType::RightSemi => (false, [None, Some(Alone::Matched)]),
+        JoinType::RightAnti => (false, [None, Some(Alone::Unmatched)]),
+        JoinType::LeftMark => (false, [Some(Alone::AllMarked), None]),
+        JoinType::RightMark => (false, [None, Some(Alone::AllMarked)]),
     };
     let output = output(node, kind, [&left, &right].map(|side| side.schema()))?;
     let condition = node.filter.as_ref().map_or(Some(None), |filter| condition(filter).map(Some))?;
@@ -106,7 +119,11 @@ fn output(node: &HashJoinExecNode, kind: JoinType, sides: [&SchemaRef; 2]) -> Op
         [u32::MAX] => Vec::new(),
         _ => node.projection.iter().map(|column| *column as usize).collect(),
     };
-    let source = |kept: &usize| (usize::from(sources[*kept].side == JoinSide::Right), sources[*kept].index);
+    let source = |kept: &usize| match sources[*kept].side {
+        JoinSide::Left => (LEFT, sources[*kept].index),
+        JoinSide::Right => (RIGHT, sources[*kept].index),
+        JoinSide::None => (MARK, 0),
+    };
     Some(Columns {
         schema: Arc::new(schema.project(&kept).ok()?),
         sources: kept.iter().map(source).collect(),
@@ -143,7 +160,7 @@ impl Join {
         let reservation = MemoryConsumer::new("join").register(&run.runtime.memory_pool);
         let rows = hold(&left.input, &run, self.sieves_for(LEFT, &sieves), &reservation).await?;
         let count = rows.num_rows();
-        let needs_match = right.gives_alone != Some(false);
+        let needs_match = right.gives_alone.is_none_or(|alone| alone == Alone::Matched);
         if count == 0 && needs_match {
             return Ok(stream::empty().boxed());
         }
@@ -153,16 +170,45 @@ impl Join {
         let mut sieves = self.sieves_for(RIGHT, &sieves);
         for (key, values) in right.keys.iter().zip(&table.keys.columns).filter(|_| needs_match) {
             if let Some(column) = column_of(key, right.input.schema())
+                && !right.input.schema().field(column).data_type().is_string()
                 && let Some(keys) = KeySet::of(values)
                 && reservation.try_grow(keys.bytes()).is_ok()
             {
-                sieves.push(Sieve { column, keys: Arc::new(keys) });
+                sieves.push(Sieve { column, test: Test::Among(Arc::new(keys)) });
             }
+        }
+        if needs_match {
+            sieves.extend(self.bounds(&rows));
         }
         let (left, right) =
             (Matched::new(rows, left.gives_alone.is_some()), Some(right.input.clone().start(&run, sieves)));
         Ok(Joining { join: self, left, table, right, probing: None, left_done: 0, _reservation: reservation }
             .flow())
+    }
+
+    /// What the condition's comparisons between the sides allow on the right, given the rows of the left.
+    fn bounds(&self, held: &RecordBatch) -> Vec<Sieve> {
+        let Some((condition, Columns { schema, sources })) = &self.condition else { return Vec::new() };
+        let bound = |part: &Expr| {
+            let comparison = part.downcast_ref::<BinaryExpr>()?;
+            let [a, b] =
+                [comparison.left(), comparison.right()].map(|side| Some(sources[column_of(side, schema)?]));
+            let (column, operator, values) = match (a?, b?) {
+                ((RIGHT, column), (LEFT, values)) => (column, *comparison.op(), held.column(values)),
+                ((LEFT, values), (RIGHT, column)) => (column, comparison.op().swap()?, held.column(values)),
+                _ => return None,
+            };
+            let is_whole = Keys::supports(values.data_type()) && !values.data_type().is_string();
+            // What lies under a NULL only widens the range.
+            let values = is_whole.then(|| widen(values))?;
+            let range = match operator {
+                Operator::Gt | Operator::GtEq => *values.iter().min()?..=i64::MAX,
+                Operator::Lt | Operator::LtEq => i64::MIN..=*values.iter().max()?,
+                _ => return None,
+            };
+            Some(Sieve { column, test: Test::Between(range) })
+        };
+        split_conjunction(condition).into_iter().filter_map(bound).collect()
     }
 
     /// None for a side whose missing rows would make the other side's appear alone.
@@ -182,14 +228,16 @@ impl Join {
     ) -> Result<Option<RecordBatch>> {
         let Some(wanted) = self.sides[side].gives_alone else { return Ok(None) };
         let (mut rows, mut count) = (vec![0; range.len()], 0);
+        let marks = &matched.has_match[range.clone()];
+        let (is_all, wanted) = (wanted == Alone::AllMarked, wanted == Alone::Matched);
         for row in range {
             rows[count] = row as u32;
-            count += usize::from(matched.has_match[row] == wanted);
+            count += usize::from(is_all | (matched.has_match[row] == wanted));
         }
         rows.truncate(count);
         let mut picks = [None, None];
         picks[side] = Some((&matched.rows, rows));
-        (count > 0).then(|| self.output.gather(picks, count)).transpose()
+        (count > 0).then(|| self.output.gather(picks, marks, count)).transpose()
     }
 }
 
@@ -242,13 +290,25 @@ impl Matched {
 
 impl Columns {
     /// `count` picked rows of each side. A side without any is all NULL.
-    fn gather(&self, picks: [Option<(&RecordBatch, Vec<u32>)>; 2], count: usize) -> Result<RecordBatch> {
-        let picks = picks.map(|side| side.map(|(rows, picked)| (rows, UInt32Array::from(picked))));
+    fn gather(
+        &self,
+        picks: [Option<(&RecordBatch, Vec<u32>)>; 2],
+        marks: &[bool],
+        count: usize,
+    ) -> Result<RecordBatch> {
+        let picks = picks.map(|side| {
+            let (rows, picked) = side?;
+            let is_whole =
+                picked.len() == rows.num_rows() && picked.iter().zip(0..).all(|(row, place)| *row == place);
+            Some((rows, (!is_whole).then(|| UInt32Array::from(picked))))
+        });
         let columns =
             self.sources.iter().zip(self.schema.fields()).map(|((side, column), field)| {
-                match &picks[*side] {
-                    Some((rows, picked)) => Ok(take(rows.column(*column), picked, None)?),
-                    None => Ok(new_null_array(field.data_type(), count)),
+                match picks.get(*side) {
+                    Some(Some((rows, None))) => Ok(rows.column(*column).clone()),
+                    Some(Some((rows, Some(picked)))) => Ok(take(rows.column(*column), picked, None)?),
+                    Some(None) => Ok(new_null_array(field.data_type(), count)),
+                    None => Ok(Arc::new(BooleanArray::from(marks.to_vec())) as _),
                 }
             });
         batch(&self.schema, columns.collect::<Result<Vec<ArrayRef>>>()?, count)
@@ -256,7 +316,7 @@ impl Columns {
 
     fn of_pairs(&self, sides: [&Matched; 2], [left, right]: Pairs) -> Result<RecordBatch> {
         let count = left.len();
-        self.gather([Some((&sides[LEFT].rows, left)), Some((&sides[RIGHT].rows, right))], count)
+        self.gather([Some((&sides[LEFT].rows, left)), Some((&sides[RIGHT].rows, right))], &[], count)
     }
 }
 

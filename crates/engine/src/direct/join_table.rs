@@ -1,14 +1,15 @@
-//! The hash table of a join on whole numbers.
+//! The hash table of a join on whole numbers and text.
 //!
 //! Rows with the same slot are chained. A batch is probed in rounds, each of which takes every probing row one
 //! link along its chain. No step in a round depends on another or branches on the data, so the processor
 //! overlaps their cache misses and mispredicts nothing, and a round's output is no larger than the batch.
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{
     DataType, Date32Type, Int16Type, Int32Type, Int64Type, TimeUnit, TimestampMicrosecondType,
 };
+use datafusion::common::hash_utils::{RandomState, create_hashes};
 
 use crate::pace::pause;
 
@@ -19,9 +20,10 @@ const SLOTS_FOR_EACH_ROW: usize = 3;
 const LONG_CHAIN: usize = 32;
 const ROWS_BETWEEN_PAUSES: usize = 64 << 10;
 
-/// The keys of some rows, widened to 64 bits.
+/// The keys of some rows, widened to 64 bits, or for text, hashed to them.
 pub(super) struct Keys {
     pub columns: Vec<ScalarBuffer<i64>>,
+    texts: Vec<StringViewArray>,
     hashes: Vec<u64>,
     nulls: Option<NullBuffer>,
 }
@@ -31,6 +33,7 @@ pub(super) struct JoinTable {
     pub keys: Keys,
     first: Vec<u32>,
     next: Vec<u32>,
+    is_dense: bool,
 }
 
 /// One batch's way through the table.
@@ -47,7 +50,7 @@ pub(super) type Pairs = [Vec<u32>; 2];
 impl Keys {
     pub fn supports(kind: &DataType) -> bool {
         use DataType::*;
-        matches!(kind, Int16 | Int32 | Int64 | Date32 | Timestamp(TimeUnit::Microsecond, _))
+        matches!(kind, Int16 | Int32 | Int64 | Date32 | Timestamp(TimeUnit::Microsecond, _) | Utf8View)
     }
 
     pub fn of(keys: &[ArrayRef]) -> Keys {
@@ -60,17 +63,44 @@ impl Keys {
             }
         }
         let nulls = keys.iter().fold(None, |nulls, key| NullBuffer::union(nulls.as_ref(), key.nulls()));
-        Keys { columns, hashes, nulls }
+        let texts = keys.iter().filter_map(|key| key.as_string_view_opt().cloned()).collect();
+        Keys { columns, texts, hashes, nulls }
+    }
+
+    /// From the least to the greatest, if there is one column.
+    fn span(&self) -> Option<u64> {
+        let [column] = &self.columns[..] else { return None };
+        Some(column.iter().max()?.abs_diff(*column.iter().min()?))
+    }
+
+    /// Keys that lie close together, as a dimension's do, then each have a slot to themselves. So a batch
+    /// takes one round, and its rows stay in their order.
+    fn hash_by_low_bits(&mut self, slots: usize) {
+        for (hash, key) in self.hashes.iter_mut().zip(self.columns[0].iter()) {
+            *hash = (*key as u64).rotate_right(slots.trailing_zeros());
+        }
     }
 }
 
-fn widen(key: &ArrayRef) -> ScalarBuffer<i64> {
+pub(super) fn widen(key: &ArrayRef) -> ScalarBuffer<i64> {
     match key.data_type() {
         DataType::Int16 => key.as_primitive::<Int16Type>().values().iter().map(|n| i64::from(*n)).collect(),
         DataType::Int32 => key.as_primitive::<Int32Type>().values().iter().map(|n| i64::from(*n)).collect(),
         DataType::Date32 => key.as_primitive::<Date32Type>().values().iter().map(|n| i64::from(*n)).collect(),
         DataType::Int64 => key.as_primitive::<Int64Type>().values().clone(),
+        DataType::Utf8View => {
+            let mut hashes = vec![0; key.len()];
+            create_hashes([key], &RandomState::with_seed(0), &mut hashes).expect("text can be hashed");
+            hashes.into_iter().map(|hash| hash as i64).collect()
+        }
         _ => key.as_primitive::<TimestampMicrosecondType>().values().clone(),
+    }
+}
+
+fn same_text(a: &StringViewArray, a_row: usize, b: &StringViewArray, b_row: usize) -> bool {
+    match a.views()[a_row] {
+        view if view as u32 <= MAX_INLINE_VIEW_LEN => view == b.views()[b_row],
+        _ => a.value(a_row) == b.value(b_row),
     }
 }
 
@@ -81,9 +111,13 @@ impl JoinTable {
     }
 
     /// There must be fewer than `u32::MAX` rows. Those with a NULL key are in no chain.
-    pub async fn build(keys: Keys) -> JoinTable {
+    pub async fn build(mut keys: Keys) -> JoinTable {
         let rows = keys.hashes.len();
-        let mut table = JoinTable { keys, first: vec![0; slots(rows)], next: vec![0; rows] };
+        let is_dense = keys.span().is_some_and(|span| span < slots(rows) as u64);
+        if is_dense {
+            keys.hash_by_low_bits(slots(rows));
+        }
+        let mut table = JoinTable { keys, first: vec![0; slots(rows)], next: vec![0; rows], is_dense };
         for start in (0..rows).step_by(ROWS_BETWEEN_PAUSES) {
             table.link(start..rows.min(start + ROWS_BETWEEN_PAUSES));
             pause().await;
@@ -103,7 +137,10 @@ impl JoinTable {
         u64::BITS - self.first.len().trailing_zeros()
     }
 
-    pub fn probe(&self, keys: Keys) -> Probe {
+    pub fn probe(&self, mut keys: Keys) -> Probe {
+        if self.is_dense {
+            keys.hash_by_low_bits(self.first.len());
+        }
         let (mut walking, mut count, shift) = (vec![(0, 0); keys.hashes.len()], 0, self.shift());
         for (row, hash) in keys.hashes.iter().enumerate() {
             let link = self.first[(hash >> shift) as usize];
@@ -160,6 +197,9 @@ impl JoinTable {
         for (held, probing) in self.keys.columns.iter().zip(&probe.keys.columns).rev().skip(1) {
             let (held, probing) = (&held[..], &probing[..]);
             retain(&mut pairs, move |_, left, right| held[left as usize] == probing[right as usize]);
+        }
+        for (held, probing) in self.keys.texts.iter().zip(&probe.keys.texts) {
+            retain(&mut pairs, |_, left, right| same_text(held, left as usize, probing, right as usize));
         }
         pairs
     }
@@ -227,5 +267,17 @@ mod tests {
         let table = JoinTable::build(keys([0, 0])).await;
         let matches = |row| table.advance(&mut table.probe(keys(row)), 8)[0].len();
         assert_eq!((matches([0, 0]), matches(twin)), (1, 0));
+    }
+
+    #[tokio::test]
+    async fn texts_with_the_same_hash_are_told_apart() {
+        let texts = ["a", "b", "longer than a view: a", "longer than a view: b"];
+        let colliding = || Keys {
+            texts: vec![StringViewArray::from_iter_values(texts)],
+            ..Keys::of(&[Arc::new(Int64Array::from(vec![7; 4])) as _])
+        };
+        let table = JoinTable::build(colliding()).await;
+        let [held, probing] = table.advance(&mut table.probe(colliding()), 64);
+        assert_eq!((held.len(), &held), (4, &probing));
     }
 }

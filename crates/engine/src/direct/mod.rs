@@ -1,17 +1,21 @@
-//! Our own operators for what most bodies are made of: filter, projection, hash join, aggregate and sort.
+//! Our own operators for what most bodies are made of: filter, projection, union, hash join, aggregate, window and sort.
 //!
 //! They cost far less to set up than DataFusion's, and less for each row (journal/running-a-body.md and
 //! journal/own-operators.md). Expressions and accumulators are still DataFusion's. They never spill: a sort
 //! or an aggregate that outgrows its memory hands its input over to DataFusion's.
 
 mod aggregate;
+mod distinct;
 mod groups;
 mod join;
 mod join_table;
 mod key_table;
 mod parts;
+mod repeats;
 mod rowwise;
+mod shortcuts;
 mod sort;
+mod window;
 
 use std::future::ready;
 use std::sync::Arc;
@@ -23,6 +27,7 @@ use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::{CastExpr, Column};
 use datafusion::physical_plan::ExecutionPlan;
+use datafusion::scalar::ScalarValue;
 use datafusion_proto::protobuf::physical_plan_node::PhysicalPlanType as Kind;
 use datafusion_proto::protobuf::{PhysicalExprNode, PhysicalPlanNode};
 use futures::stream::{self, BoxStream};
@@ -66,12 +71,33 @@ pub(crate) fn compile(node: &PhysicalPlanNode) -> Option<Arc<dyn Step>> {
 pub(crate) fn compile_unordered(node: &PhysicalPlanNode) -> Option<Arc<dyn Step>> {
     let child = |child: &Option<Box<PhysicalPlanNode>>| compile_unordered(child.as_deref()?);
     match node.physical_plan_type.as_ref()? {
+        Kind::Extension(node) if let [below] = &node.inputs[..] => {
+            codec::is_concat(&node.node).then(|| compile_concatenated(below))?
+        }
         Kind::Extension(node) => rowwise::input(node),
+        Kind::Window(node) => window::compile(node, child(&node.input)?),
         Kind::Filter(node) => rowwise::filter(node, child(&node.input)?),
         Kind::Projection(node) => rowwise::project(node, child(&node.input)?),
         Kind::HashJoin(node) => join::compile(node, child(&node.left)?, child(&node.right)?),
         Kind::Aggregate(node) => aggregate::compile(node, child(&node.input)?),
         _ => None,
+    }
+}
+
+/// Below a `ConcatExec`, which hides its order from the operators above.
+fn compile_concatenated(node: &PhysicalPlanNode) -> Option<Arc<dyn Step>> {
+    match node.physical_plan_type.as_ref()? {
+        Kind::Union(node) => rowwise::union(node.inputs.iter().map(compile).collect::<Option<_>>()?),
+        Kind::Window(node) => {
+            let (call, input) = (node.window_expr.first()?, node.input.as_deref()?);
+            let has_keys = !call.partition_by.is_empty() || !call.order_by.is_empty();
+            let unsorted = match input.physical_plan_type.as_ref()? {
+                Kind::Sort(sort) if has_keys && sort.fetch < 0 => sort.input.as_deref()?,
+                _ => input,
+            };
+            window::compile(node, compile(unsorted)?)
+        }
+        _ => compile(node),
     }
 }
 
@@ -100,7 +126,7 @@ trait Running: Sized + Send + 'static {
 }
 
 fn decode(node: &PhysicalExprNode, schema: &Schema) -> Option<Expr> {
-    codec::decode_expr(node, schema).ok()
+    shortcuts::with_shortcuts(codec::decode_expr(node, schema).ok()?, schema).ok()
 }
 
 fn decode_all(nodes: &[PhysicalExprNode], schema: &Schema) -> Option<Vec<Expr>> {
@@ -127,8 +153,18 @@ fn column_of(expr: &Expr, schema: &Schema) -> Option<usize> {
 
 /// Those of `sieves` whose column has a `source` in the step below, for that step.
 fn pass_down(sieves: &[Sieve], source: impl Fn(usize) -> Option<usize>) -> Vec<Sieve> {
-    let moved = |sieve: &Sieve| Some(Sieve { column: source(sieve.column)?, keys: sieve.keys.clone() });
+    let moved = |sieve: &Sieve| Some(Sieve { column: source(sieve.column)?, test: sieve.test.clone() });
     sieves.iter().filter_map(moved).collect()
+}
+
+/// The value as a sieve takes it.
+fn whole_number(value: &ScalarValue) -> Option<i64> {
+    match value {
+        ScalarValue::Int16(number) => number.map(i64::from),
+        ScalarValue::Int32(number) | ScalarValue::Date32(number) => number.map(i64::from),
+        ScalarValue::Int64(number) | ScalarValue::TimestampMicrosecond(number, _) => *number,
+        _ => None,
+    }
 }
 
 fn batch(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {

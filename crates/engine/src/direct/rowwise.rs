@@ -1,4 +1,4 @@
-//! The steps that hold no rows: input, filter, projection and limit.
+//! The steps that hold no rows: input, filter, projection, union and limit.
 
 use std::future::ready;
 use std::sync::Arc;
@@ -6,16 +6,19 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Schema, SchemaRef};
-use berth_plan::Sieve;
+use berth_plan::{KeySet, Sieve, Test};
 use datafusion::common::cast::as_boolean_array;
 use datafusion::error::Result;
+use datafusion::physical_expr::expressions::{InListExpr, Literal};
+use datafusion::physical_expr::split_conjunction;
 use datafusion_proto::protobuf::{
     FilterExecNode, GlobalLimitExecNode, PhysicalExtensionNode, ProjectionExecNode,
 };
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     Expr, Flow, Run, Running, Step, batch, column_of, decode, decode_all, evaluate, evaluate_all, pass_down,
+    whole_number,
 };
 use crate::error::wrap;
 use crate::input::adopt;
@@ -35,6 +38,8 @@ struct Reading {
 struct Filter {
     input: Arc<dyn Step>,
     condition: Expr,
+    /// For its IN lists, which a scan can test before it copies a row.
+    sieves: Vec<Sieve>,
     kept: Vec<usize>,
     schema: SchemaRef,
 }
@@ -42,6 +47,11 @@ struct Filter {
 struct Projection {
     input: Arc<dyn Step>,
     values: Vec<Expr>,
+    schema: SchemaRef,
+}
+
+struct Union {
+    arms: Vec<Arc<dyn Step>>,
     schema: SchemaRef,
 }
 
@@ -93,7 +103,16 @@ pub(super) fn filter(node: &FilterExecNode, input: Arc<dyn Step>) -> Option<Arc<
     let condition = decode(node.expr.as_ref()?, input.schema()).filter(|_| node.fetch.is_none())?;
     let kept: Vec<usize> = node.projection.iter().map(|column| *column as usize).collect();
     let schema = Arc::new(input.schema().project(&kept).ok()?);
-    Some(Arc::new(Filter { input, condition, kept, schema }))
+    let sieves =
+        split_conjunction(&condition).into_iter().filter_map(|part| listed(part, input.schema())).collect();
+    Some(Arc::new(Filter { input, condition, sieves, kept, schema }))
+}
+
+fn listed(condition: &Expr, schema: &Schema) -> Option<Sieve> {
+    let list = condition.downcast_ref::<InListExpr>().filter(|list| !list.negated())?;
+    let column = column_of(list.expr(), schema)?;
+    let keys = list.list().iter().map(|item| whole_number(item.downcast_ref::<Literal>()?.value()));
+    Some(Sieve { column, test: Test::Among(Arc::new(KeySet::of(&keys.collect::<Option<Vec<_>>>()?)?)) })
 }
 
 impl Filter {
@@ -116,7 +135,8 @@ impl Step for Filter {
     }
 
     fn start(self: Arc<Self>, run: &Run, sieves: Vec<Sieve>) -> Flow {
-        let input = self.input.clone().start(run, pass_down(&sieves, |column| Some(self.kept[column])));
+        let sieves = [self.sieves.clone(), pass_down(&sieves, |column| Some(self.kept[column]))].concat();
+        let input = self.input.clone().start(run, sieves);
         input.try_filter_map(move |rows| ready(self.apply(&rows))).boxed()
     }
 }
@@ -146,6 +166,29 @@ impl Step for Projection {
         let apply =
             move |rows: RecordBatch| batch(&self.schema, evaluate_all(&self.values, &rows)?, rows.num_rows());
         input.map(move |rows| apply(rows?)).boxed()
+    }
+}
+
+pub(super) fn union(arms: Vec<Arc<dyn Step>>) -> Option<Arc<dyn Step>> {
+    let fields =
+        arms.first()?.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+    Some(Arc::new(Union { schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())), arms }))
+}
+
+impl Step for Union {
+    fn schema(&self) -> &SchemaRef {
+        &self.schema
+    }
+
+    fn reads_only(&self, inputs: &[bool]) -> bool {
+        self.arms.iter().all(|arm| arm.reads_only(inputs))
+    }
+
+    fn start(self: Arc<Self>, run: &Run, sieves: Vec<Sieve>) -> Flow {
+        let run = run.clone();
+        let rows = stream::iter(self.arms.clone()).flat_map(move |arm| arm.start(&run, sieves.clone()));
+        let named = move |rows: RecordBatch| batch(&self.schema, rows.columns().to_vec(), rows.num_rows());
+        rows.map(move |rows| named(rows?)).boxed()
     }
 }
 

@@ -1,20 +1,27 @@
 //! Sorts a few thousand rows in one call, and hands more over to DataFusion's sort, which can spill.
+//!
+//! A top N keeps only its best rows so far, and tells its input what a row must beat.
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use arrow::compute::{SortOptions, concat_batches, lexsort_to_indices, take_record_batch};
+use arrow::array::{Array, ArrayRef, RecordBatch, Scalar};
+use arrow::compute::kernels::cmp::{gt_eq, lt_eq};
+use arrow::compute::{
+    SortOptions, concat_batches, filter_record_batch, is_null, lexsort_to_indices, or_kleene,
+    take_record_batch,
+};
 use arrow::datatypes::SchemaRef;
-use berth_plan::Sieve;
+use berth_plan::{Cutoff, Sieve, Test};
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::scalar::ScalarValue;
 use datafusion_proto::protobuf::physical_expr_node::ExprType;
 use datafusion_proto::protobuf::{PhysicalExprNode, SortExecNode};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Flow, Run, Step, batch, decode, hand_over, without_slack};
+use super::{Flow, Run, Step, batch, column_of, decode, evaluate, hand_over, whole_number, without_slack};
 use crate::meter::own_bytes;
 
 /// A few milliseconds' work, so it need not yield.
@@ -54,13 +61,28 @@ impl Step for Sort {
 
 impl Sort {
     async fn sort(self: Arc<Self>, run: Run) -> Result<Flow> {
-        let mut input = self.input.clone().start(&run, Vec::new());
+        let (cutoff, first) = (Arc::new(Cutoff::default()), self.keys.first());
+        let column = column_of(&first.expr, self.schema()).filter(|_| self.fetch.is_some());
+        let sieve = column.map(|column| Sieve { column, test: Test::Within(cutoff.clone()) });
+        let mut input = self.input.clone().start(&run, Vec::from_iter(sieve));
         let reservation = MemoryConsumer::new("sort").register(&run.runtime.memory_pool);
-        let (mut held, mut count) = (Vec::new(), 0);
-        while let Some(rows) = input.try_next().await? {
+        let (mut held, mut count, mut to_beat) = (Vec::new(), 0, None);
+        while let Some(mut rows) = input.try_next().await? {
+            if let Some(last) = &to_beat {
+                rows = self.no_later_than(last, &rows)?;
+            }
+            count += rows.num_rows();
+            if let Some(fetch @ 1..) = self.fetch.filter(|fetch| count / 2 >= *fetch) {
+                held.push(rows);
+                (rows, count) = (self.sort_few(&std::mem::take(&mut held))?, fetch);
+                reservation.free();
+                to_beat = self.last_key(&rows, &cutoff)?;
+            }
+            if rows.num_rows() == 0 {
+                continue;
+            }
             let rows =
                 batch(self.schema(), rows.columns().iter().map(without_slack).collect(), rows.num_rows())?;
-            count += rows.num_rows();
             // They are held as they came, then in one piece, and then in order.
             let fits =
                 reservation.try_grow(3 * own_bytes(&rows)?).is_ok() && reservation.size() <= 3 * BYTES_MAX;
@@ -74,6 +96,31 @@ impl Sort {
         }
         let sorted = (count > 0 && self.fetch != Some(0)).then(|| self.sort_few(&held));
         Ok(stream::iter(sorted).boxed())
+    }
+
+    /// The first key of the last of the `best` rows, if others can be compared with it. It also goes into `cutoff`.
+    fn last_key(&self, best: &RecordBatch, cutoff: &Cutoff) -> Result<Option<Scalar<ArrayRef>>> {
+        let PhysicalSortExpr { expr, options } = self.keys.first();
+        let key = evaluate(expr, &best.slice(best.num_rows() - 1, 1))?;
+        if key.is_null(0) || !(key.data_type().is_primitive() || key.data_type().is_string()) {
+            return Ok(None);
+        }
+        match whole_number(&ScalarValue::try_from_array(&key, 0)?) {
+            Some(last) if options.descending => cutoff.narrow(last..=i64::MAX),
+            Some(last) => cutoff.narrow(i64::MIN..=last),
+            None => {}
+        }
+        Ok(Some(Scalar::new(key)))
+    }
+
+    fn no_later_than(&self, last: &Scalar<ArrayRef>, rows: &RecordBatch) -> Result<RecordBatch> {
+        let PhysicalSortExpr { expr, options } = self.keys.first();
+        let keys = evaluate(expr, rows)?;
+        let mut wanted = if options.descending { gt_eq(&keys, last)? } else { lt_eq(&keys, last)? };
+        if options.nulls_first && keys.null_count() > 0 {
+            wanted = or_kleene(&wanted, &is_null(&keys)?)?;
+        }
+        Ok(filter_record_batch(rows, &wanted)?)
     }
 
     fn sort_few(&self, held: &[RecordBatch]) -> Result<RecordBatch> {

@@ -55,6 +55,7 @@ use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::Analyzer;
 
+pub(crate) use arithmetic::decimal::add_small;
 pub(crate) use floats::with_one_nan;
 pub use numbers::follow_numbers;
 pub use respell::respell;

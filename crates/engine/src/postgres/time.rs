@@ -6,6 +6,7 @@ use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Float64Type, TimeUnit, TimestampMicrosecondType};
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use berth_plan::{Code, ColumnType};
+use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveTime};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, internal_err};
 use datafusion::error::Result;
@@ -96,8 +97,8 @@ pub(super) fn repair_literal(literal: &mut Expr, is_zoned: bool) {
     }
 }
 
-/// Takes the cast off the column in `day < DATE '...' + INTERVAL '...'` and in `instant::date = '...'`, so
-/// that scans can skip by it.
+/// Takes the cast off the column in `day < DATE '...' + INTERVAL '...'` and in `instant::date = '...'`, and
+/// `date_trunc` likewise, so that scans can skip by it.
 #[derive(Debug)]
 pub(super) struct CompareAsDates;
 
@@ -115,9 +116,95 @@ impl OptimizerRule for CompareAsDates {
             return Ok(Transformed::no(plan));
         }
         rewrite_node(plan, |expr, schema| {
-            Ok(without_cast(&expr, schema).map_or(Transformed::no(expr), Transformed::yes))
+            let bare = without_truncation(&expr, schema).or_else(|| without_cast(&expr, schema));
+            Ok(bare.map_or(Transformed::no(expr), Transformed::yes))
         })
     }
+}
+
+fn without_truncation(comparison: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let Expr::BinaryExpr(binary) = comparison else { return None };
+    let (truncated, operator, bound) = match (binary.left.as_ref(), binary.right.as_ref()) {
+        (truncated, Expr::Literal(bound, _)) => (truncated, binary.op, bound),
+        (Expr::Literal(bound, _), truncated) => (truncated, binary.op.swap()?, bound),
+        _ => return None,
+    };
+    let Expr::ScalarFunction(call) = uncast(truncated) else { return None };
+    let ("date_trunc", [Expr::Literal(unit, _), time]) = (call.name(), &call.args[..]) else { return None };
+    let micros = match bound {
+        ScalarValue::Date32(day) => i64::from((*day)?).checked_mul(MICROSECONDS_IN_DAY)?,
+        ScalarValue::TimestampMicrosecond(micros, zone) if is_utc(zone) => (*micros)?,
+        ScalarValue::TimestampNanosecond(Some(nanos), zone) if is_utc(zone) && nanos % 1000 == 0 => {
+            nanos / 1000
+        }
+        _ => return None,
+    };
+    let (start, end) = period_around(&unit.try_as_str()??.to_ascii_lowercase(), micros)?;
+    let is_cut_again = bound.data_type() == DataType::Date32 && end - start < MICROSECONDS_IN_DAY;
+    let (time, kind) = (uncast(time), time.get_type(schema).ok()?);
+    if is_cut_again || time.is_volatile() || !matches!(&kind, DataType::Timestamp(_, zone) if is_utc(zone)) {
+        return None;
+    }
+    let compared = |operator, micros| match time.get_type(schema).ok()? {
+        DataType::Date32 => as_dates(time, operator, micros),
+        DataType::Timestamp(TimeUnit::Microsecond, zone) if is_utc(&zone) => Some(binary_expr(
+            time.clone(),
+            operator,
+            lit(ScalarValue::TimestampMicrosecond(Some(micros), zone)),
+        )),
+        _ => None,
+    };
+    let first_not_before = if start == micros { start } else { end };
+    match operator {
+        Operator::Eq => Some(compared(Operator::GtEq, first_not_before)?.and(compared(Operator::Lt, end)?)),
+        Operator::GtEq | Operator::Lt => compared(operator, first_not_before),
+        Operator::Gt => compared(Operator::GtEq, end),
+        Operator::LtEq => compared(Operator::Lt, end),
+        _ => None,
+    }
+}
+
+/// What is under a cast that keeps microseconds, or gives a date.
+fn uncast(expr: &Expr) -> &Expr {
+    use TimeUnit::{Microsecond, Nanosecond};
+    match expr {
+        Expr::Cast(cast)
+            if matches!(
+                cast.field.data_type(),
+                DataType::Date32 | DataType::Timestamp(Microsecond | Nanosecond, _)
+            ) =>
+        {
+            &cast.expr
+        }
+        other => other,
+    }
+}
+
+/// The start of the period that holds an instant, and of the next.
+fn period_around(unit: &str, micros: i64) -> Option<(i64, i64)> {
+    let fixed = |length: i64, origin: i64| {
+        let start = micros.checked_sub(micros.checked_sub(origin)?.rem_euclid(length))?;
+        Some((start, start.checked_add(length)?))
+    };
+    let months = match unit {
+        "minute" => return fixed(MICROSECONDS_IN_DAY / 1440, 0),
+        "hour" => return fixed(MICROSECONDS_IN_DAY / 24, 0),
+        "day" => return fixed(MICROSECONDS_IN_DAY, 0),
+        // 1970 began on a Thursday.
+        "week" => return fixed(7 * MICROSECONDS_IN_DAY, 4 * MICROSECONDS_IN_DAY),
+        "month" => 1,
+        "quarter" => 3,
+        "year" => 12,
+        _ => return None,
+    };
+    let day = DateTime::from_timestamp_micros(micros)?.date_naive();
+    let start = NaiveDate::from_ymd_opt(day.year(), day.month0() / months * months + 1, 1)?;
+    let midnight = |day: NaiveDate| day.and_time(NaiveTime::MIN).and_utc().timestamp_micros();
+    Some((midnight(start), midnight(start.checked_add_months(Months::new(months))?)))
+}
+
+fn is_utc(zone: &Option<Arc<str>>) -> bool {
+    zone.as_deref().is_none_or(|zone| zone == "+00:00")
 }
 
 fn without_cast(comparison: &Expr, schema: &DFSchema) -> Option<Expr> {
@@ -127,7 +214,6 @@ fn without_cast(comparison: &Expr, schema: &DFSchema) -> Option<Expr> {
         (Expr::Literal(instant, _), Expr::Cast(cast)) => (cast, binary.op.swap()?, instant),
         _ => return None,
     };
-    let is_utc = |zone: &Option<Arc<str>>| zone.as_deref().is_none_or(|zone| zone == "+00:00");
     match (cast.expr.get_type(schema).ok()?, instant) {
         (DataType::Date32, ScalarValue::TimestampMicrosecond(Some(micros), zone)) if is_utc(zone) => {
             as_dates(&cast.expr, operator, *micros)

@@ -53,10 +53,15 @@ impl ScalarUDFImpl for AtZone {
         let (zones, to_instant) =
             (cast(&arguments[0], &DataType::Utf8View)?, is_local(arguments[1].data_type()));
         let times = arguments[1].as_primitive::<TimestampMicrosecondType>();
+        let mut known: Option<(&str, Tz)> = None;
         let moved = zones.as_string_view().iter().zip(times).map(|row| {
             let (Some(zone), Some(micros)) = row else { return Ok(None) };
             let out_of_range = || wrap(Code::OutOfRange.error("timestamp out of range"));
-            shift(micros, named(zone)?, to_instant).map(Some).ok_or_else(out_of_range)
+            let (_, zone) = *match known {
+                Some(ref same) if same.0 == zone => same,
+                _ => known.insert((zone, named(zone)?)),
+            };
+            shift(micros, zone, to_instant).map(Some).ok_or_else(out_of_range)
         });
         let moved = moved.collect::<Result<TimestampMicrosecondArray>>()?;
         Ok(ColumnarValue::Array(Arc::new(moved.with_data_type(call.return_type().clone()))))

@@ -8,7 +8,7 @@ use arrow::buffer::NullBuffer;
 use berth_plan::Code;
 use berth_plan::hash::mix;
 
-use crate::harness::{Query, limited};
+use crate::harness::{Query, UNORDERED, limited};
 
 /// Like table `t`, with repeated keys, and NULLs that have values under them.
 pub fn rows(count: u64, keys: u64, seed: u64) -> RecordBatch {
@@ -45,7 +45,7 @@ async fn compare(sql: &str, sizes: &[Size], memory_bytes: usize) -> Query {
         let answers =
             [query.rows(&context, seed % 2 == 1).await.unwrap(), query.expected_rows().await.unwrap()];
         let [ours, expected] = answers.map(|mut rows| {
-            if !sql.contains("ORDER BY") {
+            if !sql.contains("ORDER BY") || sql.ends_with(UNORDERED) {
                 rows.sort();
             }
             rows
@@ -74,10 +74,89 @@ async fn joins() {
         for on in [
             "a.v = b.v AND a.k + 1 = b.k",
             "a.v = b.k",
+            "a.v = b.v AND a.k > b.k",
+            "a.s = b.s AND b.v >= a.k AND a.k <= b.k",
+            "a.s = b.s",
+            "a.s = b.s AND a.k = b.k",
+            "(a.s || a.k)::text = (b.s || b.k)::text AND a.v < b.v",
             "a.k::smallint = b.k::smallint",
             "a.k::date = b.k::date",
         ] {
             compare_direct(&format!("SELECT count(*) FROM t a {kind} JOIN t b ON {on}"), SIZES).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn marks_and_unions() {
+    for on in ["a.k = b.k", "a.s = b.s AND a.k < b.k"] {
+        for filter in ["", "AND b.v = 0"] {
+            let sql =
+                format!("SELECT * FROM t a WHERE a.v = 0 OR EXISTS (SELECT 1 FROM t b WHERE {on} {filter})");
+            compare_direct(&sql, SIZES).await;
+        }
+    }
+    let both = "SELECT k, s FROM t UNION ALL SELECT coalesce(k, 7), s FROM t WHERE v > 0";
+    compare_direct(&format!("SELECT * FROM ({both}) u JOIN t USING (k)"), SIZES).await;
+}
+
+#[tokio::test]
+async fn windows() {
+    for over in [
+        "PARTITION BY k ORDER BY v DESC, s",
+        "PARTITION BY s, k % 3 ORDER BY k NULLS FIRST, v",
+        "ORDER BY k, v, s",
+    ] {
+        for calls in [
+            "row_number() OVER w, rank() OVER w, dense_rank() OVER w",
+            "lag(s) OVER w, lead(v, 2) OVER w, lag(k, -1) OVER w",
+            "lag(v, 1, 5) OVER w, sum(v) OVER w, ntile(3) OVER w, first_value(v) OVER w",
+        ] {
+            let sql = format!("SELECT k, v, s, {calls} FROM t WINDOW w AS ({over}) {UNORDERED}");
+            compare_direct(&sql, &[SIZES, &[[30_000, 0, 2], [30_000, 0, 900]]].concat()).await;
+        }
+    }
+    compare_direct(&format!("SELECT k, sum(v) OVER () FROM t {UNORDERED}"), SIZES).await;
+    let many = format!("SELECT k, rank() OVER (PARTITION BY k ORDER BY v) FROM t {UNORDERED}");
+    compare(&many, &[[300_000, 0, 9000]], 8 << 20).await;
+}
+
+#[tokio::test]
+async fn a_top_n_and_a_list_spare_their_input_the_rows_that_they_cannot_use() {
+    for order in [
+        "k DESC, v, s",
+        "k, s, v",
+        "k NULLS FIRST, v, s",
+        "s DESC NULLS LAST, k, v",
+        "k::float8 DESC NULLS LAST, v, s",
+    ] {
+        for limit in [1, 40, 9000] {
+            let sql = format!("SELECT * FROM t ORDER BY {order} LIMIT {limit}");
+            compare_direct(&sql, &[SIZES, &[[50_000, 0, 20], [50_000, 0, 90_000]]].concat()).await;
+        }
+    }
+    for sql in ["SELECT k FROM t ORDER BY k LIMIT 5", "SELECT k FROM t WHERE k IN (1, 5, 9, 70, -2)"] {
+        assert!(compare(sql, &[[100_000, 0, 1000]], 1 << 30).await.given.load(Relaxed) < 25_000, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn shortcuts_give_the_same_values() {
+    let times = "SELECT k, v, s, k::numeric(9, 1) AS n, v::numeric(30, 12) AS w, k::date AS day, (k::bigint * 1700000001)::timestamp AS t FROM t";
+    let zoned = "SELECT k, v, s, k::numeric(9, 1) AS n, v::numeric(30, 12) AS w, k::date AS day, (k::bigint * 1700000001)::timestamptz AS t FROM t";
+    for value in [
+        "date_trunc('minute', t), date_trunc('hour', t), date_trunc('week', t), t::date",
+        "extract(dow FROM t) * 100 + extract(hour FROM t), extract(second FROM t), t - date_trunc('day', t)",
+        "date_trunc('month', day), coalesce(to_char(day, 'YYYY-MM'), 'none'), upper(s), s ILIKE '%TWELVE_'",
+        "s ILIKE '%TWELVE%', s NOT ILIKE 'Just%2', s LIKE '%view%in%', s LIKE 'just t%twelve1', s LIKE '%in%view%'",
+        "('ſ' || s)::text ILIKE 's%twelve%', 1.25 - n, n + w, n + n, n - 7",
+        "CASE WHEN k > 3 THEN v WHEN s = '' THEN 1 WHEN v > 0 THEN NULL ELSE k END, CASE WHEN k < 0 THEN s END",
+        "CASE WHEN v = 0 THEN v * v * 4 END, CASE WHEN k > 9 THEN 'many' ELSE 'few' END, k * 0.5, v * 0.5",
+    ] {
+        for from in [times, zoned] {
+            // The limit keeps the two projections apart.
+            let sql = format!("SELECT {value} FROM ({from} LIMIT 99999 OFFSET 1) times");
+            compare_direct(&sql, &[SIZES, &[[9000, 0, 300], [500, 0, 90_000]]].concat()).await;
         }
     }
 }
@@ -120,6 +199,9 @@ async fn a_join_spares_its_other_side_the_rows_that_cannot_match() {
     let sql = "SELECT * FROM t a JOIN (SELECT k, count(*) FROM t GROUP BY k) g ON a.k = g.k WHERE a.v = 0";
     let query = compare(sql, &[[10, 10_000, 100]], 1 << 30).await;
     assert!(query.given.load(Relaxed) < 2000);
+    let sql = "SELECT * FROM (SELECT max(k) AS k, min(v) AS v FROM t) a JOIN t b ON a.v = b.v AND b.k > a.k";
+    let query = compare(sql, &[[300, 10_000, 100]], 1 << 30).await;
+    assert!(query.given.load(Relaxed) < 1000);
 }
 
 #[tokio::test]
@@ -135,6 +217,8 @@ async fn aggregates_and_sorts() {
         "SELECT CASE WHEN k % 30011 = 0 THEN repeat('a', abs(k) % 50) ELSE left(s, 13) END::text, count(*) FROM t GROUP BY 1",
         "SELECT k / 2.0, v > 0, count(*) FROM t GROUP BY 1, 2",
         "SELECT s, count(DISTINCT k) FROM t GROUP BY s",
+        "SELECT k % 50, count(DISTINCT s), count(DISTINCT k::date) FILTER (WHERE v > 0), sum(DISTINCT v) FROM t GROUP BY 1",
+        "SELECT v > 0, CASE WHEN k > 5 THEN 'later' WHEN k > 0 THEN 'sooner' END, count(*) FROM t GROUP BY 1, 2",
         "SELECT k * 2 AS n, s FROM t ORDER BY n DESC NULLS LAST, s LIMIT 5 OFFSET 3",
         "SELECT s FROM t ORDER BY s NULLS FIRST",
     ] {

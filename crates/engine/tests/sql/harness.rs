@@ -11,8 +11,9 @@ use arrow::datatypes::{DataType, Int64Type};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use berth_engine::{
     Batches, Body, InputExec, InputNode, Memory, Request, RunContext, encode, error, physical, session,
+    unordered,
 };
-use berth_plan::{Code, Result, Sieve};
+use berth_plan::{Code, Result, Sieve, Test};
 use datafusion::catalog::MemTable;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::Dialect;
@@ -24,6 +25,9 @@ use datafusion::prelude::SessionContext;
 use datafusion::sql::parser::Statement;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::sync::CancellationToken;
+
+/// Ends a query whose windows may give their rows in any order.
+pub const UNORDERED: &str = "-- unordered";
 
 pub struct Query {
     pub body: Body,
@@ -70,7 +74,14 @@ impl Query {
             other => Ok(Transformed::no(other)),
         });
         let plan = physical(&plan.data().map_err(error)?).await?;
-        let body = Body::decode(&encode(plan.clone())?)?;
+        // As the planner does, unless something above may rely on a window's order.
+        let hidden = plan.clone().transform_up(|node| match node.name() {
+            "BoundedWindowAggExec" | "WindowAggExec" if sql.ends_with(UNORDERED) => {
+                Ok(Transformed::yes(unordered(node)))
+            }
+            _ => Ok(Transformed::no(node)),
+        });
+        let body = Body::decode(&encode(hidden.data().map_err(error)?)?)?;
         Ok(Query { body, plan, inputs, tables: Vec::new(), given: Arc::default() })
     }
 
@@ -83,12 +94,17 @@ impl Query {
         let inputs: Vec<_> = (0..self.inputs.len()).map(|index| self.input(index)).collect();
         let given = self.given.clone();
         let open = move |Request { index, sieves, .. }| {
-            let rows = sieves.iter().fold(inputs[index].clone(), sieved);
+            let (rows, given) = (inputs[index].clone(), given.clone());
             let count = rows.num_rows();
             given.fetch_add(count, Relaxed);
             let step = count.div_ceil(2).clamp(1, 8192);
             let batches =
                 (0..=count).step_by(step).map(move |start| rows.slice(start, step.min(count - start)));
+            let batches = batches.map(move |rows| {
+                let kept = sieves.iter().fold(rows.clone(), sieved);
+                given.fetch_sub(rows.num_rows() - kept.num_rows(), Relaxed);
+                kept
+            });
             let wait = move |batch| async move {
                 if waits {
                     tokio::task::yield_now().await;
@@ -126,8 +142,16 @@ impl Query {
 }
 
 fn sieved(rows: RecordBatch, sieve: &Sieve) -> RecordBatch {
-    let keys = cast(rows.column(sieve.column), &DataType::Int64).unwrap();
-    let passes = BooleanArray::from_unary(keys.as_primitive::<Int64Type>(), sieve.keys.tester());
+    let keys =
+        || cast(rows.column(sieve.column), &DataType::Int64).unwrap().as_primitive::<Int64Type>().clone();
+    let passes = match &sieve.test {
+        Test::Among(set) => BooleanArray::from_unary(&keys(), set.tester()),
+        Test::Between(range) => BooleanArray::from_unary(&keys(), |key| range.contains(&key)),
+        Test::Within(cutoff) => {
+            let Some(range) = cutoff.range() else { return rows };
+            keys().iter().map(|key| Some(key.is_none_or(|key| range.contains(&key)))).collect()
+        }
+    };
     filter_record_batch(&rows, &passes).unwrap()
 }
 

@@ -141,8 +141,17 @@ pub fn scan_input(scan: &Scan, partitioning: &Partitioning) -> Input {
         _ => BucketSet::All,
     };
     let columns = scan.columns.iter().map(|(_, position)| *position).collect();
-    let ranges = scan.ranges.clone();
-    Input::Scan(berth_plan::Scan { table: scan.state.table.id, replicated, columns, buckets, ranges })
+    let (table, ranges) = (&scan.state.table, scan.ranges.clone());
+    let bucket_key = match &table.layout {
+        Layout::Bucketed { key, buckets }
+            if let [key] = key[..]
+                && table.columns[key].kind.arrow().is_integer() =>
+        {
+            scan.columns.iter().position(|column| column.1 == key).map(|position| (position, *buckets))
+        }
+        _ => None,
+    };
+    Input::Scan(berth_plan::Scan { table: table.id, replicated, columns, bucket_key, buckets, ranges })
 }
 
 /// The scans and exchanges of the fragment at `root`, from left to right.

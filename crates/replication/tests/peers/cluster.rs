@@ -236,6 +236,7 @@ impl Cluster {
         let scan = Scan {
             table: TableId(0),
             replicated: false,
+            bucket_key: None,
             columns: vec![0],
             buckets: BucketSet::All,
             ranges: Vec::new(),

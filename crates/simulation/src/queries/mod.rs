@@ -170,5 +170,12 @@ impl Builder<'_> {
 
 fn scan(table: u32, buckets: &BucketSet) -> Input {
     let (table, buckets) = (TableId(table), buckets.clone());
-    Input::Scan(Scan { table, replicated: false, columns: vec![0], buckets, ranges: Vec::new() })
+    Input::Scan(Scan {
+        table,
+        replicated: false,
+        bucket_key: None,
+        columns: vec![0],
+        buckets,
+        ranges: Vec::new(),
+    })
 }

@@ -72,6 +72,13 @@ pub fn compute(
     Ok(Arc::new(result))
 }
 
+/// A sum or difference without a check, if its operands are small enough.
+pub fn add_small(subtracts: bool, left: &dyn Datum, right: &dyn Datum, kind: DataType) -> Option<ArrayRef> {
+    let DataType::Decimal128(_, scale) = kind else { return None };
+    let operation = if subtracts { Arithmetic::Subtract } else { Arithmetic::Add };
+    Some(Arc::new(compute_small(operation, left, right, scale)?.with_data_type(kind)))
+}
+
 /// Most decimals fit 64 bits. Their sums and products then have at most 38 digits, and need no check.
 fn compute_small(
     operation: Arithmetic,
@@ -104,7 +111,9 @@ impl Small<'_> {
     fn of(datum: &dyn Datum) -> Option<Small<'_>> {
         let (values, is_scalar) = datum.get();
         let values = values.as_primitive::<Decimal128Type>();
-        let fits = values.values().iter().all(|value| i64::try_from(*value).is_ok());
+        // Without a branch, since they nearly always do.
+        let beyond = |value: &i128| (*value >> 64) as i64 ^ (*value as i64 >> 63);
+        let fits = values.values().iter().fold(0, |any, value| any | beyond(value)) == 0;
         (fits && !(is_scalar && values.is_null(0))).then_some(Small { values, is_scalar })
     }
 

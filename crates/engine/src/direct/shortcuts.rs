@@ -1,0 +1,219 @@
+//! Quicker ways to compute some of DataFusion's expressions, with the same values and the same errors.
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
+use arrow::compute::{concat, prep_null_mask_filter, take};
+use arrow::datatypes::{DataType, Decimal128Type, FieldRef, Int16Type, Int32Type, Int64Type, Schema};
+use datafusion::common::cast::as_boolean_array;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::error::{DataFusionError, Result};
+use datafusion::logical_expr::{ColumnarValue, Operator};
+use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, LikeExpr, Literal};
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
+use datafusion::scalar::ScalarValue;
+
+use super::repeats::Repeats;
+use super::{Expr, evaluate};
+use crate::postgres::add_small;
+
+/// Every branch of a CASE is computed for every row, so there must not be many.
+const BRANCHES_MAX: usize = 8;
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Shortcut([Expr; 1], Way);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Way {
+    /// Once for each value of the only column that it reads.
+    OncePerValue(Repeats),
+    /// A CASE picks from whole branches, instead of taking the rows apart and putting them together again.
+    Pick,
+    /// An integer becomes a decimal that surely holds it.
+    Widen,
+    /// Decimals that fit 64 bits are added or subtracted without a check.
+    AddSmall,
+    /// LIKE looks for the words between its `%` signs, where Arrow would compile a regex for every batch.
+    FindWords,
+}
+
+pub(super) fn with_shortcuts(expr: Expr, schema: &Schema) -> Result<Expr> {
+    let shortcut = |expr, way| Arc::new(Shortcut([expr], way)) as Expr;
+    let rewritten = expr.transform_down(|expr| match Repeats::of(&expr, schema) {
+        Some(repeats) => {
+            Ok(Transformed::new(shortcut(expr, Way::OncePerValue(repeats)), true, TreeNodeRecursion::Jump))
+        }
+        None => Ok(Transformed::no(expr)),
+    });
+    let rewritten = rewritten?.data.transform_up(|expr| {
+        Ok(match () {
+            _ if can_pick(&expr) => Transformed::yes(shortcut(expr, Way::Pick)),
+            _ if can_widen(&expr, schema) => Transformed::yes(shortcut(expr, Way::Widen)),
+            _ if adds_decimals(&expr, schema) => Transformed::yes(shortcut(expr, Way::AddSmall)),
+            _ if expr.downcast_ref().and_then(words).is_some() => {
+                Transformed::yes(shortcut(expr, Way::FindWords))
+            }
+            _ => Transformed::no(expr),
+        })
+    });
+    rewritten.data()
+}
+
+fn can_pick(expr: &Expr) -> bool {
+    let Some(case) = expr.downcast_ref::<CaseExpr>() else { return false };
+    case.expr().is_none()
+        && case.when_then_expr().len() <= BRANCHES_MAX
+        && case.children().into_iter().skip(1).all(is_cheap)
+}
+
+/// Whether it costs a few nanoseconds a row, and seldom fails.
+fn is_cheap(expr: &Expr) -> bool {
+    let is_costly = match (expr.downcast_ref::<ScalarFunctionExpr>(), expr.downcast_ref::<BinaryExpr>()) {
+        (Some(call), _) => !["+", "-", "*", "negate"].contains(&call.name()),
+        (_, Some(binary)) => matches!(binary.op(), Operator::Divide | Operator::Modulo),
+        _ => expr.is::<CaseExpr>() || expr.is::<LikeExpr>(),
+    };
+    !is_costly && expr.children().into_iter().all(is_cheap)
+}
+
+fn pick(case: &CaseExpr, rows: &RecordBatch) -> Result<ArrayRef> {
+    let otherwise = match case.else_expr() {
+        Some(value) => value.evaluate(rows)?,
+        None => ScalarValue::try_from(case.data_type(rows.schema_ref())?)?.into(),
+    };
+    // A row's place among the values of all branches, end to end. A constant is there once.
+    let (mut branches, mut places, mut start) = (Vec::new(), vec![0u32; rows.num_rows()], 0);
+    let mut add = |value: ColumnarValue| {
+        let stride = u32::from(matches!(value, ColumnarValue::Array(_)));
+        let (values, first) = (value.into_array(1)?, start);
+        start += values.len() as u32;
+        branches.push(values);
+        Ok::<_, DataFusionError>(move |row: usize| first + stride * row as u32)
+    };
+    let place = add(otherwise)?;
+    places.iter_mut().enumerate().for_each(|(row, each)| *each = place(row));
+    for (when, then) in case.when_then_expr().iter().rev() {
+        let (holds, place) = (evaluate(when, rows)?, add(then.evaluate(rows)?)?);
+        let holds = as_boolean_array(&holds)?;
+        let holds = if holds.null_count() > 0 { prep_null_mask_filter(holds) } else { holds.clone() };
+        holds.values().set_indices().for_each(|row| places[row] = place(row));
+    }
+    let values = concat(&branches.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
+    Ok(take(&values, &UInt32Array::from(places), None)?)
+}
+
+fn can_widen(expr: &Expr, schema: &Schema) -> bool {
+    let Some(cast) = expr.downcast_ref::<CastExpr>() else { return false };
+    matches!(
+        (cast.expr().data_type(schema), cast.cast_type()),
+        (Ok(DataType::Int16), DataType::Decimal128(5.., 0))
+            | (Ok(DataType::Int32), DataType::Decimal128(10.., 0))
+            | (Ok(DataType::Int64), DataType::Decimal128(19.., 0))
+    )
+}
+
+fn widen(cast: &CastExpr, rows: &RecordBatch) -> Result<ArrayRef> {
+    let integers = evaluate(cast.expr(), rows)?;
+    let decimals = match integers.data_type() {
+        DataType::Int16 => integers.as_primitive::<Int16Type>().unary::<_, Decimal128Type>(i128::from),
+        DataType::Int32 => integers.as_primitive::<Int32Type>().unary(i128::from),
+        _ => integers.as_primitive::<Int64Type>().unary(i128::from),
+    };
+    Ok(Arc::new(decimals.with_data_type(cast.cast_type().clone())))
+}
+
+fn adds_decimals(expr: &Expr, schema: &Schema) -> bool {
+    // If the shortcut gives up, the operands are computed again.
+    let is_plain = |operand: &Expr| {
+        matches!(operand.data_type(schema), Ok(DataType::Decimal128(..))) && operand.children().is_empty()
+    };
+    expr.downcast_ref::<BinaryExpr>().is_some_and(|sum| {
+        matches!(sum.op(), Operator::Plus | Operator::Minus) && is_plain(sum.left()) && is_plain(sum.right())
+    })
+}
+
+fn add(sum: &BinaryExpr, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
+    let (subtracts, kind) = (*sum.op() == Operator::Minus, sum.data_type(rows.schema_ref())?);
+    Ok(match (sum.left().evaluate(rows)?, sum.right().evaluate(rows)?) {
+        (ColumnarValue::Array(a), ColumnarValue::Array(b)) => add_small(subtracts, &a, &b, kind),
+        (ColumnarValue::Array(a), ColumnarValue::Scalar(b)) => {
+            add_small(subtracts, &a, &b.to_scalar()?, kind)
+        }
+        (ColumnarValue::Scalar(a), ColumnarValue::Array(b)) => {
+            add_small(subtracts, &a.to_scalar()?, &b, kind)
+        }
+        _ => None,
+    })
+}
+
+/// What a pattern has before, between and after its `%` signs, if that is all, and Arrow has no quick way.
+fn words(like: &LikeExpr) -> Option<Vec<String>> {
+    let pattern = like.pattern().downcast_ref::<Literal>()?.value().try_as_str()??;
+    let pattern =
+        if like.case_insensitive() && pattern.is_ascii() { &pattern.to_ascii_lowercase() } else { pattern };
+    let words: Vec<String> = pattern.split('%').map(String::from).collect();
+    let needs_regex = like.case_insensitive() || words.iter().filter(|word| !word.is_empty()).count() > 1;
+    (needs_regex && words.len() > 1 && pattern.is_ascii() && !pattern.contains(['_', '\\'])).then_some(words)
+}
+
+fn find_words(like: &LikeExpr, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
+    let (texts, words) = (evaluate(like.expr(), rows)?, words(like).unwrap_or_default());
+    let (Some(texts), [first, between @ .., last]) = (texts.as_string_view_opt(), &words[..]) else {
+        return Ok(None);
+    };
+    if like.case_insensitive() && !texts.is_ascii() {
+        return Ok(None);
+    }
+    let mut lowered = String::new();
+    let matches = |text: &str| {
+        if like.case_insensitive() {
+            lowered.replace_range(.., text);
+            lowered.make_ascii_lowercase();
+        }
+        let text = if like.case_insensitive() { &lowered } else { text };
+        let middle = text.strip_prefix(first).and_then(|rest| rest.strip_suffix(last));
+        let found = middle.and_then(|middle| {
+            between.iter().try_fold(middle, |rest, word| Some(rest.split_once(word.as_str())?.1))
+        });
+        found.is_some() != like.negated()
+    };
+    Ok(Some(Arc::new(BooleanArray::from_unary(texts, matches))))
+}
+
+impl PhysicalExpr for Shortcut {
+    fn evaluate(&self, rows: &RecordBatch) -> Result<ColumnarValue> {
+        let Shortcut([expr], way) = self;
+        let values = match way {
+            Way::OncePerValue(repeats) => repeats.evaluate(expr, rows)?,
+            // A branch may fail for a row that does not take it.
+            Way::Pick => expr.downcast_ref().and_then(|case| pick(case, rows).ok()),
+            Way::Widen => expr.downcast_ref().map(|cast| widen(cast, rows)).transpose()?,
+            Way::AddSmall => expr.downcast_ref().map_or(Ok(None), |sum| add(sum, rows))?,
+            Way::FindWords => expr.downcast_ref().map_or(Ok(None), |like| find_words(like, rows))?,
+        };
+        values.map_or_else(|| expr.evaluate(rows), |values| Ok(values.into()))
+    }
+
+    fn return_field(&self, schema: &Schema) -> Result<FieldRef> {
+        self.0[0].return_field(schema)
+    }
+
+    fn children(&self) -> Vec<&Expr> {
+        vec![&self.0[0]]
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Expr>) -> Result<Expr> {
+        Ok(Arc::new(Shortcut([children.swap_remove(0)], self.1)))
+    }
+
+    fn fmt_sql(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0[0].fmt_sql(f)
+    }
+}
+
+impl fmt::Display for Shortcut {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0[0].fmt(f)
+    }
+}
