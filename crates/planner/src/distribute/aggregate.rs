@@ -2,19 +2,22 @@
 
 use std::rc::Rc;
 
-use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::expr::AggregateFunctionParams;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan};
 
 use super::apart::large_and_rest;
-use super::distinct::distinct_values;
+use super::distinct::{distinct_values, is_distinct};
+use super::levels::Levels;
 use super::{Distributor, Placed, preferred};
 use crate::split;
 use crate::tree::{Aggregate, Col, ColSet, Node, Op, Phase, Route, Space, Spread, Tree};
 
 /// One core merges this many in a few milliseconds, which is less than another stage takes.
 const GATHERED_ROWS_MAX: f64 = 200_000.0;
-/// A first phase that leaves more than this fraction of the rows costs more than it saves.
-const REDUCTION_MIN: f64 = 0.8;
+/// With fewer, grouping rows before they are taken apart or sent gains little.
+const ROWS_PER_GROUP_MIN: f64 = 10.0;
+/// Of one run. A list is one row, and so cannot be sent in pages.
+const LISTED_VALUES_MAX: f64 = 250_000.0;
 
 impl Distributor<'_> {
     pub(super) fn aggregate(
@@ -29,9 +32,9 @@ impl Distributor<'_> {
         if aggregate.keys().is_empty() && aggregate.calls.is_empty() {
             return one_row();
         }
-        if let Some(rewritten) =
-            self.without_distinct(&aggregate, input).or_else(|| self.before_outer_join(&aggregate, input))
-        {
+        let rewritten = self.without_distinct(&aggregate, input);
+        let rewritten = rewritten.or_else(|| self.before_outer_join(&aggregate, input));
+        if let Some(rewritten) = rewritten.or_else(|| self.finest_set_first(&aggregate, input)) {
             return self.place(&rewritten, needed, wanted);
         }
         let by = if aggregate.sets.is_none() { preferred(&aggregate.groups, wanted, input) } else { vec![] };
@@ -40,7 +43,8 @@ impl Distributor<'_> {
         let loose = self.place_loosely(input, &used, &by);
         let input = loose.clone().rejoined();
         let whole = Op::Aggregate(aggregate.clone());
-        let has_phases = !aggregate.calls.iter().any(|(_, call)| keeps_all_rows(call));
+        let has_phases =
+            aggregate.calls.iter().all(|(_, call)| self.gains_by_phases(call, &aggregate, &input));
 
         if aggregate.sets.is_none() && input.spread.groups_by(&aggregate.groups) {
             let local = input.clone().then(whole.clone());
@@ -61,15 +65,34 @@ impl Distributor<'_> {
         if input.spread == Spread::Everywhere {
             return self.once_if_unrepeatable(input.then(whole));
         }
-        if input.spread.as_single().is_some() || !has_phases || self.barely_reduces(&aggregate, &input) {
+        if input.spread.as_single().is_some() || !has_phases {
             return self.bring_together(input, by).then(whole);
         }
         self.in_two_phases(aggregate, loose, by)
     }
 
+    /// Grouping sets take each row once for each set, so they had better take the groups of all their columns.
+    fn finest_set_first(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
+        let pays = input.estimate.groups(&aggregate.groups) * ROWS_PER_GROUP_MIN <= input.rows();
+        let is_done = matches!(&input.op, Op::Aggregate(below) if below.groups == aggregate.groups);
+        if aggregate.sets.is_none() || is_done || !pays && !self.options.always_split {
+            return None;
+        }
+        let mut levels = Levels::default();
+        for (column, call) in &aggregate.calls {
+            levels.add(*column, Some(call).filter(|call| !is_distinct(call))?, None, self.columns)?;
+        }
+        let below = Aggregate::new(aggregate.groups.clone(), levels.below);
+        let finest = Node::new(Op::Aggregate(below), vec![input.clone()]);
+        let sets =
+            Node::new(Op::Aggregate(Aggregate { calls: levels.above, ..aggregate.clone() }), vec![finest]);
+        Some(Node::compute(sets, levels.results))
+    }
+
     pub(super) fn in_two_phases(&mut self, aggregate: Aggregate, input: Placed, by: Vec<Col>) -> Placed {
         let whole = Node::new(Op::Aggregate(aggregate.clone()), vec![input.tree.clone()]);
-        let values = distinct_values(&aggregate, &input.tree);
+        let lists = aggregate.calls.iter().filter(|(_, call)| listed(call).is_some()).count();
+        let values = distinct_values(&aggregate, &input.tree) + lists as f64 * input.tree.rows();
         let partials = input.each(|arm| self.partial(arm, &aggregate));
         let route = if aggregate.keys().is_empty() || partials.tree.rows() + values <= GATHERED_ROWS_MAX {
             Route::Gather
@@ -96,30 +119,32 @@ impl Distributor<'_> {
         Placed { spread: partial.spread.within(&[]), ..partial }
     }
 
+    /// The state of a list, and so of a percentile, is all its values. Long lists of numbers still travel
+    /// better than their rows, each of which would carry its keys.
+    fn gains_by_phases(&self, call: &Expr, aggregate: &Aggregate, input: &Placed) -> bool {
+        let Some(arguments) = listed(call) else { return !needs_sorted_rows(call) };
+        let (rows, groups) = (input.tree.rows(), input.tree.estimate.groups(&aggregate.groups));
+        let lists = self.costs.after_partial(&input.spread, rows, groups);
+        arguments.order_by.is_empty()
+            && self.columns.kind_of(&arguments.args[0]).is_some_and(|kind| kind.is_numeric())
+            && !input.spread.groups_by(&aggregate.groups)
+            && (lists * ROWS_PER_GROUP_MIN <= rows
+                && rows <= self.costs.runs(&input.spread) * LISTED_VALUES_MAX
+                || self.options.always_split)
+    }
+
     /// Whether finishing the groups in place would keep a large bucket from being cut well.
     pub(super) fn blocks_cutting(&self, input: &Placed, aggregated: &Node) -> bool {
         let Spread::Units(units) = &input.spread else { return false };
         units.is_large()
             && split::gain(aggregated, self.columns) < 0.75 * split::gain(&input.tree, self.columns)
     }
-
-    /// Judged by the one most varied column, since columns are seldom as independent as estimates assume.
-    fn barely_reduces(&self, aggregate: &Aggregate, input: &Placed) -> bool {
-        let rows = input.tree.rows();
-        let groups = aggregate.groups.iter().map(|group| input.tree.estimate.column(*group));
-        let groups =
-            groups.filter(|values| values.origin.is_some()).map(|values| values.distinct).fold(1.0, f64::max);
-        aggregate.sets.is_none()
-            && rows > GATHERED_ROWS_MAX
-            && !input.spread.groups_by(&aggregate.groups)
-            && self.costs.after_partial(&input.spread, rows, groups) > REDUCTION_MIN * rows
-    }
 }
 
-/// Such a call's state is all its rows, so a first phase would save nothing.
-fn keeps_all_rows(call: &Expr) -> bool {
-    let is_array = |call: &AggregateFunction| call.func.name() == "array_agg" && !call.params.distinct;
-    needs_sorted_rows(call) || matches!(call, Expr::AggregateFunction(call) if is_array(call))
+/// The arguments of a call that collects all its values.
+fn listed(call: &Expr) -> Option<&AggregateFunctionParams> {
+    let Expr::AggregateFunction(call) = call else { return None };
+    (call.func.name() == "array_agg" && !call.params.distinct).then_some(&call.params)
 }
 
 pub fn needs_sorted_rows(call: &Expr) -> bool {

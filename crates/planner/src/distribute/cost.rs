@@ -9,6 +9,8 @@ const SEND_ROW_NS: f64 = 30.0;
 const SEND_BYTE_NS: f64 = 1.5;
 const BUILD_ROW_NS: f64 = 25.0;
 const PROBE_ROW_NS: f64 = 8.0;
+/// A row of a replicated table, for each worker. A third of them run, and test it against the keys of their own rows.
+const REPLICATED_ROW_NS: f64 = 1.5;
 const OUTPUT_BYTE_NS: f64 = 0.4;
 /// However few the workers are, each runs a body once for each of several lanes.
 const RUNS_MIN: f64 = 16.0;
@@ -40,6 +42,11 @@ impl Costs {
         self.workers.max(RUNS_MIN)
     }
 
+    /// The part of its rows that one run has. Light work keeps to a third of the workers.
+    pub fn part_of_one_run(&self, spread: &Spread) -> f64 {
+        (3.0 / self.runs(spread)).min(1.0)
+    }
+
     fn instances(&self, spread: &Spread) -> f64 {
         self.width(spread, self.workers)
     }
@@ -59,7 +66,7 @@ impl Costs {
         let rebuilt = (self.runs(reader) - 1.0) * load.rows * BUILD_ROW_NS;
         let fragment = self.instances(load.spread) * INSTANCE_NS;
         match route {
-            None if *load.spread == Spread::Everywhere => rebuilt,
+            None if *load.spread == Spread::Everywhere => rebuilt * REPLICATED_ROW_NS / BUILD_ROW_NS,
             None => 0.0,
             Some(Route::Gather) => fragment + once * self.runs(load.spread).min(SERIAL_PENALTY),
             Some(Route::Broadcast) => {

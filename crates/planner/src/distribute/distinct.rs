@@ -122,7 +122,7 @@ pub fn distinct_values(aggregate: &Aggregate, input: &Node) -> f64 {
     arguments.map(|argument| (groups * input.estimate.value(&argument).distinct).min(input.rows())).sum()
 }
 
-fn is_distinct(call: &Expr) -> bool {
+pub fn is_distinct(call: &Expr) -> bool {
     matches!(call, Expr::AggregateFunction(call) if call.params.distinct)
 }
 

@@ -13,6 +13,9 @@ use crate::tree::conditions::comparison;
 use crate::tree::spread::Pairing;
 use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Route, Side, Space, Spread, Tree};
 
+/// A table of so few rows is built in microseconds, so there is nothing to gain by trusting an estimate.
+const ALWAYS_HELD_ROWS_MAX: f64 = 2000.0;
+
 /// A way to make the sides of a join meet.
 #[derive(Debug, Clone)]
 pub struct Meeting {
@@ -51,10 +54,8 @@ impl Distributor<'_> {
             right.clone().each(|right| {
                 let spread = pairing.joined([&left.spread, &right.spread]).expect("the sides have met");
                 let joined = self.around_hot_keys(&join, &keys, [&left, &right], &spread, needed);
-                let joined = joined.unwrap_or_else(|| Placed {
-                    tree: smaller_first(&join, &left.tree, &right.tree),
-                    spread,
-                });
+                let joined = joined
+                    .unwrap_or_else(|| Placed { tree: self.held_first(&join, [&left, &right]), spread });
                 self.once_if_unrepeatable(joined).keep(needed)
             })
         });
@@ -80,6 +81,18 @@ impl Distributor<'_> {
         let all = in_place.into_iter().chain(moves(pairing, loads).into_iter().filter_map(meeting));
         all.min_by(|a, b| unforced(a).cmp(&unforced(b)).then(a.cost.total_cmp(&b.cost)))
             .expect("any two sides can be gathered")
+    }
+
+    /// Holds the side that is smaller in one run, which has all of a replicated table, and maybe few
+    /// rows of a far larger one.
+    fn held_first(&self, join: &Join, sides @ [left, right]: [&Placed; 2]) -> Tree {
+        let is_large =
+            |side: &&Placed| side.spread == Spread::Everywhere && side.tree.rows() > ALWAYS_HELD_ROWS_MAX;
+        if join.keys.is_empty() || !sides.iter().any(is_large) {
+            return smaller_first(join, &left.tree, &right.tree);
+        }
+        let weights = sides.map(|side| weight(&side.tree) * self.costs.part_of_one_run(&side.spread));
+        joined(join, &left.tree, &right.tree, weights[0] <= weights[1])
     }
 
     /// Computes the keys that are expressions, so that rows can be routed by them.
@@ -226,10 +239,17 @@ fn fixed_value<'a>(tree: &'a Node, key: &Expr) -> Option<&'a ScalarValue> {
     }
 }
 
+/// A row's entry in the hash table weighs about as much as a few columns.
+fn weight(side: &Tree) -> f64 {
+    side.rows() * (24.0 + side.row_bytes())
+}
+
 pub(super) fn smaller_first(join: &Join, left: &Tree, right: &Tree) -> Tree {
-    // A row's entry in the hash table weighs about as much as a few columns.
-    let weight = |side: &Tree| side.rows() * (24.0 + side.row_bytes());
-    if weight(left) <= weight(right) {
+    joined(join, left, right, weight(left) <= weight(right))
+}
+
+fn joined(join: &Join, left: &Tree, right: &Tree, holds_left: bool) -> Tree {
+    if holds_left {
         return Node::new(Op::Join(join.clone()), vec![left.clone(), right.clone()]);
     }
     Node::new(Op::Join(join.swapped()), vec![right.clone(), left.clone()])

@@ -223,7 +223,7 @@ impl<'a> Lowering<'a> {
             false => Arc::new(WindowAggExec::try_new(calls, exec, false)?),
         };
         columns.extend(window.calls.iter().map(|(column, _)| *column));
-        Ok(Lowered { exec, columns })
+        Ok(Lowered { exec: unordered(exec), columns })
     }
 
     fn unnest(&mut self, input: &Node, plan: &Unnest, from: &[Col], to: &[Col]) -> Result<Lowered> {

@@ -10,6 +10,7 @@ mod statements;
 use std::fmt::Write;
 use std::path::Path;
 
+use berth_engine::Body;
 use berth_freight::Generator;
 use berth_plan::{BucketSet, Cut, Fragment, Output, Partitioning};
 use berth_planner::Options;
@@ -72,5 +73,11 @@ fn heading(fragment: &Fragment) -> String {
     };
     let cuts = fragment.program.split.iter().flat_map(|split| &split.cuts).map(cut).collect::<Vec<_>>();
     let split = if cuts.is_empty() { String::new() } else { format!(", split {}", cuts.join(" ")) };
-    format!("{}: {units} -> {output}{split}", fragment.name)
+    // Those cost several times as much to set up.
+    let operators = if Body::decode(&fragment.program.body).unwrap().is_direct() {
+        ""
+    } else {
+        ", DataFusion's operators"
+    };
+    format!("{}: {units} -> {output}{split}{operators}", fragment.name)
 }

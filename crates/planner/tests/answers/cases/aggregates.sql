@@ -29,3 +29,8 @@ SELECT a.k, a.n, b.v FROM (SELECT {k|v} AS k, count(*) AS n FROM orders GROUP BY
 SELECT * FROM (SELECT a.k, a.v / 2 AS half, count(*) AS n, sum(a.v) AS total FROM orders a
 {|JOIN lines b ON a.k = b.k|FULL JOIN lines b ON a.k = b.k|LEFT JOIN everywhere b ON a.v = b.v|JOIN visits b ON a.k = b.k} GROUP BY 1, 2) g
 {|WHERE n > 1|FULL JOIN (SELECT k AS other FROM lines) c ON k = other|UNION ALL SELECT k, v, 1, 1 FROM lines}
+
+-- Grouping sets may take the groups of all their columns, and lists of numbers have phases.
+SELECT v, s, grouping(v), count(*), count(k), sum(k), max(s), avg(v) FROM {orders|nothing|everywhere} GROUP BY {ROLLUP|CUBE} (v, s)
+
+SELECT {v|1}, array_sort(array_agg(k)), percentile_cont(0.5) WITHIN GROUP (ORDER BY k) FROM {orders|nothing} GROUP BY 1

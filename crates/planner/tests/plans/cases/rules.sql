@@ -71,3 +71,20 @@ FROM (VALUES (DATE '2026-12-01'), (DATE '2026-12-02')) calendar (day) LEFT JOIN 
 
 -- Each run counts its own values of the bucket key.
 SELECT origin_port, count(*), count(DISTINCT customer_id) FROM shipments WHERE booked_on = DATE '2026-12-01' GROUP BY 1
+
+-- A truncated date is a range of dates.
+SELECT count(*) FROM shipments WHERE date_trunc('month', booked_on) = DATE '2026-11-01'
+
+-- Grouping sets are made from the groups of all their columns.
+SELECT status, carrier_id, sum(containers) FROM shipments GROUP BY ROLLUP (status, carrier_id)
+
+-- The values of a percentile travel as lists.
+SELECT booked_on, percentile_cont(0.9) WITHIN GROUP (ORDER BY containers) FROM shipments WHERE booked_on > DATE '2026-12-20' GROUP BY 1
+
+-- A run looks its few rows up in a large replicated table, and not the other way round.
+SELECT p.port_name, count(*) FROM shipments s JOIN (SELECT port_name, port_id * 1000 + carrier_id AS n FROM ports, carriers) p ON p.n = s.origin_port
+WHERE s.booked_on = DATE '2026-12-20' GROUP BY 1
+
+-- A scalar subquery, a mark and a window all run on our own operators.
+SELECT status, rank() OVER (PARTITION BY customer_id ORDER BY quoted), EXISTS (SELECT 1 FROM charges c WHERE c.customer_id = s.customer_id)
+FROM shipments s WHERE booked_on > (SELECT max(filed_on) FROM claims)
