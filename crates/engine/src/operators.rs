@@ -11,7 +11,6 @@ use datafusion::physical_plan::scalar_subquery::ScalarSubqueryExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion_proto::protobuf::PhysicalPlanNode;
 
-use crate::direct::Step;
 use crate::input::{Inputs, execute};
 use crate::run::Run;
 use crate::wrapper::Execute;

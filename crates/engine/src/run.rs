@@ -6,7 +6,6 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use berth_plan::{Result, Sieve};
 use datafusion::execution::runtime_env::RuntimeEnv;
-use futures::StreamExt;
 use futures::stream::BoxStream;
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;

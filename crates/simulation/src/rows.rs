@@ -4,7 +4,6 @@ use std::num::Wrapping;
 
 use berth_plan::hash::{self};
 use berth_plan::{Cut, Share, Unit};
-use rand::prelude::*;
 
 pub type Number = Wrapping<u64>;
 

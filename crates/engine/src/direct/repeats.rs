@@ -23,13 +23,13 @@ const MINUTE_US: i64 = 60_000_000;
 /// These take less time than finding the distinct strings would.
 const QUICK_ON_TEXT: [&str; 6] = ["starts_with", "ends_with", "substr", "left", "character_length", "nullif"];
 
-/// Which values of the column give the same result. For timestamps, the finest comes first.
+/// What rows must have in common to give the same result. For timestamps, the finest comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) enum Repeats {
-    SameValue,
-    SameMinute,
-    SameHour,
-    SameDay,
+    Value,
+    Minute,
+    Hour,
+    Day,
 }
 
 impl Repeats {
@@ -41,13 +41,13 @@ impl Repeats {
         }
         match schema.field(column?).data_type() {
             DataType::Date32 if has_part(expr, |part| part.is::<ScalarFunctionExpr>()) => {
-                Some(Repeats::SameValue)
+                Some(Repeats::Value)
             }
-            DataType::Utf8View if has_part(expr, is_slow_on_text) => Some(Repeats::SameValue),
+            DataType::Utf8View if has_part(expr, is_slow_on_text) => Some(Repeats::Value),
             DataType::Timestamp(TimeUnit::Microsecond, zone)
                 if zone.as_deref().is_none_or(|zone| zone == "+00:00") =>
             {
-                Some(period(expr)).filter(|period| *period != Repeats::SameValue)
+                Some(period(expr)).filter(|period| *period != Repeats::Value)
             }
             _ => None,
         }
@@ -62,17 +62,15 @@ impl Repeats {
         let field = Arc::new(Field::new("", column.data_type().clone(), true));
         let instants = || column.as_primitive::<TimestampMicrosecondType>().values().iter();
         let numbered = match (self, column.as_primitive_opt::<Date32Type>()) {
-            (Repeats::SameValue, Some(days)) => {
-                number(column, days.values().iter().map(|day| i64::from(*day)))
-            }
-            (Repeats::SameValue, None) => {
+            (Repeats::Value, Some(days)) => number(column, days.values().iter().map(|day| i64::from(*day))),
+            (Repeats::Value, None) => {
                 let (mut groups, mut numbers) = (Groups::new(std::slice::from_ref(&field))?, Vec::new());
                 groups.number(std::slice::from_ref(column), &mut numbers)?;
                 Some((groups.into_keys()?.swap_remove(0), numbers.into_iter().map(|n| n as u32).collect()))
             }
-            (Repeats::SameMinute, _) => number(column, instants().map(|us| us.div_euclid(MINUTE_US))),
-            (Repeats::SameHour, _) => number(column, instants().map(|us| us.div_euclid(60 * MINUTE_US))),
-            (Repeats::SameDay, _) => number(column, instants().map(|us| us.div_euclid(1440 * MINUTE_US))),
+            (Repeats::Minute, _) => number(column, instants().map(|us| us.div_euclid(MINUTE_US))),
+            (Repeats::Hour, _) => number(column, instants().map(|us| us.div_euclid(60 * MINUTE_US))),
+            (Repeats::Day, _) => number(column, instants().map(|us| us.div_euclid(1440 * MINUTE_US))),
         };
         let Some((values, numbers)) = numbered else { return Ok(None) };
         // The columns before it are never read, but must be there.
@@ -132,7 +130,7 @@ fn period(expr: &Expr) -> Repeats {
         && cast.expr().is::<Column>()
         && *cast.cast_type() == DataType::Date32
     {
-        return Repeats::SameDay;
+        return Repeats::Day;
     }
     if let Some(call) = expr.downcast_ref::<ScalarFunctionExpr>()
         && ["date_trunc", "date_part"].contains(&call.name())
@@ -141,12 +139,12 @@ fn period(expr: &Expr) -> Repeats {
         && let Some(unit) = unit.downcast_ref::<Literal>().and_then(|unit| unit.value().try_as_str()?)
     {
         return match unit.to_ascii_lowercase().as_str() {
-            "minute" => Repeats::SameMinute,
-            "hour" => Repeats::SameHour,
-            "day" | "dow" | "isodow" | "doy" | "week" | "month" | "quarter" | "year" => Repeats::SameDay,
-            _ => Repeats::SameValue,
+            "minute" => Repeats::Minute,
+            "hour" => Repeats::Hour,
+            "day" | "dow" | "isodow" | "doy" | "week" | "month" | "quarter" | "year" => Repeats::Day,
+            _ => Repeats::Value,
         };
     }
-    let own = if expr.is::<Column>() { Repeats::SameValue } else { Repeats::SameDay };
+    let own = if expr.is::<Column>() { Repeats::Value } else { Repeats::Day };
     expr.children().into_iter().map(period).fold(own, Repeats::min)
 }

@@ -7,7 +7,7 @@ use arrow::datatypes::Schema;
 use berth_engine::error;
 use berth_plan::{Code, Error, Fragment, FragmentId, Input, Result, Table};
 use datafusion::error::DataFusionError;
-use datafusion::logical_expr::{TableScan, TableSource};
+use datafusion::logical_expr::TableScan;
 
 use super::document::{Spec, find, refusal};
 use super::layout::{self, Leaf};
