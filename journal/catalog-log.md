@@ -70,3 +70,11 @@ bucket kept two replicas. Both quorums were then counted within each zone, and t
 
 That was wrong in turn. Six workers are two to a zone, so two that were down in different zones left only one zone with a majority, and every change ended
 in `40003` with four of six running. Zones now count only where one of them has half of all workers.
+
+The cost, for `INSERT`s of one row, with the telling switched on and off in turn, 300 of each. The host's load average was about 200, so only the pairs compare.
+
+| Workers | Median in memory, with and without | On a disk |
+|---|---|---|
+| 4 | 8.7 and 6.1 ms | 28.6 and 17.1 ms |
+| 12 | 9.0 and 6.1 ms | 6.9 and 5.8 ms |
+| 100 | 9.6 and 6.3 ms | 10.6 and 5.9 ms |

@@ -99,6 +99,9 @@ second, and it gave **104% at twice that load and 98% at ten times.** That is on
 - **A coordinator that started without a quorum of etcd ended itself.** It now waits for 45 s.
 - **A cancel over TLS looked like a failure to libpq,** since the connection dropped without TLS's closing message.
 
+Two rougher schedules found nothing more, with an embedded catalog and with etcd, under commits. One had 269 faults of disks and restarts with no wait but for `/healthz`, and tables
+dropped and made meanwhile; `test_haste.py` keeps its core. The other had 77 of any number of nodes at once: random partitions, resets, 30% loss, flapping links, pauses and kills, with workers given up after 3 s.
+
 The harness was wrong too. It took etcd's stopping on an unreadable log for a crash, though that is what keeps such a
 member from voting: one stop for each damaged or full disk is now allowed, and the member must then recover. And it
 waited for workers before it restarted an etcd member that a full disk had stopped, which cut seeds 4 and 7 short. It took a member for dead in the
