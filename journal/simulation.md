@@ -28,9 +28,22 @@ The check now keeps its 60 s for every query whose stages were drawn up to 30 s 
 A stage counts once, by its longest attempt and without a slow worker's factor, so retries earn no time. It also looks at
 every query that has not ended, where it had looked only at the first. (Changes to placement had meanwhile made 41649 pass by chance.)
 
-Seeds 0 to 19,999 and 200,000 to 209,999 pass. Of 100,000 to 129,999, **123749 and 126818 fail that check,** as they did the old one. Neither is stuck.
-The first computes a stage for 46 s, loses an output that it had read, and must compute it again. In the second the only worker left runs at a tenth of its
-speed. Excusing either could also excuse loops of retries, so the check stays as it is.
+Seeds 123749 and 126818 then failed that check. We did not change it, and traced them.
+
+- **126818 was the system's fault.** Its only worker ran at a tenth of its speed. After 30 s one broken connection failed the read of the result, and
+  everything on that worker was made again. A holder that still answers is now asked twice.
+- **123749 passes since placement changed, which is luck.** Two fragments read one output. The first takes 40 s, and by then the output's holder has been lost. A second
+  run may give other rows, so the first reader must run again too. That is the price of exactness, and another such seed can fail the check, as can one whose only worker is slow.
+
+Our first guess about 123749 was that a race had complained of an output which the raced attempt had read long before, and so cost the whole stage. It had not, but that could
+happen, and such a complaint now only calls off the race. Over seeds 100,000 to 129,999, each row with the changes above it:
+
+| | Seeds that failed | Queries that failed, in storms | Redos |
+|---|---|---|---|
+| before | 1 | 9,461 | 1,433,338 |
+| a result's holder is asked twice | 0 | 9,358 | 1,420,086 |
+| a lapsed output is [made again in place](starved-workers.md#traced-at-a-smaller-size) | 0 | 9,353 | 1,388,900 |
+| a race's complaint blames nobody | 0 | 9,121 | 1,356,803 |
 
 10,000 seeds (200 with 600 workers) run 84,000 queries under 32,000 faults, in about half a minute on ten
 threads. Of the 31,832 answers given with one fault, 4 took over 3 s.

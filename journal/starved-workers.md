@@ -52,8 +52,18 @@ They stay because each mends something else.
 - **A silent connection is kept** while the peer's kernel has acknowledged all that was sent. It had been closed after 2 s, at the price of
   another handshake.
 
+## Traced at a smaller size
+
+The fifth run's time-out was a shuffle in a session that forces direct streams, and was not traced. `--workers 100 --buckets 1400 --seconds 600`, on one core that other work
+also wanted, gave one time-out in each of two runs, both in a session that forces four relays and races every share. We traced the second, and five other queries of over 25 s.
+
+None was stuck. One stage took 14 to 23 s by itself, and a lost output made it run twice. The redo was also far wider than the first run: a share avoided the worker that had
+run it, so its buckets went to all their other holders. In the one traced query that raced nothing, 21 shares came back as 96, and its reader had to dial them all.
+
+- **An output that is given up only because its lease may have lapsed is made again on the same worker.** With a coordinator paused on 40 workers, that took a join of 92 instances from 298 retries to 87.
+- **The coordinator read a result with a fixed patience of 2 s,** and one failure lost all that the holder had. It now waits as long as readers do, and [asks twice](simulation.md).
+- Patience grows from a query's admission, and no longer from its arrival, since time in the queue says nothing of the workers.
+
 ## Still open
 
-**The time-out of the fifth run is not mended.** It was a shuffle in a session that forces direct streams, during a storm of faults. We did not trace it, and the
-last change does not bear on it, so the last run does not show that it is gone. Sessions that force direct streams or four relays still take 30 to 60 s at
-worst at this load. No run gave a wrong answer, lost a commit or leaked.
+The 600-worker run has not been repeated. Sessions that force direct streams or four relays can still take a minute at this load. No run gave a wrong answer, lost a commit or leaked.

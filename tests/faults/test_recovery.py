@@ -116,6 +116,8 @@ def test_a_query_outlives_the_lapse_of_all_its_leases(start_cluster):
         cluster.coordinators[0].resume()
         assert answer.result() == [(KEYS * (ROWS // KEYS) ** 2 // 2,)]
     assert sum(node.metric("berth_expired_queries_total") for node in cluster.workers) > 20
+    [(instances, retries)] = cluster.sql("SELECT instances, retries FROM system.queries ORDER BY retries DESC LIMIT 1")
+    assert retries < 2 * instances, "each share was divided among its other holders"
 
 
 def test_a_shuffle_is_answered_though_no_worker_can_reach_another(start_cluster):

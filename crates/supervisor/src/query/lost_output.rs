@@ -28,6 +28,11 @@ impl Supervisor {
             );
             return self.replace(reader, cluster);
         }
+        // The attempt that it races may have read the output long ago, and will say so itself if it cannot.
+        let is_racing = |raced: &Attempt| raced.state == State::Running && !cluster.is_silent(raced.worker);
+        if self.attempts.line(reader).skip(1).any(is_racing) {
+            return self.replace(reader, cluster);
+        }
         let (here, holder) = (self.attempts[reader].worker, self.attempts[source].worker);
         let is_witness = |(other, about): &(AttemptId, WorkerId)| {
             *about == holder
@@ -85,7 +90,11 @@ impl Supervisor {
         let suspects = self.attempts.ids().filter(is_suspect).collect::<Vec<_>>();
         let mut lost = Some(id);
         while let Some(id) = lost {
-            self.make_again(id, cluster)?;
+            self.make_way_for_another(id);
+            match self.attempts[id].worker == holder {
+                true => self.replace(id, cluster)?,
+                false => self.repeat(id, cluster)?,
+            }
             lost = suspects.iter().copied().find(|id| self.is_needed(*id));
         }
         self.start_ready_stages(cluster)
@@ -106,17 +115,16 @@ impl Supervisor {
     /// A body's second run may not give the same rows to the same units, so nothing that was made from the lost
     /// output can be mixed with what will be made from the new one. Every reader starts again. A relay
     /// collects the same rows every time, so only the readers that still needed it do.
-    fn make_again(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+    fn make_way_for_another(&mut self, id: AttemptId) {
         let task = self.attempts[id].task.clone();
         if task.role != Role::Body {
             self.stages[task.fragment.index()].has_lost_a_relay = true;
-            return self.replace(id, cluster);
+            return;
         }
         self.reset_readers(task.fragment);
         let stage = &mut self.stages[task.fragment.index()];
         stage.phase = Phase::Running;
         stage.pace.uncovered += usize::from(self.attempts.is_root_covered(id));
-        self.replace(id, cluster)
     }
 
     fn reset_readers(&mut self, of: FragmentId) {

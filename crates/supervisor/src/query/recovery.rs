@@ -6,7 +6,7 @@ use berth_placement::{Instance, Unplaceable};
 use berth_plan::{AttemptId, Code, Error, FragmentId, Result, WorkerId};
 use berth_protocol::query::Failure;
 
-use crate::attempts::State;
+use crate::attempts::{Attempt, State};
 use crate::{Cause, Cluster, Demand, Feeds, Race, Role, Supervisor, Task, cost, query};
 
 /// Long enough for a worker to restart, and short enough to tell a dashboard the truth.
@@ -92,23 +92,44 @@ impl Supervisor {
     }
 
     pub(super) fn replace(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+        if self.retire(id) { self.redo(id, &self.tried(id), cluster) } else { Ok(()) }
+    }
+
+    /// For an attempt whose worker is not to blame. Anywhere else its share would be divided among many holders,
+    /// and every reader would have to dial them all.
+    pub(super) fn repeat(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+        let Attempt { worker, task, .. } = &self.attempts[id];
+        let same = Instance { worker: *worker, share: task.share.clone(), cost_us: task.cost_us };
+        match self.current_feeds(id).filter(|_| self.has_tries_left(id) && !cluster.is_silent(same.worker)) {
+            Some(feeds) if self.retire(id) => self.stand_in(Cause::Redo { of: id }, id, vec![same], &feeds),
+            Some(_) => {}
+            None => self.replace(id, cluster)?,
+        }
+        Ok(())
+    }
+
+    /// Ends an attempt, and says whether its share now needs another.
+    fn retire(&mut self, id: AttemptId) -> bool {
         self.attempts.end(id, State::Out, &mut self.actions);
         if !self.attempts[id].stand_ins.is_empty() {
-            return Ok(());
+            return false;
         }
         let is_running = |parent: &AttemptId| self.attempts[*parent].state == State::Running;
         let raced = self.attempts.line(id).filter_map(|attempt| attempt.parent).find(is_running);
         if let Some(raced) = raced {
             // The race is off, not the query: the attempt that was raced may yet finish.
             self.attempts.drop_stand_ins(raced, &mut self.actions);
-            return Ok(());
         }
-        self.redo(id, &self.tried(id), cluster)
+        raced.is_none()
+    }
+
+    fn has_tries_left(&self, id: AttemptId) -> bool {
+        self.attempts.line(id).count() < TRIES_OF_ONE_SHARE_MAX && self.attempts.len() < ATTEMPTS_MAX
     }
 
     fn redo(&mut self, id: AttemptId, avoid: &[WorkerId], cluster: &mut dyn Cluster) -> Result<()> {
         let fragment = self.attempts[id].task.fragment;
-        if self.attempts.line(id).count() >= TRIES_OF_ONE_SHARE_MAX || self.attempts.len() >= ATTEMPTS_MAX {
+        if !self.has_tries_left(id) {
             return Err(self.give_up(fragment, "every worker that was tried has failed it"));
         }
         let Some(feeds) = self.current_feeds(id) else {
@@ -143,10 +164,8 @@ impl Supervisor {
     }
 
     pub(super) fn race(&mut self, id: AttemptId, why: Race, cluster: &mut dyn Cluster) {
-        let has_tries_left =
-            self.attempts.line(id).count() < TRIES_OF_ONE_SHARE_MAX && self.attempts.len() < ATTEMPTS_MAX;
         let Some(feeds) = self.current_feeds(id) else { return };
-        if !has_tries_left || !cluster.may_race(why, self.attempts[id].task.cost_us) {
+        if !self.has_tries_left(id) || !cluster.may_race(why, self.attempts[id].task.cost_us) {
             return;
         }
         self.attempts[id].times_raced += 1;
