@@ -64,6 +64,9 @@ run it, so its buckets went to all their other holders. In the one traced query 
 - **The coordinator read a result with a fixed patience of 2 s,** and one failure lost all that the holder had. It now waits as long as readers do, and [asks twice](simulation.md).
 - Patience grows from a query's admission, and no longer from its arrival, since time in the queue says nothing of the workers.
 
+A third run, with these changes, kept every promise through 92 faults, where the others had got through about 50. The core was not equally contended each time, so that proves little.
+A timed-out query was freed in 0.64 s at worst in these runs.
+
 ## Still open
 
 The 600-worker run has not been repeated. Sessions that force direct streams or four relays can still take a minute at this load. No run gave a wrong answer, lost a commit or leaked.
