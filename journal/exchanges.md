@@ -110,6 +110,6 @@ The speed of the host varied meanwhile, so trust the first two columns more than
 
 ## Still open
 
-- Ad hoc shuffles are the slowest thing on 600 machines: p95 18 s under waiting clients, where dashboards take 0.6 s. That run is older than most of the changes here.
+- Ad hoc queries take about half of the CPU of [600 workers on 75 machines](../docs/fleet.md), with a p95 of 1.1 s under waiting clients. On 600 separate machines it was 18 s, in a run older than most of the changes here.
 - The model's 1 ms for a new connection is an estimate; we saw 1.5 to 2.9 ms with TLS, on the P-384 keys of the time.
 - On an overloaded host, an exchange that is forced onto a relay takes tens of seconds. [Starved workers](starved-workers.md) says why.

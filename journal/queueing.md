@@ -75,6 +75,25 @@ decided by a low estimate: a quarter of the guess until a run has shown better.
 | 600 workers | 306 → 318 | 467 → 541 ms | 1,107 → 841 ms | 6.4 → 4.0 s |
 | 4 workers | 706 → 1,064 | 70 → 166 ms | 506 → 196 ms | 10.4 → 3.2 s |
 
+## With a core for each worker
+
+The window was tuned where workers share cores. On a real network part of it is in transit, so we feared that 30 ms would starve
+the workers. We restarted only the coordinators of [two fleets](../docs/fleet.md), with `--workers-queue 1s` and then back, for 60 s a run:
+
+| Workers | Window | Waiting clients: queries a second | p95 `account` | p95 `network` | At 100 a second: p95 `account` | p95 `network` |
+|---|---|---|---|---|---|---|
+| 60 | 30 ms | 2,261 | 81 ms | 250 ms | 22 ms | 53 ms |
+| | 1 s | 2,117 | 85 ms | 210 ms | 23 ms | 55 ms |
+| | 30 ms | 2,076 | 88 ms | 210 ms | | |
+| 600 | 30 ms | 1,459 | 431 ms | 178 ms | 75 ms | 90 ms |
+| | 1 s | 1,542 | 264 ms | 189 ms | 67 ms | 89 ms |
+| | 30 ms | 1,499 | 266 ms | 192 ms | | |
+
+It makes no difference that we can tell from the drift between runs. Without the third run we would have credited the long window with the fall from
+431 to 264 ms. On 600 workers, 150 clients hardly fill it: dashboards waited under 1 ms at the coordinator. So it neither costs nor earns
+anything there until arrivals near the capacity. At 1,900 a second queries did wait, and ad hoc ones gave way (a p95 of 13 s, against 1.6 s for `network`), but we did not try that rate
+with the long window. We kept 30 ms.
+
 ## The price
 
 - Ad hoc queries wait up to 10 s on a saturated cluster. So would a dashboard that costs more than about a fiftieth of a second of the whole
