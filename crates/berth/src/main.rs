@@ -8,7 +8,7 @@ mod etcd;
 mod files;
 mod host;
 mod http;
-mod kernel;
+mod huge_code;
 mod local;
 mod node;
 mod settings;

@@ -1,14 +1,13 @@
 //! `berth worker`.
 
 use std::num::NonZeroUsize;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use berth_worker::Worker;
 
 use super::{Node, StopSignals, discovery};
-use crate::{host, kernel, settings};
+use crate::{host, huge_code, settings};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -80,32 +79,14 @@ pub async fn run(args: Args) -> Result<()> {
     let limit_bytes = config.memory_bytes + config.cache_bytes;
     crate::allocator::keep_within(limit_bytes);
     let has_huge_pages = crate::allocator::allow_huge_pages(limit_bytes / config.threads);
-    kernel::wake_without_preempting();
     let worker = Worker::start(config, server, network).await?;
     if has_huge_pages {
-        tokio::spawn(map_code_once_busy(worker.clone()));
+        let worker = worker.clone();
+        tokio::spawn(huge_code::map_once_busy(move || worker.instances_started()));
     }
     let signals = StopSignals::catch()?;
     tokio::select! {
         ended = axum::serve(http, worker.http()) => Ok(ended?),
         () = signals.until_stopped(worker.drain(), args.drain_timeout) => Ok(()),
-    }
-}
-
-/// Huge pages make all of the code resident, so a worker that has little to do goes without.
-async fn map_code_once_busy(worker: Arc<Worker>) {
-    const INSTANCES_MIN: u64 = 200;
-    const LOOK_EVERY: Duration = Duration::from_secs(2);
-    // It fails while the binary is being written back, or another process is doing the same.
-    const TRIES: usize = 5;
-    while worker.instances_started() < INSTANCES_MIN {
-        tokio::time::sleep(LOOK_EVERY).await;
-    }
-    for _ in 0..TRIES {
-        match tokio::task::spawn_blocking(kernel::map_code_with_huge_pages).await {
-            Ok(Err(error)) => tracing::debug!(%error, "the code cannot be mapped with huge pages"),
-            _ => return,
-        }
-        tokio::time::sleep(LOOK_EVERY).await;
     }
 }
