@@ -71,3 +71,15 @@ SELECT count(*), min(n), max(n) FROM (
   SELECT k * 7 + v AS n, {DATE '2025-12-25' + (k * 7 + v)::INTEGER|TIMESTAMP '2026-03-30 22:00' + (k * 7 + v) * INTERVAL '15 minutes'} AS t FROM orders) o
 WHERE {date_trunc('month', t)|date_trunc('week', t)::DATE|date_trunc('hour', t::TIMESTAMP)::DATE|date_trunc('quarter', t)|date_trunc('hour', t + INTERVAL '1 minute')}
   {=|<|<=|>|>=} {DATE '2026-04-01'|TIMESTAMP '2026-03-30 00:00'|TIMESTAMP '2026-04-01 00:30'};
+
+-- Conditions on a date are tried on each day of its range.
+CREATE TABLE dated (n INTEGER, day DATE) WITH (buckets = 4, sort_by = 'day');
+INSERT INTO dated SELECT n::INTEGER, DATE '2025-12-01' + nullif(n, 50)::INTEGER FROM generate_series(0, 500) AS s (n);
+SELECT count(*), sum(n) FROM dated
+WHERE {extract(year FROM day) = 2026|day > DATE '2026-01-31' AND day < DATE '2026-03-01'|(day BETWEEN '2025-12-30' AND '2026-01-03' OR day BETWEEN '2026-12-30' AND '2027-01-03')}
+  AND {extract(month FROM day) IN (1, 2)|extract(dow FROM day) = 0|extract(dow FROM day) < 5|day <> DATE '2026-02-01'|extract(day FROM day) = 40|(day IS NULL OR extract(month FROM day) = 2)};
+
+-- A cast that rounds is compared with a constant.
+CREATE TABLE fees (fee DECIMAL(4, 2)) WITH (buckets = 4);
+INSERT INTO fees VALUES (6.49), (6.50), (7.00), (7.04), (7.49), (-6.50), (99.99), (NULL);
+SELECT fee FROM fees WHERE CAST(fee AS {INTEGER|DECIMAL(9, 0)|DECIMAL(9, 1)}) {= 7|<= 7|> 99|IN (-7, 7, 8, 9, 100)};

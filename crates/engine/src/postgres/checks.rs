@@ -5,6 +5,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
+use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams, InList, WindowFunction};
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, SortExpr, TryCast,
@@ -200,8 +201,9 @@ fn widen(summand: &mut Expr, schema: &DFSchema) -> Result<()> {
 /// Does the part of a cast that Arrow would do otherwise: it truncates to an integer, and prints in its own way.
 fn before_cast(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
     Ok(match (value.get_type(schema)?, to) {
-        (DataType::Decimal128(_, 1..), _) if to.is_integer() => {
-            cast(value, DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0))
+        (DataType::Decimal128(_, 1..), _) if to.is_integer() => rounded(value, 0),
+        (DataType::Decimal128(_, places), DataType::Decimal128(_, fewer)) if *fewer < places => {
+            rounded(value, *fewer)
         }
         (from, _) if from.is_floating() && to.is_integer() => {
             Arithmetic::RoundToEven.call(vec![value.cast_to(&DataType::Float64, schema)?])
@@ -221,6 +223,11 @@ fn before_cast(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr
         }
         _ => value,
     })
+}
+
+/// A cast would round too, but DataFusion takes it out of a comparison with a constant.
+fn rounded(decimal: Expr, places: i8) -> Expr {
+    round(vec![decimal, lit(i32::from(places))])
 }
 
 fn keys(order: &mut [SortExpr]) -> impl Iterator<Item = &mut Expr> {
