@@ -74,3 +74,5 @@ SELECT channel, round(avg(total), 2) FROM orders WHERE extract(year FROM ordered
 SELECT to_char(ordered_on, 'YYYY-MM'), coalesce(coupon, 'none'), sum(total) FROM orders WHERE ordered_on BETWEEN {month} AND {day} GROUP BY 1, 2;
 -- query latest_week
 SELECT channel, sum(total) FROM orders WHERE ordered_on > (SELECT max(day) - 7 FROM calendar WHERE day <= {day}) AND ordered_on <= {day} GROUP BY 1;
+-- query two_periods
+SELECT channel, sum(total) FILTER (WHERE ordered_on > {week}), sum(total) FILTER (WHERE ordered_on < {quarter}) FROM orders WHERE ordered_on BETWEEN {week} AND {day} OR ordered_on BETWEEN {week} - 250 AND {day} - 250 GROUP BY 1;

@@ -41,3 +41,5 @@ SELECT taken::DATE, median(temperature) FROM readings WHERE taken >= {week} AND 
 SELECT max(taken), count(*) FROM readings WHERE taken < {day};
 -- query lately
 SELECT fault, count(*) FROM readings WHERE taken > now() - (current_date - {week}) * INTERVAL '1 day' - INTERVAL '1 day' AND taken >= {week} AND taken < {day} AND fault > 0 GROUP BY 1;
+-- query above_own_mean
+SELECT count(*) FROM (SELECT temperature, avg(temperature) OVER (PARTITION BY device_id) AS m FROM readings WHERE taken >= {week} AND taken < {day}) t WHERE temperature > m + 30.001;

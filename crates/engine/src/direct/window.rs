@@ -1,6 +1,6 @@
 //! Window functions over rows that fit in memory. More are handed over to DataFusion's sort and window.
 //!
-//! Partitions are found by hashing, and only each one's own rows are sorted. Ranks, `lag` and `lead` are then
+//! Partitions are found by hashing, and only each one's own rows are sorted. Ranks, totals, `lag` and `lead` are then
 //! computed for all at once, where DataFusion spends microseconds on each partition.
 
 use std::ops::Range;
@@ -12,8 +12,10 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_plan::Sieve;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::MemoryConsumer;
+use datafusion::logical_expr::EmitTo;
+use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::Literal;
-use datafusion::physical_expr::window::WindowExpr;
+use datafusion::physical_expr::window::{PlainAggregateWindowExpr, WindowExpr};
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
@@ -51,6 +53,8 @@ enum Way {
     DenseRank,
     /// The value this many rows later in the partition, or NULL.
     Shift(Expr, i64),
+    /// An aggregate whose frame is the whole partition.
+    Total(Arc<AggregateFunctionExpr>),
     EachPartition,
 }
 
@@ -67,7 +71,10 @@ pub(super) fn compile(node: &WindowAggExecNode, input: Arc<dyn Step>) -> Option<
     let (mut functions, mut ways, mut fields) = (Vec::new(), Vec::new(), input.schema().fields().to_vec());
     for call in &node.window_expr {
         let function = codec::decode_window(call, input.schema()).ok()?;
-        let (field, way) = (function.field().ok()?, Way::of(call, input.schema())?);
+        let (field, way) = (
+            function.field().ok()?,
+            Way::total(function.as_ref()).or_else(|| Way::of(call, input.schema()))?,
+        );
         // A running list or string can be far larger than its rows.
         let may_grow = matches!(way, Way::EachPartition) && !field.data_type().is_primitive();
         if may_grow || (&call.partition_by, &call.order_by) != (&first.partition_by, &first.order_by) {
@@ -81,6 +88,14 @@ pub(super) fn compile(node: &WindowAggExecNode, input: Arc<dyn Step>) -> Option<
 }
 
 impl Way {
+    fn total(function: &dyn WindowExpr) -> Option<Way> {
+        let aggregate = function.as_any().downcast_ref::<PlainAggregateWindowExpr>()?.get_aggregate_expr();
+        let frame = function.get_window_frame();
+        let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
+        (is_whole && aggregate.field().data_type().is_primitive() && aggregate.groups_accumulator_supported())
+            .then(|| Way::Total(Arc::new(aggregate.clone())))
+    }
+
     fn of(call: &PhysicalWindowExprNode, schema: &Schema) -> Option<Way> {
         let WindowFunction::UserDefinedWindowFunction(name) = call.window_function.as_ref()? else {
             return Some(Way::EachPartition);
@@ -148,6 +163,7 @@ impl Window {
             columns.push(match way {
                 Way::Shift(value, distance) => arranged.shift(&evaluate(value, &rows)?, *distance)?,
                 Way::EachPartition => arranged.each_partition(function.as_ref(), &rows).await?,
+                Way::Total(aggregate) => arranged.totals(aggregate, &rows)?,
                 rank => arranged.ranks(rank),
             });
             pause().await;
@@ -226,6 +242,20 @@ impl Arranged {
                 .map(move |at| source(at).filter(|at| partition.contains(at)).map(|at| at as u32))
         });
         Ok(take(values, &sources.collect::<UInt32Array>(), None)?)
+    }
+
+    fn totals(&self, aggregate: &AggregateFunctionExpr, rows: &RecordBatch) -> Result<ArrayRef> {
+        let sizes = self.partitions.iter().map(Range::len).enumerate();
+        let groups: Vec<usize> = sizes.flat_map(|(group, size)| std::iter::repeat_n(group, size)).collect();
+        let mut totals = aggregate.create_groups_accumulator()?;
+        totals.update_batch(
+            &evaluate_all(&aggregate.expressions(), rows)?,
+            &groups,
+            None,
+            self.partitions.len(),
+        )?;
+        let groups = UInt32Array::from_iter_values(groups.into_iter().map(|group| group as u32));
+        Ok(take(&totals.evaluate(EmitTo::All)?, &groups, None)?)
     }
 
     async fn each_partition(&self, function: &dyn WindowExpr, rows: &RecordBatch) -> Result<ArrayRef> {

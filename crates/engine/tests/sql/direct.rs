@@ -116,7 +116,10 @@ async fn windows() {
             compare_direct(&sql, &[SIZES, &[[30_000, 0, 2], [30_000, 0, 900]]].concat()).await;
         }
     }
-    compare_direct(&format!("SELECT k, sum(v) OVER () FROM t {UNORDERED}"), SIZES).await;
+    for over in ["", "PARTITION BY k"] {
+        let calls = "sum(v) OVER w, count(*) OVER w, min(k) OVER w, avg(v) OVER w";
+        compare_direct(&format!("SELECT k, {calls} FROM t WINDOW w AS ({over}) {UNORDERED}"), SIZES).await;
+    }
     let many = format!("SELECT k, rank() OVER (PARTITION BY k ORDER BY v) FROM t {UNORDERED}");
     compare(&many, &[[300_000, 0, 9000]], 8 << 20).await;
 }

@@ -2,6 +2,7 @@
 
 mod across;
 mod buckets;
+mod days;
 mod ranges;
 
 use datafusion::logical_expr::Expr;
@@ -18,6 +19,7 @@ pub fn filter(input: Tree, mut conditions: Vec<Expr>, columns: &Columns) -> Tree
     }
     let input = match &input.op {
         Op::Scan(scan) => {
+            conditions = days::spelt_out(scan, conditions, columns);
             let mut scan = scan.clone();
             scan.buckets = intersect(&scan.buckets, &buckets::matching(&scan, &conditions, columns));
             scan.ranges = ranges::matching(&scan, &conditions, columns);

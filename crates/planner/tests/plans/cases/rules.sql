@@ -88,3 +88,9 @@ WHERE s.booked_on = DATE '2026-12-20' GROUP BY 1
 -- A scalar subquery, a mark and a window all run on our own operators.
 SELECT status, rank() OVER (PARTITION BY customer_id ORDER BY quoted), EXISTS (SELECT 1 FROM charges c WHERE c.customer_id = s.customer_id)
 FROM shipments s WHERE booked_on > (SELECT max(filed_on) FROM claims)
+
+-- A year and a month are a range of days.
+SELECT count(*) FROM shipments WHERE extract(year FROM booked_on) = 2026 AND extract(month FROM booked_on) = 2
+
+-- Two periods are a list of days.
+SELECT count(*) FROM shipments WHERE booked_on BETWEEN '2025-03-01' AND '2025-03-03' OR booked_on BETWEEN '2026-03-01' AND '2026-03-03'
