@@ -111,6 +111,15 @@ def test_a_lane_that_has_given_rows_is_still_divided_and_gives_none_twice(start_
     assert sorted(ids) == [id for id in range(-20000, 20001) if id]
 
 
+def test_a_scan_of_very_long_values_holds_few_of_them(cluster):
+    """The last test of this file looks at what it took."""
+    cluster.sql("CREATE TABLE documents (id BIGINT, body TEXT) WITH (buckets = 8)")
+    for first in range(0, 18_000, 1500):
+        numbers = f"generate_series({first}, {first + 1499}) AS numbers(n)"
+        cluster.sql(f"INSERT INTO documents SELECT n, repeat(md5(n::TEXT), 2000) FROM {numbers}")
+    assert cluster.sql("SELECT count(*), length(max(body)) FROM documents") == [(18_000, 64_000)]
+
+
 def test_buffers_that_wait_for_a_reader_count_against_the_limit(cluster):
     with cluster.connect() as db:
         result = db.cursor().stream("SELECT body FROM wide WHERE id < 1000000")

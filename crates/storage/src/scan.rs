@@ -23,6 +23,8 @@ use crate::{Contents, Store};
 const WINDOW_GROUPS: usize = 16;
 /// A window of large row groups ends early, which bounds the batches that wait to be taken.
 const WINDOW_ROWS: usize = 65_536;
+/// Toward that, a wider row counts as several.
+const ROW_BYTES: u64 = 256;
 /// The search looks this far to each side of its guess first.
 const GUESS_MARGIN_ROWS: usize = 33;
 
@@ -163,6 +165,8 @@ impl Position {
             let ahead = |buckets| contents.get(self.bucket + buckets).and_then(Contents::top);
             ahead(2 * WINDOW_GROUPS).map(prefetch);
             ahead(WINDOW_GROUPS).and_then(|layer| layer.below.top()).map(prefetch);
+            let plain_bytes = bucket.rows() * ROW_BYTES;
+            let weight = if bucket.bytes() > plain_bytes { bucket.bytes() / plain_bytes.max(1) } else { 1 };
             for part in bucket.parts().skip(self.part) {
                 if filter.search.is_none_or(|(_, zone)| zone.overlaps(&part.sort_zone)) {
                     prefetch(&part.segment.groups);
@@ -171,7 +175,7 @@ impl Position {
                             return window;
                         }
                         window.push((&part.segment, self.group));
-                        rows += (part.rows / part.groups) as usize;
+                        rows += (part.rows / part.groups) as usize * weight as usize;
                         self.group += 1;
                     }
                 }

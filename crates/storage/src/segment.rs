@@ -24,6 +24,8 @@ use crate::zone::Zone;
 const GROUPS: usize = 8;
 const GROUP_ROWS_MIN: usize = 4096;
 const GROUP_ROWS_MAX: usize = 65_536;
+/// Decoded. A scan holds a few copies of one, which no query has reserved.
+const GROUP_BYTES_MAX: u64 = 16 << 20;
 /// With fewer rows, setting up a dictionary and a compressor costs more than they save.
 const COMPRESS_ROWS_MIN: usize = 64;
 /// The summary's length and its checksum.
@@ -162,8 +164,13 @@ fn write_parquet(
     rows: &RecordBatch,
     out: &mut Vec<u8>,
 ) -> parquet::errors::Result<parquet::file::metadata::ParquetMetaData> {
+    let groups_min = rows.columns().iter().map(arrow_bytes).sum::<u64>().div_ceil(GROUP_BYTES_MAX) as usize;
+    let mut group_rows = (rows.num_rows() / GROUPS).clamp(GROUP_ROWS_MIN, GROUP_ROWS_MAX);
+    if groups_min > 1 {
+        group_rows = group_rows.min(rows.num_rows().div_ceil(groups_min));
+    }
     let mut properties = WriterProperties::builder()
-        .set_max_row_group_row_count(Some((rows.num_rows() / GROUPS).clamp(GROUP_ROWS_MIN, GROUP_ROWS_MAX)))
+        .set_max_row_group_row_count(Some(group_rows))
         .set_statistics_enabled(EnabledStatistics::None)
         .set_offset_index_disabled(true)
         .set_created_by("berth".into())
