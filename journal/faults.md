@@ -87,6 +87,7 @@ second, and it gave **104% at twice that load and 98% at ten times.** That is on
   149 to 95 MiB, where a plain scan has 93 and a sort 92. A window over all of that text still reaches 184 MiB, and takes a minute to be refused.
 - **We suspected sorts again, and it was the scan.** Over text of 320 bytes, sorts and top Ns peak within 10 MiB of a plain scan. Over values of 64 kB, `max` alone took 405 MiB on a
   worker limited to 80, and a top 5 was refused, because row groups and a scan's window were bounded only in rows. With both bounded in bytes, each takes about 90 MiB. The window function still takes 188.
+  The test for that failed while it made its rows: one computed batch of 96 MB was copied whole to be kept, spilled and sent, and a worker reached 474 MiB. An output now takes such a batch in parts, and it reaches 159.
 - **Work that could be divided failed with 53200.** Lanes are sized at 12 bytes a value. A lane that runs short before
   its first row is now halved, and at the last run alone, since a neighbour or a race could hold the memory.
 - **Not after its first row, though.** A union of a scan and a join that needed 20 MB failed under limits of 4 to 16 MB, and passed with its arms swapped. An attempt

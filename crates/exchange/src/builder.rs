@@ -15,6 +15,8 @@ use crate::{Budget, Buffer, rows};
 const RUN_BYTES: usize = 2 << 20;
 /// Beyond this, batches are copied as they come. The few rows of a top N each keep a whole page of text alive.
 const RUN_KEEPS_ALIVE_BYTES_MAX: usize = 4 * RUN_BYTES;
+/// A larger one is taken in parts, since a run is copied to be kept, to be spilled and to be sent.
+const BATCH_BYTES_MAX: usize = 2 * RUN_BYTES;
 const BLOCK_ROWS: usize = 8192;
 /// A large page of another buffer is a few of its runs. They are kept as they are, and not sorted again.
 const SORTED_STRETCHES_MAX: usize = 4;
@@ -66,9 +68,14 @@ impl Builder {
                 return stretches.into_iter().try_fold(0, keep).map(drop);
             }
         }
-        if batch.num_rows() > 0 {
+        let (count, bytes) = (batch.num_rows(), rows::size_bytes(&batch));
+        if count > 1 && bytes > BATCH_BYTES_MAX {
+            self.push(batch.slice(0, count / 2))?;
+            return self.push(batch.slice(count / 2, count - count / 2));
+        }
+        if count > 0 {
             // Rows without columns take no room, but the list of their batches does.
-            self.run_bytes += rows::size_bytes(&batch) + size_of::<RecordBatch>();
+            self.run_bytes += bytes + size_of::<RecordBatch>();
             self.run_keeps_alive_bytes += rows::text_kept_alive_bytes(&batch);
             let must_copy = self.run_keeps_alive_bytes > RUN_KEEPS_ALIVE_BYTES_MAX;
             self.run.push(if must_copy { rows::compact(&batch)? } else { batch });
