@@ -53,3 +53,18 @@ host. Their builds differed too, but without huge pages had been within 16% of e
 
 Each worker of 10 threads then held about 360 MB more: 1.5 to 2.1 GB against 1.1 to 1.7. So a worker uses them only if its
 limits come to 512 MiB for each thread, and a coordinator never does.
+
+We later lowered that to 256 MiB, which takes in the workers of the 600-worker set-up: [measured side by side](cost-of-an-instance.md), they gain 3 to 5% for 8 MB each.
+
+## mimalloc
+
+The allocator was a tenth of all CPU on 600 workers. Side by side in one cluster, mimalloc (b109619, removed in 14ef2bc) took 8% off an instance: 541 and 559 µs
+against 589 and 609. But it gives back only what a thread that is still allocating has freed:
+
+| | jemalloc | mimalloc |
+|---|---|---|
+| One of 600 busy workers | 25 MiB | 37 to 41 MiB |
+| A coordinator, 15 s after a load | 69 to 84 MiB | 1,227 MiB; 500 to 670 with a thread that collects every 5 s |
+| The highest worker in `test_memory.py`, whose limit is 336 MiB | passes | 343 MiB |
+
+A worker's memory limit rests on being able to give pages back at once, so jemalloc stays.

@@ -108,6 +108,23 @@ to get round them. A row now has sixteen sites, shared among its columns. One ru
 
 The speed of the host varied meanwhile, so trust the first two columns more than the last. Grids of eight columns or more are as they were.
 
+## Packed rows
+
+Shuffles were nearly all of the bytes between nodes, and each of those was copied several times on each of two hops. Arrow IPC sends 16 bytes for a decimal or a short
+string, and 8 for an id of 24 bits. A column now goes as offsets from its least value, in whole bytes, and text without its views
+(`exchange/src/wire.rs`). Types that tables cannot have still go as IPC.
+
+We did not try a general compressor on IPC, which would have kept the metadata that makes up most of a small partial aggregate.
+Side by side on 600 workers, those that wrote the packed form used 4 to 5% less CPU for each instance (589 and 609 µs against 614 and 643). That leaves
+out the readers' gain, which both groups shared. On 4 workers the bytes between nodes for each freight query went from 404 to 206 kB.
+
+The grid's model still counts Arrow's bytes, so it now overrates the second hop.
+
+## Handshakes
+
+A reader meets a given relay about once a minute, and connections were closed after a minute idle. TLS handshakes were 4% of all CPU on 600 workers.
+Idle connections now stay for ten minutes. The first minutes of a cluster still pay: we saw 3.5 to 5.6%, on 12 cores.
+
 ## Still open
 
 - Ad hoc queries take about half of the CPU of [600 workers on 75 machines](../docs/fleet.md), with a p95 of 1.1 s under waiting clients. On 600 separate machines it was 18 s, in a run older than most of the changes here.

@@ -65,6 +65,14 @@ Neither change does much without the other. We kept 30 ms and not 20, since on a
 **A guess is not a reason to wait.** The first query of one dashboard stood aside for 7 s on the planner's estimate. Who waits is now
 decided by a low estimate: a quarter of the guess until a run has shown better.
 
+**Costly for whom?** Slack first went by cost alone. On 4 workers with 6 cores in all, the ordinary dashboards then counted as too costly for the goal: the `network` p95 was
+1.6, 2.0 and 10.2 s in three runs, at a mean of 0.8 s. The rule asks how long a query would take if the whole crowd were like it, but most of a crowd are lookups.
+A query now stands aside only if it also costs two to four times what nine in ten recent ones did (5483376). One run then gave 1.5 s.
+
+**What is left in the order.** On 225 workers, 12 cores and three coordinators, `network` p95 × queries a second was 250 to 290 with every window from 3 to 12 instances,
+and with body threads at niceness 0 or 3. Sharing the window by queued work and giving two-stage queries a head start made the two classes equal, at 259, by slowing `account`.
+Running whole workers at niceness 5 or 10 cut the wait for etcd's version from 21 to 19 and 8 ms, but took `network` to 334 and 422. We changed nothing.
+
 ## Before and after
 
 `fc319a9` against `fdf6160`, in turn on a host that ran nothing else; medians of [three runs](../bench/results/ordering.txt). The later commit also has
@@ -96,8 +104,8 @@ with the long window. We kept 30 ms.
 
 ## The price
 
-- Ad hoc queries wait up to 10 s on a saturated cluster. So would a dashboard that costs more than about a fiftieth of a second of the whole
-  cluster among 150 others; it would miss 3 s anyway, but by less.
+- Ad hoc queries wait up to 10 s on a saturated cluster. So would a rare dashboard that costs four times the others, and more than
+  about a fiftieth of a second of the whole cluster among 150 of them.
 - Lookups queue with everything else. On 4 workers their median went from 17 to 80 ms.
   Both classes have the same target, so we served the slower. Part of that gain exists only because a waiting client sends nothing meanwhile.
   With scheduled arrivals at under half of the capacity, the window changed nothing (84 against 85 ms).
