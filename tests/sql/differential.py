@@ -89,7 +89,7 @@ class Pair:
     def compare(self, query, settings):
         try:
             expected = self.expected(query)
-        except (duckdb.OutOfRangeException, duckdb.ConversionException, duckdb.InterruptException) as error:
+        except (duckdb.DataError, duckdb.InterruptException, duckdb.InternalError) as error:
             return Outcome("no reference", type(error).__name__)
         memory = settings.get("berth.query_memory", "auto")
         self.berth.execute(f"{overrides.statements(settings)}; SET berth.query_memory = '{memory}'")

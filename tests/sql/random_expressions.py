@@ -107,6 +107,9 @@ def predicate(parent, scope, subquery=None, depth=2):
     )
     if form == "subquery" and subquery:
         return subquery(tape, scope)
+    if form == "logic" and depth and tape.chance(0.05):
+        divisor = column(tape, scope, ["int"]).sql
+        return tape.pick(["({0} <> 0 AND 24 / {0} > 2)", "({0} = 0 OR 24 % {0} = 0)"]).format(divisor)
     if form == "logic" and depth:
         # Conditions on one column are what simplifiers merge.
         scope = [column(tape, scope)] if tape.chance(0.4) else scope

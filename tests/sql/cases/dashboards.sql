@@ -83,3 +83,19 @@ WHERE {extract(year FROM day) = 2026|day > DATE '2026-01-31' AND day < DATE '202
 CREATE TABLE fees (fee DECIMAL(4, 2)) WITH (buckets = 4);
 INSERT INTO fees VALUES (6.49), (6.50), (7.00), (7.04), (7.49), (-6.50), (99.99), (NULL);
 SELECT fee FROM fees WHERE CAST(fee AS {INTEGER|DECIMAL(9, 0)|DECIMAL(9, 1)}) {= 7|<= 7|> 99|IN (-7, 7, 8, 9, 100)};
+
+-- The distinct values of each of many groups.
+CREATE TABLE tagged (k BIGINT, g INTEGER, tag TEXT) WITH (buckets = 16);
+INSERT INTO tagged SELECT n, n % 3000, CAST(nullif(n % 7 % 3, 1) AS TEXT) FROM generate_series(1, 7000) AS s (n);
+SELECT g, string_agg(DISTINCT tag, ',' ORDER BY tag), array_agg(DISTINCT tag ORDER BY tag) FILTER (WHERE k > 3500)
+FROM tagged GROUP BY g;
+
+-- A condition that guards the next.
+SELECT k, v FROM orders
+WHERE {v <> 0 AND k > 2 AND|v = 0 OR} {k / v > 1|k % v = 1|CAST(k AS DECIMAL(9, 2)) / v > 1.5};
+
+-- Text that is a number only where the condition before says so.
+SELECT code FROM (VALUES ('12'), ('x'), ('3'), (NULL)) AS t (code) WHERE code <> 'x' AND CAST(code AS INTEGER) > 5;
+
+-- Columns turned into rows.
+SELECT o.k, name, amount FROM sparse o CROSS JOIN LATERAL (VALUES ('k', o.k), ('v', o.v), ('one', 1)) AS t (name, amount);

@@ -22,7 +22,7 @@ use super::interval_groups::regroup;
 use super::interval_order::{LONGEST, SHORTEST, by_spans, has_fields};
 use super::intervals::{DURATION, IN_DAYS};
 use super::print::AS_TEXT;
-use super::{functions, rewrite_node, time, windows};
+use super::{functions, guards, rewrite_node, time, windows};
 
 /// Runs after coercion, when operands have their final types.
 #[derive(Debug)]
@@ -81,6 +81,7 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             merge_zeros(compared.into_iter(), schema)?;
             Expr::Case(case)
         }
+        Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => guards::guarded(binary, schema)?,
         Expr::BinaryExpr(binary) => checked(binary, schema)?,
         Expr::Negative(operand) => match operand.get_type(schema)? {
             kind if kind.is_signed_integer() || kind.is_floating() => Arithmetic::Negate.call(vec![*operand]),

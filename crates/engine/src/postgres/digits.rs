@@ -64,6 +64,12 @@ fn scaled(value: f64, sure: u32, places: i32) -> Option<i128> {
     if !value.is_finite() {
         return None;
     }
+    // Most values have sure digits to spare, and are not near a half.
+    let units = shifted(value, places);
+    let (nearest, most) = (units.round(), shifted(1.0, sure as i32 - 3));
+    if units.abs() < most && (units - nearest).abs() < 0.49 {
+        return Some((nearest as i64).into());
+    }
     // Minus infinity for a zero, which the conversion bounds.
     let last_sure = (sure as i32 - 1).saturating_sub(value.abs().log10().floor() as i32).min(PLACES_MAX);
     let digits = shifted(value, last_sure).round() as i128;

@@ -20,6 +20,7 @@ mod extract;
 mod floats;
 mod frames;
 mod functions;
+mod guards;
 mod interval_groups;
 mod interval_order;
 mod intervals;

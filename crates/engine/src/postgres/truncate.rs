@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use arrow::array::AsArray;
-use arrow::datatypes::{DataType, Date32Type, FieldRef, TimeUnit, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, FieldRef, TimeUnit, TimestampMicrosecondType};
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
 use berth_plan::ColumnType;
-use chrono::{Datelike, Days, NaiveDate};
+use chrono::{Datelike, NaiveDate};
 use datafusion::common::{internal_err, plan_err};
 use datafusion::error::Result;
 use datafusion::functions::datetime::date_trunc;
@@ -25,18 +25,21 @@ pub(super) fn function() -> Arc<ScalarUDF> {
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct DateTrunc(Arc<ScalarUDF>, Signature);
 
-/// For a unit that is longer than a day, its first day.
-fn start_of(unit: &str) -> Option<fn(NaiveDate) -> Option<NaiveDate>> {
-    fn new_year(year: i32) -> Option<NaiveDate> {
-        NaiveDate::from_yo_opt(year, 1)
+/// From the first day of the common era to 1970.
+const EPOCH_DAY: i32 = 719_163;
+
+/// For a unit that is longer than a day, how many of its days come before a date.
+fn days_into(unit: &str) -> Option<fn(NaiveDate) -> Option<u32>> {
+    fn since(day: NaiveDate, year: i32, month: u32) -> Option<u32> {
+        Some(day.num_days_from_ce().abs_diff(NaiveDate::from_ymd_opt(year, month, 1)?.num_days_from_ce()))
     }
     Some(match unit {
-        "week" => |day| day.checked_sub_days(Days::new(day.weekday().num_days_from_monday().into())),
-        "month" => |day| day.with_day(1),
-        "quarter" => |day| NaiveDate::from_ymd_opt(day.year(), day.month0() / 3 * 3 + 1, 1),
-        "year" => |day| new_year(day.year()),
-        "decade" => |day| new_year(day.year().div_euclid(10) * 10),
-        "century" => |day| new_year((day.year() - 1).div_euclid(100) * 100 + 1),
+        "week" => |day| Some(day.weekday().num_days_from_monday()),
+        "month" => |day| Some(day.day0()),
+        "quarter" => |day| since(day, day.year(), day.month0() / 3 * 3 + 1),
+        "year" => |day| Some(day.ordinal0()),
+        "decade" => |day| since(day, day.year().div_euclid(10) * 10, 1),
+        "century" => |day| since(day, (day.year() - 1).div_euclid(100) * 100 + 1, 1),
         _ => return None,
     })
 }
@@ -95,18 +98,18 @@ impl ScalarUDFImpl for DateTrunc {
         let unit = unit.strip_suffix('s').unwrap_or(&unit);
         let times = call.args[1].to_array(call.number_rows)?;
         let times = times.as_primitive::<TimestampMicrosecondType>();
-        let starts = match (microseconds_in(unit), start_of(unit)) {
+        let starts = match (microseconds_in(unit), days_into(unit)) {
             _ if zone.as_deref().is_some_and(|zone| zone != "+00:00") => {
                 return self.0.inner().invoke_with_args(call);
             }
             (Some(length), _) => {
                 times.unary::<_, TimestampMicrosecondType>(|us| us.saturating_sub(us.rem_euclid(length)))
             }
-            (_, Some(start)) => times.try_unary(|us| {
-                let day =
-                    Date32Type::to_naive_date_opt(us.div_euclid(MICROSECONDS_IN_DAY) as i32).and_then(start);
-                let day = day.ok_or_else(|| ArrowError::ArithmeticOverflow("timestamp".into()))?;
-                Ok::<_, ArrowError>(i64::from(Date32Type::from_naive_date(day)) * MICROSECONDS_IN_DAY)
+            (_, Some(days_into)) => times.try_unary(|us| {
+                let day = us.div_euclid(MICROSECONDS_IN_DAY);
+                let passed = NaiveDate::from_num_days_from_ce_opt(day as i32 + EPOCH_DAY).and_then(days_into);
+                let start = passed.map(|passed| (day - i64::from(passed)) * MICROSECONDS_IN_DAY);
+                start.ok_or_else(|| ArrowError::ArithmeticOverflow("timestamp".into()))
             })?,
             _ => return self.0.inner().invoke_with_args(call),
         };

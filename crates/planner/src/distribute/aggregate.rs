@@ -33,6 +33,7 @@ impl Distributor<'_> {
             return one_row();
         }
         let rewritten = self.without_distinct(&aggregate, input);
+        let rewritten = rewritten.or_else(|| self.sets_as_arrays(&aggregate, input));
         let rewritten = rewritten.or_else(|| self.before_outer_join(&aggregate, input));
         if let Some(rewritten) = rewritten.or_else(|| self.finest_set_first(&aggregate, input)) {
             return self.place(&rewritten, needed, wanted);

@@ -5,14 +5,19 @@
 //! own, and the results are joined on the groups.
 
 use datafusion::common::JoinType;
+use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, when};
 
 use super::levels::Levels;
 use super::{Distributor, Placed};
+use crate::sql::SESSION;
 use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
 /// Fewer are merged sooner than the input is read again.
 const MERGED_VALUES_MAX: f64 = 1_000_000.0;
+
+/// A set of values for each of more groups costs more than sending all their rows.
+const SETS_MAX: f64 = 1000.0;
 
 /// An argument, the column for its distinct values, and the calls on that column.
 type SharedArgument = (Expr, Col, Vec<(Col, Expr)>);
@@ -98,6 +103,28 @@ impl Distributor<'_> {
             parts.push(grouped(aggregate.groups.clone(), calls, values));
         }
         parts.into_iter().reduce(|all, part| self.side_by_side(all, part, &aggregate.groups))
+    }
+
+    /// For many groups, `array_agg` keeps every value and the copies are dropped afterwards.
+    pub(super) fn sets_as_arrays(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
+        if input.estimate.groups(&aggregate.groups) <= SETS_MAX {
+            return None;
+        }
+        let (mut aggregate, mut sets) = (aggregate.clone(), Vec::new());
+        for (column, call) in &mut aggregate.calls {
+            if let Expr::AggregateFunction(AggregateFunction { func, params }) = call
+                && func.name() == "array_agg"
+                && params.distinct
+                && params.order_by.is_empty()
+            {
+                params.distinct = false;
+                let all = self.columns.add_copy(*column);
+                let set = SESSION.scalar_functions().get("array_distinct")?.call(vec![all.expr()]);
+                sets.push((std::mem::replace(column, all), set));
+            }
+        }
+        (!sets.is_empty())
+            .then(|| Node::compute(Node::new(Op::Aggregate(aggregate), vec![input.clone()]), sets))
     }
 
     /// Joins two aggregates that have the same groups.

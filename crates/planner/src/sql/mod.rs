@@ -11,9 +11,9 @@ mod parameters;
 mod provider;
 mod series;
 mod shared;
-mod signs;
 mod subquery;
 mod syntax;
+mod tokens;
 mod using;
 
 use std::sync::{Arc, LazyLock};

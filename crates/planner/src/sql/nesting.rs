@@ -40,7 +40,7 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
     let dialect = PostgreSqlDialect {};
     let tokens = Tokenizer::new(&dialect, sql).tokenize_with_location();
     let tokens = tokens
-        .map(super::signs::split_off)
+        .map(super::tokens::repaired)
         .map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))?;
     let depth = depth(&tokens)
         .filter(|depth| *depth <= DEPTH_MAX && rereads(&tokens) <= REREADS_MAX)

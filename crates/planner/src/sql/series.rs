@@ -1,4 +1,4 @@
-//! `generate_series` and `unnest`, in the places where PostgreSQL has them.
+//! `generate_series`, `unnest` and `VALUES`, in the places where PostgreSQL has them.
 //!
 //! DataFusion's `generate_series` gives rows only in FROM and for constants. Elsewhere it gives an array.
 
@@ -9,11 +9,14 @@ use berth_engine::syntax::{call, folded, has_part, is_name, plain_arguments};
 use datafusion::common::Result;
 use datafusion::logical_expr::{Expr as Bound, lit};
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArg, ObjectName, Query, SelectItem, SetExpr, TableAliasColumnDef, TableFactor, Value,
+    Expr, FunctionArg, Ident, ObjectName, Query, SelectItem, SetExpr, SetOperator, SetQuantifier,
+    TableAliasColumnDef, TableFactor, Value,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 
+/// Each is a level of the plan.
+const UNION_ROWS_MAX: usize = 50;
 const SERIES: &str = "generate_series";
 
 fn is_called(name: &ObjectName, wanted: &str) -> bool {
@@ -48,7 +51,36 @@ pub fn in_from(factor: &mut TableFactor) {
     let has_subquery = has_part(&rows, |part| matches!(part, Expr::Subquery(_)));
     if has_subquery || has_part(&rows, is_name) {
         let (lateral, alias) = (!has_subquery, Some(alias.clone()));
-        *factor = TableFactor::Derived { lateral, subquery: select(rows), alias, sample: None };
+        *factor = TableFactor::Derived {
+            lateral,
+            subquery: select(vec![SelectItem::UnnamedExpr(rows)]),
+            alias,
+            sample: None,
+        };
+    }
+}
+
+/// `LATERAL (VALUES ...)` as a union, since only a SELECT can refer to the row beside it.
+pub fn values_as_union(query: &mut Query) {
+    let SetExpr::Values(values) = query.body.as_ref() else { return };
+    if values.rows.len() > UNION_ROWS_MAX || !has_part(values, is_name) {
+        return;
+    }
+    let item = |(expr, number): (&Expr, usize)| SelectItem::ExprWithAlias {
+        expr: expr.clone(),
+        alias: Ident::new(format!("column{number}")),
+    };
+    let arms = values.rows.iter().map(|row| select(row.iter().zip(1..).map(item).collect()).body);
+    let union = |left, right| {
+        Box::new(SetExpr::SetOperation {
+            op: SetOperator::Union,
+            set_quantifier: SetQuantifier::All,
+            left,
+            right,
+        })
+    };
+    if let Some(all) = arms.reduce(union) {
+        query.body = all;
     }
 }
 
@@ -60,11 +92,11 @@ fn called(name: &ObjectName, arguments: &[FunctionArg]) -> Option<Expr> {
     (is_called(name, "unnest") && arguments.len() == 1).then(|| call("unnest", arguments))
 }
 
-fn select(value: Expr) -> Box<Query> {
+fn select(items: Vec<SelectItem>) -> Box<Query> {
     let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql("SELECT 1");
     let mut query = parser.and_then(|mut parser| parser.parse_query()).expect("it is valid");
     if let SetExpr::Select(select) = query.body.as_mut() {
-        select.projection = vec![SelectItem::UnnamedExpr(value)];
+        select.projection = items;
     }
     query
 }

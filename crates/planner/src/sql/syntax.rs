@@ -91,6 +91,7 @@ impl VisitorMut for Repairs {
             | TableFactor::Function { with_ordinality: true, .. } => {
                 return ControlFlow::Break("WITH ORDINALITY");
             }
+            TableFactor::Derived { lateral: true, subquery, .. } => series::values_as_union(subquery),
             _ => series::in_from(factor),
         }
         ControlFlow::Continue(())
