@@ -69,6 +69,8 @@ class Pair:
         self.berth = psycopg.connect(url, autocommit=True)
         self.berth.execute(f"SET statement_timeout = '{20 if is_large else 60}s'")
         self.duckdb = reference.connect()
+        # It may divide before it looks at the condition that guards the division.
+        self.duckdb.execute("SET error_on_division_by_zero = false")
 
     @contextlib.contextmanager
     def holding(self, tables):

@@ -33,7 +33,7 @@ FUNCTIONS = {
     ],
     "float": ["({} * 2)", "({} + 1)"],
     "date": ["({} + 1)", "CAST(date_trunc('month', {}) AS DATE)"],
-    "timestamp": ["({} + INTERVAL '1 day')", "date_trunc('day', {})"],
+    "timestamp": ["({} + INTERVAL '1 day')", *(f"date_trunc('{unit}', {{}})" for unit in ("day", "hour", "week"))],
     "bool": ["(NOT {})"],
 }
 FRAMES = [
@@ -47,6 +47,7 @@ CONVERSIONS = {
     ("int", "text"): "length({})",
     ("int", "decimal"): "CAST(floor({}) AS BIGINT)",
     ("int", "date"): "CAST(extract(month FROM {}) AS INTEGER)",
+    ("int", "timestamp"): "CAST(extract(hour FROM {0}) + extract(dow FROM {0}) AS INTEGER)",
     ("int", "bool"): "CAST({} AS INTEGER)",
     ("float", "decimal"): "CAST({} AS DOUBLE PRECISION)",
     ("text", "int"): "CAST({} AS VARCHAR)",
@@ -128,7 +129,8 @@ def predicate(parent, scope, subquery=None, depth=2):
     if form == "null":
         return f"({value.sql} {tape.pick(['IS NULL', 'IS NOT NULL'])})"
     if form == "between" and kind == "text":
-        return f"({value.sql} LIKE '{tape.pick(['a%', '%b', 'w_', 'a longer%'])}')"
+        pattern = tape.pick(["a%", "%b", "w_", "a longer%", "a%b", "%a%a%", "W%1%", "%x%xa", "a%a"])
+        return f"({value.sql} {tape.pick(['LIKE', 'ILIKE', 'NOT LIKE'])} '{pattern}')"
     if form == "between":
         between = tape.pick(["BETWEEN", "NOT BETWEEN"], [4, 1])
         return f"({value.sql} {between} {bound(tape, kind)} AND {bound(tape, kind)})"
@@ -153,10 +155,13 @@ def matching(parent, left, right):
 def aggregate(parent, scope, over=None):
     tape = parent.child("aggregate")
     name = tape.pick(
-        ["count(*)", "count", "sum", "min", "max", "string_agg"], [3, 4, 5, 2, 2, 0 if over else 1]
+        ["count(*)", "count", "sum", "min", "max", "string_agg", "median"], [3, 4, 5, 2, 2, *[0 if over else 1] * 2]
     )
     if name == "count(*)":
         call, kind = name, "int"
+    elif name == "median":
+        value = column(tape, scope, ["int", "date", "decimal"])
+        call, kind = f"percentile_disc(0.5) WITHIN GROUP (ORDER BY {value.sql})", value.kind
     elif name == "string_agg":
         text = column(tape, scope, ["text"]).sql
         call = tape.pick(["{0}, ',' ORDER BY {0} || ''", "DISTINCT {0} || '', ',' ORDER BY {0} || ''"]).format(text)
