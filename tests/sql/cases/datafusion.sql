@@ -228,3 +228,15 @@ WITH RECURSIVE r (n) AS (SELECT 1.0 UNION ALL SELECT n * 1.5 FROM r WHERE n < 4)
 -- An item of a list was taken for a constant, since it gave one value for no rows.
 SELECT k, v FROM orders
 WHERE k {IN|NOT IN} ({CASE 2 WHEN v THEN 3 END|CASE WHEN v = 2 THEN 3 ELSE 4 END|coalesce(nullif(v, 2), 3)}, 11, 12, 13);
+
+-- A range past the end of its type took in the NULLs.
+-- rows: [(None, 1), (32000, 1), (1, 1)]
+SELECT h, count(*) OVER (ORDER BY h DESC RANGE 1000 PRECEDING)
+FROM (VALUES (CAST(32000 AS SMALLINT)), (CAST(1 AS SMALLINT)), (NULL)) AS t (h);
+
+-- The hours of a range over dates were dropped.
+SELECT d, count(*) OVER (ORDER BY d RANGE BETWEEN UNBOUNDED PRECEDING AND INTERVAL '18 hours' PRECEDING)
+FROM (VALUES (DATE '2026-01-01'), (DATE '2026-01-02')) AS t (d);
+
+-- Bits over a moving frame of NULLs.
+SELECT o, {bit_xor|bit_or}(x) OVER (ORDER BY o ROWS 1 PRECEDING) FROM (VALUES (1, 5), (2, NULL), (3, NULL)) AS t (o, x);

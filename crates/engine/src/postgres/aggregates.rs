@@ -43,6 +43,7 @@ pub(super) fn checked(builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
         "max" => Kind::Max,
         "stddev" | "stddev_pop" | "var" | "var_pop" | "covar_samp" | "covar_pop" | "corr" | "bool_and"
         | "bool_or" => Kind::Recomputed,
+        name if name.starts_with("bit_") => Kind::Recomputed,
         name if name.starts_with("regr_") && name != "regr_count" => Kind::Recomputed,
         _ => return builtin,
     };

@@ -1,15 +1,18 @@
 //! Swaps expressions for others of the same type that mean what PostgreSQL means.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use berth_plan::ColumnType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
 use datafusion::functions::math::expr_fn::round;
-use datafusion::logical_expr::expr::{AggregateFunction, AggregateFunctionParams, InList, WindowFunction};
+use datafusion::logical_expr::expr::{
+    AggregateFunction, AggregateFunctionParams, InList, WindowFunction, WindowFunctionParams,
+};
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, SortExpr, TryCast,
-    WindowFunctionDefinition, cast, lit, when,
+    WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit, when,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
@@ -153,8 +156,37 @@ fn window(mut call: WindowFunction, schema: &DFSchema) -> Result<Expr> {
     }
     by_spans(keys(&mut call.params.order_by).chain(&mut call.params.partition_by), schema);
     merge_zeros(keys(&mut call.params.order_by).chain(&mut call.params.partition_by), schema)?;
+    widen_range(&mut call.params, schema)?;
     windows::make_encodable(&mut call)?;
     Ok(call.into())
+}
+
+/// DataFusion adds a RANGE's offset in the key's own type. A date would drop its hours, and past the end of an
+/// integer type the frame would take in the NULLs.
+fn widen_range(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<()> {
+    let (WindowFrame { units: WindowFrameUnits::Range, start_bound, end_bound, .. }, [key]) =
+        (&mut window.window_frame, &mut window.order_by[..])
+    else {
+        return Ok(());
+    };
+    let offsets = [start_bound, end_bound].into_iter().filter_map(|bound| match bound {
+        WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset) => Some(offset),
+        WindowFrameBound::CurrentRow => None,
+    });
+    let offsets: Vec<&mut ScalarValue> = offsets.collect();
+    let has_hours = |offset: &&mut ScalarValue| matches!(offset, ScalarValue::IntervalMonthDayNano(Some(length)) if length.nanoseconds != 0);
+    let wider = match key.expr.get_type(schema)? {
+        DataType::Int16 | DataType::Int32 if offsets.iter().any(|offset| !offset.is_null()) => {
+            for offset in offsets {
+                *offset = offset.cast_to(&DataType::Int64)?;
+            }
+            DataType::Int64
+        }
+        DataType::Date32 if offsets.iter().any(has_hours) => ColumnType::Timestamp.arrow(),
+        _ => return Ok(()),
+    };
+    key.expr = cast(std::mem::take(&mut key.expr), wider);
+    Ok(())
 }
 
 fn checked(binary: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
