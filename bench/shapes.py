@@ -37,7 +37,8 @@ def with_parameters(sql: str, seed: int) -> str:
 
 def generate(scale: float):
     db = reference.connect(threads=4)
-    db.execute("SET TimeZone = 'UTC'; CREATE MACRO pick(i, salt, n) AS (hash(hash(i) + salt::UBIGINT) % n::UBIGINT)::BIGINT")
+    db.execute("SET TimeZone = 'UTC'")
+    db.execute("CREATE MACRO pick(i, salt, n) AS (hash(hash(i) + salt::UBIGINT) % n::UBIGINT)::BIGINT")
     db.execute(f"CREATE MACRO scaled(n) AS (n * {scale}::DOUBLE)::BIGINT")
     db.execute("CREATE MACRO to_char(day, template) AS strftime(day, '%Y-%m')")
     for name, layout, rows in statements("table"):
