@@ -240,3 +240,7 @@ FROM (VALUES (DATE '2026-01-01'), (DATE '2026-01-02')) AS t (d);
 
 -- Bits over a moving frame of NULLs.
 SELECT o, {bit_xor|bit_or}(x) OVER (ORDER BY o ROWS 1 PRECEDING) FROM (VALUES (1, 5), (2, NULL), (3, NULL)) AS t (o, x);
+
+-- Two infinities made a NaN that was less than any number.
+SELECT {sum|avg}(x) < 0 FROM (VALUES (1, CAST('Infinity' AS DOUBLE PRECISION)), (1, CAST('-Infinity' AS DOUBLE PRECISION))) AS t (g, x)
+{GROUP BY g|};

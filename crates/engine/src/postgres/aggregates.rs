@@ -19,7 +19,7 @@ use datafusion::logical_expr::{
 use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
 
 use super::arithmetic::decimal::QUOTIENT_SCALE;
-use super::average::Rounded;
+use super::finishing::Finished;
 use super::frames::{FloatTotal, Recomputed};
 use super::interval_order::Extreme;
 use super::intervals::INTERVAL;
@@ -89,10 +89,14 @@ impl Aggregate {
         Arc::new(Aggregate { kind, builtin }.into())
     }
 
-    /// The result's type, if it is an average of decimals.
-    fn decimal_average(&self, call: &AccumulatorArgs) -> Option<DataType> {
+    /// The result's type, if it needs a last step of ours.
+    fn to_finish(&self, call: &AccumulatorArgs) -> Option<DataType> {
         let kind = call.return_field.data_type();
-        (self.kind == Kind::Avg && matches!(kind, DataType::Decimal128(..))).then(|| kind.clone())
+        match (&self.kind, kind) {
+            (Kind::Min | Kind::Max, _) => None,
+            (Kind::Avg, DataType::Decimal128(..)) | (_, DataType::Float64) => Some(kind.clone()),
+            _ => None,
+        }
     }
 
     fn compares_intervals(&self, call: &AccumulatorArgs) -> bool {
@@ -146,8 +150,8 @@ impl AggregateUDFImpl for Aggregate {
         if self.compares_intervals(&call) {
             return Ok(Box::new(Extreme::new(self.kind == Kind::Max, false)));
         }
-        if let Some(kind) = self.decimal_average(&call) {
-            return Ok(Box::new(Rounded { sums: self.builtin.accumulator(call)?, kind }));
+        if let Some(kind) = self.to_finish(&call) {
+            return Ok(Box::new(Finished { sums: self.builtin.accumulator(call)?, kind }));
         }
         if call.is_distinct {
             return_if_checked!(self, call, DistinctSum(self.builtin.accumulator(call)?));
@@ -172,8 +176,8 @@ impl AggregateUDFImpl for Aggregate {
                 return Ok(Box::new(FloatTotal::new(self.kind == Kind::Avg)));
             }
         }
-        if let Some(kind) = self.decimal_average(&call) {
-            return Ok(Box::new(Rounded { sums: self.builtin.create_sliding_accumulator(call)?, kind }));
+        if let Some(kind) = self.to_finish(&call) {
+            return Ok(Box::new(Finished { sums: self.builtin.create_sliding_accumulator(call)?, kind }));
         }
         self.builtin.create_sliding_accumulator(call)
     }
@@ -184,8 +188,8 @@ impl AggregateUDFImpl for Aggregate {
 
     fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
         return_if_checked!(self, call, GroupSums());
-        if let Some(kind) = self.decimal_average(&call) {
-            return Ok(Box::new(Rounded { sums: self.builtin.create_groups_accumulator(call)?, kind }));
+        if let Some(kind) = self.to_finish(&call) {
+            return Ok(Box::new(Finished { sums: self.builtin.create_groups_accumulator(call)?, kind }));
         }
         match (&self.kind, call.return_field.data_type()) {
             (Kind::Min, DataType::Float32) => Ok(extremes::<Float32Type>(f32::NAN, Ordering::Less)),

@@ -12,6 +12,7 @@ use arrow::error::ArrowError;
 use berth_plan::Code;
 use datafusion::error::Result;
 use datafusion::logical_expr::ColumnarValue;
+use datafusion::scalar::ScalarValue;
 
 use crate::error::wrap;
 
@@ -62,6 +63,10 @@ pub(crate) fn with_one_nan(array: ArrayRef) -> ArrayRef {
             Arc::new(doubles.unary::<_, Float64Type>(|x| if x.is_nan() { f64::NAN } else { x }))
         }
     }
+}
+
+pub(super) fn one_nan(value: ScalarValue) -> ScalarValue {
+    if matches!(value, ScalarValue::Float64(Some(x)) if x.is_nan()) { f64::NAN.into() } else { value }
 }
 
 pub(super) fn round_to_even(doubles: &dyn Array) -> Result<ArrayRef, ArrowError> {

@@ -16,6 +16,8 @@ use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::{Accumulator, AggregateUDF};
 use datafusion::scalar::ScalarValue;
 
+use super::floats::one_nan;
+
 /// A queue made of two stacks, so that a row costs the same however long the frame is.
 #[derive(Debug, Default)]
 pub(super) struct FloatTotal {
@@ -86,7 +88,7 @@ impl Accumulator for FloatTotal {
         let older = self.leaving.last().copied().unwrap_or_default();
         let (sum, count) = (older.sum + self.arrived_total.sum, older.count + self.arrived_total.count);
         let value = if self.is_average { sum / count as f64 } else { sum };
-        Ok(ScalarValue::Float64((count > 0).then_some(if value.is_nan() { f64::NAN } else { value })))
+        Ok(one_nan((count > 0).then_some(value).into()))
     }
 
     fn merge_batch(&mut self, _: &[ArrayRef]) -> Result<()> {
@@ -164,7 +166,7 @@ impl Accumulator for Recomputed {
     fn evaluate(&mut self) -> Result<ScalarValue> {
         let mut accumulator = (self.start)()?;
         self.runs.iter().try_for_each(|run| accumulator.update_batch(run))?;
-        accumulator.evaluate()
+        accumulator.evaluate().map(one_nan)
     }
 
     fn merge_batch(&mut self, _: &[ArrayRef]) -> Result<()> {

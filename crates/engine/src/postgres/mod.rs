@@ -8,7 +8,6 @@
 mod aggregates;
 mod arithmetic;
 pub mod array_text;
-mod average;
 mod checks;
 mod coalesce;
 mod common_type;
@@ -17,6 +16,7 @@ mod dependencies;
 mod digits;
 mod distributions;
 mod extract;
+mod finishing;
 mod floats;
 mod frames;
 mod functions;

@@ -1,4 +1,7 @@
-//! The average of decimals, rounded like any quotient. DataFusion's accumulators add up, but would cut it off.
+//! DataFusion's accumulators, with a last step of ours.
+//!
+//! An average of decimals is rounded like any quotient, and not cut off. A float that two infinities have made
+//! a NaN becomes the one NaN, which is larger than any number.
 
 use std::sync::Arc;
 
@@ -11,14 +14,15 @@ use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
 use datafusion::scalar::ScalarValue;
 
 use super::arithmetic::decimal::{divide_rounding, power_of_ten};
+use super::floats::{one_nan, with_one_nan};
 
 #[derive(Debug)]
-pub(super) struct Rounded<Sums> {
+pub(super) struct Finished<Sums> {
     pub sums: Sums,
     pub kind: DataType,
 }
 
-impl Accumulator for Rounded<Box<dyn Accumulator>> {
+impl Accumulator for Finished<Box<dyn Accumulator>> {
     fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
         self.sums.update_batch(columns)
     }
@@ -40,6 +44,9 @@ impl Accumulator for Rounded<Box<dyn Accumulator>> {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
+        if self.kind.is_floating() {
+            return Ok(one_nan(self.sums.evaluate()?));
+        }
         let averages = match &self.sums.state()?[..] {
             [count, sum] => {
                 quotients(count.to_array()?.as_primitive(), &widened(&sum.to_array()?)?, &self.kind)?
@@ -60,7 +67,7 @@ impl Accumulator for Rounded<Box<dyn Accumulator>> {
     }
 }
 
-impl GroupsAccumulator for Rounded<Box<dyn GroupsAccumulator>> {
+impl GroupsAccumulator for Finished<Box<dyn GroupsAccumulator>> {
     fn update_batch(
         &mut self,
         columns: &[ArrayRef],
@@ -84,6 +91,9 @@ impl GroupsAccumulator for Rounded<Box<dyn GroupsAccumulator>> {
     }
 
     fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
+        if self.kind.is_floating() {
+            return self.sums.evaluate(emit).map(with_one_nan);
+        }
         let state = self.sums.state(emit)?;
         quotients(state[0].as_primitive::<UInt64Type>(), &widened(&state[1])?, &self.kind)
     }
