@@ -1,8 +1,9 @@
 //! Functions that DataFusion lacks, or has under another name or with another meaning.
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, DuplicateTreatment, Expr, Function, FunctionArgumentClause, FunctionArguments,
-    Ident, ObjectNamePart, OrderByExpr, OrderByOptions, TimezoneInfo, Value,
+    BinaryOperator, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArgumentClause, FunctionArguments, Ident, ObjectNamePart, OrderByExpr, OrderByOptions,
+    TimezoneInfo, Value,
 };
 
 use crate::postgres::distributions::{INTERPOLATE, MODE, PERCENTILE};
@@ -47,6 +48,11 @@ pub(super) fn respelt_call(mut function: Function) -> Expr {
     let name = folded(name);
     if let Some((_, known)) = SYNONYMS.iter().find(|(synonym, _)| *synonym == name) {
         function.name = Ident::new(*known).into();
+    }
+    if let ("make_interval", FunctionArguments::List(list)) = (&*name, &function.args)
+        && let Some(interval) = made_interval(&list.args)
+    {
+        return interval;
     }
     let given = match &function.args {
         FunctionArguments::List(list) if REWRITTEN.contains(&&*name) => &list.args[..],
@@ -157,6 +163,23 @@ fn sorted_set(aggregate: &Function, arguments: &[Expr]) -> Option<Expr> {
         }
         _ => None,
     }
+}
+
+fn made_interval(arguments: &[FunctionArg]) -> Option<Expr> {
+    const UNITS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+    let part = |(position, argument): (usize, &FunctionArg)| {
+        let (unit, count) = match argument {
+            FunctionArg::Unnamed(count) => (*UNITS.get(position)?, count),
+            FunctionArg::Named { name, arg, .. }
+            | FunctionArg::ExprNamed { name: Expr::Identifier(name), arg, .. } => {
+                (UNITS.into_iter().find(|unit| *unit == folded(name))?, arg)
+            }
+            FunctionArg::ExprNamed { .. } => return None,
+        };
+        let FunctionArgExpr::Expr(count) = count else { return None };
+        Some(rows::binary(interval(&format!("1 {unit}")), BinaryOperator::Multiply, count.clone()))
+    };
+    rows::joined(arguments.iter().enumerate().map(part).collect::<Option<_>>()?, &BinaryOperator::Plus)
 }
 
 /// Below a day, an hour that the clocks show twice would be ambiguous.
