@@ -32,8 +32,8 @@ that DataFusion has. That cannot see types, so what depends on one is a function
 We kept two types of interval. A difference of timestamps stays a duration, which DataFusion can sort and average, and
 any other interval is turned into one to be compared. One type would have needed our own `avg`, `min`, `max` and grouping.
 
-We left `round(2.5::float8)` at 3, where PostgreSQL gives 2: our `avg` of integers is a float where theirs is a numeric, so
-the change would have made the commoner `round(avg(n))` wrong. `docs/sql.md` lists the differences that we know of.
+[Kinds of numbers](kinds-of-numbers.md) tells how `round` and division were mended later. `docs/sql.md` lists the
+differences that we know of.
 
 The answers are now a test (`tests/sql/expressions.tsv`). The cases that we wrote for the mending found one more of the
 wrong answers above, the named window, so this way of looking is not used up.
@@ -53,5 +53,9 @@ Workers' CPU on 4 workers, for one run each on a busy host, so only large differ
 
 The exact `percentile_cont` costs more than DataFusion's: 351 ms against 244, for 30 groups.
 
-Still foolish: `string_agg(DISTINCT ... ORDER BY ...)` shuffles every row, at 14 times DuckDB's CPU. A join on a range is
-still a nested loop. And beside an `avg` of decimals, `count(DISTINCT bucket_key)` still sends its sets.
+Two more were mended later, and measured on 3 million rows as medians of 5. Beside an `avg` of decimals,
+`count(DISTINCT bucket_key)` now sends counts too: 306 ms became 160. And `string_agg(DISTINCT ... ORDER BY ...)` shuffled
+every row. As a sorted `array_agg(DISTINCT ...)` it went from 855 ms to 424 for 30 groups, but from 1,846 ms to 17,985 for
+200,000, each of which got a set of its own. Above 1,000 groups the copies are now dropped last, which takes 612 ms.
+
+A join on a range is still a nested loop.

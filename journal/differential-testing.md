@@ -40,6 +40,26 @@ generator makes, and little about the rest of SQL: [dashboard SQL](dashboard-sql
 say all about the generator: 33,000 queries from new seeds gave 3 wrong answers. They were the skipped sort, a list that
 our guard did not see behind `<> false`, and an alias in ORDER BY that bound to the outer query.
 
+## Other values, other sizes, another reference
+
+The tables had only tame values and few rows, and no query had a parameter. So we added NaN, -0, the ends of each type,
+long strings, many commits and prepared statements, and a mode with up to 200,000 rows and little memory. We expected that
+to break our own operators, and it did not. We also put about 50,000 throw-away random expressions, windows and
+comparisons to PostgreSQL 15, which can judge what DuckDB reads otherwise.
+
+| Found by | What was wrong | What we do |
+|---|---|---|
+| PostgreSQL, extreme values | A moving frame subtracted the floats that left it, so one NaN or 1e20 spoilt all later rows | never subtract: two stacks for sums, and compute the rest anew |
+| extreme values | The sum of two infinities was a NaN that sorted first. `nullif` told -0 from 0 | make them alike |
+| PostgreSQL | `ANY` passed over an array's NULLs | write it as a list, or as `NOT ALL` |
+| PostgreSQL | A `CASE` in an `IN` list was taken for a constant | compare with it apart |
+| PostgreSQL | A `RANGE` past the end of a `SMALLINT` took in the NULLs, and one over dates dropped its hours | widen the key |
+| PostgreSQL | `count(t.*)` over an outer join was `count(*)`. A recursive query rounded in every round | refuse them |
+| PostgreSQL | [Division and rounding](kinds-of-numbers.md) | |
+| little memory | Grouping sets that spilled in one phase failed | always run two |
+| many rows | A correlated subquery filtered the product of its rows and all outer values | join on the filter |
+| parameters | A parameter in a key of `ROLLUP` failed | name the keys first |
+
 ## Guard the rules, or drop them?
 
 We could have removed DataFusion's optimiser and kept only its binder, or carried a patched copy. We measured neither.
