@@ -1,12 +1,6 @@
-"""The audit's tables, the rows of each batch, and its questions.
+"""The audit's tables, and the rows of each batch."""
 
-Every question returns rows of (part, label, n, total). Rows of different batches never join, so the answer for a set of
-batches is the sum of each batch's own, which SQLite works out. The rows of the part `version` say which set that is.
-"""
-
-import json
 import random
-import sqlite3
 
 YARD = "bucket_by = 'apiary', buckets = 48, colocate_with = 'yard'"
 TABLES = {
@@ -15,7 +9,20 @@ TABLES = {
     "harvests": ("apiary BIGINT, hive BIGINT, batch BIGINT, flower TEXT, grams INTEGER", YARD + ", sort_by = 'grams'"),
     "sales": ("jar TEXT, apiary BIGINT, hive BIGINT, batch BIGINT, cents INTEGER", "buckets = 31"),
     "keepers": ("batch BIGINT, keeper TEXT", "replicated = true"),
+    "samples": (
+        "jar TEXT, batch BIGINT, hive BIGINT, note TEXT, water DECIMAL(9,2), spores DECIMAL(38,6), taken DATE,"
+        " tested TIMESTAMP, passed BOOLEAN",
+        "buckets = 13",
+    ),
+    "leases": ("apiary BIGINT, lease TEXT, first_hive BIGINT, last_hive BIGINT", YARD),
 }
+# Written once. Of apiary 1's leases, some cover many of its hives, some one and some none.
+LEASES = [
+    (apiary, f"{apiary}/{first}+{more}", first, first + more)
+    for apiary in [1, 2, 3, 150, 777, None]
+    for first, more in [(0, 10**9), (-9, 0), *((batch * 100, 1) for batch in [7, 90, 400, 1500, 3000])]
+]
+NOTES = [None, None, "", " ", "clear", "o'clock", "tab\tand\\", "蜂蜜🐝", "twelve bytes", "thirteen byte", "é" * 300]
 BREEDS = ["black", "italian", "buckfast", "carniolan"]
 FLAGS_PER_WORD = 60
 
@@ -46,106 +53,19 @@ def rows_of(batch):
         "harvests": harvests,
         "sales": sales,
         "keepers": [(batch, f"k{batch % 7}")],
+        "samples": [sample(draw, *hive[1:3]) for hive in hives for _ in range(draw.randrange(3))],
     }
 
 
-def question(label, total, source, n="count(*)", part="answer"):
-    return (
-        f"SELECT '{part}' AS part, CAST({label} AS TEXT) AS label, CAST({n} AS BIGINT) AS n,"
-        f" CAST(coalesce(sum({total}), 0) AS BIGINT) AS total FROM {source} GROUP BY 2"
-    )
-
-
-VERSION = question("word", "flag", "batches", part="version")
-SOLD = "hives h ON h.apiary = s.apiary AND h.hive = s.hive"
-GATHERED = "harvests g JOIN hives h ON h.apiary = g.apiary AND h.hive = g.hive"
-RANKED = "(SELECT flower, grams, rank() OVER (PARTITION BY hive ORDER BY grams DESC) AS place FROM harvests) r"
-BEFORE = "lag(grams) OVER (PARTITION BY hive ORDER BY grams, coalesce(flower, ''))"
-SHARE = "sum(9000 / (grams % 5)) FILTER (WHERE grams % 5 <> 0)"
-OUTSOLD = "SELECT 1 FROM sales s WHERE s.hive = g.hive AND s.cents * 5 > g.grams"
-UNSOLD = "SELECT apiary, hive FROM harvests EXCEPT SELECT apiary, hive FROM sales"
-QUESTIONS = {
-    "one apiary": question("flower", "grams", "harvests WHERE apiary = 1 AND grams BETWEEN 700 AND 3100"),
-    "no apiary": question("breed", "hive", "hives WHERE apiary IS NULL"),
-    "co-located": question("h.breed", "g.grams", GATHERED),
-    "bucket shuffle": question("h.breed", "s.cents", f"sales s LEFT JOIN {SOLD}"),
-    "full join": question("g.flower", "coalesce(s.cents, 7)", "sales s FULL JOIN harvests g ON g.hive = s.hive"),
-    "anti join": question("breed", "hive", "hives h WHERE NOT EXISTS (SELECT 1 FROM sales s WHERE s.hive = h.hive)"),
-    "replicated": question("k.keeper", "g.grams", "keepers k LEFT JOIN harvests g ON g.batch = k.batch"),
-    "distinct": question("flower", "grams", "harvests", n="count(DISTINCT hive)"),
-    "window": question("flower", "grams * place", f"{RANKED} WHERE place <= 2"),
-    "lag": question("flower", "step", f"(SELECT flower, grams - {BEFORE} AS step FROM harvests) l"),
-    "filtered sum": question("flower", "share", f"(SELECT flower, {SHARE} AS share FROM harvests GROUP BY 1, hive) f"),
-    "few keys": question("g.flower", "g.grams", f"{GATHERED} WHERE h.hive % 97 = 3 AND h.breed <> 'black'"),
-    "semi join": question("flower", "grams", "harvests WHERE batch IN (SELECT batch FROM sales WHERE cents<-5)"),
-    "semi join with a condition": question("flower", "grams", f"harvests g WHERE EXISTS ({OUTSOLD})"),
-    "except": question("hive % 5", "hive", f"({UNSOLD}) e"),
-    "every table": " UNION ALL ".join(
-        question("batch % 16", total, table, part=table)
-        for table, total in [
-            ("hives", "hive * coalesce(apiary, 3) + length(breed)"),
-            ("harvests", "hive * coalesce(apiary, 3) + grams * coalesce(length(flower), 9)"),
-            ("sales", "hive * coalesce(apiary, 3) + cents * length(jar)"),
-            ("keepers", "batch * length(keeper)"),
-        ]
-    ),
-}
-
-
-def plan(partial, *feeding, **options):
-    """A SUBMIT statement that adds up the rows of the body `partial`, beside the version's."""
-    merged = (
-        "SELECT part, label, CAST(sum(n) AS BIGINT) AS n, CAST(sum(total) AS BIGINT) AS total"
-        " FROM (SELECT * FROM fragment.partial UNION ALL SELECT * FROM fragment.version) u GROUP BY part, label"
-    )
-    by_label = {"hash": ["part", "label"]}
-    fragments = [
-        *feeding,
-        {"id": "partial", "sql": partial, "output": by_label, **options},
-        {"id": "version", "sql": VERSION, "output": by_label},
-        {"id": "merged", "sql": merged, "output": "gather"},
-        {"id": "answer", "sql": "SELECT * FROM fragment.merged", "output": "result"},
+def sample(draw, hive, batch):
+    """Its values are written as PostgreSQL prints them, so the reference can keep them as text."""
+    sign, day = draw.choice(["", "", "-"]), f"{draw.choice([1899, 1970, 2026])}-0{draw.randint(1, 9)}-28"
+    values = [
+        f"{sign}{draw.randint(1, 3)}.{draw.choice(['00', '25'])}",
+        f"{sign}{draw.randrange(1, 10 ** draw.choice([1, 12, 13, 32]))}.{draw.randrange(10**6):06}",
+        day,
+        f"{day} 23:59:{draw.randrange(60):02}.{draw.randrange(10**5):05}7",
+        draw.choice(["true", "false"]),
     ]
-    return "SUBMIT '" + json.dumps({"fragments": fragments}).replace("'", "''") + "'"
-
-
-def sent(table, output):
-    return {"id": table, "sql": f"SELECT * FROM {table}", "output": output}
-
-
-def reading(name, *tables):
-    sql = QUESTIONS[name]
-    for table in tables:
-        sql = sql.replace(f" {table} ", f" fragment.{table} ")
-    return sql
-
-
-# A statement's name is its question's, then how it is asked.
-STATEMENTS = {f"{name}/sql": f"{sql} UNION ALL {VERSION}" for name, sql in QUESTIONS.items()} | {
-    "co-located/plan cut by hive": plan(QUESTIONS["co-located"], split={"by": ["hive"]}),
-    "co-located/plan cut by rows": plan(QUESTIONS["co-located"], split={"rows_of": "harvests"}),
-    "bucket shuffle/plan": plan(
-        reading("bucket shuffle", "sales"), sent("sales", {"buckets_of": "hives", "by": ["apiary"]})
-    ),
-    "bucket shuffle/plan with a broadcast": plan(reading("bucket shuffle", "hives"), sent("hives", "broadcast")),
-    "full join/plan": plan(
-        reading("full join", "sales", "harvests"),
-        sent("sales", {"hash": ["hive"]}),
-        sent("harvests", {"hash": ["hive"]}),
-    ),
-}
-
-
-def answers_of(batch):
-    """Each question's rows, were `batch` the only one."""
-    db = sqlite3.connect(":memory:")
-    for table, rows in rows_of(batch).items():
-        db.execute(f"CREATE TABLE {table} ({TABLES[table][0]})")
-        for row in rows:
-            db.execute(f"INSERT INTO {table} VALUES ({','.join('?' * len(row))})", row)
-    return {name: db.execute(f"{sql} UNION ALL {VERSION}").fetchall() for name, sql in QUESTIONS.items()}
-
-
-def version_of(rows):
-    """The batches that an answer claims to have read, one bit for each."""
-    return sum(total << int(word) * FLAGS_PER_WORD for part, word, _, total in rows if part == "version")
+    jar = draw.choice([None, *(f"{hive}-{n}" for n in range(4))])
+    return jar, batch, hive, draw.choice(NOTES), *(value if draw.random() < 0.8 else None for value in values)

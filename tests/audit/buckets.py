@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 from clients import LONGEST_WAIT_S, add, connect
+from host import wait_until_healthy
 
 KEYS = range(12)
 
@@ -35,6 +36,19 @@ def look_up(host, keys, lost):
             host.record.end(event, rows=db.execute(sql).fetchall())
     except psycopg.Error as error:
         host.record.failed(event, error)
+
+
+def trust_health(host):
+    """Wipes one holder of a bucket, and kills the other two the moment that it calls itself healthy."""
+    key = host.draw.choice(KEYS)
+    names = holders_of_keys(host)[key]
+    wiped, *others = nodes = host.draw.sample([node for node in host.all("worker") if node["name"] in names], 3)
+    with host.noted("empty disk, then its peers", nodes):
+        with host.killed([wiped], "empty disk"):
+            pass
+        wait_until_healthy(wiped)
+        with host.killed(others, "kill"):
+            look_up(host, [key], lost=set())
 
 
 def lose_one(host, how):

@@ -7,9 +7,12 @@ import json
 import random
 import threading
 import time
+from collections import Counter
+from urllib.parse import urlsplit
 
 import psycopg
-from apiaries import STATEMENTS, TABLES, rows_of
+from apiaries import LEASES, TABLES, rows_of
+from questions import LISTING, STATEMENTS
 
 TIMEOUT_S = 20
 LONGEST_WAIT_S = 60  # admission's 20 s, the timeout, and a coordinator that is paused for a while
@@ -20,6 +23,25 @@ FORCED = [
     ["berth.inline_bytes = 0", "berth.routing = 'relayed'", "berth.cutting = 'always'"],
     ["berth.racing = 'always'", "berth.cutting = 'always'"],
 ]
+CHOICES = {
+    "join": ["colocated", "bucket_shuffle", "broadcast", "shuffle"],
+    "join_filters": ["on", "off"],
+    "always_split": ["on"],
+    "cutting": ["off", "always"],
+    "replica_choice": ["random", "least_loaded"],
+    "guests": ["off"],
+    "width": ["widest", "narrowest"],
+    "routing": ["direct", "relayed"],
+}
+
+
+def settings(draw):
+    """None may change an answer."""
+    forced = draw.choice(FORCED)
+    if draw.random() < 0.5:
+        chosen = [f"berth.{name} = '{draw.choice(values)}'" for name, values in CHOICES.items() if draw.random() < 0.5]
+        return chosen + forced
+    return forced
 
 
 def connect(url):
@@ -66,6 +88,7 @@ class Clients:
         with connect(self.urls[0]) as db:
             for table, (columns, options) in TABLES.items():
                 db.execute(f"CREATE TABLE {table} ({columns}) WITH ({options})")
+            add(db, "leases", LEASES, by_copy=False)
         self.turns = [threading.Lock() for _ in range(writers)]
         steps = [functools.partial(self.write_in_turn, turn) for turn in self.turns] + [self.read] * readers
         for n, step in enumerate(steps):
@@ -94,15 +117,26 @@ class Clients:
     def sessions(self, step, draw):
         while not self.stop.is_set():
             try:
-                with connect(draw.choice(self.urls)) as db:
-                    db.execute(
-                        "; ".join(f"SET {s}" for s in [f"statement_timeout = '{TIMEOUT_S}s'", *draw.choice(FORCED)])
-                    )
+                with self.log_in(draw.choice(self.urls), settings(draw)) as db:
                     for _ in range(25):
                         if self.stop.is_set() or not step(db, draw):
                             break
             except psycopg.OperationalError:
                 time.sleep(0.2)
+            except Exception as error:
+                return self.record.begin("mishap", what=f"a client ended in {error!r}")
+
+    def log_in(self, url, forced):
+        event = self.record.begin("login", host=urlsplit(url).hostname, settings=forced)
+        try:
+            db = connect(url)
+            db.execute("; ".join(f"SET {s}" for s in [f"statement_timeout = '{TIMEOUT_S}s'", *forced]))
+        except psycopg.Error as error:
+            self.record.failed(event, error)
+            raise
+        self.record.end(event)
+        db.login = event
+        return db
 
     def read(self, db, draw):
         time.sleep(draw.uniform(0, 0.05))
@@ -114,9 +148,10 @@ class Clients:
         return self.ask(db, name, memory=memory) and db.execute("RESET berth.query_memory")
 
     def ask(self, db, name, **fields):
-        event = self.record.begin("query", name=name, host=db.info.host, **fields)
+        event = self.record.begin("query", name=name, host=db.info.host, login=getattr(db, "login", None), **fields)
         try:
-            self.record.end(event, rows=db.execute(STATEMENTS[name]).fetchall())
+            rows = db.execute(STATEMENTS[name]).fetchall()
+            self.record.end(event, rows=added_up(rows) if name == LISTING else rows)
         except psycopg.Error as error:
             self.record.failed(event, error)
         return not db.closed
@@ -144,11 +179,25 @@ class Clients:
         return rolls_back or draw.random() < 0.7 or self.ask(db, "every table/sql")
 
 
+def added_up(rows):
+    counts, totals = Counter(), Counter()
+    for part, label, n, total in rows:
+        counts[part, label] += n
+        totals[part, label] += total
+    return [(*key, n, totals[key]) for key, n in counts.items()]
+
+
+def literal(value):
+    if isinstance(value, str):
+        return "'" + value.replace("'", "''") + "'"
+    return "NULL" if value is None else str(value)
+
+
 def add(db, table, rows, by_copy):
     if by_copy:
         with db.cursor().copy(f"COPY {table} FROM STDIN") as copy:
             for row in rows:
                 copy.write_row(row)
     elif rows:
-        values = ", ".join(f"({', '.join('NULL' if value is None else repr(value) for value in row)})" for row in rows)
+        values = ", ".join(f"({', '.join(map(literal, row))})" for row in rows)
         db.execute(f"INSERT INTO {table} VALUES {values}")

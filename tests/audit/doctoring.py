@@ -1,11 +1,12 @@
 """Ways to falsify a record, each with the promise that must then object."""
 
 import verdict
-from apiaries import FLAGS_PER_WORD, answers_of
+from apiaries import FLAGS_PER_WORD
+from reference import answers_of
 
 
-def last_answer(record):
-    return [query for query in record["query"] if "rows" in query and query["name"] == "every table/sql"][-1]
+def last_answer(record, name="every table/sql"):
+    return [query for query in record["query"] if "rows" in query and query["name"] == name][-1]
 
 
 def take_out(query, batch, parts=None):
@@ -19,6 +20,20 @@ def take_out(query, batch, parts=None):
 def repeat_a_row(record):
     rows = last_answer(record)["rows"]
     rows.append(next(row for row in rows if row[0] != "version"))
+
+
+def pad_a_lease_twice(record):
+    next(row for row in last_answer(record, "hot side/sql")["rows"] if row[1] == "1/-9+0")[2] += 1
+
+
+def drop_the_best_row(record):
+    rows = last_answer(record, "top rows/sql")["rows"]
+    rows.remove(next(row for row in rows if row[0] == "answer"))
+
+
+def refuse_a_login(record):
+    next(login for login in record["login"] if "error" not in login).update(error="lost", message="")
+    record["fault"].append({"how": "kill", "nodes": [["worker", "another"]], "began": float("inf")})
 
 
 def tear_a_commit(record):
@@ -58,6 +73,12 @@ def look_up(**outcome):
 DOCTORED = [
     (repeat_a_row, verdict.exact_rows_of_one_version),
     (tear_a_commit, verdict.exact_rows_of_one_version),
+    (pad_a_lease_twice, verdict.exact_rows_of_one_version),
+    (drop_the_best_row, verdict.exact_rows_of_one_version),
+    (lambda record: last_answer(record, "top groups/sql")["rows"].reverse(), verdict.ordered_rows),
+    (lambda record: verdict.confirmed(record)[0].update(outcome="ROLLBACK"), verdict.documented_errors),
+    (lambda record: record["timed"].append({"what": "a stop", "began": 0, "limit_s": 1}), verdict.within_limits),
+    (refuse_a_login, verdict.availability),
     (lose_a_commit, verdict.freshness),
     (answer_from_the_past, verdict.freshness),
     (refuse_a_visible_commit, verdict.nothing_uncommitted),

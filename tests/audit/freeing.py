@@ -1,5 +1,6 @@
 """Starts a query that would run for hours, ends it, and watches the workers let go of it."""
 
+import contextlib
 import socket
 import threading
 import time
@@ -15,6 +16,8 @@ WATCH_S = 15
 # Two tables only: a join of more holds a product in memory, and may end by itself in 53200.
 ENDLESS = """SELECT count(*) AS mark FROM harvests g, harvests h
              WHERE md5(repeat(CAST(g.grams * h.hive + g.hive AS TEXT), 200)) < '00001'"""
+LARGE = "SELECT repeat(md5(CAST(hive + grams AS TEXT)), 30) AS mark FROM harvests"
+UNREAD_S = 60
 
 
 def holds(worker, query):
@@ -46,6 +49,29 @@ def running(url, mark, workers):
                 if mark in sql and any(holds(worker, query) for worker in workers):
                     return query
             time.sleep(0.1)
+
+
+@contextlib.contextmanager
+def left_running(record, url, workers, sql=ENDLESS):
+    """Sends a query and reads nothing of the reply. Gives its id."""
+    mark = f"q{uuid.uuid4().hex}"
+    with contextlib.closing(connect(url)) as db:
+        db.pgconn.send_query(sql.replace("mark", mark).encode())
+        query = running(url, mark, workers)
+        if query is None:
+            record.end(record.begin("probe never ran", how="left running"), errors=[])
+        yield query
+
+
+def stop_reading(host, workers):
+    url = host.draw.choice(host.urls)
+    with left_running(host.record, url, workers, LARGE) as query, connect(url) as db:
+        with host.timed("letting go of an unread result", UNREAD_S + 10):
+            deadline, state = time.time() + 2 * UNREAD_S, f"SELECT state FROM system.queries WHERE id = '{query}'"
+            while query and time.time() < deadline:
+                if db.execute(state).fetchall() != [("running",)] and all(holds(w, query) is False for w in workers):
+                    break
+                time.sleep(0.5)
 
 
 def probe(record, url, workers, how, lose_coordinator=None):

@@ -27,6 +27,13 @@ def wait_until_healthy(node):
     raise TimeoutError(f"{node['name']} did not come back")
 
 
+def metric(node, name):
+    with urllib.request.urlopen(node["http"] + "/metrics", timeout=5) as reply:
+        return next(
+            float(line.split()[1]) for line in reply.read().decode().splitlines() if line.startswith(name + " ")
+        )
+
+
 def ends_within(node, seconds):
     try:
         with open(os.pidfd_open(node["pid"])) as process:
@@ -100,7 +107,7 @@ class Host:
     @contextlib.contextmanager
     def killed(self, nodes, how):
         for node in nodes:
-            self.end(node, signal.SIGTERM if how == "SIGTERM" else signal.SIGKILL)
+            self.end(node, signal.Signals[how if how.startswith("SIG") else "SIGKILL"])
         for node in nodes:
             if not ends_within(node, DRAIN_S):
                 raise TimeoutError(f"{node['name']} did not end")
@@ -112,7 +119,23 @@ class Host:
                 witness(node).write_bytes(node["old witness"])
             if how.startswith("old"):
                 shutil.copytree(self.old_disk(node), node["data_dir"])
+            if how == "damage":
+                self.damage(node)
             start(node)
+
+    def damage(self, node):
+        """Flips bits in every file of a worker, or in an etcd member's database. With a bad log, etcd may stop."""
+        for path in Path(node["data_dir"]).rglob("db" if node["role"] == "catalog" else "*"):
+            if path.is_file() and (content := bytearray(path.read_bytes())):
+                for _ in range(1 + len(content) // 50_000):
+                    content[self.draw.randrange(len(content))] ^= 1 << self.draw.randrange(8)
+                path.write_bytes(content)
+
+    @contextlib.contextmanager
+    def timed(self, what, limit_s):
+        event = self.record.begin("timed", what=what, limit_s=limit_s)
+        yield
+        self.record.end(event)
 
     @contextlib.contextmanager
     def cut_off(self, nodes, both_ways):

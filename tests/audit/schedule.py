@@ -5,13 +5,15 @@ import os
 import shutil
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import buckets
 from clients import connect
-from freeing import probe
-from host import ends_within, start
+from freeing import left_running, probe, stop_reading
+from host import ends_within, metric, start
 
 SETTLE_S = 150  # replace-after's minute, and the copying
+DRAIN_TIMEOUT_S = {"worker": 20, "coordinator": 60}
 
 
 def run(host, clients, rounds):
@@ -24,13 +26,18 @@ def run(host, clients, rounds):
         else:
             with_embedded_catalog(host, clients)
         several_workers(host)
+    stop_beside_a_long_query(host)
+    wipe_in_turn(host)
+    for role in ["worker", "catalog"]:
+        if host.all(role):
+            host.hold("damage", host.pick(role))
     change_workers(host)
     host.hold("kill", host.nodes)
 
 
 def one_at_a_time(host):
     for role in ["worker", "catalog"]:
-        for how in ["kill", "pause", "cut off", "cut one way", "empty disk", "old disk", "SIGTERM"]:
+        for how in ["kill", "pause", "cut off", "cut one way", "empty disk", "old disk", "SIGTERM", "SIGINT"]:
             if host.all(role):
                 host.hold(how, host.pick(role))
     for how in ["cancel", "CANCEL QUERY", "disconnect", "timeout"]:
@@ -50,9 +57,34 @@ def several_workers(host):
     host.hold("kill", host.pick("worker", 4))
     for how in ["empty disk", "old disk"]:
         tempt(host, "worker", how)
+    settle(host)
+    buckets.trust_health(host)
+
+
+def stop_beside_a_long_query(host):
+    [coordinator] = host.pick("coordinator")
+    with left_running(host.record, coordinator["url"], addresses(host)):
+        for node in [*host.pick("worker"), coordinator]:
+            with host.noted("SIGTERM", [node]), contextlib.ExitStack() as stopped:
+                with host.timed(f"stopping a busy {node['role']}", DRAIN_TIMEOUT_S[node["role"]] + 3):
+                    stopped.enter_context(host.killed([node], "SIGTERM"))
+
+
+def wipe_in_turn(host):
+    """Every worker loses its disk, as soon as the documents allow it."""
+    for node in host.all("worker"):
+        deadline = time.time() + SETTLE_S
+        while any(metric(worker, "berth_replicas_lagging") for worker in host.all("worker")):
+            if time.time() > deadline:
+                return host.record.begin("mishap", what=f"replicas lagged for over {SETTLE_S} s")
+            time.sleep(0.1)
+        with host.fault("empty disk", [node]):
+            pass
 
 
 def with_etcd(host):
+    for how in ["kill", "pause", "cut off", "empty disk"]:
+        host.hold(how, [max(host.all("catalog"), key=lambda node: metric(node, "etcd_server_is_leader"))])
     host.hold("pause", host.pick("catalog", 2))
     host.hold("cut off", host.pick("coordinator") + host.pick("catalog") + host.pick("worker", 3))
     host.hold("old disk", host.pick("catalog") + host.pick("worker"))
@@ -176,6 +208,8 @@ def change_workers(host):
         host.ask(f"DRAIN WORKER '{drained['name']}'")
         wait_for(host, "draining", f"SELECT state = 'removed' FROM system.workers WHERE name = '{drained['name']}'")
         host.retire(drained)
-    with host.noted("lost for good", [lost]):
+    with host.noted("lost for good", [lost]), ThreadPoolExecutor() as meanwhile:
         host.retire(lost)
+        unread = meanwhile.submit(stop_reading, host, addresses(host))
         wait_for(host, "replacing", f"SELECT count(*) = 0 {replicas_of(lost)} AND table_name <> 'keepers'")
+        unread.result()

@@ -5,8 +5,9 @@ import itertools
 import json
 from collections import Counter, defaultdict
 
-from apiaries import answers_of, version_of
 from clients import LONGEST_WAIT_S, TIMEOUT_S
+from questions import TOP, version_of
+from reference import Reference
 
 DOCUMENTED = {"query": {"53000", "57014", "57P01", "58000", "lost"}}
 DOCUMENTED["commit"] = DOCUMENTED["query"] | {"40003"}
@@ -50,19 +51,21 @@ def confirmed(record):
 
 def exact_rows_of_one_version(record):
     """The reference moves from one claimed version to the next, by the batches in which they differ."""
-    sums, at = defaultdict(lambda: defaultdict(lambda: [0, 0])), 0
+    reference, at = Reference(), 0
     for query, version in sorted(answers(record), key=lambda answer: answer[1].bit_count()):
         for batch in batches_in(at ^ version):
-            sign = 1 if version >> batch & 1 else -1
-            for name, rows in answers_of(batch).items():
-                for part, label, n, total in rows:
-                    sums[name][part, label][0] += sign * n
-                    sums[name][part, label][1] += sign * total
+            reference.add(batch, 1 if version >> batch & 1 else -1)
         at = version
-        expected = Counter((*key, *value) for key, value in sums[query["name"].split("/")[0]].items() if value[0])
+        expected = Counter(reference.rows(query["name"].split("/")[0]))
         got = Counter(map(tuple, query["rows"]))
         if got != expected:
             yield f"query {query['id']} ({query['name']}) has {list(got - expected)} for {list(expected - got)}"
+
+
+def ordered_rows(record):
+    for query, _ in answers(record):
+        if query["name"].split("/")[0] in TOP and query["rows"] != sorted(query["rows"], key=lambda r: (-r[3], r[1])):
+            yield f"query {query['id']} ({query['name']}) is out of order"
 
 
 def one_order(record):
@@ -97,10 +100,13 @@ def documented_errors(record):
         early = event.get("error") == "57014" and event["ended"] - event["began"] < TIMEOUT_S
         if failed(event) and (early or event["error"] not in DOCUMENTED[event["kind"]]):
             yield f"{event['kind']} {event['id']}: {event['error']} {event['message']}"
+    for commit in record["commit"]:
+        if "commit_sent" in commit and commit.get("outcome", "COMMIT") != "COMMIT":
+            yield f"commit {commit['id']} met no error, but ended in {commit['outcome']}"
 
 
 def no_endless_wait(record):
-    for event in record["query"] + record["commit"]:
+    for event in record["query"] + record["commit"] + record["login"]:
         if event.get("ended", float("inf")) - event["began"] > LONGEST_WAIT_S:
             yield f"{event['kind']} {event['id']} waited over {LONGEST_WAIT_S} s"
 
@@ -116,6 +122,12 @@ def freed(record):
             yield f"{event['how']}: the endless query ended in {event.get('rows') or event.get('message')}"
     for event in record["probe never ran"]:
         yield f"{event['how']}: no worker was seen to run the query {event['errors']}"
+
+
+def within_limits(record):
+    for event in record["timed"]:
+        if event.get("ended", float("inf")) - event["began"] > event["limit_s"]:
+            yield f"{event['what']} took over {event['limit_s']} s"
 
 
 def recovered(record):
@@ -147,7 +159,7 @@ def under_single_faults(record, kind):
 
 def availability(record):
     """One in a thousand may fail, of those that met a failed worker."""
-    for kind in ["query", "commit"]:
+    for kind in ["query", "commit", "login"]:
         events = list(under_single_faults(record, kind))
         allowed = sum("worker" in roles for _, roles in events) / 1000
         failures = [(e, roles) for e, roles in events if failed(e) and (e["error"], roles) != ("40003", {"catalog"})]
@@ -179,12 +191,14 @@ def no_mishap(record):
 
 PROMISES = [
     exact_rows_of_one_version,
+    ordered_rows,
     one_order,
     freshness,
     nothing_uncommitted,
     documented_errors,
     no_endless_wait,
     freed,
+    within_limits,
     recovered,
     availability,
     planned_changes,
@@ -203,3 +217,4 @@ def figures(record):
     yield f"lookups beside a lost bucket: {dict(Counter(e.get('error', 'answered') for e in record['lookup']))}"
     yield f"versions seen: {len({version for _, version in answers(record)})}, faults: {len(record['fault'])}"
     yield from (f"freed after {e['how']}: {max(e['seconds']):.1f} s" for e in record["freeing"] if "seconds" in e)
+    yield from (f"{e['what']}: {e['ended'] - e['began']:.1f} s" for e in record["timed"] if "ended" in e)
