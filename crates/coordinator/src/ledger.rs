@@ -15,6 +15,7 @@ use berth_supervisor::lease::TERM;
 use berth_transport::{Network, Peer};
 use parking_lot::{Mutex, RwLock};
 
+use crate::paces::{Paces, TELLING_US};
 use crate::suspicion::Suspicion;
 
 /// The CPU time of an instance that reads nothing, with its two messages.
@@ -30,6 +31,7 @@ pub struct Ledger {
     network: Network,
     book: Mutex<Book>,
     popularity: RwLock<Popularity>,
+    pub(crate) paces: RwLock<Paces>,
 }
 
 #[derive(Default)]
@@ -81,7 +83,12 @@ pub struct Standing {
 
 impl Ledger {
     pub fn new(network: Network) -> Arc<Ledger> {
-        Arc::new(Ledger { network, book: Mutex::default(), popularity: RwLock::default() })
+        Arc::new(Ledger {
+            network,
+            book: Mutex::default(),
+            popularity: RwLock::default(),
+            paces: RwLock::default(),
+        })
     }
 
     /// Learns of new workers and new addresses.
@@ -124,6 +131,7 @@ impl Ledger {
         snapshot: &Snapshot,
         policy: Policy,
         has_guests: bool,
+        has_paces: bool,
         unreserved: &[(WorkerId, u64)],
     ) -> Result<Solution, Unplaceable> {
         let mut workers = self.book.lock().views.clone();
@@ -131,6 +139,12 @@ impl Ledger {
         // Every query that uses a slow worker waits for it. Giving it too little wastes part of one machine,
         // and giving it too much sets everyone's latency.
         workers.iter_mut().for_each(|view| view.slowdown *= view.slowdown);
+        if has_paces
+            && demand.work.iter().map(|work| work.cost_us).sum::<f32>() > TELLING_US * workers.len() as f32
+        {
+            let paces = self.paces.read();
+            workers.iter_mut().enumerate().for_each(|(index, view)| view.slowdown *= paces.of(index));
+        }
         if policy.choice == Choice::LeastLoaded {
             for (view, account) in workers.iter_mut().zip(&self.book.lock().accounts) {
                 (view.backlog_us, view.slowdown) = (account.reported_us, 1.0);

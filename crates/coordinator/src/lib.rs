@@ -11,6 +11,7 @@ mod history;
 mod ledger;
 mod metrics;
 mod overview;
+mod paces;
 mod peers;
 mod plans;
 mod query;

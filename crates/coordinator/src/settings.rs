@@ -17,6 +17,7 @@ pub struct Settings {
     pub(crate) supervisor: berth_supervisor::Options,
     pub(crate) never_race: bool,
     pub(crate) no_guests: bool,
+    pub(crate) no_paces: bool,
 }
 
 const TIME_UNITS_US: &[(&str, f64)] =
@@ -78,6 +79,11 @@ const ALL: &[Setting] = &[
         name: "berth.guests",
         set: |all, value| switch(value).map(|on| all.no_guests = !on),
         show: |all| word_for(!all.no_guests, SWITCH),
+    },
+    Setting {
+        name: "berth.paces",
+        set: |all, value| switch(value).map(|on| all.no_paces = !on),
+        show: |all| word_for(!all.no_paces, SWITCH),
     },
     Setting {
         name: "berth.width",

@@ -22,6 +22,7 @@ use self::forward::Forwarder;
 use crate::explain;
 use crate::gate::Permit;
 use crate::ledger::{FIXED_COST_US, Reservation};
+use crate::paces::TELLING_US;
 use crate::plans::Planned;
 use crate::records::Live;
 use crate::workers::Workers;
@@ -269,6 +270,7 @@ impl Driver {
         /// The part of the fixed cost that is spent inside an attempt, and so shows in its CPU time.
         const FIXED_INSIDE_US: f64 = 0.4 * FIXED_COST_US as f64;
         let mut estimated_and_observed_us = vec![(0.0, 0.0); self.sizes.ns_per_row.len()];
+        let mut telling = vec![Vec::new(); self.sizes.ns_per_row.len()];
         let query = self.live.record();
         for attempt in
             query.attempts.iter().filter(|attempt| attempt.state == AttemptState::Done && !attempt.is_relay)
@@ -277,6 +279,13 @@ impl Driver {
             *estimated_us += (attempt.cost_us as f64 - f64::from(FIXED_COST_US)).max(0.0);
             let cpu_us = attempt.usage.cpu_us.saturating_sub(attempt.usage.streams_us) as f64;
             *observed_us += (cpu_us - FIXED_INSIDE_US).max(cpu_us / 4.0);
+            if attempt.pieces == 0 && attempt.cost_us as f32 > TELLING_US {
+                telling[attempt.fragment.index()]
+                    .push((attempt.worker, cpu_us as f32 / attempt.cost_us as f32));
+            }
+        }
+        for attempts in telling.into_iter().filter(|attempts| !attempts.is_empty()) {
+            self.workers.coordinator.ledger.paces.write().learn(attempts);
         }
         for (fragment, (estimated_us, observed_us)) in (0..).map(FragmentId).zip(estimated_and_observed_us) {
             if estimated_us >= 1.0 {
