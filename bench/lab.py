@@ -106,8 +106,8 @@ def load(running: Cluster, db: duckdb.DuckDBPyConnection, name: str, query: str,
     running.sql(f"DROP TABLE IF EXISTS {name}")
     running.sql(f"CREATE TABLE {name} ({definition}) WITH ({layout})")
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
-        db.execute(f"COPY ({query}) TO '{folder}/rows' (FORMAT parquet, PER_THREAD_OUTPUT)")
-        files, urls = list(Path(folder).glob("rows/*")), 2 * [node.url for node in running.coordinators]
+        db.execute(f"COPY ({query}) TO '{folder}/rows' (FORMAT parquet, FILE_SIZE_BYTES '32MB')")
+        files, urls = list(Path(folder).glob("rows/*")), 4 * [node.url for node in running.coordinators]
         send = lambda part: berth("load", "--url", urls[part], "--table", name, *files[part :: len(urls)])
         list(pool.map(send, range(min(len(urls), len(files)))))
 
