@@ -17,6 +17,9 @@ const OUTLIER: f32 = 8.0;
 /// In fixed costs.
 const LARGE_FOR_A_GUEST: f32 = 20.0;
 
+/// In pieces: how much more speaks against a copy that comes after twice the cores that a bucket's pieces need.
+const LATE_COPY: f32 = 4.0;
+
 /// A worker is overloaded if it would finish this much later than the middle one of its zone.
 const OVERLOAD: f32 = 1.1;
 
@@ -200,10 +203,13 @@ impl Solver<'_> {
         let Some(wait_us) = views.clone().map(|view| view.wait_us()).reduce(f32::min) else { return false };
         let cores = views.map(|view| view.cores).sum();
         let Some(pieces) = self.knife.cut(work, rank, cores, wait_us) else { return false };
-        // Pieces keep to the first copies that have cores enough, whose caches are then warm.
-        let (mut candidates, mut cores_before) = (Vec::new(), 0);
+        // Pieces keep to the first copies that have cores enough, whose caches are then warm. A later copy may
+        // never have been fetched, and the later it is the likelier that is.
+        let (mut candidates, mut cores_before) = (Vec::new(), 0u32);
         for &worker in &copies {
-            candidates.push((worker, if cores_before < u32::from(pieces.of) { 0.0 } else { pieces.each_us }));
+            let spare = cores_before.checked_sub(u32::from(pieces.of));
+            let lateness = spare.map_or(0.0, |spare| 1.0 + spare as f32 / f32::from(pieces.of) * LATE_COPY);
+            candidates.push((worker, lateness * pieces.each_us));
             cores_before += problem.workers[worker.index()].cores;
         }
         let guests = self.knife.guests(work.unit, pieces.guests, self.map.holders(work.unit), &copies);
