@@ -13,13 +13,15 @@ use super::apart::only;
 use super::join::smaller_first;
 use super::{Distributor, Placed};
 use crate::tree::spread::{NONE, Pairing, Units};
-use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Side, Spread, Tree, intersect};
+use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Scan, Side, Spread, Tree, intersect};
 use crate::{JoinStrategy, split};
 
 /// Keys are hashed, so a bucket only gets this much larger than the mean through a few of them.
 const HOT_OVER_MEAN: f64 = 8.0;
 /// One core joins fewer rows sooner than a further stage would run.
 const HOT_ROWS_MIN: f64 = 1_000_000.0;
+/// A preserved side with no more than this in a bucket is cheap to repeat, whatever its other buckets have.
+const FEW_ROWS: f64 = 1000.0;
 /// The preserved side is planned three times over, and a chain of such joins would triple the plan at each.
 const OPERATORS_MAX: usize = 64;
 
@@ -44,7 +46,8 @@ impl Distributor<'_> {
     ) -> Option<Placed> {
         let preserved = Side::of(join.kind).map(|side| side.preserved);
         (0..2).filter(|kept| preserved[*kept] && !self.options.for_export).find_map(|kept| {
-            let hot = self.hot_buckets(sides[1 - kept]).filter(|_| self.may_repeat(join, sides))?;
+            let hot =
+                self.hot_buckets(sides[kept], sides[1 - kept]).filter(|_| self.may_repeat(join, sides))?;
             let lopsided = Lopsided {
                 join: if kept == 0 { join.clone() } else { join.swapped() },
                 keys: keys.iter().map(|&(a, b)| if kept == 0 { (a, b) } else { (b, a) }).collect(),
@@ -55,27 +58,28 @@ impl Distributor<'_> {
         })
     }
 
-    fn hot_buckets(&self, side: &Placed) -> Option<BucketSet> {
-        let Spread::Units(units) = &side.spread else { return None };
-        let (mut hot, mut pending) = (Vec::new(), vec![&side.tree]);
-        while let Some(node) = pending.pop().filter(|_| units.is_large()) {
-            match &node.op {
-                Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => {
-                    let buckets = &scan.state.buckets;
-                    let mean = scan.state.rows as f64 / buckets.len() as f64;
-                    let least = match self.options.always_split {
-                        true => mean,
-                        false => (HOT_OVER_MEAN * mean).max(HOT_ROWS_MIN / scan.fraction_read()),
-                    };
-                    let is_read =
-                        |bucket: u32| scan.buckets.contains(bucket) && units.occupied.contains(bucket);
-                    let is_hot =
-                        |bucket: &u32| buckets[*bucket as usize].rows as f64 >= least && is_read(*bucket);
-                    hot.extend((0..buckets.len() as u32).filter(is_hot));
-                }
-                Op::Exchange { .. } => {}
-                _ => pending.extend(&node.inputs),
-            }
+    /// A bucket that is large on both sides has many keys, and is better cut by those (journal/skew.md).
+    fn hot_buckets(&self, kept: &Placed, searched: &Placed) -> Option<BucketSet> {
+        let Spread::Units(units) = &searched.spread else { return None };
+        let rows = |scan: &Scan, bucket: u32| {
+            scan.state.buckets.get(bucket as usize).map_or(0.0, |state| state.rows as f64)
+        };
+        let mean = |scan: &Scan| scan.state.rows as f64 / scan.state.buckets.len() as f64;
+        let kept_scans = scans(&kept.tree);
+        let swelling = |bucket| {
+            kept_scans.iter().map(|scan| rows(scan, bucket) / mean(scan).max(FEW_ROWS)).fold(1.0, f64::max)
+        };
+        let mut hot = Vec::new();
+        for scan in scans(&searched.tree).into_iter().filter(|_| units.is_large()) {
+            let (mean, least) = (mean(scan), HOT_ROWS_MIN / scan.fraction_read());
+            let is_hot = |bucket: u32| match rows(scan, bucket) {
+                rows if self.options.always_split => rows >= mean,
+                rows => rows >= least && rows >= HOT_OVER_MEAN * mean * swelling(bucket),
+            };
+            let is_read = |bucket: u32| scan.buckets.contains(bucket) && units.occupied.contains(bucket);
+            hot.extend(
+                (0..scan.state.buckets.len() as u32).filter(|bucket| is_hot(*bucket) && is_read(*bucket)),
+            );
         }
         hot.sort_unstable();
         hot.dedup();
@@ -191,6 +195,15 @@ impl Distributor<'_> {
         let found = Placed { tree, spread: Spread::Units(hot).within(&[]) };
         let distinct = self.partial(found, &Aggregate::new(names, vec![]));
         Some((is_among, self.send(distinct, &route).tree))
+    }
+}
+
+/// Those of bucketed tables, in the tree's own fragment.
+fn scans(tree: &Node) -> Vec<&Scan> {
+    match &tree.op {
+        Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => vec![scan],
+        Op::Exchange { .. } => vec![],
+        _ => tree.inputs.iter().flat_map(|input| scans(input)).collect(),
     }
 }
 
