@@ -139,6 +139,7 @@ impl Ledger {
         // Every query that uses a slow worker waits for it. Giving it too little wastes part of one machine,
         // and giving it too much sets everyone's latency.
         workers.iter_mut().for_each(|view| view.slowdown *= view.slowdown);
+        // A light fragment's time goes in fixed costs and queues, which paces say nothing of.
         if has_paces
             && demand.work.iter().map(|work| work.cost_us).sum::<f32>() > TELLING_US * workers.len() as f32
         {

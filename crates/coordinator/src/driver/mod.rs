@@ -266,6 +266,7 @@ impl Driver {
 
     /// Corrects the plan's costs by the CPU time that its attempts really took. What they spent on streams is
     /// left out: a dearer fragment gets more instances, and they would then need more streams.
+    /// How they differ among themselves corrects the workers' paces.
     fn learn(&self) {
         /// The part of the fixed cost that is spent inside an attempt, and so shows in its CPU time.
         const FIXED_INSIDE_US: f64 = 0.4 * FIXED_COST_US as f64;
