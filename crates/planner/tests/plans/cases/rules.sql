@@ -20,6 +20,9 @@ SELECT country, count(kind) FROM users LEFT JOIN events USING (user_id) GROUP BY
 -- Which is all that an anti join needs of that bucket.
 SELECT count(*) FROM users u WHERE NOT EXISTS (SELECT 1 FROM events e WHERE e.user_id = u.user_id AND kind > country)
 
+-- A bucket that is large on both sides is cut by its keys.
+SELECT count(kind) FROM devices LEFT JOIN events USING (user_id)
+
 -- Buckets are pruned through OR and IS NULL.
 SELECT count(*) FROM shipments WHERE customer_id = 7 OR customer_id IN (8, 9) OR customer_id IS NULL
 
