@@ -99,3 +99,9 @@ SELECT code FROM (VALUES ('12'), ('x'), ('3'), (NULL)) AS t (code) WHERE code <>
 
 -- Columns turned into rows.
 SELECT o.k, name, amount FROM sparse o CROSS JOIN LATERAL (VALUES ('k', o.k), ('v', o.v), ('one', 1)) AS t (name, amount);
+
+-- A guard in a correlated subquery.
+-- rows: [(1,), (3,), (3,)]
+SELECT k FROM sparse s
+WHERE 0 <= (SELECT {sum(o.v)|nullif(count(*), 0)} FROM orders o
+  WHERE s.k = o.k AND (o.k = 0 OR 3 % o.k = 0){| AND (s.v = 1 OR 2 % (s.v - 1) = 0)});

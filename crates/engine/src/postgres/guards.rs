@@ -3,8 +3,10 @@
 //! SQL promises no order, but such conditions work in PostgreSQL and are common. A batch is given to both sides,
 //! so the operand that could fail is made NULL wherever the first side has decided the answer.
 
+use std::collections::HashSet;
+
 use datafusion::common::DFSchema;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, binary_expr, when};
@@ -14,9 +16,10 @@ pub(super) fn guarded(BinaryExpr { left, op, right }: BinaryExpr, schema: &DFSch
     let guard = |mut part: Expr| {
         let Some(operand) = operand_with_domain(&mut part, schema) else { return Ok(Transformed::no(part)) };
         // With no other columns, the second side can still go wherever it could.
-        let columns = operand.column_refs();
+        let columns = variables(operand);
         let tests = split_binary(&left, op).into_iter().filter(|test| {
-            test.any_column_refs() && test.column_refs().is_subset(&columns) && is_harmless(test, schema)
+            let own = variables(test);
+            !own.is_empty() && own.is_subset(&columns) && is_harmless(test, schema)
         });
         let Some(test) = tests.cloned().reduce(|all, test| binary_expr(all, op, test)) else {
             return Ok(Transformed::no(part));
@@ -42,7 +45,19 @@ fn operand_with_domain<'a>(expr: &'a mut Expr, schema: &DFSchema) -> Option<&'a 
         }
         _ => None,
     }
-    .filter(|operand| operand.any_column_refs())
+    .filter(|operand| !variables(operand).is_empty())
+}
+
+/// Its columns, with those of outer queries, which may have become parameters.
+fn variables(expr: &Expr) -> HashSet<&Expr> {
+    let mut found = HashSet::new();
+    let _ = expr.apply(|part| {
+        if matches!(part, Expr::Column(_) | Expr::OuterReferenceColumn(..) | Expr::Placeholder(_)) {
+            found.insert(part);
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    found
 }
 
 /// Whether a copy of it gives the same, and holds no guard that would be copied again.

@@ -228,6 +228,7 @@ fn of_call(name: &str, arguments: &[Expr], parts: &[Number]) -> Option<Number> {
             if super::extract::has_fraction(part) { Numeric } else { Whole }
         }
         "*" | "/" => arithmetic(name == "/", parts)?,
+        "nullif" if widest == Bigint => first.max(Integer),
         "coalesce" | "nullif" | "greatest" | "least" => widest,
         "lag" | "lead" => parts.get(2).map_or(first, |default| first.max(*default)),
         _ if first == Other => return None,
