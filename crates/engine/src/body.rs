@@ -6,8 +6,7 @@ use std::task::Poll;
 
 use berth_plan::{Code, Error, Result};
 use bytes::Bytes;
-use futures::stream::{self};
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
 use crate::direct::{self, Flow, Step};

@@ -25,9 +25,9 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use crate::concat::ConcatExec;
-use crate::meter::metered;
 use crate::pace::pace;
 use crate::session::SESSION;
+use crate::window_memory::metered;
 use crate::wrapper::{Execute, WrapperExec};
 use crate::{InputExec, deep_plans, error};
 

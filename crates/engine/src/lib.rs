@@ -11,7 +11,6 @@ mod direct;
 mod error;
 mod input;
 mod memory;
-mod meter;
 mod one_partition;
 mod only_row;
 mod operators;
@@ -20,6 +19,7 @@ mod physical;
 mod postgres;
 mod run;
 mod session;
+mod window_memory;
 mod wrapper;
 
 pub use body::{Body, RunContext};

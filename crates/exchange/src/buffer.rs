@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_plan::{Result, Unit};
+use berth_plan::{Result, Unit, batch_bytes};
 
 use crate::spill::{Extent, SpillFile};
 use crate::{Selection, rows};
@@ -77,7 +77,7 @@ impl Buffer {
                 batch = selection.apply(&batch)?;
             }
             if batch.num_rows() > 0 {
-                bytes += rows::size_bytes(&batch);
+                bytes += batch_bytes(&batch);
                 found.push(batch);
             }
         }

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_plan::{Result, Unit};
+use berth_plan::{Result, Unit, batch_bytes};
 
 use crate::buffer::{Block, Place};
 use crate::spill::SpillFile;
@@ -68,7 +68,7 @@ impl Builder {
                 return stretches.into_iter().try_fold(0, keep).map(drop);
             }
         }
-        let (count, bytes) = (batch.num_rows(), rows::size_bytes(&batch));
+        let (count, bytes) = (batch.num_rows(), batch_bytes(&batch));
         if count > 1 && bytes > BATCH_BYTES_MAX {
             self.push(batch.slice(0, count / 2))?;
             return self.push(batch.slice(count / 2, count - count / 2));
@@ -106,7 +106,7 @@ impl Builder {
             self.note_heavy(rows::units(run));
         }
         let run = rows::compact(run)?;
-        let bytes = rows::size_bytes(&run);
+        let bytes = batch_bytes(&run);
         self.buffer.rows += run.num_rows() as u64;
         self.buffer.bytes += bytes as u64;
         let spill_to = self

@@ -11,6 +11,6 @@ mod wire;
 
 pub use buffer::{Budget, Buffer, Page};
 pub use builder::{Builder, Room};
-pub use rows::{route, size_bytes, without_units};
+pub use rows::{route, without_units};
 pub use select::{Selection, keep_piece};
 pub use wire::{decode, encode};

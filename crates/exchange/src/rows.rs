@@ -71,21 +71,6 @@ pub(crate) fn text_kept_alive_bytes(batch: &RecordBatch) -> usize {
     views.flat_map(|strings| strings.data_buffers().iter()).map(|buffer| buffer.len()).sum()
 }
 
-/// Of these rows alone, not of the allocations that they share with others.
-pub fn size_bytes(batch: &RecordBatch) -> usize {
-    let size = |column: &ArrayRef| match column.data_type() {
-        DataType::Utf8View if column.as_string_view().data_buffers().is_empty() => 16 * column.len(),
-        DataType::Utf8View => 16 * column.len() + column.as_string_view().total_buffer_bytes_used(),
-        other => match other.primitive_width() {
-            Some(width) => width * column.len(),
-            None => {
-                column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size())
-            }
-        },
-    };
-    batch.columns().iter().map(size).sum()
-}
-
 fn assemble(schema: Arc<Schema>, columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
     let options = RecordBatchOptions::new().with_row_count(Some(rows));
     RecordBatch::try_new_with_options(schema, columns, &options).map_err(Error::internal)

@@ -14,7 +14,7 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType, TimeUnit};
 use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
-use berth_plan::{ColumnType, Error, Result};
+use berth_plan::{ColumnType, Error, Result, batch_bytes};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -46,7 +46,7 @@ pub fn encode(batch: &RecordBatch) -> Result<Bytes> {
     let describe = |column: &ArrayRef| Some((Kind::of(column.data_type())?, column.null_count() > 0));
     let Some(columns) = batch.columns().iter().map(describe).collect() else { return encode_ipc(batch) };
     let header = Header { format: PACKED, rows: batch.num_rows(), columns };
-    let bytes = Vec::with_capacity(rows::size_bytes(batch) / 2 + 256);
+    let bytes = Vec::with_capacity(batch_bytes(batch) / 2 + 256);
     let mut bytes = postcard::to_extend(&header, bytes).map_err(Error::internal)?;
     for column in batch.columns() {
         write_column(column, &mut bytes);
@@ -172,7 +172,7 @@ fn encode_ipc(batch: &RecordBatch) -> Result<Bytes> {
     let write = || {
         // The default pads every buffer to 64 bytes, which doubles a typical partial aggregate.
         let options = IpcWriteOptions::try_new(8, false, MetadataVersion::V5)?;
-        let bytes = Vec::with_capacity(rows::size_bytes(&batch) + 1024);
+        let bytes = Vec::with_capacity(batch_bytes(&batch) + 1024);
         let mut writer = StreamWriter::try_new_with_options(bytes, batch.schema_ref(), options)?;
         writer.write(&batch)?;
         writer.into_inner()

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::datatypes::Int64Type;
-use berth_exchange::{decode, encode, route, size_bytes};
-use berth_plan::Output;
+use berth_exchange::{decode, encode, route};
+use berth_plan::{Output, batch_bytes};
 use proptest::prelude::*;
 
 fn batch(columns: Vec<ArrayRef>) -> RecordBatch {
@@ -77,5 +77,5 @@ fn rows_without_columns_keep_their_count() {
 #[test]
 fn numbers_of_a_small_range_take_few_bytes() {
     let sent = batch(vec![Arc::new(Decimal128Array::from_iter_values(1 << 70..(1 << 70) + 1000))]);
-    assert!(encode(&sent).unwrap().len() < size_bytes(&sent) / 7);
+    assert!(encode(&sent).unwrap().len() < batch_bytes(&sent) / 7);
 }

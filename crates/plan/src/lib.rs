@@ -1,6 +1,7 @@
 //! The words that every other crate uses: tables, the fragment graph, shares, identifiers, errors and
 //! the bucket hash. Nothing here does I/O. `docs/glossary.md` explains the words.
 
+mod batch;
 mod bucket_map;
 mod error;
 mod graph;
@@ -11,6 +12,7 @@ mod share;
 mod sieve;
 mod table;
 
+pub use batch::batch_bytes;
 pub use bucket_map::BucketMap;
 pub use error::{Code, Error, Result};
 pub use graph::{

@@ -28,8 +28,8 @@ pub enum Test {
     Among(Arc<KeySet>),
     /// What a join's comparison allows. NULL fails.
     Between(RangeInclusive<i64>),
-    /// NULL passes, and so does every value of another type.
-    Within(Arc<Cutoff>),
+    /// What can still get into a top N. NULL passes, and so does every value of another type.
+    Cutoff(Arc<Cutoff>),
 }
 
 /// The values that can still get into a top N. They become fewer while the scan runs.

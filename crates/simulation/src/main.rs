@@ -1,3 +1,5 @@
+//! Runs many seeds, or replays one.
+
 use std::process::ExitCode;
 
 use berth_simulation::{Bug, Counts, Setup, run};

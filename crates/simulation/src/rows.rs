@@ -2,8 +2,7 @@
 
 use std::num::Wrapping;
 
-use berth_plan::hash::{self};
-use berth_plan::{Cut, Share, Unit};
+use berth_plan::{Cut, Share, Unit, hash};
 
 pub type Number = Wrapping<u64>;
 

@@ -217,7 +217,7 @@ impl Filter {
         let range = match &test {
             Test::Among(keys) => keys.least()..=keys.greatest(),
             Test::Between(range) => range.clone(),
-            Test::Within(cutoff) => {
+            Test::Cutoff(cutoff) => {
                 self.cutoff = is_sorted.then(|| (column, cutoff.clone()));
                 return;
             }

@@ -1,4 +1,5 @@
-//! The least and greatest value of a column in a row group, for skipping it unread.
+//! The least and greatest value of a column in a row group, for skipping it unread: an entry of what is
+//! usually called a zone map. It has nothing to do with the zones that workers are in.
 
 use std::ops::{Bound, RangeInclusive};
 

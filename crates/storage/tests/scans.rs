@@ -192,17 +192,17 @@ fn random_sieve(fixture: &Fixture, columns: &[usize], column: usize, random: &mu
     }
     let cutoff = Cutoff::default();
     cutoff.narrow(keys.least()..=keys.greatest());
-    Some(Sieve { column, test: Test::Within(cutoff.into()) })
+    Some(Sieve { column, test: Test::Cutoff(cutoff.into()) })
 }
 
 fn passes(value: &Option<Value>, test: &Test) -> bool {
     match (value, test) {
         (Some(Value::Number(key)), Test::Among(keys)) => keys.tester()(*key as i64),
-        (Some(Value::Number(key)), Test::Within(cutoff)) => {
+        (Some(Value::Number(key)), Test::Cutoff(cutoff)) => {
             cutoff.range().is_none_or(|range| range.contains(&(*key as i64)))
         }
         (Some(Value::Number(key)), Test::Between(range)) => range.contains(&(*key as i64)),
-        _ => matches!(test, Test::Within(_)),
+        _ => matches!(test, Test::Cutoff(_)),
     }
 }
 

@@ -6,7 +6,6 @@ mod cpu;
 mod fetch;
 mod holdings;
 mod http;
-mod lanes;
 mod listing;
 mod metrics;
 mod programs;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
 use berth_engine::{Request, RunContext};
-use berth_plan::{AttemptId, Code, Error, Result};
+use berth_plan::{AttemptId, Code, Error, Result, batch_bytes};
 use berth_protocol::query::Fetch;
 use berth_supervisor::{Delivery, Feeds, Sources};
 use berth_transport::Peer;
@@ -74,7 +74,7 @@ impl Driver {
             let mut merged = body.run(open, None, &context)?;
             let (mut batches, mut reservation) = (Vec::new(), context.memory.reserve());
             while let Some(batch) = merged.try_next().await? {
-                reservation.try_grow(berth_exchange::size_bytes(&batch))?;
+                reservation.try_grow(batch_bytes(&batch))?;
                 batches.push(batch);
             }
             Ok(batches)
@@ -95,7 +95,7 @@ impl Driver {
         let (mut first, mut bytes) = (Vec::new(), 0);
         while bytes < HELD_BACK_BYTES_MAX {
             let Some(batch) = pages.next().await? else { return Ok(Rows { first, rest: None }) };
-            bytes += berth_exchange::size_bytes(&batch);
+            bytes += batch_bytes(&batch);
             first.push(batch);
         }
         // Nothing can replace it from here on.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array};
 use arrow::compute::{concat_batches, take};
 use arrow::datatypes::SchemaRef;
-use berth_plan::{KeySet, Sieve, Test};
+use berth_plan::{KeySet, Sieve, Test, batch_bytes};
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::{JoinSide, JoinType, resources_err};
 use datafusion::error::Result;
@@ -19,10 +19,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::join_table::{JoinTable, Keys, Pairs, Probe, retain, widen};
 use super::{
-    BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, decode, evaluate, evaluate_all, parts,
-    pass_down, without_slack,
+    BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, compacted, decode, evaluate, evaluate_all,
+    parts, pass_down,
 };
-use crate::meter::own_bytes;
 use crate::pace::pause;
 
 const LEFT: usize = 0;
@@ -250,9 +249,8 @@ async fn hold(
 ) -> Result<RecordBatch> {
     let (mut flow, mut held, mut count) = (input.clone().start(run, sieves), Vec::new(), 0);
     while let Some(rows) = flow.try_next().await? {
-        let rows =
-            batch(input.schema(), rows.columns().iter().map(without_slack).collect(), rows.num_rows())?;
-        reservation.try_grow(own_bytes(&rows)?)?;
+        let rows = compacted(input.schema(), &rows)?;
+        reservation.try_grow(batch_bytes(&rows))?;
         count += rows.num_rows();
         held.push(rows);
     }

@@ -172,6 +172,11 @@ fn batch(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<Reco
     Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
 }
 
+/// For rows that are to be held.
+fn compacted(schema: &SchemaRef, rows: &RecordBatch) -> Result<RecordBatch> {
+    batch(schema, rows.columns().iter().map(without_slack).collect(), rows.num_rows())
+}
+
 /// For a column that is to be held: a few views would keep alive all the text that they were picked from.
 fn without_slack(column: &ArrayRef) -> ArrayRef {
     let is_sparse = |strings: &&arrow::array::StringViewArray| {

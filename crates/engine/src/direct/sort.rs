@@ -11,7 +11,7 @@ use arrow::compute::{
     take_record_batch,
 };
 use arrow::datatypes::SchemaRef;
-use berth_plan::{Cutoff, Sieve, Test};
+use berth_plan::{Cutoff, Sieve, Test, batch_bytes};
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::{LexOrdering, PhysicalSortExpr};
@@ -21,8 +21,7 @@ use datafusion_proto::protobuf::physical_expr_node::ExprType;
 use datafusion_proto::protobuf::{PhysicalExprNode, SortExecNode};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Flow, Run, Step, batch, column_of, decode, evaluate, hand_over, whole_number, without_slack};
-use crate::meter::own_bytes;
+use super::{Flow, Run, Step, column_of, compacted, decode, evaluate, hand_over, whole_number};
 
 /// A few milliseconds' work, so it need not yield.
 const ROWS_MAX: usize = 32 << 10;
@@ -63,7 +62,7 @@ impl Sort {
     async fn sort(self: Arc<Self>, run: Run) -> Result<Flow> {
         let (cutoff, first) = (Arc::new(Cutoff::default()), self.keys.first());
         let column = column_of(&first.expr, self.schema()).filter(|_| self.fetch.is_some());
-        let sieve = column.map(|column| Sieve { column, test: Test::Within(cutoff.clone()) });
+        let sieve = column.map(|column| Sieve { column, test: Test::Cutoff(cutoff.clone()) });
         let mut input = self.input.clone().start(&run, Vec::from_iter(sieve));
         let reservation = MemoryConsumer::new("sort").register(&run.runtime.memory_pool);
         let (mut held, mut count, mut to_beat) = (Vec::new(), 0, None);
@@ -81,11 +80,10 @@ impl Sort {
             if rows.num_rows() == 0 {
                 continue;
             }
-            let rows =
-                batch(self.schema(), rows.columns().iter().map(without_slack).collect(), rows.num_rows())?;
+            let rows = compacted(self.schema(), &rows)?;
             // They are held as they came, then in one piece, and then in order.
             let fits =
-                reservation.try_grow(3 * own_bytes(&rows)?).is_ok() && reservation.size() <= 3 * BYTES_MAX;
+                reservation.try_grow(3 * batch_bytes(&rows)).is_ok() && reservation.size() <= 3 * BYTES_MAX;
             held.push(rows);
             if !fits || count > ROWS_MAX {
                 let rows = stream::iter(held).map(Ok).chain(input).boxed();

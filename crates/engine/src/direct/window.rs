@@ -9,7 +9,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array, UInt64Array};
 use arrow::compute::{LexicographicalComparator, concat, concat_batches, take, take_arrays};
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_plan::Sieve;
+use berth_plan::{Sieve, batch_bytes};
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::logical_expr::EmitTo;
@@ -27,12 +27,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::groups::{Groups, rows_by_group};
 use super::{
-    BATCH_ROWS, Expr, Flow, Run, Step, batch, decode_all, evaluate, evaluate_all, hand_over, parts,
-    without_slack,
+    BATCH_ROWS, Expr, Flow, Run, Step, batch, compacted, decode_all, evaluate, evaluate_all, hand_over, parts,
 };
 use crate::codec;
-use crate::meter::{metered, own_bytes};
 use crate::pace::pause;
+use crate::window_memory::metered;
 
 const ROWS_MAX: usize = 256 << 10;
 /// A partition is sorted, and given to a function of DataFusion's, without a pause.
@@ -140,10 +139,10 @@ impl Window {
         let reservation = MemoryConsumer::new("window").register(&run.runtime.memory_pool);
         let (mut held, mut count) = (Vec::new(), 0);
         while let Some(rows) = input.try_next().await? {
-            let rows = batch(schema, rows.columns().iter().map(without_slack).collect(), rows.num_rows())?;
+            let rows = compacted(schema, &rows)?;
             count += rows.num_rows();
             // They are held in one piece and in order, beside their keys, positions and results.
-            let bytes = 3 * own_bytes(&rows)? + rows.num_rows() * 16 * (1 + self.ways.len());
+            let bytes = 3 * batch_bytes(&rows) + rows.num_rows() * 16 * (1 + self.ways.len());
             held.push(rows);
             if reservation.try_grow(bytes).is_err() || reservation.size() > 3 * BYTES_MAX || count > ROWS_MAX
             {

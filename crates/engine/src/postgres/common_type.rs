@@ -46,10 +46,7 @@ impl AnalyzerRule for CommonType {
 }
 
 fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
-    let is_comparison = matches!(expr, Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_));
-    let is_choice = matches!(&expr, Expr::ScalarFunction(call) if call.name() != "coalesce");
-    let is_case = matches!(expr, Expr::Case(_));
-    let mut peers: Vec<&mut Expr> = match &mut expr {
+    match &mut expr {
         Expr::InSubquery(test) => {
             let set = &mut test.subquery.subquery;
             let element = set.schema().field(0).data_type().clone();
@@ -61,37 +58,45 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             } else {
                 return Ok(Transformed::no(expr));
             }
-            return Ok(Transformed::yes(expr));
+            Ok(Transformed::yes(expr))
         }
         // Coercion names a whole grouping set after its keys if it changes one, so each gets a fixed name.
-        Expr::GroupingSet(_) => {
-            return expr.map_children(|key| match key {
-                Expr::Column(_) | Expr::Alias(_) => Ok(Transformed::no(key)),
-                _ => Ok(Transformed::yes(key.clone().alias(key.schema_name().to_string()))),
-            });
-        }
+        Expr::GroupingSet(_) => expr.map_children(|key| match key {
+            Expr::Column(_) | Expr::Alias(_) => Ok(Transformed::no(key)),
+            _ => Ok(Transformed::yes(key.clone().alias(key.schema_name().to_string()))),
+        }),
         Expr::ScalarFunction(call) if call.name() == "round" => {
             let changed = call.args.get_mut(1).map(|digits| fold_digits(digits, schema)).transpose()?;
-            return Ok(Transformed::new_transformed(expr, changed == Some(true)));
+            Ok(Transformed::new_transformed(expr, changed == Some(true)))
         }
         // The simplifier would make it false for a NULL.
         Expr::BinaryExpr(BinaryExpr { op: Operator::RegexMatch | Operator::RegexIMatch, right, .. })
             if right.as_literal().and_then(ScalarValue::try_as_str) == Some(Some(".*")) =>
         {
             **right = lit("");
-            return Ok(Transformed::yes(expr));
+            Ok(Transformed::yes(expr))
         }
         Expr::WindowFunction(call) if has_range_of_intervals(&call.params, schema) => {
-            return not_impl_err!("RANGE with an offset over intervals; order by extract(epoch FROM ...)");
+            not_impl_err!("RANGE with an offset over intervals; order by extract(epoch FROM ...)")
         }
         Expr::WindowFunction(call) if ["lag", "lead"].contains(&call.fun.name()) => {
             let changed = make_room_for_default(&mut call.params.args, schema)?;
-            return Ok(Transformed::new_transformed(expr, changed));
+            Ok(Transformed::new_transformed(expr, changed))
         }
         Expr::ScalarFunction(call) if ["concat", "concat_ws"].contains(&call.name()) => {
             let changed = abbreviate_truths(&mut call.args, schema)?;
-            return Ok(Transformed::new_transformed(expr, changed));
+            Ok(Transformed::new_transformed(expr, changed))
         }
+        _ => with_common_type(expr, schema),
+    }
+}
+
+/// Gives one type to the values that `expr` compares or chooses between.
+fn with_common_type(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let is_comparison = matches!(expr, Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_));
+    let is_choice = matches!(&expr, Expr::ScalarFunction(call) if call.name() != "coalesce");
+    let is_case = matches!(expr, Expr::Case(_));
+    let mut peers: Vec<&mut Expr> = match &mut expr {
         Expr::BinaryExpr(binary) if compares(binary.op) => vec![&mut binary.left, &mut binary.right],
         Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
         Expr::InList(list) => list.list.iter_mut().chain([list.expr.as_mut()]).collect(),

@@ -147,7 +147,7 @@ fn sieved(rows: RecordBatch, sieve: &Sieve) -> RecordBatch {
     let passes = match &sieve.test {
         Test::Among(set) => BooleanArray::from_unary(&keys(), set.tester()),
         Test::Between(range) => BooleanArray::from_unary(&keys(), |key| range.contains(&key)),
-        Test::Within(cutoff) => {
+        Test::Cutoff(cutoff) => {
             let Some(range) = cutoff.range() else { return rows };
             keys().iter().map(|key| Some(key.is_none_or(|key| range.contains(&key)))).collect()
         }

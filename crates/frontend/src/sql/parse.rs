@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use super::query::{query, starts_query};
 use super::reader::{Reader, boolean, unsupported};
 use super::{Control, Query, Reads, Statement, copy, create};
-use crate::skim::{self};
+use crate::skim;
 
 /// Statements that PostgreSQL has and Berth lacks, by their first word.
 const ABSENT: &str = "alter analyze call checkpoint cluster comment do execute grant import listen load lock notify \

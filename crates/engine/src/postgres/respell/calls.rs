@@ -59,11 +59,16 @@ pub(super) fn respelt_call(mut function: Function) -> Expr {
         FunctionArguments::None if REWRITTEN.contains(&&*name) => &[],
         _ => return Expr::Function(function),
     };
-    let Some(arguments) = plain_arguments(given) else {
-        return Expr::Function(function);
-    };
+    match plain_arguments(given) {
+        Some(arguments) => rewritten(&name, arguments, function),
+        None => Expr::Function(function),
+    }
+}
+
+/// A call of one of [`REWRITTEN`], in other terms.
+fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
     let timestamp = DataType::Timestamp(None, TimezoneInfo::None);
-    match (&*name, &arguments[..], &function.within_group[..]) {
+    match (name, &arguments[..], &function.within_group[..]) {
         ("array_agg" | "string_agg", _, []) => {
             sorted_set(&function, &arguments).unwrap_or(Expr::Function(function))
         }

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use berth_plan::batch_bytes;
 use datafusion::common::internal_datafusion_err;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -56,7 +57,7 @@ fn run_input(
 
 impl Held {
     fn charge(&mut self, batch: RecordBatch) -> Result<RecordBatch> {
-        let bytes = own_bytes(&batch)?;
+        let bytes = batch_bytes(&batch);
         self.reservation.try_grow(bytes)?;
         self.batches.push_back((batch.num_rows(), bytes));
         Ok(batch)
@@ -73,20 +74,4 @@ impl Held {
             self.batches.pop_front();
         }
     }
-}
-
-/// Sorted batches share their buffers, which must not be counted once for each.
-pub(crate) fn own_bytes(batch: &RecordBatch) -> Result<usize> {
-    let mut bytes = 0;
-    for column in batch.columns() {
-        bytes += match arrow::array::AsArray::as_string_view_opt(column) {
-            Some(strings) if strings.data_buffers().is_empty() => size_of_val(&strings.views()[..]),
-            Some(strings) => size_of_val(&strings.views()[..]) + strings.total_buffer_bytes_used(),
-            None => match column.data_type().primitive_width() {
-                Some(width) => width * column.len(),
-                None => column.to_data().get_slice_memory_size()?,
-            },
-        };
-    }
-    Ok(bytes)
 }

@@ -1,0 +1,19 @@
+//! The size of a batch of rows, as memory limits count it.
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::datatypes::DataType;
+
+/// Of these rows alone, not of the allocations that they share with others.
+pub fn batch_bytes(batch: &RecordBatch) -> usize {
+    let size = |column: &ArrayRef| match column.data_type() {
+        DataType::Utf8View if column.as_string_view().data_buffers().is_empty() => 16 * column.len(),
+        DataType::Utf8View => 16 * column.len() + column.as_string_view().total_buffer_bytes_used(),
+        other => match other.primitive_width() {
+            Some(width) => width * column.len(),
+            None => {
+                column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size())
+            }
+        },
+    };
+    batch.columns().iter().map(size).sum()
+}

@@ -1,0 +1,214 @@
+//! Runs the body once for each of an attempt's lanes, and again in smaller lanes if it runs out of memory.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
+
+use berth_engine::{Batches, Request, RunContext, Units};
+use berth_exchange::{Buffer, Builder, Selection};
+use berth_plan::{Bucket, Code, Cut, Error, Input, Result, Scan, Share, Sieve, batch_bytes};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+
+use super::{Attempt, Ready, input_bytes};
+use crate::programs::Prepared;
+
+/// A body reads this much at once before it knows how many rows its scans leave out.
+const FIRST_PART_BYTES: u64 = 8 << 20;
+
+/// What an attempt's lanes share.
+struct Lanes {
+    attempt: Arc<Attempt>,
+    prepared: Arc<Prepared>,
+    inputs: Arc<[Ready]>,
+    /// Each lane keeps its rows until it has ended, so that it can be run again at any point. That costs a copy.
+    is_careful: bool,
+    is_only_lane: bool,
+    units_in_first_part: usize,
+    /// The fewest units, from two up, with which a lane has run out of memory.
+    too_many_units: AtomicUsize,
+    /// A lane ran out of memory with some of its rows in the output.
+    is_spoiled: AtomicBool,
+    output: Mutex<Option<Builder>>,
+}
+
+enum Ran {
+    Whole,
+    /// None of its rows is in the output, so it can be run again.
+    ShortOfMemory(Error),
+}
+
+/// The output of all the lanes together, one for each of `shares`.
+pub(super) async fn run(
+    attempt: &Arc<Attempt>,
+    prepared: &Arc<Prepared>,
+    inputs: Arc<[Ready]>,
+    shares: &[Share],
+) -> Result<Buffer> {
+    let program = &prepared.program;
+    let partitioned_bytes = input_bytes(&program.inputs, &inputs, true).max(1);
+    let units_in_first_part =
+        (attempt.run.share.whole.len() as u64 * FIRST_PART_BYTES / partitioned_bytes).max(1) as usize;
+    let lanes = |is_careful| {
+        Arc::new(Lanes {
+            attempt: attempt.clone(),
+            prepared: prepared.clone(),
+            inputs: inputs.clone(),
+            is_careful,
+            is_only_lane: shares.len() == 1,
+            units_in_first_part,
+            too_many_units: AtomicUsize::new(usize::MAX),
+            is_spoiled: AtomicBool::new(false),
+            output: Mutex::new(Some(attempt.builder(program.output.units().is_some()))),
+        })
+    };
+    let quick = lanes(false);
+    match quick.run_all(shares).await {
+        Err(error) if error.code == Code::OutOfMemory && quick.is_spoiled.load(Relaxed) => {
+            drop(quick);
+            lanes(true).run_all(shares).await
+        }
+        output => output,
+    }
+}
+
+impl Lanes {
+    async fn run_all(self: &Arc<Self>, shares: &[Share]) -> Result<Buffer> {
+        let Attempt { worker, account, .. } = &*self.attempt;
+        if shares.len() == 1 || worker.cpu.threads() == 1 {
+            for share in shares {
+                self.clone().run(share.clone()).await?;
+            }
+        } else {
+            let running = stream::iter(shares.to_vec())
+                .map(|share| worker.cpu.spawn(account.clone(), self.clone().run(share)));
+            let ended = running.buffer_unordered(worker.cpu.threads()).map(Result::flatten);
+            ended.try_collect::<()>().await?;
+        }
+        let output = self.output.lock().take().expect("the output is taken once");
+        output.finish()
+    }
+
+    /// Lanes are sized by a guess. One that runs out of memory is run in halves, and at the last with none of
+    /// the query's other lanes beside it.
+    async fn run(self: Arc<Self>, share: Share) -> Result<()> {
+        let (mut pending, mut is_everything) = (vec![share], self.is_only_lane);
+        while let Some(mut share) = pending.pop() {
+            let units = share.whole.len();
+            if units < self.too_many_units.load(Relaxed) {
+                let beside_others = self.attempt.room.read().await;
+                let Ran::ShortOfMemory(_) = self.run_once(&share, is_everything).await? else { continue };
+                drop(beside_others);
+                self.too_many_units.fetch_min(units.max(2), Relaxed);
+            }
+            if units >= 2 {
+                is_everything = false;
+                pending.extend([Share::of(share.whole.split_off(units / 2)), share]);
+                continue;
+            }
+            let _alone = self.attempt.room.write().await;
+            if let Ran::ShortOfMemory(error) = self.run_once(&share, is_everything).await? {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_once(self: &Arc<Self>, share: &Share, is_everything: bool) -> Result<Ran> {
+        let Prepared { program, body } = &*self.prepared;
+        let read_bytes = Arc::new(AtomicU64::new(0));
+        let units =
+            (share.pieces.is_empty() && share.whole.len() > self.units_in_first_part).then(|| Units {
+                count: share.whole.len(),
+                in_first_part: self.units_in_first_part,
+                partitioned: program.inputs.iter().map(Input::is_partitioned).collect(),
+            });
+        let (lanes, share, counter) = (self.clone(), share.clone(), read_bytes.clone());
+        let open = move |Request { index, part, sieves }| {
+            let counter = counter.clone();
+            let count = move |batch: &_| _ = counter.fetch_add(batch_bytes(batch) as u64, Relaxed);
+            let part = part.map(|part| Share::of(share.whole[part].iter().copied()));
+            let rows =
+                lanes.input(index, part.as_ref().unwrap_or(&share), is_everything && part.is_none(), sieves);
+            rows.inspect_ok(count).boxed()
+        };
+        let context = RunContext { memory: self.attempt.memory.clone(), cancel: self.attempt.cancel.clone() };
+        let (mut batches, mut has_output) = (body.run(open, units, &context)?, false);
+        let mut batches = stream::poll_fn(|context| match self.attempt.outgrown(read_bytes.load(Relaxed)) {
+            Some(error) => Poll::Ready(Some(Err(error))),
+            None => batches.poll_next_unpin(context),
+        });
+        let give =
+            |routed| self.output.lock().as_mut().expect("lanes end before the output is taken").push(routed);
+        let mut kept = self.is_careful.then(|| self.attempt.builder(program.output.units().is_some()));
+        while let Some(batch) = batches.next().await {
+            let batch = match batch {
+                Err(error) if error.code == Code::OutOfMemory && !has_output => {
+                    return Ok(Ran::ShortOfMemory(error));
+                }
+                batch => batch.inspect_err(|_| self.is_spoiled.store(true, Relaxed))?,
+            };
+            let routed = berth_exchange::route(&batch, &program.output)?;
+            match &mut kept {
+                Some(kept) => kept.push(routed)?,
+                None => {
+                    has_output |= batch.num_rows() > 0;
+                    give(routed)?
+                }
+            }
+        }
+        for routed in
+            kept.map(Builder::finish).transpose()?.into_iter().flat_map(|kept| Arc::new(kept).read(None))
+        {
+            give(routed?)?;
+            tokio::task::yield_now().await;
+        }
+        Ok(Ran::Whole)
+    }
+
+    fn input(&self, index: usize, share: &Share, is_everything: bool, sieves: Vec<Sieve>) -> Batches {
+        let program = &self.prepared.program;
+        match (&self.inputs[index], &program.inputs[index]) {
+            (Ready::Buckets(buckets, contents), Input::Scan(scan)) => {
+                let attempt = self.attempt.clone();
+                let wanted = buckets_to_read(scan, share, is_everything, &sieves);
+                let mut scanner = attempt.worker.replicas.scan(contents.clone(), scan).through(sieves);
+                if let Some(wanted) = wanted {
+                    scanner = scanner
+                        .only(wanted.iter().filter_map(|unit| buckets.binary_search(unit).ok()).collect());
+                }
+                if let (&[piece], Cut::Rows(by)) = (share.pieces.as_slice(), program.cut(index)) {
+                    scanner = scanner.piece(piece, by);
+                }
+                let batches = stream::iter(scanner).inspect_ok(move |batch| {
+                    _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed)
+                });
+                match (share.pieces.as_slice(), program.cut(index).clone()) {
+                    (&[piece], Cut::By(by)) if !scan.replicated => {
+                        batches.map(move |batch| berth_exchange::keep_piece(&batch?, &by, piece)).boxed()
+                    }
+                    _ => batches.boxed(),
+                }
+            }
+            (Ready::Rows(rows), input) if input.is_partitioned() => {
+                let selection = (!is_everything).then(|| Selection::new(share, program.cut(index)));
+                stream::iter(rows.clone().read(selection)).map_ok(berth_exchange::without_units).boxed()
+            }
+            (Ready::Rows(rows), _) => stream::iter(rows.clone().read(None)).boxed(),
+            (Ready::Buckets(..), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
+        }
+    }
+}
+
+/// `None` for all that the attempt has. A join with few keys needs only the buckets that those hash to.
+fn buckets_to_read(scan: &Scan, share: &Share, is_everything: bool, sieves: &[Sieve]) -> Option<Vec<Bucket>> {
+    let own = (!scan.replicated && !is_everything).then(|| share.units().to_vec());
+    let Some((key, buckets)) = scan.bucket_key else { return own };
+    let mut on_key = sieves.iter().filter(|sieve| sieve.column == key);
+    match (on_key.find_map(|sieve| sieve.buckets(buckets, share.whole.len())), own) {
+        (Some(keyed), Some(own)) => {
+            Some(own.into_iter().filter(|unit| keyed.binary_search(unit).is_ok()).collect())
+        }
+        (keyed, own) => keyed.or(own),
+    }
+}

@@ -1,0 +1,248 @@
+//! One attempt, from its inputs to its output.
+
+mod division;
+mod lanes;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use berth_engine::{QueryMemory, Reservation};
+use berth_exchange::{Budget, Buffer, Builder, Room};
+use berth_plan::{Bucket, Code, Cut, Error, Head, Input, Result, Scan, Share, Unit};
+use berth_protocol::query::{Failure, Feed, Job, Product, Run};
+use berth_storage::Contents;
+use berth_telemetry::thread_cpu_time;
+use bytes::Bytes;
+use futures::StreamExt;
+use tokio::sync::RwLock;
+use tokio_util::sync::CancellationToken;
+
+use self::division::Outlook;
+use crate::cpu::Account;
+use crate::fetch;
+use crate::listing::Listed;
+use crate::programs::Prepared;
+use crate::resources::Resources;
+
+/// Beyond this a lane's hash table gains nothing, and misses the processor's caches more.
+const LANE_BYTES_MAX: u64 = 64 << 20;
+/// A guess that is only used to size lanes.
+const BYTES_FOR_EACH_VALUE: u64 = 12;
+/// A reader takes in full pages at about this rate. Whatever more it spends is the price of many small ones.
+const COLLECTED_BYTES_A_US: u64 = 500;
+
+/// One run of a fragment over a share, from the coordinator's [`Run`] until its output is complete.
+pub struct Attempt {
+    pub worker: Arc<Resources>,
+    pub run: Run,
+    pub memory: QueryMemory,
+    pub memory_bytes_max: u64,
+    pub room: Arc<RwLock<()>>,
+    pub account: Arc<Account>,
+    pub cancel: CancellationToken,
+    pub scanned_rows: AtomicU64,
+    pub streams_us: AtomicU64,
+    pub _listed: Listed,
+}
+
+pub struct Finished {
+    pub product: Product,
+    pub output: Kept,
+    pub lanes: usize,
+}
+
+pub enum Kept {
+    Inline(Option<Bytes>),
+    Held(Buffer),
+}
+
+/// An input that is wholly on this worker.
+enum Ready {
+    /// Ascending, and what each holds.
+    Buckets(Vec<Bucket>, Arc<[Contents]>),
+    Rows(Arc<Buffer>),
+}
+
+impl Attempt {
+    pub async fn finish(self: Arc<Self>) -> Result<Finished, Failure> {
+        let (buffer, received, lanes) = match &self.run.job {
+            Job::Body(program) => self.run_body(self.worker.programs.prepare(program)?).await?,
+            Job::Relay { partitioned } => {
+                let buffer = self.collect(&self.run.feeds[0], partitioned.then_some(&Cut::Repeat)).await?;
+                let received = vec![buffer.rows()];
+                (buffer, received, 0)
+            }
+        };
+        let inline_bytes_max = u64::from(self.run.terms.inline_bytes_max);
+        let is_held = buffer.rows() > 0 && buffer.bytes() >= inline_bytes_max;
+        let product = Product {
+            rows: buffer.rows(),
+            bytes: buffer.bytes(),
+            is_held,
+            heavy: buffer.heavy().to_vec(),
+            received,
+        };
+        let output = match is_held {
+            true => Kept::Held(buffer),
+            false => Kept::Inline(
+                buffer.page(None, 0, usize::MAX)?.rows.as_ref().map(berth_exchange::encode).transpose()?,
+            ),
+        };
+        Ok(Finished { product, output, lanes })
+    }
+
+    async fn run_body(
+        self: &Arc<Self>,
+        prepared: Arc<Prepared>,
+    ) -> Result<(Buffer, Vec<u64>, usize), Failure> {
+        let program = &prepared.program;
+        assert_eq!(program.inputs.len(), self.run.feeds.len());
+        let mut inputs = Vec::with_capacity(program.inputs.len());
+        for (index, (input, feed)) in program.inputs.iter().zip(&self.run.feeds).enumerate() {
+            inputs.push(match (input, feed) {
+                (Input::Scan(scan), Feed::Heads(heads)) => self.read(scan, heads).await?,
+                _ => Ready::Rows(Arc::new(
+                    self.collect(feed, input.is_partitioned().then(|| program.cut(index))).await?,
+                )),
+            });
+        }
+        let received =
+            inputs.iter().map(|input| if let Ready::Rows(rows) = input { rows.rows() } else { 0 }).collect();
+        let shares = self.divide(&program.inputs, &inputs);
+        let output = lanes::run(self, &prepared, inputs.into(), &shares).await?;
+        Ok((output, received, shares.len()))
+    }
+
+    async fn read(&self, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<Ready> {
+        match self.worker.replicas.read(self.run.coordinator, scan.table, heads).await {
+            Ok(contents) => {
+                Ok(Ready::Buckets(heads.iter().map(|(bucket, _)| *bucket).collect(), contents.into()))
+            }
+            Err(missing) => Err(Code::Unavailable.error(format!(
+                "{} cannot get {} buckets of {} at the query's version, such as {}",
+                self.worker.name,
+                missing.len(),
+                scan.table,
+                missing[0],
+            ))),
+        }
+    }
+
+    /// `cut` is given for a partitioned input.
+    async fn collect(&self, feed: &Feed, cut: Option<&Cut>) -> Result<Buffer, Failure> {
+        let (buffer, used_us) = timed(self.receive(feed, cut)).await;
+        let buffer = buffer?;
+        self.streams_us.fetch_add(used_us.saturating_sub(buffer.bytes() / COLLECTED_BYTES_A_US), Relaxed);
+        Ok(buffer)
+    }
+
+    async fn receive(&self, feed: &Feed, cut: Option<&Cut>) -> Result<Buffer, Failure> {
+        let Feed::Rows { inline, held } = feed else {
+            return Err(Error::internal("buckets for an exchange").into());
+        };
+        let mut builder = self.builder(cut.is_some());
+        for rows in inline {
+            builder.push(berth_exchange::decode(rows.clone())?)?;
+        }
+        if !held.is_empty() {
+            self.worker.metrics.streams.inc_by(held.len() as u64);
+            let part = cut.map(|cut| (self.run.share.clone(), cut.clone()));
+            let wanted = fetch::Wanted {
+                query: self.run.query,
+                coordinator: self.run.coordinator,
+                part,
+                held,
+                turn: self.run.attempt.0 as usize,
+                patience: self.run.terms.patience,
+            };
+            fetch::collect(&self.worker, wanted, &mut builder).await?;
+        }
+        Ok(builder.finish()?)
+    }
+
+    /// Some operators hold far more than they reserve. So when the process itself has grown too large, the
+    /// lanes that have read enough to be the cause give way.
+    fn outgrown(&self, read_bytes: u64) -> Option<Error> {
+        (read_bytes > self.memory_bytes_max / 2 && (self.worker.is_overgrown)()).then(|| {
+            let name = &self.worker.name;
+            Code::OutOfMemory
+                .error(format!("{name} is out of memory: filter earlier, or select fewer columns"))
+        })
+    }
+
+    fn builder(&self, is_routed: bool) -> Builder {
+        // Operators that cannot spill need the memory more than a buffer does.
+        let budget = Box::new(Allowance {
+            reservation: self.memory.reserve(),
+            bytes_left: self.memory_bytes_max as usize / 8,
+        });
+        Builder::new(is_routed, Some(Room { budget, spill_directory: self.worker.spill_directory.clone() }))
+    }
+
+    fn divide(&self, inputs: &[Input], ready: &[Ready]) -> Vec<Share> {
+        let cpu = &self.worker.cpu;
+        let outlook = Outlook {
+            cost_us: self.run.cost_us,
+            partitioned_bytes: input_bytes(inputs, ready, true),
+            repeated_bytes: input_bytes(inputs, ready, false),
+            lane_bytes_max: (self.memory_bytes_max / 8 / cpu.threads() as u64).clamp(1 << 20, LANE_BYTES_MAX),
+            threads: cpu.idle_threads() + 1,
+        };
+        let partitioned = || inputs.iter().zip(ready).filter(|(input, _)| input.is_partitioned());
+        let rows = |unit| partitioned().filter_map(|(_, ready)| ready.bucket(unit)).map(Contents::rows).sum();
+        division::divide(&self.run.share, &outlook, rows)
+    }
+}
+
+/// Of the inputs that are partitioned, or of the others.
+fn input_bytes(inputs: &[Input], ready: &[Ready], partitioned: bool) -> u64 {
+    let of_kind = inputs.iter().zip(ready).filter(|(input, _)| input.is_partitioned() == partitioned);
+    of_kind.map(|(input, ready)| ready.bytes(input)).sum()
+}
+
+impl Ready {
+    fn bytes(&self, input: &Input) -> u64 {
+        match (self, input) {
+            (Ready::Buckets(_, contents), Input::Scan(scan)) => {
+                let rows: u64 = contents.iter().map(Contents::rows).sum();
+                rows * scan.columns.len().max(1) as u64 * BYTES_FOR_EACH_VALUE
+            }
+            (Ready::Rows(rows), _) => rows.bytes(),
+            (Ready::Buckets(..), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
+        }
+    }
+
+    fn bucket(&self, unit: Unit) -> Option<&Contents> {
+        let Ready::Buckets(buckets, contents) = self else { return None };
+        Some(&contents[buckets.binary_search(&unit).ok()?])
+    }
+}
+
+/// Also returns the microseconds of CPU time that `work` took.
+async fn timed<F: Future>(work: F) -> (F::Output, u64) {
+    let (mut work, mut used) = (std::pin::pin!(work), Duration::ZERO);
+    let output = std::future::poll_fn(|context| {
+        let before = thread_cpu_time();
+        let poll = work.as_mut().poll(context);
+        used += thread_cpu_time() - before;
+        poll
+    })
+    .await;
+    (output, used.as_micros() as u64)
+}
+
+struct Allowance {
+    reservation: Reservation,
+    bytes_left: usize,
+}
+
+impl Budget for Allowance {
+    fn try_grow(&mut self, bytes: usize) -> bool {
+        let fits = bytes <= self.bytes_left && self.reservation.try_grow(bytes).is_ok();
+        if fits {
+            self.bytes_left -= bytes;
+        }
+        fits
+    }
+}
