@@ -26,7 +26,7 @@ We expected missing functions, and those there were. We did not expect so many t
 None had to do with distribution. DataFusion's dialect setting chooses a parser, and not a meaning.
 
 Each could be refused or mended. We refuse the last line and mended the rest, since a dashboard cannot do without them.
-Most of the mending is on the syntax tree (`engine/src/postgres/respell.rs`), where PostgreSQL's form is written in terms
+Most of the mending is on the syntax tree (`engine/src/postgres/respell`), where PostgreSQL's form is written in terms
 that DataFusion has. That cannot see types, so what depends on one is a function or an analyser rule.
 
 We kept two types of interval. A difference of timestamps stays a duration, which DataFusion can sort and average, and
