@@ -32,6 +32,14 @@ Lookups meet the aim. **Scans meet it in two runs of three, and in only one of t
 in which two workers of 600 were over 1.3 and all but seven were at 1.23 or under. By CPU time the ratio is 2.0, and these machines differ in speed by up to
 2x, so the same rows cost some of them twice as much; we did not separate that from placement.
 
+**A later build missed it in every run.** On another 60 such machines, with the build of [skew.md](skew.md), four runs gave 1.47, 1.66,
+1.56 and 1.49 by rows, and 1.97, 1.45, 1.50 and 1.57 by CPU time. Lookups gave 0.96 to 1.05; guests can beat what the map allows. Only three or four workers
+of 600 were over 1.3, and the 31st was at 1.12 or under. The same dozen or so took turns at the top, which suggests the large bucket's copies, of which there were
+25. Without cutting it was 1.52 and 1.58, and without racing 1.46 and 1.44, so it is neither; paces do not apply to work so light. With
+30 million rows instead of 10 it was 1.33 twice. Our guess is that the bucket now costs too little beside the differences between its
+copies' backlogs, so that the least loaded gets it many times in a row. We did not run the earlier build on these machines. (The client's machine
+had eight cores for its ten workers in those four runs. With one, three single rounds gave 1.40, 1.59 and 1.61.)
+
 With one worker on each machine and 20 million rows, scans gave 1.16 (worst round 1.23) and lookups 1.04; without guests, 1.46
 and 1.23. Late binding was measured earlier, with 600 processes on one busy host: 2.57 for scans and 1.71 for lookups, where the
 ledger and guests then gave 1.40 and 1.18.
@@ -89,11 +97,31 @@ so placement now squares it (295adfa). On 12 workers, medians of five rounds aft
 after the slowdown began, and 103 to 141 ms from 6 s after. That is 37%, but one worker of 12 is 8% of the cluster.
 
 On 60 machines at 423 queries a second (`latency --rounds 5 --slow-pid ...`), the median p95 went from 160 to 192 ms. That is
-**20%, at the very limit of the aim**, and the rounds scatter: 17, 12, 50, 3 and 26%. A narrow query relieves few workers of its zone,
+20%, at the very limit of the aim, and the rounds scattered: 17, 12, 50, 3 and 26%. A narrow query relieves few workers of its zone,
 so a sick one now gets relief besides those with a queue (3b0391e); we have no clean figure for what that gave.
 
+With the build of [skew.md](skew.md) on another 60, at 421 a second and 20 million rows, nine rounds went from 93 to 99 ms. That is **6%**, and
+the worst round was 15%. Nothing was changed for it, so the difference is in the machines or in cheaper queries.
+
+### Slower processors
+
 The meter sees a worker that is short of CPU, but not a slower processor, whose CPU time grows with its busy time. These machines differ
-by 2x, and only their backlogs tell placement so. Learning each worker's pace from its attempts is untried.
+by 2x, and an idle cluster has no backlogs to tell placement so. A coordinator now learns each worker's **pace**: its CPU time over its
+estimate, beside the median of the same fragment's attempts (99b1098). Only attempts of over 10 ms teach it, and only fragments of over 10 ms for
+each worker of the cluster use it, so lighter ones are placed exactly as before. `SET berth.paces = off` is the baseline. On those 60 machines and
+600 million rows of even data, in turns:
+
+| | Without | With |
+|---|---|---|
+| inner join alone, s (two series) | 0.69, 0.80 | 0.48, 0.68 |
+| left join alone, s | 0.88 | 0.77 |
+| light left join alone, s | 0.24 | 0.17 |
+| submitted plan alone, s | 0.75 | 0.58 |
+| 12 clients with heavy scans, a second (three rounds) | 9.2, 9.9, 9.8 | 9.8, 10.3, 9.9 |
+| 60 clients, one query in 50 heavy, a second | 326, 306, 316 | 328, 327, 333 |
+
+A heavy query alone takes 13 to 30% less time, and a full cluster, where backlogs already say most of it, loses nothing. We did not run the
+freight workload both ways.
 
 ## Guests
 

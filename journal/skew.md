@@ -4,7 +4,7 @@
 
 With 14 buckets a worker, a bucket at 50x is over three workers' fair load. In the model (`examples/model.rs` in
 `crates/placement`, 600 workers) the best uncut placement leaves the busiest worker at 3.64 times the mean. On a
-running cluster the uncut joins below take 2.3 to 4 times as long as on even data.
+running cluster the uncut joins below mostly take 3 to 10 times as long as on even data.
 
 ## What we do
 
@@ -12,31 +12,84 @@ A unit that costs more than one core's fair load is cut by the values of the col
 go to the holders' cores, and to guests where that saves over 100 ms or the bucket has them already. Rendezvous hashing
 picks the guests, so a copy is made once. Nothing is cut whose holders have a queue longer than the unit, since cutting adds work.
 
-`python3 bench/skew.py --rows 300000000 --no-duckdb --url ...` at about 3b0391e: 60 one-core virtual machines, whose speeds
-differ by up to 2x, so that the slowest sets the time on even data too. 819 buckets, 300 million rows joined to 150 million,
-and a cache of 1.7 GB each, which holds them. Medians of five runs, once the guests had their copies. Cut and uncut answers
+`python3 bench/skew.py --rows 600000000 --no-duckdb --query-memory 1800MB --rounds 3 --url ...`, on 72a58e3 with the changes
+from 99b1098 to df771af: 60 one-core virtual machines, whose speeds differ by up to 2x. 819 buckets, 600 million rows joined to 300
+million, and a cache of 1.55 GB each. Medians of three runs, after 25 s for guests to get their copies. Cut and uncut answers
 were compared with each other; the same queries are compared with DuckDB's at the default size. Each cell has the bucket with
 many keys, then with one. The aim is 1.5.
 
 | Query | Even, s | Cut / even | Uncut / even | Slowest instance's CPU s: even | cut | uncut |
 |---|---|---|---|---|---|---|
-| inner join | 0.34 | 1.18, 1.23 | 3.78, 2.93 | 0.31 | 0.36, 0.36 | 1.19, 0.91 |
-| left join | 0.42 | 1.24, 1.28 | 2.40, 2.94 | 0.38 | 0.48, 0.47 | 0.94, 1.14 |
-| full join | 0.35 | 1.38, 1.32 | 3.97, 2.41 | 0.33 | 0.45, 0.39 | 1.30, 0.78 |
-| semi join | 0.32 | 1.12, 1.11 | 3.75, 3.00 | 0.30 | 0.34, 0.33 | 1.13, 0.89 |
-| anti join | 0.33 | 1.16, 1.28 | 3.91, 2.27 | 0.32 | 0.36, 0.39 | 1.21, 0.68 |
-| group by the key | 1.64 | 1.08, 1.09 | 3.28, 2.37 | 1.52 | 1.64, 1.63 | 4.15, 2.82 |
-| group by key and more | 0.92 | 1.48, 1.48 | 5.17, 3.50 | 0.85 | 0.90, 0.93 | 2.79, 1.90 |
-| shuffle join | 0.49 | 1.17, 1.16 | 1.21, 1.84 | 0.07 | 0.10, 0.09 | 0.09, 0.17 |
-| shuffle join, the hot key NULL | 0.47 | 1.11, 1.14 | 1.14, 1.87 | 0.07 | 0.10, 0.09 | 0.08, 0.11 |
-| plan with `split` `by` | 0.33 | 1.04, 1.02 | 4.14, 2.86 | 0.30 | 0.33, 0.33 | 1.28, 0.91 |
-| plan with `split` `rows_of` | 0.33 | **1.52**, 1.15 | 1.65, 1.51 | 0.31 | 0.47, 0.35 | 0.53, 0.46 |
-| join on the key alone | 0.19 | **2.50**, 1.37 | 1.86, 1.30 | 0.12 | 0.38, 0.20 | 0.28, 0.16 |
+| inner join | 0.55, 0.69 | **1.55**, 1.14 | 4.59, 3.05 | 0.48, 0.62 | 0.75, 0.70 | 2.42, 1.88 |
+| left join | 0.79, 0.73 | **2.16**, **1.51** | 3.68, 3.14 | 0.72, 0.70 | 0.97, 0.94 | 2.60, 2.20 |
+| full join | 0.64, 0.70 | **1.53**, 1.37 | 5.54, 2.89 | 0.61, 0.67 | 0.93, 0.86 | 3.33, 1.92 |
+| semi join | 0.52, 0.52 | 1.46, 1.14 | 3.28, 3.62 | 0.47, 0.49 | 0.71, 0.54 | 1.65, 1.78 |
+| anti join | 0.65, 0.59 | 1.40, **1.52** | 2.77, 3.57 | 0.62, 0.55 | 0.86, 0.76 | 1.76, 2.00 |
+| join on the key alone | 0.31, 0.29 | **2.33**, 1.13 | 6.21, 1.44 | 0.25, 0.23 | 0.63, 0.24 | 1.77, 0.36 |
+| group by the key | 3.29, 3.44 | 1.06, 1.12 | 6.12, 2.80 | 3.08, 3.16 | 3.21, 3.58 | 16.54, 6.71 |
+| group by key and more | 2.08, 1.54 | 1.21, 1.23 | 6.70, 6.95 | 1.92, 1.46 | 1.63, 1.46 | 7.87, 6.27 |
+| left join to the hot side | 0.18, 0.17 | **2.43**, **1.72** | 9.77, 3.14 | 0.17, 0.16 | 0.41, 0.21 | 1.67, 0.38 |
+| full join to the hot side | 0.27, 0.26 | **1.73**, 1.22 | 9.30, 3.35 | 0.25, 0.23 | 0.45, 0.25 | 2.40, 0.62 |
+| semi join to the hot side | 0.25, 0.22 | **1.83**, 1.16 | 9.16, 4.31 | 0.22, 0.20 | 0.37, 0.24 | 2.07, 0.67 |
+| anti join to the hot side | 0.23, 0.21 | **1.84**, 1.30 | 10.91, 4.40 | 0.21, 0.18 | 0.38, 0.22 | 2.44, 0.66 |
+| shuffle join | 0.77, 0.60 | 1.29, 1.14 | 1.75, 2.01 | 0.22, 0.21 | 0.17, 0.23 | 0.40, 0.37 |
+| shuffle join with NULLs | 0.58, 0.56 | 1.14, 1.13 | 1.42, 2.83 | 0.19, 0.18 | 0.18, 0.18 | 0.23, 0.45 |
+| plan split by a column | 0.87, 0.64 | 1.33, 1.24 | 4.01, 5.45 | 0.81, 0.60 | 1.07, 0.72 | 3.35, 3.14 |
+| plan split by a table | 0.71, 0.60 | 1.06, 0.98 | 2.88, 1.86 | 0.67, 0.52 | 0.72, 0.56 | 1.96, 1.07 |
 
 ![](../docs/results/skew.png)
 
-The uncut joins take 0.7 to 1.4 s, not several: we sized the data before joins became twice as fast. Only the groupings take
-3 to 5 s uncut.
+**21 of the 32 cases meet the aim.** Four more are within 0.05 of it. Three runs are few: measured again with five, the inner
+and the left join with many keys gave 1.04 and 1.25.
+
+With half the rows, at about 3b0391e, the first five joins gave 1.11 to 1.38, and took only 0.7 to 1.4 s uncut.
+
+## A hot key on the side that is only searched
+
+In `owners LEFT JOIN facts ON k`, cutting by `k` leaves the hot key's facts in one piece. Cutting the facts by rows repeats the
+owners, and no piece knows whether another found a match. Semi and anti joins have the same trouble.
+
+For the hot buckets, an earlier fragment now finds the owners that have a match. It is a semi join under a DISTINCT, so pieces may
+find an owner twice, and any cut suits it. The pairs come from an inner join, and the owners that it did not name get their NULLs.
+It is all in the planner (`hot_side.rs`), so residual conditions, retries and races need nothing new. We rejected giving every piece
+one row of each key as a witness, without building it: with a residual condition no one row can stand for a key.
+
+Seconds on the machines above, medians of four, with paces unless it says otherwise:
+
+| | Left join, one key | Semi join, one key | Left, many keys, no paces | Semi, many keys, no paces |
+|---|---|---|---|---|
+| even data | 0.17 | 0.21 | 0.24 | 0.28 |
+| cut by the key | 0.40 | 0.48 | **0.40** | **0.38** |
+| matches first, and the whole join waits (0c58c29) | 0.34 | 0.38 | 1.48 | 0.67 |
+| matches first, and only unmatched rows wait (d0aea41) | 0.74 | 0.39 | 1.13 | 0.45 |
+| the same, with pieces kept from cold copies (b4c6af1), from the table above | **0.30** | **0.26** | | |
+
+Two guesses were wrong. We thought that the new plan would do no harm with many keys, but each of 16 pieces then reports most of
+340,000 owners. So it is used only where the bucket is large on the searched side alone (df771af). And the 0.74 came with paces, and was 0.30
+without: pieces went to fast machines that had not had one before, and so to cold copies. A copy now counts as colder the later it is in the bucket's order.
+That also keeps a popular bucket's small pieces on its first copies for longer, and we have not measured what it does to dashboards.
+
+## Every piece reads the whole bucket
+
+A piece copied all the bucket's rows into Arrow, hashed every column, and took its own. A light join lost by being cut.
+
+Pieces by position would read nothing twice, but replicas merge their segments at different times, and a piece that is run again on another
+replica must get the same rows. Ranges of the sort column could be skipped to, but we keep no histogram to make them even, and the cut
+would depend on a table's having one. We built neither. Instead the scan hashes two columns as they lie in the cache, with one multiplication
+each, and copies only its own rows (95b8789). That needs no other input to agree on the hash, so a cut by join keys is as it was.
+
+| Many keys, no paces, medians of five | Key alone: s | slowest CPU s | `rows_of`: s | slowest CPU s |
+|---|---|---|---|---|
+| even data | 0.34 | 0.24 | 0.75 | 0.65 |
+| uncut | 0.77 | 0.70 | 1.36 | 1.27 |
+| copied, then hashed | 0.82 | 0.68 | 0.73 | 0.63 |
+| **hashed in the cache** | 0.63 | 0.49 | 0.74 | 0.63 |
+
+So the light join now gains by being cut. `rows_of` has enough work for each row not to notice, and its earlier 1.52 did not recur
+either way. What is left seems to be waiting for memory: in a loop by itself on a busy host, the hashing took 2.7 ns a row, 2.3 with 16-bit hashes and 2.1 with AVX2.
+
+Placement also compares the planner's guess at this cost with the fragment's learned one. It makes fewer pieces as their ratio
+grows, and none once it is over a half (43ef298). A unit test holds that; no query of the benchmark is light enough to show it.
 
 ## The wrong guess: more guests can only help
 
@@ -49,8 +102,8 @@ that is not cut stays with its holders unless they have a queue (c6edbe9).
 
 Cutting it needs a merge step. At first every bucket's groups were shuffled to that, which took 1.86 times as long as on even data
 (on 24 pinned workers). The planner now sets the large buckets apart, in a fragment of their own, and the others finish their groups
-in place (ea6d1e3). What is left is the large bucket's own shuffle, 0.5 s of waiting for the network for 0.05 s of CPU. It is only just
-inside the aim, and was outside it (2.3 and 1.9) in a run with a cache of 1.2 GB and fewer runs to warm up.
+in place (ea6d1e3). What is left is the large bucket's own shuffle, 0.5 s of waiting for the network for 0.05 s of CPU. It was then only just
+inside the aim, at 1.48, and outside it (2.3 and 1.9) in a run with a cache of 1.2 GB and fewer runs to warm up.
 
 ## How fine to cut
 
@@ -71,11 +124,11 @@ The differences are small, and the margin, which keeps other buckets off a piece
 
 ## Where it misses
 
-- **Queries that do little with each row.** Every piece reads and hashes the whole bucket to find its rows, and builds the
-  repeated side's table again. In a profile with three pieces, finding the rows was 28% of a piece's time. Such a piece on a slow
-  machine takes longer than the whole bucket on a fast one, so with many keys the join on the key alone **loses** by being cut.
-  Hashing once instead of twice and selecting without a branch (62bae69) was not enough. Only pieces that storage could skip to would be.
+- **Light joins with many keys in the bucket**, at 1.7 to 2.4. Every piece still looks at every row, and its hash table is far larger than
+  an ordinary bucket's. Equal pieces took 0.16 to 0.58 s of CPU on different machines, and the slowest sets the time.
+- **A light left join to one hot key**, at 1.7. The hot bucket is read twice.
 - **The first run on guests** waits for their copies. Straight after a restart, the inner join took 2.9 s, then 0.8,
   then 0.5; that includes cold caches, which we did not tell apart. A query that runs once may lose by having guests.
-- **An outer join whose hot key is on the side that is extended with NULLs**, and is its only key, cannot be cut: no piece
-  knows whether another found a match.
+- **A hot key on the searched side of a shuffle join** still goes to one piece. The planner learns of a hot key only from a bucket's size,
+  and planning for one everywhere would read every such side twice. For the same reason it misses one where the preserved side is grouped
+  from a table with the same large bucket.
