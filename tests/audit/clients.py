@@ -171,12 +171,21 @@ class Clients:
                 add(db, table, rows, by_copy=draw.random() < 0.5)
             if not rolls_back:
                 self.record.note(id=event, commit_sent=time.time())
-            self.record.end(event, outcome=db.execute("ROLLBACK" if rolls_back else "COMMIT").statusmessage)
+            self.record.end(event, outcome=roll_back(db) if rolls_back else db.execute("COMMIT").statusmessage)
         except psycopg.Error as error:
             self.record.failed(event, error)
             return False
         # Reading at once gives a stale version its best chance.
         return rolls_back or draw.random() < 0.7 or self.ask(db, "every table/sql")
+
+
+def roll_back(db):
+    """Past psycopg, which would add a DEALLOCATE ALL outside the transaction, and pass off its error as this one's."""
+    result = db.pgconn.exec_(b"ROLLBACK")
+    if result.status != psycopg.pq.ExecStatus.COMMAND_OK:
+        error = psycopg.errors.error_from_result(result)
+        raise error if error.sqlstate else psycopg.OperationalError(str(error))
+    return result.command_status.decode()
 
 
 def added_up(rows):
