@@ -77,10 +77,19 @@ With its optimiser off it agreed with us. A mismatch is now checked that way too
 
 ## Where it stands
 
-At d010db2, of the 30,000 queries of seeds 2000 to 2299, on 5 workers, 29,959 equal DuckDB's answer (one of them only with
-its optimiser off) and none differs. 40 are refused with 0A000. One fails with XX000 (seed 2035, query 43): DataFusion's
-optimiser panics on `NOT IN` over the right side of a `LEFT JOIN ... ON false`. Giving its mark join a column to keep only
-turned that into another error, so we took it out again. No fix was made with the help of those seeds.
+At e20999a, on 5 workers, with seeds that no fix was made with the help of:
+
+| | Seeds 7000 to 7099 | Seeds 8000 to 8009, `--large` |
+|---|---|---|
+| Equal to DuckDB's answer | 9,940 | 953 |
+| **Different, or an unexpected error** | **0** | **0** |
+| Refused with 0A000 | 6 | 0 |
+| Not compared: DuckDB overflowed, or took over 2 s | 51 | 35 |
+| A cast overflowed on a row that DuckDB had left out first | 3 | 0 |
+| Out of the 8 or 32 MB that it was given | | 7 |
+| Stopped after 20 s, on a busy host | | 5 |
 
 At the same commit, all 22 TPC-H queries (on 1, 4 and 12 workers) and all 99 TPC-DS queries (on 4) gave DuckDB's rows, in
 its order, at SF 1 with 8,192 buckets x 3.
+
+Every new way of looking has so far found more, so there are surely wrong answers left.
