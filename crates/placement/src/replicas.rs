@@ -204,11 +204,15 @@ impl Solver<'_> {
         let cores = views.map(|view| view.cores).sum();
         let Some(pieces) = self.knife.cut(work, rank, cores, wait_us) else { return false };
         // Pieces keep to the first copies that have cores enough, whose caches are then warm. A later copy may
-        // never have been fetched, and the later it is the likelier that is.
+        // never have been fetched, and the later it is the likelier that is. But queues on the first copies mean
+        // that the bucket is in demand, and needs all that it has.
+        let first = copies.iter().take(pieces.of.into());
+        let queued_us: f32 = first.map(|worker| problem.workers[worker.index()].wait_us()).sum();
+        let late_copy = if queued_us < pieces.each_us { LATE_COPY } else { 0.0 };
         let (mut candidates, mut cores_before) = (Vec::new(), 0u32);
         for &worker in &copies {
             let spare = cores_before.checked_sub(u32::from(pieces.of));
-            let lateness = spare.map_or(0.0, |spare| 1.0 + spare as f32 / f32::from(pieces.of) * LATE_COPY);
+            let lateness = spare.map_or(0.0, |spare| 1.0 + spare as f32 / f32::from(pieces.of) * late_copy);
             candidates.push((worker, lateness * pieces.each_us));
             cores_before += problem.workers[worker.index()].cores;
         }
