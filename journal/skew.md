@@ -67,7 +67,8 @@ Seconds on the machines above, medians of four, with paces unless it says otherw
 Two guesses were wrong. We thought that the new plan would do no harm with many keys, but each of 16 pieces then reports most of
 340,000 owners. So it is used only where the bucket is large on the searched side alone (df771af). And the 0.74 came with paces, and was 0.30
 without: pieces went to fast machines that had not had one before, and so to cold copies. A copy now counts as colder the later it is in the bucket's order.
-That also keeps a popular bucket's small pieces on its first copies for longer, and we have not measured what it does to dashboards.
+That would also keep a popular bucket's small pieces on its first copies, which on [the fleet](../docs/fleet.md#where-the-time-goes) were already too busy. So it holds
+only while those have no queue (1b83fc1). A unit test holds both cases; neither was measured again after that.
 
 ## Every piece reads the whole bucket
 

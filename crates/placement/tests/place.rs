@@ -280,3 +280,22 @@ fn partitions_go_in_runs_to_as_many_workers_as_they_pay_for() {
     heavy.work[5].cost_us = 100_000.0;
     assert!(costliest_us(&heavy.place()) < 100_000.0 / 4.0);
 }
+
+#[test]
+fn late_copies_of_a_cut_bucket_are_for_a_queue_and_not_for_a_faster_core() {
+    let mut case = Case::even(60, 820, 0.0);
+    case.work = vec![Work { unit: 17, piece: None, cost_us: 60_000.0 }];
+    let mut copies = case.map.holders(17).to_vec();
+    let guests: Vec<_> = (0..60).map(WorkerId).filter(|worker| !copies.contains(worker)).take(29).collect();
+    copies.extend(&guests);
+    case.extra.insert(17, guests);
+    let (early, late) = copies.split_at(24);
+    let uses_late = |case: &Case| case.place().iter().any(|instance| late.contains(&instance.worker));
+    assert!(case.place().len() > 1);
+
+    let mut slow = case.clone();
+    early.iter().for_each(|worker| slow.workers[worker.index()].slowdown = 2.5);
+    assert!(!uses_late(&slow));
+    early.iter().for_each(|worker| case.workers[worker.index()].backlog_us = 30_000);
+    assert!(uses_late(&case));
+}
