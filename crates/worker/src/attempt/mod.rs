@@ -14,7 +14,6 @@ use berth_protocol::query::{Failure, Feed, Job, Product, Run};
 use berth_storage::Contents;
 use berth_telemetry::thread_cpu_time;
 use bytes::Bytes;
-use futures::StreamExt;
 use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
 
