@@ -152,7 +152,7 @@ def tempt(host, role, how):
 
 
 def roll_back_catalog(host, clients, how):
-    """The old copy lacks one commit. It meets the zone that missed that commit too, then a second zone, then all.
+    """The old copy lacks one commit. It meets no worker, then the zone that missed it too, then a second, then all.
 
     Whatever it answered would be stale, and whatever it confirmed would be lost when the true file is put back.
     """
@@ -172,7 +172,9 @@ def roll_back_catalog(host, clients, how):
         os.rename(old, disk)
         with host.paused(third):
             with host.paused(second):
-                start(node)
+                with host.paused(unaware):
+                    start(node)
+                    time.sleep(2)
                 time.sleep(7)
             time.sleep(7)
         time.sleep(7)
