@@ -227,6 +227,21 @@ def test_an_embedded_catalog_that_lacks_only_its_last_change_refuses_to_serve(st
         cluster.sql("SELECT * FROM notes")
 
 
+def test_an_emptied_catalog_denies_no_table_before_a_worker_has_told_it(start_cluster):
+    cluster = start_cluster()
+    cluster.sql("CREATE TABLE notes (id BIGINT)")
+    for node in cluster.nodes:
+        node.kill()
+    coordinator = cluster.coordinators[0]
+    served = coordinator.log.read_text().count("serving")
+    coordinator.wipe()
+    coordinator.start(wait=False)
+    wait_until(lambda: coordinator.log.read_text().count("serving") > served, "the coordinator to listen")
+    for statement in ["SELECT * FROM notes", "INSERT INTO notes VALUES (1)", "DROP TABLE IF EXISTS notes"]:
+        with pytest.raises(psycopg.errors.SystemError, match="no worker has checked in"):
+            cluster.sql(statement)
+
+
 def test_an_embedded_catalog_commits_and_restarts_without_its_largest_zone(start_cluster):
     cluster = start_cluster(workers=4)
     cluster.sql("CREATE TABLE notes (id BIGINT)")
