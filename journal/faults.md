@@ -37,7 +37,7 @@ commit or a leak.
 | 600 | 11 | **500** | **131,328** | 10,856 | 0 of 31,657 | all held; of `0d21249` |
 | 12 | 41 | 154 | 134,657 | 3,739 | | all held; of `5dc315b`, with only storms and faults of etcd |
 | 12 | 5 | 184 | 215,319 | 5,422 | 0 of 49,471 | all held; of `37cacf7`, in which all five planted bugs were also caught again |
-| 600 | 12 | 300 | 146,531 | 9,164 | 0 of 44,869 | all held; of `d54e05f` |
+| 600 | 12 | 300 | 146,531 | 8,673 | 0 of 44,869 | all held; of `d54e05f` |
 
 The runs that were cut short took no census, and did not look for leaks. The last five on 600 workers had 8,192 buckets. Two of them found
 [a flaw in how etcd members restart](etcd-members.md#a-restart-must-not-cost-a-disk), and the same seed held once that was mended, on a host that also ran
