@@ -40,6 +40,8 @@ of 600 were over 1.3, and the 31st was at 1.12 or under. The same dozen or so to
 copies' backlogs, so that the least loaded gets it many times in a row. We did not run the earlier build on these machines. (The client's machine
 had eight cores for its ten workers in those four runs. With one, three single rounds gave 1.40, 1.59 and 1.61.)
 
+The build is not to blame. With 600 workers on one idle host, in turns, `d54e05f` gave 1.37 and 1.34 by rows, and the earlier `e61d0ed` 1.37 and 1.52. Both miss the aim there.
+
 With one worker on each machine and 20 million rows, scans gave 1.16 (worst round 1.23) and lookups 1.04; without guests, 1.46
 and 1.23. Late binding was measured earlier, with 600 processes on one busy host: 2.57 for scans and 1.71 for lookups, where the
 ledger and guests then gave 1.40 and 1.18.
