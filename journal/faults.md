@@ -60,7 +60,7 @@ same path. It now finds the busy workers beforehand (`926f730`), and reported 0.
 `53000`, within 32 s, and no node passed 492 MiB. Answers a second were 365%, 143% and 40% of a peak measured a minute or two
 before, while the host's load rose and fell severalfold. A fourth run under such noise gave 26% at twice the peak and 108% at ten
 times, which says that the host was being measured. With the cluster scheduled ahead of all else on the host, the peak was 20.2 a
-second, and it gave **104% at twice that load and 98% at ten times.** That is one run. With [pacing](queueing.md), one run on an idle host gave 99% and 93%.
+second, and it gave **104% at twice that load and 98% at ten times.** That is one run. With [pacing](queueing.md), one run on an idle host gave 99% and 93%, and one of `d54e05f` 88% and 84%, of a peak of 55 a second; its largest worker had 609 MiB resident, now with all of its code.
 
 | Planted bug | What the checker said, in 24 or so faults |
 |---|---|
