@@ -26,11 +26,7 @@ POLICIES = {
     "ledger, no guests": {"guests": "off"},
     "ledger": {},
 }
-CPU, ROWS, INSTANCES = (
-    "berth_instance_cpu_seconds_total",
-    "berth_scanned_rows_total",
-    "berth_instances_total",
-)
+CPU, ROWS, INSTANCES = ("berth_instance_cpu_seconds_total", "berth_scanned_rows_total", "berth_instances_total")
 PROCESS_CPU = "berth_process_cpu_seconds"
 SCAN = "SELECT v % 16, count(*), sum(id), avg(v) FROM facts {where} GROUP BY 1"
 ALL_BUCKETS = SCAN.format(where="")
@@ -75,9 +71,7 @@ def busiest_over_mean(work: np.ndarray) -> float:
 
 def burst(cluster, clients, options) -> None:
     holders = defaultdict(list)
-    for bucket, worker in cluster.sql(
-        "SELECT bucket, worker FROM system.replicas WHERE table_name = 'facts'"
-    ):
+    for bucket, worker in cluster.sql("SELECT bucket, worker FROM system.replicas WHERE table_name = 'facts'"):
         holders[bucket].append(worker)
     lookups = [[popular_keys() for _ in range(CLIENTS)] for _ in range(options.rounds)]
     rows = []
@@ -131,9 +125,7 @@ def guests(cluster, clients, options) -> None:
         queries = at_once([lookup([lab.HOT_KEY])] * 100_000)
         for _ in range(periods):
             idle = lambda: time.sleep(2) or []
-            (*_, runs), seconds = work_of(
-                cluster, idle if phase == "idle" else lambda: clients.send(queries, 2)
-            )
+            (*_, runs), seconds = work_of(cluster, idle if phase == "idle" else lambda: clients.send(queries, 2))
             rows.append(
                 {
                     "s": round(time.monotonic() - began),
@@ -201,9 +193,7 @@ def latency(cluster, clients, options) -> None:
 def draw_latency(figure, rows: list[dict]) -> None:
     axes = figure.subplots()
     for shift, column in [(-0.2, "p95 ms"), (0.2, "with a slow worker")]:
-        axes.bar_label(
-            axes.bar(np.arange(len(rows)) + shift, [row[column] for row in rows], 0.4, label=column)
-        )
+        axes.bar_label(axes.bar(np.arange(len(rows)) + shift, [row[column] for row in rows], 0.4, label=column))
     axes.set(xticks=range(len(rows)), xticklabels=[row["policy"] for row in rows], ylabel="p95 (ms)", yscale="log")
     axes.legend()
 
@@ -239,21 +229,15 @@ def main() -> None:
     parser = lab.arguments(__doc__)
     parser.add_argument("experiments", nargs="+", choices=experiments)
     parser.add_argument("--rows", type=int, default=10_000_000)
-    parser.add_argument(
-        "--load", type=float, default=0.6, help="latency: the part of the highest rate to send"
-    )
+    parser.add_argument("--load", type=float, default=0.6, help="latency: the part of the highest rate to send")
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument(
-        "--settle", type=float, default=6, help="latency: seconds from a change until it is measured"
-    )
+    parser.add_argument("--settle", type=float, default=6, help="latency: seconds from a change until it is measured")
     parser.add_argument("--racing", choices=["auto", "off"], default="auto")
     parser.add_argument("--slow-pid", type=int, help="latency with --url: a worker on this host, pinned to a core")
     options = parser.parse_args()
     if options.url and "latency" in options.experiments and not options.slow_pid:
         parser.error("latency needs --slow-pid with --url")
-    options.policies = {
-        name: settings for name, settings in POLICIES.items() if re.search(options.only, name)
-    }
+    options.policies = {name: settings for name, settings in POLICIES.items() if re.search(options.only, name)}
     with lab.cluster(options, 600 if "burst" in options.experiments else 12, coordinators=3) as cluster:
         if not (loaded := cluster.dir / "loaded").exists():
             db, buckets = duckdb.connect(), lab.buckets_for(cluster)

@@ -28,12 +28,8 @@ SKEW = 50
 def arguments(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--workers", type=int)
-    parser.add_argument(
-        "--url", help="use a running cluster: its coordinators' URLs, with commas"
-    )
-    parser.add_argument(
-        "--dir", type=Path, help="keep the cluster's files here, so that the next run loads nothing"
-    )
+    parser.add_argument("--url", help="use a running cluster: its coordinators' URLs, with commas")
+    parser.add_argument("--dir", type=Path, help="keep the cluster's files here, so that the next run loads nothing")
     parser.add_argument("--out", type=Path, default=Path("."), help="the folder for the plot and the figures")
     parser.add_argument("--only", default="", help="run only the cases whose name matches this pattern")
     return parser

@@ -92,8 +92,12 @@ def measure(connection, sql: str, cutting: str, answers: dict) -> tuple[float, f
     began = time.monotonic()
     rows = connection.execute(sql).fetchall()
     seconds = time.monotonic() - began
-    assert rows_as_text(rows) == answers.setdefault(sql, rows_as_text(rows)), f"a wrong answer with cutting {cutting}: {sql}"
-    return seconds, connection.execute(SLOWEST, ["%fragments%" if sql.startswith("SUBMIT") else sql]).fetchone()[0] / 1000
+    assert rows_as_text(rows) == answers.setdefault(sql, rows_as_text(rows)), (
+        f"a wrong answer with cutting {cutting}: {sql}"
+    )
+    return seconds, connection.execute(SLOWEST, ["%fragments%" if sql.startswith("SUBMIT") else sql]).fetchone()[
+        0
+    ] / 1000
 
 
 def compare(connection, name: str, shape: str, answers: dict, rounds: int) -> dict:

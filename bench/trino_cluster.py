@@ -111,9 +111,7 @@ def load(table: dict, buckets: int) -> None:
     name, key = table["name"], table["bucket_by"]
     columns = table["columns"].replace("TIMESTAMP", "TIMESTAMP(6)")
     source = f"source_{name}"
-    sql(
-        f"CREATE TABLE {source} ({columns}) WITH (format = 'PARQUET', external_location = 'local:///{source}')"
-    )
+    sql(f"CREATE TABLE {source} ({columns}) WITH (format = 'PARQUET', external_location = 'local:///{source}')")
     if key:
         layout = f"bucketed_by = ARRAY['{key}'], bucket_count = {buckets}, bucketing_version = 1"
         layout += f", sorted_by = ARRAY['{table['sort_by']}']" if table["sort_by"] else ""
@@ -133,9 +131,7 @@ def main(work: Path, data: Path, workers: int, buckets: int, command: list[str])
     shutil.rmtree(work / "run", ignore_errors=True)
     tables = json.loads((data / "workload.json").read_text())["tables"]
     for table in tables:
-        shutil.copytree(
-            data / table["name"], work / f"run/data/source_{table['name']}", copy_function=os.link
-        )
+        shutil.copytree(data / table["name"], work / f"run/data/source_{table['name']}", copy_function=os.link)
     cores = os.cpu_count()
     memory_mb = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") >> 20
     # The coordinator has an eighth of the memory, and the workers share two fifths.

@@ -38,8 +38,7 @@ class Batches:
         rows = ", ".join(f"({row}, {batch})" for row in range(ROWS))
         try:
             connection.execute(
-                f"INSERT INTO orders VALUES {rows}; INSERT INTO lines VALUES {rows};"
-                f"INSERT INTO days VALUES ({batch})"
+                f"INSERT INTO orders VALUES {rows}; INSERT INTO lines VALUES {rows};INSERT INTO days VALUES ({batch})"
             )
         except psycopg.Error as error:
             if error.sqlstate not in (None, "40003"):

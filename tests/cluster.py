@@ -142,13 +142,7 @@ class Node:
         """Runs `argv` with no environment and in another folder, which must be enough."""
         with self.log.open("ab") as log:
             process = subprocess.Popen(
-                self.argv,
-                env={},
-                cwd="/",
-                stdin=subprocess.DEVNULL,
-                stdout=log,
-                stderr=log,
-                start_new_session=True,
+                self.argv, env={}, cwd="/", stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
             )
         self.pid = process.pid
         if wait:

@@ -27,14 +27,17 @@ def sqlstate_of(action):
     return raised.value.sqlstate
 
 
-@pytest.mark.parametrize("options, sqlstate, words", [
-    ("colocate_with = 'g', bucket_by = 'body'", "42P16", "type (BIGINT), not (TEXT)"),
-    ("colocate_with = 'g', buckets = 9", "42P16", "8 buckets, not 9"),
-    ("colocate_with = 'g', replicas = 2", "42P16", "3 replicas, not 2"),
-    ("replicated = true, buckets = 4", "42P16", "leave out buckets"),
-    ("buckets = 1000000", "42P16", "from 1 to 65536"),
-    ("sort_by = 'nothing'", "42703", "no column"),
-])
+@pytest.mark.parametrize(
+    "options, sqlstate, words",
+    [
+        ("colocate_with = 'g', bucket_by = 'body'", "42P16", "type (BIGINT), not (TEXT)"),
+        ("colocate_with = 'g', buckets = 9", "42P16", "8 buckets, not 9"),
+        ("colocate_with = 'g', replicas = 2", "42P16", "3 replicas, not 2"),
+        ("replicated = true, buckets = 4", "42P16", "leave out buckets"),
+        ("buckets = 1000000", "42P16", "from 1 to 65536"),
+        ("sort_by = 'nothing'", "42703", "no column"),
+    ],
+)
 def test_a_bad_definition_says_what_is_wrong(db, options, sqlstate, words):
     db.execute("CREATE TABLE IF NOT EXISTS first (id BIGINT) WITH (buckets = 8, colocate_with = 'g')")
     with pytest.raises(psycopg.Error) as raised:

@@ -4,6 +4,7 @@ from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+
 from clients import LONGEST_WAIT_S, add, connect
 from host import wait_until_healthy
 

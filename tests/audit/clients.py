@@ -11,6 +11,7 @@ from collections import Counter
 from urllib.parse import urlsplit
 
 import psycopg
+
 from apiaries import LEASES, TABLES, rows_of
 from questions import LISTING, STATEMENTS
 

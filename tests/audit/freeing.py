@@ -9,6 +9,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
+
 from clients import connect
 
 TIMEOUT_S = 4

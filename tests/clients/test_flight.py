@@ -8,7 +8,11 @@ from adbc_driver_flightsql import DatabaseOptions, dbapi
 
 
 def connect(access, name, password):
-    options = {"username": name, "password": password, DatabaseOptions.TLS_ROOT_CERTS.value: access.authority.read_text()}
+    options = {
+        "username": name,
+        "password": password,
+        DatabaseOptions.TLS_ROOT_CERTS.value: access.authority.read_text(),
+    }
     return dbapi.connect(access.coordinator.http.replace("http", "grpc+tls"), db_kwargs=options, autocommit=True)
 
 
@@ -63,5 +67,9 @@ def test_logins_and_roles(access):
     anonymous = dbapi.connect(access.coordinator.http.replace("http", "grpc"), autocommit=True)
     with anonymous, anonymous.cursor() as cursor, pytest.raises(dbapi.Error, match="28P01"):
         cursor.execute("SELECT 1")
-    with connect(access, *access.reader) as reader, reader.cursor() as cursor, pytest.raises(dbapi.Error, match="42501"):
+    with (
+        connect(access, *access.reader) as reader,
+        reader.cursor() as cursor,
+        pytest.raises(dbapi.Error, match="42501"),
+    ):
         cursor.execute("CREATE TABLE refused (n INTEGER)")

@@ -50,7 +50,9 @@ def test_sql_reaches_no_file(db):
             db.execute(sql)
 
 
-@pytest.mark.parametrize("start", ["SELECT ", "EXPLAIN SELECT ", "SELECT version(), ", "COPY (SELECT ", "CREATE TABLE t (a "])
+@pytest.mark.parametrize(
+    "start", ["SELECT ", "EXPLAIN SELECT ", "SELECT version(), ", "COPY (SELECT ", "CREATE TABLE t (a "]
+)
 def test_deep_nesting_is_an_error(db, start):
     for deep in ["(" * 100_000, "1" + " + 1" * 100_000, "1" + " UNION SELECT 1" * 100_000, "int" + "[]" * 100_000]:
         with pytest.raises(psycopg.DatabaseError) as caught:

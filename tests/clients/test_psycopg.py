@@ -66,7 +66,9 @@ def test_parameters_take_their_type_from_the_query(db, typed):
 
 def test_a_prepared_statement_outlives_its_table(db):
     for kind, value in [("INTEGER", 1), ("TEXT", "a")]:
-        db.execute(f"DROP TABLE IF EXISTS remade; CREATE TABLE remade (x {kind}); INSERT INTO remade VALUES ({value!r})")
+        db.execute(
+            f"DROP TABLE IF EXISTS remade; CREATE TABLE remade (x {kind}); INSERT INTO remade VALUES ({value!r})"
+        )
         assert db.execute("SELECT * FROM remade", prepare=True, binary=True).fetchall() == [(value,)]
 
 
@@ -114,7 +116,9 @@ def test_a_cursor_fetches_in_pieces(db):
 
 
 def test_create_table_as(db):
-    assert db.execute("CREATE TABLE squares AS SELECT n, n * n AS square FROM generate_series(1, 9) AS g(n)").rowcount == 9
+    assert (
+        db.execute("CREATE TABLE squares AS SELECT n, n * n AS square FROM generate_series(1, 9) AS g(n)").rowcount == 9
+    )
     assert db.execute("SELECT sum(square) FROM squares").fetchone() == (285,)
 
 
@@ -124,7 +128,9 @@ def test_information_schema(db, typed):
         JOIN information_schema.tables t ON t.table_schema = c.table_schema AND t.table_name = c.table_name
         WHERE t.table_schema = current_schema() AND t.table_name = 'typed' AND table_type = 'BASE TABLE'
         ORDER BY ordinal_position""").fetchall()
-    assert [column[0] for column in columns] == [column.name for column in db.execute("SELECT * FROM typed").description]
+    assert [column[0] for column in columns] == [
+        column.name for column in db.execute("SELECT * FROM typed").description
+    ]
     assert columns[5:7] == [("d", "double precision", 53, None), ("n", "numeric", 20, 4)]
 
 

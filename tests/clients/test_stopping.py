@@ -60,7 +60,9 @@ def test_a_cancel_that_a_balancer_sends_to_another_coordinator(start_cluster, en
     (first, second), port = cluster.coordinators, urlsplit(cluster.url).port
     with socket.create_server(("127.0.0.1", 0)) as balancer, ThreadPoolExecutor() as pool:
         pool.submit(relay, balancer, first.host, port)
-        with cluster.connect(host="127.0.0.1", port=balancer.getsockname()[1], options="-c statement_timeout=30s") as db:
+        with cluster.connect(
+            host="127.0.0.1", port=balancer.getsockname()[1], options="-c statement_timeout=30s"
+        ) as db:
             outcome = pool.submit(db.execute, endless)
             wait_until(lambda: first.metric("berth_queries_running"), "the query to run")
             pool.submit(relay, balancer, second.host, port)

@@ -55,9 +55,7 @@ def _workers_in_the_join(cluster):
     workers = [node for node in cluster.workers if node.name in names]
     seen = holdings(workers)
     time.sleep(0.5)
-    return [
-        node for node in workers if seen.get(node.name, [None])[0] and node.instances() == seen[node.name][0]
-    ]
+    return [node for node in workers if seen.get(node.name, [None])[0] and node.instances() == seen[node.name][0]]
 
 
 def _sqlstate(connection):

@@ -23,10 +23,7 @@ LAYOUTS = {
 
 def create_statements(buckets):
     columns = ", ".join(f"{name} BIGINT" for name in COLUMNS)
-    return [
-        f"CREATE TABLE {name} ({columns}) WITH ({how.format(buckets=buckets)})"
-        for name, how in LAYOUTS.items()
-    ]
+    return [f"CREATE TABLE {name} ({columns}) WITH ({how.format(buckets=buckets)})" for name, how in LAYOUTS.items()]
 
 
 def batch(stream, seq):
@@ -50,9 +47,7 @@ def _same(left, right, *columns):
 
 
 def _tables(where=""):
-    arms = (
-        f"SELECT {part} AS part, stream, seq, token FROM {name} {where}" for part, name in enumerate(LAYOUTS)
-    )
+    arms = (f"SELECT {part} AS part, stream, seq, token FROM {name} {where}" for part, name in enumerate(LAYOUTS))
     return " UNION ALL ".join(arms)
 
 

@@ -51,9 +51,7 @@ class Record:
     def circumstances(self, request):
         """What was wrong with the cluster, or being repaired, while the request ran."""
         until = request["ended"] or math.inf
-        rounds = [
-            each for each in self.events["round"] if each["began"] <= until and request["at"] <= each["at"]
-        ]
+        rounds = [each for each in self.events["round"] if each["began"] <= until and request["at"] <= each["at"]]
         roles = {each["faults"][0][0] if len(each["faults"]) == 1 else "storm" for each in rounds}
         # The connection may have been lost while it was idle, and the repair be over. `clear_errors` checks that.
         if request.get("error") in ("lost", "57P01") and "storm" not in roles:
@@ -106,9 +104,7 @@ def clear_errors(record):
             is_expected = any(fault["kind"] in ENDS_CONNECTIONS for fault in faults)
         elif error == "57014":
             # No fault lasts as long as the other sessions' timeout, so reaching it is `no_hang`'s business.
-            is_expected = (
-                request["style"] == "impatient" or request["ended"] - request["at"] >= STATEMENT_TIMEOUT_S
-            )
+            is_expected = request["style"] == "impatient" or request["ended"] - request["at"] >= STATEMENT_TIMEOUT_S
         else:
             is_expected = error in (COMMIT_ERRORS if request["kind"] == "commit" else QUERY_ERRORS)
         if error and (not is_expected or request.get("census")):
@@ -165,16 +161,7 @@ def enough_was_seen(record):
     return (("harness", f"the record has no {what}", None) for what, found in seen.items() if not found)
 
 
-CHECKS = [
-    exact_dashboards,
-    exact_books,
-    clear_errors,
-    no_hang,
-    availability,
-    nothing_left,
-    nodes_live,
-    enough_was_seen,
-]
+CHECKS = [exact_dashboards, exact_books, clear_errors, no_hang, availability, nothing_left, nodes_live, enough_was_seen]
 
 
 def breaches(record):

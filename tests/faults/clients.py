@@ -159,13 +159,7 @@ def running(folder, coordinators, dashboards, readers, writers, seed):
     try:
         for index in range(count):
             theirs, ours = context.Pipe(duplex=False)
-            arguments = (
-                folder,
-                f"clients{index}",
-                clients[index::count],
-                (coordinators, dashboards, seed),
-                theirs,
-            )
+            arguments = (folder, f"clients{index}", clients[index::count], (coordinators, dashboards, seed), theirs)
             started.append((context.Process(target=_process, args=arguments), ours))
             started[-1][0].start()
         yield

@@ -25,12 +25,7 @@ def cut(senders, receivers, both_ways=True):
     directions = [sides, sides[::-1]] if both_ways else [sides]
     rules = "".join(f"ip saddr {source} ip daddr {target} drop; " for source, target in directions)
     table = f"berth_faults_{os.getpid()}_{next(_tables)}"
-    _run(
-        "nft",
-        "-f",
-        "-",
-        text=f"table ip {table} {{ chain cut {{ type filter hook input priority 0; {rules}}}; }}",
-    )
+    _run("nft", "-f", "-", text=f"table ip {table} {{ chain cut {{ type filter hook input priority 0; {rules}}}; }}")
     try:
         yield
     finally:

@@ -61,17 +61,13 @@ class Nemesis:
 
     def _sql(self, statement):
         """Through any coordinator that this round leaves alone."""
-        spared = (
-            index for index, node in enumerate(self.cluster.coordinators) if node.name not in self._taken
-        )
+        spared = (index for index, node in enumerate(self.cluster.coordinators) if node.name not in self._taken)
         return self.cluster.sql(statement, coordinator=next(spared, 0))
 
     def _busy_with(self, condition, planned):
         deadline = now() + 3
         while now() < deadline:
-            rows = attempt(
-                self._sql, f"SELECT worker FROM system.instances WHERE state = 'running' AND {condition}"
-            )
+            rows = attempt(self._sql, f"SELECT worker FROM system.instances WHERE state = 'running' AND {condition}")
             free = {name for (name,) in rows or []} - (self._taken - {planned.name})
             if names := free & {node.name for node in self.cluster.workers}:
                 return self.cluster.node(min(names))
@@ -92,9 +88,7 @@ class Nemesis:
     def _await_recovery(self, harmed):
         def is_back(node):
             self._start_the_dead(self.cluster.nodes)
-            return node.is_healthy() and (
-                node.role != "worker" or attempt(node.metric, "berth_replicas_lagging") == 0
-            )
+            return node.is_healthy() and (node.role != "worker" or attempt(node.metric, "berth_replicas_lagging") == 0)
 
         def sees_all_workers(index):
             states = attempt(self.cluster.sql, "SELECT DISTINCT state FROM system.workers", coordinator=index)

@@ -20,14 +20,7 @@ ROWS = 2_000_000
 QUERY = "SELECT count(*) FROM (SELECT n % 200000 AS k FROM load GROUP BY 1 HAVING count(*) = 10) groups"
 ANSWER = [(200_000,)]
 WORKER_MEMORY_MIB = 512
-FLAGS = [
-    "--worker-set",
-    "threads=1",
-    "--worker-set",
-    f"memory={WORKER_MEMORY_MIB}MiB",
-    "--worker-set",
-    "cache=64MiB",
-]
+FLAGS = ["--worker-set", "threads=1", "--worker-set", f"memory={WORKER_MEMORY_MIB}MiB", "--worker-set", "cache=64MiB"]
 
 
 def create(cluster):
@@ -86,9 +79,7 @@ async def _measure(cluster, seconds=45, warm_up_s=10):
     for times in (2, 10):
         traffic.outcomes, began = [], now()
         await traffic.arrivals(times * max(rates), seconds)
-        answers = sum(
-            what == "answer" and warm_up_s < at - began < seconds for _, at, what in traffic.outcomes
-        )
+        answers = sum(what == "answer" and warm_up_s < at - began < seconds for _, at, what in traffic.outcomes)
         rate, longest = answers / (seconds - warm_up_s), max(at - due for due, at, _ in traffic.outcomes)
         print(
             f"{times} times the peak: {rate:.1f} answers a second, {rate / max(rates):.0%} of the peak;",
@@ -102,9 +93,7 @@ def main(folder):
         create(cluster)
         asyncio.run(_measure(cluster))
         for node in cluster.coordinators + cluster.workers:
-            print(
-                f"{node.name}: at most {node.metric('berth_process_peak_resident_bytes') / 2**20:.0f} MiB resident"
-            )
+            print(f"{node.name}: at most {node.metric('berth_process_peak_resident_bytes') / 2**20:.0f} MiB resident")
     shutil.rmtree(folder)
 
 

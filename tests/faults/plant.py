@@ -48,9 +48,7 @@ def is_caught(bug, folder):
     subprocess.run("cargo build --quiet --release -p berth -p berth-bench".split(), cwd=scratch, check=True)
     shutil.rmtree(record, ignore_errors=True)
     environment = os.environ | {"BERTH_BINARY": str(scratch / "target/release/berth")}
-    subprocess.run(
-        [ROOT / "scripts/faults", "run", "--dir", record, *RUN], env=environment, capture_output=True
-    )
+    subprocess.run([ROOT / "scripts/faults", "run", "--dir", record, *RUN], env=environment, capture_output=True)
     found = check.breaches(check.Record.read(record))
     caught = bool(EXPECTED[bug] & found.keys())
     print(f"{bug}: {'caught' if caught else 'MISSED'}", flush=True)

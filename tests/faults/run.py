@@ -48,12 +48,7 @@ def _cluster(folder, options):
     names = [f"c{index}" for index in range(options.coordinators)] + ["e0", "e1", "e2"]
     names += [f"w{index}" for index in range(schedule.OWN_DISKS)]
     flags = ["--catalog", "etcd", "--coordinator-set", f"replace-after={REPLACE_AFTER_S}s"]
-    flags += [
-        "--coordinator-set",
-        "threads=4",
-        "--worker-set",
-        f"threads={2 if options.workers < 100 else 1}",
-    ]
+    flags += ["--coordinator-set", "threads=4", "--worker-set", f"threads={2 if options.workers < 100 else 1}"]
     with contextlib.ExitStack() as stack:
         for name in names:
             stack.enter_context(machines.own_disk(folder / "data" / name))
@@ -65,9 +60,7 @@ def _cluster(folder, options):
 def _inflict_faults(cluster, recorder, options):
     nemesis, count, deadline = Nemesis(cluster, recorder), 0, now() + options.seconds
     pattern = options.pattern.split(",")
-    for faults in schedule.rounds(
-        options.seed, options.workers, options.coordinators, pattern, options.storm_size
-    ):
+    for faults in schedule.rounds(options.seed, options.workers, options.coordinators, pattern, options.storm_size):
         if count >= options.faults or now() > deadline:
             return
         time.sleep(0.5)
@@ -79,9 +72,7 @@ def _inflict_faults(cluster, recorder, options):
 def _await_service(cluster):
     for index, node in enumerate(cluster.coordinators):
         probe = books.query("all_tables")
-        wait_until(
-            lambda: attempt(cluster.sql, probe, coordinator=index) is not None, node.name, RECOVERY_MAX_S
-        )
+        wait_until(lambda: attempt(cluster.sql, probe, coordinator=index) is not None, node.name, RECOVERY_MAX_S)
 
 
 def _take_census(cluster, recorder, name):
@@ -103,9 +94,7 @@ def _exercise(cluster, folder, recorder, options):
         cluster.sql(statement)
     abandon.create(cluster)
 
-    with clients.running(
-        folder, cluster.coordinators, reference, options.clients, options.writers, options.seed
-    ):
+    with clients.running(folder, cluster.coordinators, reference, options.clients, options.writers, options.seed):
         time.sleep(2)
         _inflict_faults(cluster, recorder, options)
     seconds, left = abandon.seconds_until_free(cluster.workers, now())
@@ -143,12 +132,8 @@ def record(folder, options):
 
 
 def main():
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
-    parser.add_argument(
-        "--dir", type=Path, required=True, help="a new folder, for the cluster and the record"
-    )
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--dir", type=Path, required=True, help="a new folder, for the cluster and the record")
     for field in fields(Options):
         flag = "--" + field.name.replace("_", "-")
         parser.add_argument(flag, type=field.type, default=field.default, help="default: %(default)s")

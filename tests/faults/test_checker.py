@@ -20,9 +20,7 @@ def broken(*requests):
     """Each request is (sent, ended, fields)."""
     events = {"began": [{"at": 0}], "sent": [], "ended": []}
     for id, (sent, ended, fields) in enumerate(requests):
-        events["sent"].append(
-            {"id": id, "at": sent, "connected": 0, "coordinator": "c0", "style": "plain"} | fields
-        )
+        events["sent"].append({"id": id, "at": sent, "connected": 0, "coordinator": "c0", "style": "plain"} | fields)
         events["ended"] += [{"id": id, "at": ended}] if ended else []
     dashboards = {"total": {"variants": [{"rows": [["a", 1], ["b", 0.5]]}]}}
     return set(check.breaches(check.Record(events, dashboards))) - {"harness", "availability"}
@@ -43,10 +41,7 @@ def dashboard(ended=2, **outcome):
 
 A1, A2, B1 = (0, 1), (0, 2), (1, 1)
 CASES = {
-    "either side of a commit in flight": (
-        None,
-        [commit(1, 9, *A1), read(2, 3, answer()), read(4, 5, answer(A1))],
-    ),
+    "either side of a commit in flight": (None, [commit(1, 9, *A1), read(2, 3, answer()), read(4, 5, answer(A1))]),
     "an unknown commit that lands late": (
         None,
         [commit(1, 2, *A1, "40003"), commit(3, 4, *B1), read(5, 6, answer(B1)), read(7, 8, answer(A1, B1))],

@@ -38,8 +38,6 @@ def test_a_client_that_stops_reading_pins_nothing_for_ever(cluster):
         next(rows)
         assert abandon.holdings(cluster.workers), "the rest of the result waits on the workers"
         assert cluster.sql("SELECT count(*) FROM haystack") == [(50000,)]
-        wait_until(
-            lambda: not abandon.holdings(cluster.workers), "it to be freed", STALL_MAX_S + 3 * FREED_WITHIN_S
-        )
+        wait_until(lambda: not abandon.holdings(cluster.workers), "it to be freed", STALL_MAX_S + 3 * FREED_WITHIN_S)
         with pytest.raises(psycopg.OperationalError):
             sum(1 for _ in rows)

@@ -125,9 +125,9 @@ def test_buffers_that_wait_for_a_reader_count_against_the_limit(cluster):
         result = db.cursor().stream("SELECT body FROM wide WHERE id < 1000000")
         next(result)
         held = abandon.holdings(cluster.workers).values()
-        assert sum(
-            entry["bytes"] for entries, _ in held for entry in entries if entry["kind"] == "buffer"
-        ) > 3 * (MEMORY_MIB << 20)
+        assert sum(entry["bytes"] for entries, _ in held for entry in entries if entry["kind"] == "buffer") > 3 * (
+            MEMORY_MIB << 20
+        )
         assert all(reserved <= MEMORY_MIB << 20 for _, reserved in held)
         assert sum(1 for _ in result) == 999_999
 

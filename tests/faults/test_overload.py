@@ -25,7 +25,4 @@ def test_too_many_queries_end_in_answers_or_busy(start_cluster):
     assert set(outcomes) == {"answer", "53000"} and outcomes[-1] == "answer"
     wait_until(lambda: not abandon.holdings(cluster.workers), "the workers to be idle")
     for node in cluster.coordinators + cluster.workers:
-        assert (
-            node.metric("berth_process_peak_resident_bytes")
-            < (overload.WORKER_MEMORY_MIB + OVERHEAD_MIB) << 20
-        )
+        assert node.metric("berth_process_peak_resident_bytes") < (overload.WORKER_MEMORY_MIB + OVERHEAD_MIB) << 20

@@ -149,9 +149,7 @@ def test_only_queries_that_need_a_lost_bucket_fail(start_cluster, loss):
     holders, rows = defaultdict(set), {}
     for bucket, worker, rows[bucket] in cluster.sql("SELECT bucket, worker, rows FROM system.replicas"):
         holders[bucket].add(worker)
-    wait_until(
-        lambda: not any(node.metric("berth_replicas_lagging") for node in cluster.workers), "all replicas"
-    )
+    wait_until(lambda: not any(node.metric("berth_replicas_lagging") for node in cluster.workers), "all replicas")
     names = holders[max(rows, key=rows.get)]
     lost_rows = sum(rows[bucket] for bucket in holders if holders[bucket] == names)
     gone = [cluster.node(name) for name in names]

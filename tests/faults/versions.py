@@ -14,9 +14,7 @@ def is_confirmed(commit):
 
 
 def is_unknown(commit):
-    return commit["ended"] is None or (
-        commit.get("last") == "COMMIT" and commit.get("error") in ("lost", "40003")
-    )
+    return commit["ended"] is None or (commit.get("last") == "COMMIT" and commit.get("error") in ("lost", "40003"))
 
 
 def version_of(read):
@@ -40,9 +38,7 @@ def _reference(commits):
     answers = defaultdict(list)
     with duckdb.connect(config={"threads": 2}) as db:
         for name in books.LAYOUTS:
-            columns = [
-                pyarrow.array([row[at] for row in tables[name]], "int64") for at in range(len(books.COLUMNS))
-            ]
+            columns = [pyarrow.array([row[at] for row in tables[name]], "int64") for at in range(len(books.COLUMNS))]
             db.register(name, pyarrow.table(columns, names=books.COLUMNS))
         for name, body in books.BODIES.items():
             running_totals = f"""
@@ -69,9 +65,7 @@ class _Frontier:
 
 def breaches(commits, reads):
     """Yields (promise, what, read). `reads` are those that were answered."""
-    possible = {
-        (each["stream"], each["seq"]): each for each in commits if is_confirmed(each) or is_unknown(each)
-    }
+    possible = {(each["stream"], each["seq"]): each for each in commits if is_confirmed(each) or is_unknown(each)}
     reference, exact = _reference(possible.values()), []
     for read in reads:
         if any(cell is None for row in read["rows"] for cell in row):
@@ -93,9 +87,7 @@ def breaches(commits, reads):
 
 
 def _order_breaches(possible, reads):
-    confirmed = _Frontier(
-        (each["ended"], dict([batch])) for batch, each in possible.items() if is_confirmed(each)
-    )
+    confirmed = _Frontier((each["ended"], dict([batch])) for batch, each in possible.items() if is_confirmed(each))
     seen = _Frontier((read["ended"], version) for read, version in reads)
     for read, version in reads:
         newest_sent = max((possible[batch]["at"] for batch in version.items()), default=read["at"])
@@ -109,8 +101,4 @@ def _order_breaches(possible, reads):
     by_size = sorted(reads, key=lambda each: sum(each[1].values()))
     for (_, smaller), (read, larger) in zip(by_size, by_size[1:]):
         if missing := _missing(larger, smaller):
-            yield (
-                "one order of commits",
-                f"lacks {missing}, shown by an answer that lacks some of its own",
-                read,
-            )
+            yield ("one order of commits", f"lacks {missing}, shown by an answer that lacks some of its own", read)

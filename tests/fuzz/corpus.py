@@ -61,7 +61,9 @@ PARAMETERS = [
 def extended(dice):
     """A conversation in the extended protocol, as kinds and bodies."""
     (oid, *forms), binary = dice.choice(PARAMETERS), dice.randrange(2)
-    text = dice.choice(["SELECT $1"] * 6 + ["SELECT t FROM kinds WHERE i = $1", "SHOW timezone", "SELECT $1, version()"])
+    text = dice.choice(
+        ["SELECT $1"] * 6 + ["SELECT t FROM kinds WHERE i = $1", "SHOW timezone", "SELECT $1, version()"]
+    )
     bind = struct.pack("!hhhi", 1, binary, 1, len(forms[binary])) + forms[binary] + struct.pack("!hh", 1, binary)
     return [
         (b"P", strings("s", text) + struct.pack("!hi", 1, oid)),
@@ -99,14 +101,19 @@ LOADS = [
     ("text", b"1\tf\t2\tNaN\t.5\ta\\tb\\x41\\101\t2026-01-01\t\\N\n\\.\n"),
     ("arrow", arrow_stream()),
     ("arrow", arrow_stream(t=pa.array(["a", "a"]).dictionary_encode(), i=[1.0, 2.0], n=["1.5", None], b=pa.nulls(2))),
-    ("arrow", arrow_stream(t=pa.array(["longer than a view", "b"], pa.string_view()), d=pa.array([0, None], pa.date64()))),
+    (
+        "arrow",
+        arrow_stream(t=pa.array(["longer than a view", "b"], pa.string_view()), d=pa.array([0, None], pa.date64())),
+    ),
     ("arrow", arrow_stream(z=pa.array([1, None], pa.timestamp("s", "Asia/Tokyo")), l=[Decimal(1), None], n=[1, 2])),
 ]
 
 
 def copy_in(options, data, cut):
     pieces = [message(b"d", piece) for piece in (data[:cut], data[cut:])]
-    return b"".join([message(b"Q", strings(f"BEGIN; COPY kinds FROM STDIN (FORMAT {options})")), *pieces, message(b"c")])
+    return b"".join(
+        [message(b"Q", strings(f"BEGIN; COPY kinds FROM STDIN (FORMAT {options})")), *pieces, message(b"c")]
+    )
 
 
 def substrait_body():

@@ -149,7 +149,11 @@ class Fuzzer:
         name, body, call = dice.choice(
             [
                 (b"TicketStatementQuery", handle, lambda data: client.do_get(flight.Ticket(data), options).read_all()),
-                (b"CommandGetTables", field(3, b"k_n%"), lambda data: client.do_get(flight.Ticket(data), options).read_all()),
+                (
+                    b"CommandGetTables",
+                    field(3, b"k_n%"),
+                    lambda data: client.do_get(flight.Ticket(data), options).read_all(),
+                ),
                 (b"CommandPreparedStatementQuery", handle, upload),
                 (
                     b"ActionCreatePreparedStatementRequest",
@@ -158,7 +162,11 @@ class Fuzzer:
                 ),
             ]
         )
-        data = command(name, mutators.bytes_(dice, body)) if dice.randrange(4) else mutators.bytes_(dice, command(name, body))
+        data = (
+            command(name, mutators.bytes_(dice, body))
+            if dice.randrange(4)
+            else mutators.bytes_(dice, command(name, body))
+        )
         self.show(data)
         try:
             call(data)
@@ -169,7 +177,16 @@ class Fuzzer:
         return []
 
 
-TARGETS = {"greeting": 8, "framing": 4, "messages": 22, "statements": 10, "plans": 20, "loads": 30, "http": 4, "flight": 2}
+TARGETS = {
+    "greeting": 8,
+    "framing": 4,
+    "messages": 22,
+    "statements": 10,
+    "plans": 20,
+    "loads": 30,
+    "http": 4,
+    "flight": 2,
+}
 
 
 def run_batch(coordinator, numbers, show=lambda _: None):

@@ -3,7 +3,25 @@
 import copy
 import re
 
-EDGES = [0, 1, 2, 4, 8, 0x7F, 0x80, 0xFF, 0x7FFF, 0xFFFF, 2**24, 2**31 - 1, 2**31, 2**32 - 1, 2**63 - 1, 2**63, 2**64 - 1]
+EDGES = [
+    0,
+    1,
+    2,
+    4,
+    8,
+    0x7F,
+    0x80,
+    0xFF,
+    0x7FFF,
+    0xFFFF,
+    2**24,
+    2**31 - 1,
+    2**31,
+    2**32 - 1,
+    2**63 - 1,
+    2**63,
+    2**64 - 1,
+]
 WORDS = r"""( ) [ ] , ; . * / - + % || :: = < ' " $$ /* -- \ $0 $1 $2 $65536 NULL NOT AND IN ALL ANY AS ON OVER () '' é
     0 -1 1e400 0.000000000000000000000000000000000000001 9223372036854775807 -9223372036854775808 2147483647
     'NaN' 'infinity' '0001-01-01' '262142-12-31' '{}' '%' true DISTINCT SELECT FROM UNION JOIN LIMIT INTERVAL ARRAY
@@ -21,9 +39,13 @@ def bytes_(dice, data):
             case 2 | 3:
                 width = min(span, 8)
                 at -= at % dice.choice([1, width])
-                data[at : at + width] = (dice.choice(EDGES) % 256**width).to_bytes(width, dice.choice(["big", "little"]))
+                data[at : at + width] = (dice.choice(EDGES) % 256**width).to_bytes(
+                    width, dice.choice(["big", "little"])
+                )
             case 4:
-                data[at : at + dice.choice([0, span])] = dice.choice([dice.randbytes(span), dice.choice(WORDS).encode()])
+                data[at : at + dice.choice([0, span])] = dice.choice(
+                    [dice.randbytes(span), dice.choice(WORDS).encode()]
+                )
             case 5:
                 del data[at : at + span]
             case 6:

@@ -23,4 +23,6 @@ def test_the_undamaged_inputs_are_accepted(cluster):
     inputs += [corpus.copy_in(options, data, cut=5) for options, data in corpus.LOADS]
     inputs += [b"".join(message(*each) for each in corpus.extended(Random(seed))) for seed in range(200)]
     fuzzer = Fuzzer(cluster.coordinators[0])
-    assert [(data, errors) for data in inputs if b"kinds WHERE i = $1" not in data and (errors := fuzzer.exchange(data))] == []
+    assert [
+        (data, errors) for data in inputs if b"kinds WHERE i = $1" not in data and (errors := fuzzer.exchange(data))
+    ] == []

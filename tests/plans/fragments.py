@@ -17,11 +17,7 @@ TABLES = {
         "replicated = true",
         "SELECT i, 'Carrier ' || i FROM range(9) t(i)",
     ),
-    "customers": (
-        "customer_id BIGINT, segment VARCHAR",
-        ACCOUNT,
-        "SELECT i, 's' || i % 5 FROM range(200) t(i)",
-    ),
+    "customers": ("customer_id BIGINT, segment VARCHAR", ACCOUNT, "SELECT i, 's' || i % 5 FROM range(200) t(i)"),
     "shipments": (
         "customer_id BIGINT, shipment_id BIGINT, origin_port INTEGER, carrier_id INTEGER",
         ACCOUNT,

@@ -53,18 +53,11 @@ PLANS = {
         "SELECT count(*) FROM carriers LEFT JOIN (SELECT * FROM shipments WHERE customer_id = 5) s USING (carrier_id)",
     ),
     "no bucket runs once": (
-        [
-            fragment("part", "SELECT count(*) + 1 AS n FROM shipments WHERE customer_id IN (NULL)", "gather"),
-            TOTAL,
-        ],
+        [fragment("part", "SELECT count(*) + 1 AS n FROM shipments WHERE customer_id IN (NULL)", "gather"), TOTAL],
         "SELECT 1",
     ),
     "an input that is proved empty": (
-        [
-            CLAIMS_BY_CUSTOMER,
-            fragment("part", "SELECT count(*) AS n FROM fragment.c WHERE false", "gather"),
-            TOTAL,
-        ],
+        [CLAIMS_BY_CUSTOMER, fragment("part", "SELECT count(*) AS n FROM fragment.c WHERE false", "gather"), TOTAL],
         "SELECT 0",
     ),
     "a bucket is whole without a split": (
@@ -93,9 +86,7 @@ PLANS = {
             fragment("c", "SELECT customer_id FROM claims", {"hash": ["customer_id"]}),
             fragment("U", "SELECT customer_id, customer_id AS again FROM customers", {"hash": ["Again"]}),
             fragment(
-                "part",
-                "SELECT count(*) AS n FROM fragment.c FULL JOIN fragment.U ON c.customer_id = again",
-                "gather",
+                "part", "SELECT count(*) AS n FROM fragment.c FULL JOIN fragment.U ON c.customer_id = again", "gather"
             ),
             TOTAL,
         ],
@@ -105,9 +96,7 @@ PLANS = {
         [
             fragment("r", "SELECT shipment_id, random() AS x FROM shipments", {"hash": ["shipment_id"]}),
             fragment(
-                "part",
-                "SELECT count(*) AS n FROM fragment.r a JOIN fragment.r b USING (shipment_id, x)",
-                "gather",
+                "part", "SELECT count(*) AS n FROM fragment.r a JOIN fragment.r b USING (shipment_id, x)", "gather"
             ),
             TOTAL,
         ],
@@ -159,10 +148,7 @@ def test_plan(cluster, reference, name):
 
 def test_a_split_is_used(db, reference):
     body = "SELECT count(*) AS n FROM shipments WHERE customer_id = 1"
-    plan = [
-        fragment("part", body, "gather", split={"by": ["shipment_id"]}),
-        result("SELECT n FROM fragment.part"),
-    ]
+    plan = [fragment("part", body, "gather", split={"by": ["shipment_id"]}), result("SELECT n FROM fragment.part")]
     db.execute("SET berth.cutting = always")
     pieces = [n for (n,) in submit(db, plan)]
     assert len(pieces) > 1
@@ -170,21 +156,14 @@ def test_a_split_is_used(db, reference):
 
 
 def test_filters_prune_buckets(db, reference):
-    plan = [
-        fragment("part", "SELECT count(*) AS n FROM shipments WHERE customer_id IN (1, 2)", "gather"),
-        TOTAL,
-    ]
+    plan = [fragment("part", "SELECT count(*) AS n FROM shipments WHERE customer_id IN (1, 2)", "gather"), TOTAL]
     explained = "\n".join(line for (line,) in submit(db, plan, "EXPLAIN "))
     assert "2 of 64 buckets" in explained and "read part" in explained
 
 
 def test_a_long_chain(db, reference):
     chain = [fragment(f"f{i}", f"SELECT n + 1 AS n FROM fragment.f{i - 1}", "gather") for i in range(1, 300)]
-    plan = [
-        result("SELECT n FROM fragment.f299"),
-        *reversed(chain),
-        fragment("f0", "SELECT 0 AS n", "gather"),
-    ]
+    plan = [result("SELECT n FROM fragment.f299"), *reversed(chain), fragment("f0", "SELECT 0 AS n", "gather")]
     assert submit(db, plan) == [(299,)]
 
 

@@ -12,10 +12,7 @@ def hashed(name, column):
 
 BROADCAST = fragment("b", "SELECT customer_id FROM claims", "broadcast")
 REFUSED = [
-    (
-        "cycle: part reads a reads part",
-        [*part(N + "fragment.a"), fragment("a", N + "fragment.part", "gather")],
-    ),
+    ("cycle: part reads a reads part", [*part(N + "fragment.a"), fragment("a", N + "fragment.part", "gather")]),
     ("cycle: part reads part", part(N + "fragment.part")),
     ("the result, which makes a cycle", part(N + "fragment.answer")),
     ("unknown input fragment.absent", part(N + "fragment.absent")),
@@ -27,24 +24,15 @@ REFUSED = [
         "partitioned differently",
         [hashed("h", "customer_id"), *part(N + "fragment.h JOIN customers ON k = customer_id")],
     ),
-    (
-        "partitioned differently",
-        [hashed("a", "reason"), hashed("b", "amount"), *part(N + "fragment.a, fragment.b")],
-    ),
-    (
-        "partitioned differently",
-        [CLAIMS_BY_CUSTOMER, *part(N + "fragment.c JOIN claims USING (shipment_id)")],
-    ),
+    ("partitioned differently", [hashed("a", "reason"), hashed("b", "amount"), *part(N + "fragment.a, fragment.b")]),
+    ("partitioned differently", [CLAIMS_BY_CUSTOMER, *part(N + "fragment.c JOIN claims USING (shipment_id)")]),
     (
         "partitioned differently",
         [BROADCAST | {"output": "gather"}, *part(N + "fragment.b JOIN customers USING (customer_id)")],
     ),
     ("repeat the rows of carriers", part(N + "carriers LEFT JOIN shipments USING (carrier_id)")),
     ("repeat the rows of carriers", part(N + "shipments FULL JOIN carriers USING (carrier_id)")),
-    (
-        "repeat the rows of carriers",
-        part(N + "carriers WHERE carrier_id IN (SELECT carrier_id FROM shipments)"),
-    ),
+    ("repeat the rows of carriers", part(N + "carriers WHERE carrier_id IN (SELECT carrier_id FROM shipments)")),
     (
         "repeat the rows of fragment.b",
         [BROADCAST, *part(N + "(SELECT * FROM fragment.b EXCEPT SELECT customer_id FROM customers) x")],
@@ -93,10 +81,7 @@ def test_refused_with_the_fragments_name(db, reference, message, plan):
     "message, plan",
     [
         ('fragment "answer": .*would need several', [result("SELECT * FROM shipments")]),
-        (
-            'fragment "answer": .*would need several',
-            [hashed("h", "reason"), result("SELECT * FROM fragment.h")],
-        ),
+        ('fragment "answer": .*would need several', [hashed("h", "reason"), result("SELECT * FROM fragment.h")]),
         ("no fragment has the output", []),
         ('"answer" and "also" both', [result("SELECT 1"), fragment("also", "SELECT 2", "result")]),
         ("fragment number 1: missing field `id`", [{"sql": "SELECT 1", "output": "result"}]),

@@ -26,9 +26,7 @@ def substrait_plan():
     merged = sub.read_named_table(["fragment", "joined"], {"segment": sub.string, "n": sub.i64})
     return [
         fragment("joined", joined, "gather"),
-        result(
-            merged.group_by("segment").agg(sub.f.sum(sub.col("n")).alias("total")).sort("segment").limit(3)
-        ),
+        result(merged.group_by("segment").agg(sub.f.sum(sub.col("n")).alias("total")).sort("segment").limit(3)),
     ]
 
 
@@ -43,9 +41,7 @@ def test_substrait_from_another_producer(cluster, reference):
 def test_substrait_overflows_like_sql(db, reference):
     table = sub.read_named_table("shipments", {"shipment_id": sub.i64})
     with pytest.raises(psycopg.errors.NumericValueOutOfRange):
-        submit(
-            db, [fragment("part", table.select((sub.col("shipment_id") * 2**62).alias("n")), "gather"), TOTAL]
-        )
+        submit(db, [fragment("part", table.select((sub.col("shipment_id") * 2**62).alias("n")), "gather"), TOTAL])
 
 
 def test_damaged_substrait_is_never_an_internal_error(tmp_path):

@@ -54,11 +54,7 @@ class Outcome(NamedTuple):
     @property
     def signature(self):
         """What must stay the same while a failure is shrunk."""
-        return (
-            self.kind
-            if self.kind == "wrong"
-            else f"{self.kind} {re.sub(r'[^a-zA-Z ]', '', self.detail)[:36]}"
-        )
+        return self.kind if self.kind == "wrong" else f"{self.kind} {re.sub(r'[^a-zA-Z ]', '', self.detail)[:36]}"
 
 
 class Pair:
@@ -174,9 +170,7 @@ class Failure:
             tried.add(query)
             return self.persists(query, self.settings)
 
-        while simpler := next(
-            filter(is_better, (tape.frozen() for tape in self.tape.simpler("statement"))), None
-        ):
+        while simpler := next(filter(is_better, (tape.frozen() for tape in self.tape.simpler("statement"))), None):
             self.tape = simpler
         for name in list(self.settings):
             self.persists(self.query, {key: value for key, value in self.settings.items() if key != name})

@@ -14,7 +14,10 @@ FORMULAS = {
     "decimal": ["{} * 0.5"],
     "float": ["CAST({} AS DOUBLE PRECISION) / 4"],
     "bool": ["{} % 3 = 0"],
-    "timestamp": ["CAST(DATE '2026-01-01' + CAST({} % 80000 AS INTEGER) AS TIMESTAMP)", "TIMESTAMP '2026-01-01' + INTERVAL '7 minutes' * {}"],
+    "timestamp": [
+        "CAST(DATE '2026-01-01' + CAST({} % 80000 AS INTEGER) AS TIMESTAMP)",
+        "TIMESTAMP '2026-01-01' + INTERVAL '7 minutes' * {}",
+    ],
 }
 PRIME = 1_000_003
 

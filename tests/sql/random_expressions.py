@@ -15,22 +15,9 @@ class Value(NamedTuple):
 NUMBERS = ("int", "decimal", "float")
 COMPARISONS = ["=", "<", ">=", "<>", ">", "<="]
 FUNCTIONS = {
-    "int": [
-        "({} + 1)",
-        "({} % 3)",
-        "({} / 4)",
-        "abs({})",
-        "(-{})",
-        "CAST({} AS BIGINT)",
-        "CAST({} AS INTEGER)",
-    ],
+    "int": ["({} + 1)", "({} % 3)", "({} / 4)", "abs({})", "(-{})", "CAST({} AS BIGINT)", "CAST({} AS INTEGER)"],
     "text": ["upper({})", "({} || 'b')", "substr({}, 1, 1)", "concat({}, '')", "CAST({} AS VARCHAR)"],
-    "decimal": [
-        "({} + 0.5)",
-        "({} * 2)",
-        "CAST({} AS DECIMAL(20, 4))",
-        "CAST(round({}, 0) AS DECIMAL(12, 1))",
-    ],
+    "decimal": ["({} + 0.5)", "({} * 2)", "CAST({} AS DECIMAL(20, 4))", "CAST(round({}, 0) AS DECIMAL(12, 1))"],
     "float": ["({} * 2)", "({} + 1)"],
     "date": ["({} + 1)", "CAST(date_trunc('month', {}) AS DATE)"],
     "timestamp": ["({} + INTERVAL '1 day')", *(f"date_trunc('{unit}', {{}})" for unit in ("day", "hour", "week"))],
@@ -103,9 +90,7 @@ def expression(parent, scope, kind=None):
 def predicate(parent, scope, subquery=None, depth=2):
     """`subquery(tape, scope)`, where given, makes a predicate on another query."""
     tape = parent.child("predicate")
-    form = tape.pick(
-        ["compare", "in", "null", "between", "columns", "logic", "subquery"], [5, 5, 2, 1, 1, 6, 5]
-    )
+    form = tape.pick(["compare", "in", "null", "between", "columns", "logic", "subquery"], [5, 5, 2, 1, 1, 6, 5])
     if form == "subquery" and subquery:
         return subquery(tape, scope)
     if form == "logic" and depth and tape.chance(0.05):
@@ -201,10 +186,7 @@ def window(parent, scope, outputs, by_position):
     key = column(tape, scope)
     over = f"{partition}ORDER BY {ordering(tape, [key.sql])}"
     if key.kind == "int" and tape.chance(0.3):
-        unit, end = (
-            tape.pick(["RANGE", "GROUPS"]),
-            tape.pick(["CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"]),
-        )
+        unit, end = (tape.pick(["RANGE", "GROUPS"]), tape.pick(["CURRENT ROW", "1 FOLLOWING", "UNBOUNDED FOLLOWING"]))
         return aggregate(tape, scope, f"{over} {unit} BETWEEN 2 PRECEDING AND {end}")
     form = tape.pick(["rank()", "dense_rank()", "running", "whole"], [2, 1, 2, 3])
     if form in ("running", "whole"):

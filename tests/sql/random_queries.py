@@ -5,8 +5,17 @@ from typing import NamedTuple
 
 from large_tables import LargeTable
 from random_expressions import (
-    COMPARISONS, Value, aggregate, column, constant, expression, matching, ordering, predicate, window,
-)  # fmt: skip
+    COMPARISONS,
+    Value,
+    aggregate,
+    column,
+    constant,
+    expression,
+    matching,
+    ordering,
+    predicate,
+    window,
+)
 from random_tables import COLUMNS
 
 JOINS = ["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]
@@ -82,11 +91,7 @@ class _Builder:
         body = tape.pick(forms, [8, 8, 3, 3 if depth else 0, 0.5])(tape, depth)
         if body.ordered:
             return body._replace(ordered=False)
-        return (
-            self.sorted(tape, body, tape.pick([None, 1, 5, 40, 0], [3, 2, 4, 2, 0.2]))
-            if tape.chance(0.22)
-            else body
-        )
+        return self.sorted(tape, body, tape.pick([None, 1, 5, 40, 0], [3, 2, 4, 2, 0.2])) if tape.chance(0.22) else body
 
     def sorted(self, tape, body, limit):
         """By all its columns, so that ties are between equal rows."""
@@ -101,9 +106,7 @@ class _Builder:
         """A FROM clause, and perhaps a WHERE clause."""
         source = self.source(tape, depth)
         subquery = (
-            (lambda tape, scope: self.condition(tape, scope, depth - 1))
-            if depth and source.rows < 10_000
-            else None
+            (lambda tape, scope: self.condition(tape, scope, depth - 1)) if depth and source.rows < 10_000 else None
         )
         terms = [predicate(tape, source.columns, subquery)] if tape.chance(0.5) else []
         if source.rows < 1_000 and tape.chance(0.08) and (other := self.table(tape)).rows < 1_000:
@@ -114,9 +117,7 @@ class _Builder:
 
     def projection(self, tape, depth, kinds=None):
         source = self.filtered(tape, depth)
-        values = [
-            expression(tape, source.columns, kind) for kind in kinds or [None] * tape.pick([1, 2, 3, 4])
-        ]
+        values = [expression(tape, source.columns, kind) for kind in kinds or [None] * tape.pick([1, 2, 3, 4])]
         if not kinds and depth and source.rows < 10_000 and tape.chance(0.15):
             if tape.chance(0.4):
                 values.append(Value(self.condition(tape, source.columns, depth - 1), "bool"))
@@ -132,9 +133,7 @@ class _Builder:
         values = keys + [aggregate(tape, source.columns) for _ in range(tape.pick([1, 2, 3]))]
         terms, rest = ", ".join(key.sql for key in keys), source.sql
         sets = (
-            f"GROUPING SETS (({terms}), ({keys[0].sql}), ({keys[-1].sql}){', ()' * tape.chance(0.5)})"
-            if keys
-            else ""
+            f"GROUPING SETS (({terms}), ({keys[0].sql}), ({keys[-1].sql}){', ()' * tape.chance(0.5)})" if keys else ""
         )
         if keys:
             clause = tape.pick([terms, f"ROLLUP ({terms})", f"CUBE ({terms})", sets], [14, 2, 1, 2])
@@ -195,9 +194,7 @@ class _Builder:
         if form == "values":
             values = self.aliased(
                 Relation(
-                    "VALUES (1, 'a'), (3, NULL), (3, 'b'), (NULL, 'z')",
-                    [Value("c0", "int"), Value("c1", "text")],
-                    4,
+                    "VALUES (1, 'a'), (3, NULL), (3, 'b'), (NULL, 'z')", [Value("c0", "int"), Value("c1", "text")], 4
                 )
             )
             return values._replace(sql=f"{values.sql} (c0, c1)")
@@ -243,25 +240,19 @@ class _Builder:
         name = tape.pick(["k", "s", "d"], [4, 1, 1])
         values = [Value(name, COLUMNS[name], True), column(tape, left.columns), column(tape, right.columns)]
         rest = f"FROM {left.sql} {tape.pick(JOINS)} {right.sql} USING ({name})"
-        return self.aliased(
-            _select(values, rest, left.rows * right.rows / SELECTIVITY + left.rows + right.rows)
-        )
+        return self.aliased(_select(values, rest, left.rows * right.rows / SELECTIVITY + left.rows + right.rows))
 
     def inner(self, tape, outer, depth, correlation):
         """The FROM and WHERE clauses of a subquery."""
         source = self.source(tape, min(depth, 1))
         if source.rows > 1_000:
-            source = self.aliased(
-                self.sorted(tape, _select(source.columns[:4], f"FROM {source.sql}", source.rows), 40)
-            )
+            source = self.aliased(self.sorted(tape, _select(source.columns[:4], f"FROM {source.sql}", source.rows), 40))
         terms = []
         if tape.chance(correlation):
             terms.append(matching(tape, outer, source.columns))
             if tape.chance(0.2):
                 ours = column(tape, outer)
-                terms.append(
-                    f"{ours.sql} {tape.pick(COMPARISONS[1:])} {column(tape, source.columns, [ours.kind]).sql}"
-                )
+                terms.append(f"{ours.sql} {tape.pick(COMPARISONS[1:])} {column(tape, source.columns, [ours.kind]).sql}")
         if tape.chance(0.5):
             # A subquery within this one may refer to both queries around it.
             both = source.columns + outer
@@ -289,9 +280,7 @@ class _Builder:
         value, source = expression(tape, outer), self.inner(tape, outer, depth, 0.2)
         if form == "quantified":
             form = f"{tape.pick(COMPARISONS)} {tape.pick(['ANY', 'ALL'])}"
-        return (
-            f"({value.sql} {form} (SELECT {expression(tape, source.columns, value.kind).sql} {source.sql}))"
-        )
+        return f"({value.sql} {form} (SELECT {expression(tape, source.columns, value.kind).sql} {source.sql}))"
 
 
 def _outside_brackets(sql):

@@ -7,18 +7,7 @@ COLUMNS = {
     "k": "int", "j": "int", "v": "int", "id": "int", "s": "text", "d": "date", "m": "decimal", "f": "float",
     "b": "bool", "t": "timestamp",
 }  # fmt: skip
-WORDS = [
-    "a",
-    "b",
-    "",
-    "ab",
-    "a b",
-    "B",
-    "é",
-    "a longer word than twelve bytes",
-    "a longer word than that",
-    "z%",
-]
+WORDS = ["a", "b", "", "ab", "a b", "B", "é", "a longer word than twelve bytes", "a longer word than that", "z%"]
 VALUES = {
     "int": [str(n) for n in (*range(24), -1, -7, 1000)],
     "text": [f"'{word}'" for word in (*WORDS, *(f"w{n}" for n in range(8)))],
@@ -28,9 +17,7 @@ VALUES = {
     # Quarters, whose sums are exact in any order.
     "float": [f"CAST({n / 4} AS DOUBLE PRECISION)" for n in (*range(14), -2)],
     "bool": ["true", "false"],
-    "timestamp": [
-        f"TIMESTAMP '2026-01-{day:02} {hour:02}:00:00'" for day in (1, 2, 9) for hour in (0, 7, 23)
-    ],
+    "timestamp": [f"TIMESTAMP '2026-01-{day:02} {hour:02}:00:00'" for day in (1, 2, 9) for hour in (0, 7, 23)],
 }
 # Constants that no table holds: between the values, or beyond a column's type.
 STRANGERS = {

@@ -12,9 +12,7 @@ FLOAT_TOLERANCE = 1e-9
 def connect(threads=1):
     """DuckDB, with PostgreSQL's division and place for NULLs."""
     connection = duckdb.connect(config={"threads": threads})
-    connection.execute(
-        "SET integer_division = true; SET default_null_order = 'nulls_last_on_asc_first_on_desc'"
-    )
+    connection.execute("SET integer_division = true; SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
     return connection
 
 

@@ -56,9 +56,7 @@ class Tape:
             for number, child in enumerate(children):
                 for simpler in (Tape(), *child.simpler(child_kind)):
                     tape = copy.copy(self)
-                    tape.children = self.children | {
-                        child_kind: [*children[:number], simpler, *children[number + 1 :]]
-                    }
+                    tape.children = self.children | {child_kind: [*children[:number], simpler, *children[number + 1 :]]}
                     yield tape
 
     def _descendants(self, kind):

@@ -76,9 +76,7 @@ def test_case(db, duckdb, text):
                 assert error.sqlstate == stated.get("error"), f"{error}\n{settings}\n{sql}"
                 continue
             assert "error" not in stated, f"got {rows}\n{settings}\n{sql}"
-            difference = reference.difference(
-                expected, rows, ordered=bool(re.search(r"ORDER BY [^()]*$", sql))
-            )
+            difference = reference.difference(expected, rows, ordered=bool(re.search(r"ORDER BY [^()]*$", sql)))
             assert not difference, f"{settings}\n{sql}"
 
 

@@ -26,21 +26,15 @@ def test_random_queries_survive_export(cluster, seed):
             if pair.compare(query, overrides.draw(rng)).kind != "equal":
                 continue
             try:
-                (plan,) = pair.berth.execute(
-                    f"EXPLAIN (FORMAT plan) {query.sql}"
-                ).fetchone()
+                (plan,) = pair.berth.execute(f"EXPLAIN (FORMAT plan) {query.sql}").fetchone()
             except psycopg.errors.FeatureNotSupported as refusal:
                 counts[str(refusal)] += 1
                 continue
             counts["exported"] += 1
             rows = pair.berth.execute(sql.SQL("SUBMIT {}").format(plan)).fetchall()
-            difference = reference.difference(
-                pair.duckdb.execute(query.sql).fetchall(), rows, query.ordered
-            )
+            difference = reference.difference(pair.duckdb.execute(query.sql).fetchall(), rows, query.ordered)
             if difference:
-                difference = reference.difference(
-                    pair.unoptimised(query), rows, query.ordered
-                )
+                difference = reference.difference(pair.unoptimised(query), rows, query.ordered)
             assert not difference, f"{query.sql}\n{plan}"
 
     assert counts["exported"] >= 0.8 * counts.total(), counts

@@ -39,18 +39,7 @@ def test_dashboards_equal_duckdb(start_cluster, answers, workers):
 
 
 def test_a_run_passes_on_all_the_data_and_is_void_on_half(cluster, answers, tmp_path):
-    traffic = [
-        "--cluster",
-        cluster.dir,
-        "--answers",
-        answers,
-        "--clients",
-        4,
-        "--warm-up",
-        0,
-        "--duration",
-        3,
-    ]
+    traffic = ["--cluster", cluster.dir, "--answers", answers, "--clients", 4, "--warm-up", 0, "--duration", 3]
     succeed("create", "--cluster", cluster.dir, "--buckets", 64)
     succeed("load", "--cluster", cluster.dir, *DATA, "--part", "0/2")
     assert "a wrong answer voids the run" in bench("run", *traffic).stderr

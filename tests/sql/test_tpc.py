@@ -56,9 +56,7 @@ def export(suite):
         folder.mkdir(parents=True, exist_ok=True)
         subprocess.run([sys.executable, "-m", "venv", CACHE / "venv"], check=True)
         subprocess.run([python, "-m", "pip", "install", "--quiet", *GENERATORS], check=True)
-        subprocess.run(
-            [python, Path(__file__).with_name("tpc_export.py"), suite, str(SCALE), folder], check=True
-        )
+        subprocess.run([python, Path(__file__).with_name("tpc_export.py"), suite, str(SCALE), folder], check=True)
     return folder
 
 
