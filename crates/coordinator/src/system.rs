@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
 use arrow::datatypes::SchemaRef;
 use berth_catalog::{Member, Snapshot};
-use berth_plan::{BucketState, Code, ReplicaKey, Result, Table, WorkerId};
+use berth_plan::{BucketState, Code, ReplicaKey, Result, Table, UTC, WorkerId};
 use berth_protocol::coordinators::{AttemptRecord, Detail, QueryRecord, QueryState};
 
 use crate::ledger::Standing;
@@ -73,7 +73,7 @@ fn queries(rows: &[QueryRecord]) -> RecordBatch {
         ("coordinator", texts(rows, |query| Some(&query.coordinator))),
         ("user_name", texts(rows, |query| Some(&query.user))),
         ("state", texts(rows, |query| Some(state(query)))),
-        ("started_at", Arc::new(started.with_timezone("+00:00"))),
+        ("started_at", Arc::new(started.with_timezone(UTC))),
         ("elapsed_ms", milliseconds(rows, |query| Some(query.elapsed_us))),
         ("planning_ms", milliseconds(rows, |query| Some(query.planned_us))),
         ("queued_ms", milliseconds(rows, |query| Some(query.queued_us))),

@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, LazyLock};
 
+use berth_plan::UTC;
 use datafusion::config::Dialect;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreRegistry, ObjectStoreUrl};
@@ -25,7 +26,7 @@ pub(crate) static CONFIG: LazyLock<SessionConfig> = LazyLock::new(|| {
     let options = config.options_mut();
     options.sql_parser.dialect = Dialect::PostgreSQL;
     options.sql_parser.parse_float_as_decimal = true;
-    options.execution.time_zone = Some("+00:00".into());
+    options.execution.time_zone = Some(UTC.into());
     // Parallelism comes from instances and lanes.
     options.execution.target_partitions = 1;
     options.execution.planning_concurrency = 1;

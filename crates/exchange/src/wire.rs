@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray, RecordBatch, StringArray, StringViewArray,
-    downcast_primitive, downcast_primitive_array,
+    Array, ArrayRef, AsArray, BooleanArray, MAX_INLINE_VIEW_LEN, PrimitiveArray, RecordBatch, StringArray,
+    StringViewArray, downcast_primitive, downcast_primitive_array,
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
-use arrow::datatypes::{ArrowPrimitiveType, DataType, TimeUnit};
+use arrow::datatypes::{ArrowPrimitiveType, DataType};
 use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
@@ -24,8 +24,6 @@ use crate::rows;
 /// What an IPC stream begins with. A header begins with [`PACKED`].
 const IPC: u8 = 0xff;
 const PACKED: u8 = 1;
-/// The longest string that a view holds by itself.
-const INLINE_BYTES: usize = 12;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -69,22 +67,11 @@ pub fn decode(bytes: Bytes) -> Result<RecordBatch> {
 
 impl Kind {
     fn of(arrow: &DataType) -> Option<Kind> {
-        let sql = match *arrow {
-            DataType::UInt32 => return Some(Kind::Unit),
-            DataType::UInt64 => return Some(Kind::Count),
-            DataType::Boolean => ColumnType::Boolean,
-            DataType::Int16 => ColumnType::SmallInt,
-            DataType::Int32 => ColumnType::Integer,
-            DataType::Int64 => ColumnType::BigInt,
-            DataType::Float32 => ColumnType::Real,
-            DataType::Float64 => ColumnType::Double,
-            DataType::Decimal128(precision, scale) => ColumnType::Decimal { precision, scale },
-            DataType::Utf8View => ColumnType::Text,
-            DataType::Date32 => ColumnType::Date,
-            DataType::Timestamp(TimeUnit::Microsecond, None) => ColumnType::Timestamp,
-            ref other => Some(ColumnType::TimestampTz).filter(|sql| sql.arrow() == *other)?,
-        };
-        Some(Kind::Sql(sql))
+        match arrow {
+            DataType::UInt32 => Some(Kind::Unit),
+            DataType::UInt64 => Some(Kind::Count),
+            other => ColumnType::from_arrow(other).map(Kind::Sql),
+        }
     }
 
     fn arrow(self) -> DataType {
@@ -153,7 +140,7 @@ fn read_text(from: &mut &[u8], rows: usize, nulls: Option<NullBuffer>) -> Result
     let strings =
         StringArray::try_new(OffsetBuffer::from_lengths(lengths()), text, nulls).map_err(Error::internal)?;
     // Views with no text beside them are compared and hashed as plain numbers.
-    Ok(match lengths().all(|length| length <= INLINE_BYTES) {
+    Ok(match lengths().all(|length| length <= MAX_INLINE_VIEW_LEN as usize) {
         true => strings.iter().collect(),
         false => StringViewArray::from(&strings),
     })

@@ -116,6 +116,11 @@ impl Error {
         Code::Internal.error(format!("internal error, please report it: {cause}"))
     }
 
+    /// The same error, after the place where it arose.
+    pub fn at(self, place: impl std::fmt::Display) -> Error {
+        self.code.error(format!("{place}: {self}"))
+    }
+
     pub fn from_panic(payload: Box<dyn std::any::Any + Send>) -> Error {
         let text = payload.downcast_ref::<String>().map(String::as_str).or(payload.downcast_ref().copied());
         Error::internal(format!("a panic: {}", text.unwrap_or("see the log")))

@@ -26,4 +26,4 @@ pub use ids::{
 pub use link::{Link, SegmentId};
 pub use share::{Piece, Share, Unit};
 pub use sieve::{Cutoff, KeySet, Sieve, Test};
-pub use table::{BucketState, Column, ColumnStats, ColumnType, Layout, Table, TableState};
+pub use table::{BucketState, Column, ColumnStats, ColumnType, Layout, Table, TableState, UTC};

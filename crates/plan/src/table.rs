@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{GroupId, Head, TableId};
 
+/// The zone of every session, and of a TIMESTAMPTZ in Arrow.
+pub const UTC: &str = "+00:00";
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
     pub id: TableId,
@@ -90,6 +93,26 @@ impl Table {
 }
 
 impl ColumnType {
+    /// The exact inverse of [`ColumnType::arrow`]: `None` for a type that would need a cast.
+    pub fn from_arrow(arrow: &DataType) -> Option<ColumnType> {
+        Some(match *arrow {
+            DataType::Boolean => ColumnType::Boolean,
+            DataType::Int16 => ColumnType::SmallInt,
+            DataType::Int32 => ColumnType::Integer,
+            DataType::Int64 => ColumnType::BigInt,
+            DataType::Float32 => ColumnType::Real,
+            DataType::Float64 => ColumnType::Double,
+            DataType::Decimal128(precision, scale) => ColumnType::Decimal { precision, scale },
+            DataType::Utf8View => ColumnType::Text,
+            DataType::Date32 => ColumnType::Date,
+            DataType::Timestamp(TimeUnit::Microsecond, None) => ColumnType::Timestamp,
+            DataType::Timestamp(TimeUnit::Microsecond, Some(ref zone)) if &**zone == UTC => {
+                ColumnType::TimestampTz
+            }
+            _ => return None,
+        })
+    }
+
     pub fn arrow(self) -> DataType {
         match self {
             ColumnType::Boolean => DataType::Boolean,
@@ -102,7 +125,7 @@ impl ColumnType {
             ColumnType::Text => DataType::Utf8View,
             ColumnType::Date => DataType::Date32,
             ColumnType::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
-            ColumnType::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into())),
+            ColumnType::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some(UTC.into())),
         }
     }
 }

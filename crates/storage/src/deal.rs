@@ -5,10 +5,11 @@
 
 use std::ops::Range;
 
+use arrow::array::MAX_INLINE_VIEW_LEN;
 use arrow::util::bit_util::get_bit;
 use berth_plan::{ColumnType, Piece, hash};
 
-use crate::decoded::{Decoded, INLINE_BYTES, Values, each_width, long_string, number};
+use crate::decoded::{Decoded, Values, each_width, long_string, number};
 use crate::stored::cache::Columns;
 
 /// 2^32 over the golden ratio.
@@ -78,8 +79,8 @@ fn mask(hashes: &[u32], is_mine: impl Fn(u32) -> bool) -> u64 {
 
 /// 32 bits of each value, which are the same however the cache holds it.
 fn words(column: &Decoded, kind: ColumnType, rows: Range<usize>, out: &mut Vec<u32>) {
-    let text = |view: u128, data| match view as u32 as usize {
-        length @ ..=INLINE_BYTES => hash::bytes(&view.to_le_bytes()[4..4 + length]) as u32,
+    let text = |view: u128, data| match view as u32 {
+        length @ ..=MAX_INLINE_VIEW_LEN => hash::bytes(&view.to_le_bytes()[4..4 + length as usize]) as u32,
         _ => hash::bytes(long_string(view, data)) as u32,
     };
     match &column.values {

@@ -2,16 +2,13 @@
 
 use std::ops::Range;
 
-use arrow::array::{Array, AsArray, StringViewArray};
+use arrow::array::{Array, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::*;
 use berth_plan::ColumnType;
 use rustc_hash::FxHashMap;
 
 use crate::prefetch::prefetch;
-
-/// The longest string that a view holds by itself.
-pub(crate) const INLINE_BYTES: usize = 12;
 
 pub(crate) struct Decoded {
     pub values: Values,
@@ -159,7 +156,7 @@ fn numbers(mut values: Vec<i64>, nulls: Option<&NullBuffer>) -> Values {
 fn own_view(array: &StringViewArray, row: usize, data: &mut Vec<u8>) -> u128 {
     match array.views()[row] {
         _ if array.is_null(row) => 0,
-        view if view as u32 as usize <= INLINE_BYTES => view,
+        view if view as u32 <= MAX_INLINE_VIEW_LEN => view,
         view => moved(view, array.value(row).as_bytes(), data),
     }
 }

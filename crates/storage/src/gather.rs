@@ -3,13 +3,15 @@
 use std::mem::take;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, PrimitiveArray, StringViewArray};
+use arrow::array::{
+    ArrayRef, BooleanArray, BooleanBufferBuilder, MAX_INLINE_VIEW_LEN, PrimitiveArray, StringViewArray,
+};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use arrow::util::bit_util::get_bit;
 use berth_plan::ColumnType;
 
-use crate::decoded::{Decoded, INLINE_BYTES, Values, each_width, long_string, moved, number};
+use crate::decoded::{Decoded, Values, each_width, long_string, moved, number};
 use crate::select::Rows;
 
 pub(crate) struct Gather {
@@ -133,7 +135,7 @@ fn widen<T: Copy, U>(out: &mut Vec<U>, values: &[T], rows: &Rows, convert: impl 
 
 /// Copies the long strings of `views` from `data` to `out`, and points the views there.
 fn copy_strings(views: &mut [u128], data: &[u8], out: &mut Vec<u8>) {
-    let is_long = |view: u128| view as u32 as usize > INLINE_BYTES;
+    let is_long = |view: u128| view as u32 > MAX_INLINE_VIEW_LEN;
     let (mut start, mut end, mut bytes) = (data.len(), 0, 0);
     for &view in views.iter().filter(|view| is_long(**view)) {
         let (offset, length) = ((view >> 96) as usize, view as u32 as usize);

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use arrow::array::MAX_INLINE_VIEW_LEN;
 use arrow::util::bit_util::get_bit;
 use berth_plan::KeySet;
 
-use crate::decoded::{Decoded, INLINE_BYTES, Values, each_width, long_string, number};
+use crate::decoded::{Decoded, Values, each_width, long_string, number};
 use crate::zone::Zone;
 
 /// Some rows of a row group.
@@ -138,8 +139,8 @@ fn offsets_of(wanted: &Zone, base: i64) -> (u64, u64) {
 }
 
 fn rank(view: u128, data: &[u8]) -> i128 {
-    match view as u32 as usize {
-        ..=INLINE_BYTES => Zone::rank(&(view >> 32).to_le_bytes()),
+    match view as u32 {
+        ..=MAX_INLINE_VIEW_LEN => Zone::rank(&(view >> 32).to_le_bytes()),
         _ => Zone::rank(long_string(view, data)),
     }
 }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int16Array, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, Int16Array, MAX_INLINE_VIEW_LEN, UInt32Array};
 use arrow::compute::{cast, concat, take};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Field, FieldRef, Int16Type, Int32Type, Int64Type, Schema,
@@ -19,8 +19,6 @@ use datafusion::physical_plan::aggregates::order::GroupOrdering;
 use super::key_table::KeyTable;
 use super::without_slack;
 
-/// The longest string that a view holds by itself.
-const INLINE_BYTES: u32 = 12;
 /// A string up to this long goes into its key whole, after four bytes for its length.
 const PACKED_BYTES_MAX: u32 = 44;
 /// In place of a string's length, for a NULL and for a string that is known by its number.
@@ -256,7 +254,7 @@ impl Column {
             // A view starts with the length and four bytes. Arrow pads a short string's with zeros.
             let (packed, start) = (&mut packed[place.clone()], *view as u64);
             match *view as u32 {
-                ..=INLINE_BYTES => (packed[0], packed[1]) = (start, (view >> 64) as u64),
+                ..=MAX_INLINE_VIEW_LEN => (packed[0], packed[1]) = (start, (view >> 64) as u64),
                 length if length > PACKED_BYTES_MAX => {
                     (packed[0], packed[1]) = (LONG_TEXT, numbers[row] as u64)
                 }

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Date32Type, Field, Schema, TimeUnit, TimestampMicrosecondType};
+use berth_plan::UTC;
 use datafusion::error::Result;
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::ScalarFunctionExpr;
@@ -45,7 +46,7 @@ impl Repeats {
             }
             DataType::Utf8View if has_part(expr, is_slow_on_text) => Some(Repeats::Value),
             DataType::Timestamp(TimeUnit::Microsecond, zone)
-                if zone.as_deref().is_none_or(|zone| zone == "+00:00") =>
+                if zone.as_deref().is_none_or(|zone| zone == UTC) =>
             {
                 Some(period(expr)).filter(|period| *period != Repeats::Value)
             }

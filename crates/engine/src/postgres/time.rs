@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Float64Type, TimeUnit, TimestampMicrosecondType};
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
-use berth_plan::{Code, ColumnType};
+use berth_plan::{Code, ColumnType, UTC};
 use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveTime};
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, internal_err};
@@ -46,7 +46,7 @@ impl ScalarUDFImpl for Now {
         let Some(start) = context.query_execution_start_time() else {
             return Ok(ExprSimplifyResult::Original(arguments));
         };
-        let start = ScalarValue::TimestampMicrosecond(Some(start.timestamp_micros()), Some("+00:00".into()));
+        let start = ScalarValue::TimestampMicrosecond(Some(start.timestamp_micros()), Some(UTC.into()));
         Ok(ExprSimplifyResult::Simplified(Expr::Literal(start, None)))
     }
 
@@ -204,7 +204,7 @@ fn period_around(unit: &str, micros: i64) -> Option<(i64, i64)> {
 }
 
 fn is_utc(zone: &Option<Arc<str>>) -> bool {
-    zone.as_deref().is_none_or(|zone| zone == "+00:00")
+    zone.as_deref().is_none_or(|zone| zone == UTC)
 }
 
 fn without_cast(comparison: &Expr, schema: &DFSchema) -> Option<Expr> {

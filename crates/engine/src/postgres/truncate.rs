@@ -6,7 +6,7 @@ use arrow::array::AsArray;
 use arrow::datatypes::{DataType, FieldRef, TimeUnit, TimestampMicrosecondType};
 use arrow::error::ArrowError;
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
-use berth_plan::ColumnType;
+use berth_plan::{ColumnType, UTC};
 use chrono::{Datelike, NaiveDate};
 use datafusion::common::{internal_err, plan_err};
 use datafusion::error::Result;
@@ -99,7 +99,7 @@ impl ScalarUDFImpl for DateTrunc {
         let times = call.args[1].to_array(call.number_rows)?;
         let times = times.as_primitive::<TimestampMicrosecondType>();
         let starts = match (microseconds_in(unit), days_into(unit)) {
-            _ if zone.as_deref().is_some_and(|zone| zone != "+00:00") => {
+            _ if zone.as_deref().is_some_and(|zone| zone != UTC) => {
                 return self.0.inner().invoke_with_args(call);
             }
             (Some(length), _) => {

@@ -3,7 +3,7 @@
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use arrow::datatypes::{DataType, IntervalMonthDayNano};
 use berth_engine::array_text::{self, ITEMS_MAX};
-use berth_plan::{Code, Error, Result};
+use berth_plan::{Code, Error, Result, UTC};
 use bytes::Buf;
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
@@ -81,7 +81,7 @@ fn from_binary(pg: &Type, bytes: &[u8]) -> Option<Result<ScalarValue>> {
 }
 
 fn timestamp(pg: &Type, micros: i64) -> ScalarValue {
-    ScalarValue::TimestampMicrosecond(Some(micros), (*pg == Type::TIMESTAMPTZ).then(|| "+00:00".into()))
+    ScalarValue::TimestampMicrosecond(Some(micros), (*pg == Type::TIMESTAMPTZ).then(|| UTC.into()))
 }
 
 fn hex(text: &str) -> Option<Vec<u8>> {

@@ -124,21 +124,11 @@ pub fn sql_name(pg: &Type) -> String {
 
 /// The column that can hold values of this type.
 pub fn column_type(data_type: &DataType) -> Option<ColumnType> {
-    Some(match canonical(data_type) {
-        DataType::Boolean => ColumnType::Boolean,
-        DataType::Int16 => ColumnType::SmallInt,
-        DataType::Int32 => ColumnType::Integer,
-        DataType::Int64 => ColumnType::BigInt,
-        DataType::Float32 => ColumnType::Real,
-        DataType::Float64 => ColumnType::Double,
-        DataType::Decimal128(precision, scale) if scale >= 0 => ColumnType::Decimal { precision, scale },
-        DataType::Decimal128(..) => ColumnType::Decimal { precision: 38, scale: 0 },
-        DataType::Utf8View => ColumnType::Text,
-        DataType::Date32 => ColumnType::Date,
-        DataType::Timestamp(_, None) => ColumnType::Timestamp,
-        DataType::Timestamp(_, Some(_)) => ColumnType::TimestampTz,
-        _ => return None,
-    })
+    match canonical(data_type) {
+        DataType::Decimal128(_, ..0) => Some(ColumnType::Decimal { precision: 38, scale: 0 }),
+        DataType::Timestamp(_, Some(_)) => Some(ColumnType::TimestampTz),
+        widened => ColumnType::from_arrow(&widened),
+    }
 }
 
 pub fn type_size(pg: &Type) -> i16 {

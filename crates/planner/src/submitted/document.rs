@@ -118,5 +118,5 @@ pub fn refusal(message: impl Into<String>) -> Error {
 }
 
 pub fn blame(id: &str, cause: Error) -> Error {
-    cause.code.error(format!("fragment \"{id}\": {cause}"))
+    cause.at(format_args!("fragment \"{id}\""))
 }
