@@ -1,14 +1,15 @@
 //! What clients talk to: the PostgreSQL wire protocol, Flight SQL and HTTP, over one kind of session.
 //!
-//! `sql` reads statements, `session` runs them, and `local` answers those that read only the catalog.
-//! `values` and `copy` are the formats of data.
+//! `postgres`, `flight` and `http` speak the protocols. `skim` and `sql` read a statement, and `session` runs it:
+//! through the coordinator, or in `introspection` if it reads only system tables. `values` and `copy` are the
+//! formats of data.
 
 mod console;
 mod copy;
 mod flight;
 mod http;
 mod interrupt;
-mod local;
+mod introspection;
 mod postgres;
 mod rows;
 mod session;
@@ -54,9 +55,9 @@ pub struct Frontend {
     security: postgres::Security,
     connections_max: usize,
     http_tls: Option<tokio_rustls::TlsAcceptor>,
-    local: local::Local,
+    introspection: introspection::Introspection,
     stopping: CancellationToken,
-    /// And their connections and commits, which can outlast them.
+    /// What a drain waits for: every session, and its connection and commit, which can outlast it.
     sessions: TaskTracker,
 }
 
@@ -67,7 +68,10 @@ impl Frontend {
         }
         let users = users::Users::new(&config.users)?;
         Ok(Arc::new(Frontend {
-            local: local::Local::new(coordinator.clone(), users.all().cloned().collect()),
+            introspection: introspection::Introspection::new(
+                coordinator.clone(),
+                users.all().cloned().collect(),
+            ),
             security: postgres::Security::new(config.tls.as_ref())?,
             connections_max: config.connections_max,
             http_tls: config.tls.map(|tls| tls.acceptor(&[b"h2", b"http/1.1"])).transpose()?,

@@ -61,7 +61,8 @@ async fn a_postgres_client_from_elsewhere_is_not_asked_for_a_password_in_the_cle
     let (frontend, _folder) = frontend_with_certificate().await;
     let startup = b"\0\0\0\x12\0\x03\0\0user\0ada\0\0";
     for (client, expected) in [(HERE, "SCRAM-SHA-256"), (ELSEWHERE, "needs TLS")] {
-        let reply = reply(startup, async |socket| frontend.clone().converse(socket, client).await).await;
+        let reply =
+            reply(startup, async |socket| frontend.clone().serve_postgres_client(socket, client).await).await;
         assert!(reply.contains(expected), "{client}: {reply}");
     }
 }
@@ -78,7 +79,7 @@ async fn an_http_client_from_elsewhere_gets_metrics_in_the_clear_but_no_login() 
         (ELSEWHERE, "GET /metrics", "200 OK"),
     ] {
         let request = format!("{target} HTTP/1.1\r\nHost: b\r\nAuthorization: Basic {secret}\r\n\r\n");
-        let serve = async |socket| frontend.answer(socket, client, frontend.routes()).await;
+        let serve = async |socket| frontend.serve_http_client(socket, client, frontend.routes()).await;
         let reply = reply(request.as_bytes(), serve).await;
         assert!(reply.contains(expected), "{client}, {target}: {reply}");
     }

@@ -8,8 +8,8 @@ use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
 use berth_plan::{Code, Column, ColumnType, Error};
 
-use super::builder::text_column;
 use super::null_refused;
+use super::text_column::text_column;
 use crate::values::{pg_type, sql_name, text};
 
 /// Why a column does not fit, and the first row that does not.

@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use berth_plan::{Error, Result};
 
-use super::builder::{TextColumn, text_column};
+use super::text_column::{TextColumn, text_column};
 use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Dialect, Header, Quoting, Target, malformed, null_refused};
 use crate::values::text;
 

@@ -4,7 +4,7 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Schema;
 use berth_plan::{Code, Result};
 
-use super::messages::{Messages, invalid};
+use super::ipc_messages::{Messages, invalid};
 use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Target, convert, malformed};
 
 const HEADER_BYTES_MAX: usize = 1 << 20;

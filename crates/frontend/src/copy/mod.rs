@@ -1,11 +1,11 @@
 //! The formats of COPY. Decoding is strict: whatever is cut short or mistyped is an error that says where.
 
-mod builder;
 mod convert;
 mod delimited;
 mod ipc;
-mod messages;
+mod ipc_messages;
 mod output;
+mod text_column;
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use berth_plan::{Code, Column, Error, Result, Table};
 
 pub use convert::convert;
-pub use messages::Messages;
+pub use ipc_messages::Messages;
 pub use output::Output;
 
 /// A decoded batch ends at whichever comes first.

@@ -7,7 +7,7 @@ use arrow_flight::sql::{Command, SqlInfo, SqlSupportedTransaction};
 use berth_catalog::Catalog;
 use berth_plan::{Code, Result};
 
-use crate::local::{DATABASE, Relation, relations};
+use crate::introspection::{DATABASE, Relation, relations};
 use crate::values::portable_schema;
 
 pub async fn list(command: Command, catalog: &Catalog) -> Result<RecordBatch> {
@@ -37,8 +37,8 @@ fn build(command: Command, relations: &[Relation]) -> Result<RecordBatch, Flight
         }
         Command::CommandGetTables(command) => {
             let mut rows = command.into_builder();
-            for Relation { schema, name, columns, options, .. } in relations {
-                let kind = if options.is_some() { "TABLE" } else { "VIEW" };
+            for relation @ Relation { schema, name, columns, .. } in relations {
+                let kind = if relation.is_table() { "TABLE" } else { "VIEW" };
                 rows.append(DATABASE, schema, name, kind, &portable_schema(columns))?;
             }
             rows.build()

@@ -31,13 +31,13 @@ impl Frontend {
             let (socket, client) = accept(&listener).await;
             let (frontend, routes) = (self.clone(), routes.clone());
             tokio::spawn(async move {
-                frontend.answer(socket, client, routes).await;
+                frontend.serve_http_client(socket, client, routes).await;
                 drop(place);
             });
         }
     }
 
-    pub(crate) async fn answer(&self, socket: TcpStream, client: IpAddr, routes: Router) {
+    pub(crate) async fn serve_http_client(&self, socket: TcpStream, client: IpAddr, routes: Router) {
         if let Ok(Ok((socket, is_exposed))) = timeout(GREETING_TIMEOUT, self.open(socket, client)).await {
             serve(socket, if is_exposed { routes.layer(Extension(Exposed)) } else { routes }).await;
         }

@@ -19,11 +19,11 @@ pub use startup::Security;
 impl Frontend {
     pub async fn serve_postgres(self: Arc<Self>, listener: TcpListener) {
         while let Some((socket, client)) = self.stopping.run_until_cancelled(accept(&listener)).await {
-            self.sessions.spawn(self.clone().converse(socket, client));
+            self.sessions.spawn(self.clone().serve_postgres_client(socket, client));
         }
     }
 
-    pub(crate) async fn converse(self: Arc<Self>, socket: TcpStream, client: IpAddr) {
+    pub(crate) async fn serve_postgres_client(self: Arc<Self>, socket: TcpStream, client: IpAddr) {
         let (on_this_machine, stopping) = (is_on_this_machine(client), self.stopping.child_token());
         if let Some(connection) = Box::pin(startup::greet(self, Box::new(socket), on_this_machine)).await {
             connection.serve(&stopping).await;

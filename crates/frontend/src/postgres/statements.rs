@@ -15,14 +15,15 @@ const BYTES_MAX: usize = 128 << 20;
 /// What a statement is taken to cost beyond its text, which also bounds their number.
 const OVERHEAD_BYTES: usize = 8 << 10;
 
-pub struct Kept {
+/// The unnamed statement has the empty name.
+pub struct NamedStatement {
     pub prepared: Prepared,
     /// The columns that the client was last told, by which it reads rows that come without a description.
     told: Mutex<Option<Vec<Type>>>,
     bytes: usize,
 }
 
-impl Kept {
+impl NamedStatement {
     pub fn tell(&self, schema: &Schema) {
         *self.told.lock() = Some(pg_types(schema));
     }
@@ -44,7 +45,7 @@ fn pg_types(schema: &Schema) -> Vec<Type> {
 
 #[derive(Default)]
 pub struct Statements {
-    by_name: HashMap<String, Arc<Kept>>,
+    by_name: HashMap<String, Arc<NamedStatement>>,
     bytes: usize,
 }
 
@@ -63,17 +64,17 @@ impl Statements {
             return Err(Code::OutOfMemory.error("this session has too many prepared statements: close some"));
         }
         self.bytes += bytes;
-        self.by_name.insert(name, Arc::new(Kept { prepared, told: Mutex::default(), bytes }));
+        self.by_name.insert(name, Arc::new(NamedStatement { prepared, told: Mutex::default(), bytes }));
         Ok(())
     }
 
-    pub fn get(&self, name: &str) -> Result<Arc<Kept>> {
+    pub fn get(&self, name: &str) -> Result<Arc<NamedStatement>> {
         let missing =
             || Code::UndefinedStatement.error(format!("prepared statement \"{name}\" does not exist"));
         self.by_name.get(name).cloned().ok_or_else(missing)
     }
 
     pub fn remove(&mut self, name: &str) {
-        self.bytes -= self.by_name.remove(name).map_or(0, |kept| kept.bytes);
+        self.bytes -= self.by_name.remove(name).map_or(0, |named| named.bytes);
     }
 }

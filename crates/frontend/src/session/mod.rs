@@ -175,7 +175,9 @@ impl Session {
         let coordinator = &self.frontend.coordinator;
         match reads {
             Reads::Tables => coordinator.describe(sql).await,
-            Reads::Catalog => self.frontend.local.describe(sql, &self.login, &self.settings).await,
+            Reads::SystemTables => {
+                self.frontend.introspection.describe(sql, &self.login, &self.settings).await
+            }
             Reads::Plan => coordinator.describe_plan(sql).await,
         }
     }
@@ -214,8 +216,12 @@ impl Session {
         parameters: &[ScalarValue],
         cancel: &CancellationToken,
     ) -> Result<Rows> {
-        if query.reads == Reads::Catalog {
-            return self.frontend.local.query(&query.text, parameters, &self.login, &self.settings).await;
+        if query.reads == Reads::SystemTables {
+            return self
+                .frontend
+                .introspection
+                .query(&query.text, parameters, &self.login, &self.settings)
+                .await;
         }
         let answer = self.answer(query, parameters, cancel).await?;
         if answer.insert_into.is_some() && query.mode == Mode::Run {

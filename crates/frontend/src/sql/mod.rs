@@ -88,7 +88,7 @@ pub enum Reads {
     /// SQL over users' tables, or over none.
     Tables,
     /// SQL over `system`, `pg_catalog` and `information_schema`, which the frontend answers by itself.
-    Catalog,
+    SystemTables,
     /// A fragmented plan, in JSON.
     Plan,
 }

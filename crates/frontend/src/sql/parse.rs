@@ -168,7 +168,7 @@ fn explain(reader: &mut Reader) -> Result<Query> {
         return Ok(Query { text: reader.rest().to_owned(), reads: Reads::Tables, mode });
     }
     match query(reader.rest())? {
-        Query { reads: Reads::Catalog, .. } => Err(unsupported("EXPLAIN of a query on system tables")),
+        Query { reads: Reads::SystemTables, .. } => Err(unsupported("EXPLAIN of a query on system tables")),
         query => Ok(Query { mode, ..query }),
     }
 }

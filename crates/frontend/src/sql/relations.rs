@@ -9,22 +9,21 @@ use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::Statement;
 
 use super::Reads;
-use crate::local;
+use crate::introspection;
 use crate::skim::{self, Lexeme};
 
 pub fn reads(sql: &str) -> Result<Reads> {
-    let suspect =
-        |(lexeme, _)| matches!(lexeme, Lexeme::Word(word) | Lexeme::Quoted(word) if local::knows_word(word));
+    let suspect = |(lexeme, _)| matches!(lexeme, Lexeme::Word(word) | Lexeme::Quoted(word) if introspection::knows_word(word));
     if !skim::lexemes(sql).any(suspect) {
         return Ok(Reads::Tables);
     }
-    let (ours, users): (Vec<_>, Vec<_>) = read_by(sql)?.into_iter().partition(local::has_table);
-    let users: Vec<_> = users.into_iter().filter(|table| !local::is_table_function(table)).collect();
-    match (ours.first(), users.first()) {
-        (_, None) => Ok(Reads::Catalog),
+    let (system, users): (Vec<_>, Vec<_>) = read_by(sql)?.into_iter().partition(introspection::has_table);
+    let users: Vec<_> = users.into_iter().filter(|table| !introspection::is_table_function(table)).collect();
+    match (system.first(), users.first()) {
+        (_, None) => Ok(Reads::SystemTables),
         (None, Some(_)) => Ok(Reads::Tables),
-        (Some(ours), Some(users)) => Err(Code::Unsupported
-            .error(format!("reading {ours} and a table such as {users} in one query is not supported"))),
+        (Some(system), Some(users)) => Err(Code::Unsupported
+            .error(format!("reading {system} and a table such as {users} in one query is not supported"))),
     }
 }
 
@@ -59,7 +58,10 @@ mod tests {
     #[test]
     fn a_column_named_like_a_catalog_does_not_divert_a_query() {
         assert_eq!(reads("SELECT version, system.pg_class FROM builds system"), Ok(Reads::Tables));
-        assert_eq!(reads("WITH w AS (SELECT * FROM system.workers) SELECT * FROM w"), Ok(Reads::Catalog));
+        assert_eq!(
+            reads("WITH w AS (SELECT * FROM system.workers) SELECT * FROM w"),
+            Ok(Reads::SystemTables)
+        );
         assert_eq!(reads("SELECT * FROM system.workers, builds").unwrap_err().code, Code::Unsupported);
     }
 

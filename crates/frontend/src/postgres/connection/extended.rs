@@ -16,7 +16,7 @@ use pgwire::messages::response::EmptyQueryResponse;
 use super::results::{Formats, row_tag};
 use super::{Connection, Started};
 use crate::interrupt::Interrupt;
-use crate::postgres::statements::Kept;
+use crate::postgres::statements::NamedStatement;
 use crate::rows::Rows;
 use crate::session::Prepared;
 use crate::sql::Statement;
@@ -27,7 +27,7 @@ const RUNNING_PORTALS_MAX: usize = 32;
 const PARAMETER_BYTES_MAX: usize = 256 << 20;
 
 struct Portal {
-    kept: Arc<Kept>,
+    named: Arc<NamedStatement>,
     formats: Formats,
     state: State,
 }
@@ -97,8 +97,8 @@ impl Connection {
         if !name.is_empty() && self.portals.0.contains_key(&name) {
             return Err(Code::DuplicateCursor.error(format!("portal \"{name}\" already exists")));
         }
-        let kept = self.statements.get(&bind.statement_name.unwrap_or_default())?;
-        let prepared = &kept.prepared;
+        let named = self.statements.get(&bind.statement_name.unwrap_or_default())?;
+        let prepared = &named.prepared;
         self.check_allowed(prepared)?;
         let types = self.interrupt().guard(prepared.parameter_types(&self.session)).await?;
         if bind.parameters.len() != types.len() {
@@ -113,7 +113,7 @@ impl Connection {
             parameter(pg, bytes.as_deref(), formats.is_binary(index)).map_err(place)
         });
         let state = State::Bound(parameters.collect::<Result<_>>()?);
-        self.portals.put(name, Portal { kept, formats: Formats(bind.result_column_format_codes), state })?;
+        self.portals.put(name, Portal { named, formats: Formats(bind.result_column_format_codes), state })?;
         self.wire.send(BindComplete::new());
         Ok(())
     }
@@ -128,14 +128,14 @@ impl Connection {
     }
 
     async fn describe_statement(&mut self, name: &str) -> Result<()> {
-        let kept = self.statements.get(name)?;
-        let prepared = &kept.prepared;
+        let named = self.statements.get(name)?;
+        let prepared = &named.prepared;
         self.check_allowed(prepared)?;
         let interrupt = self.interrupt();
         let types = interrupt.guard(prepared.parameter_types(&self.session)).await?;
         let columns = interrupt.guard(prepared.columns(&self.session)).await?;
         self.wire.send(ParameterDescription::new(types.iter().map(|pg| pg.oid()).collect()));
-        self.tell_columns(&kept, columns, &Formats::default())
+        self.tell_columns(&named, columns, &Formats::default())
     }
 
     /// An Execute nearly always follows, so a query is started here instead of being planned twice.
@@ -146,32 +146,37 @@ impl Connection {
         let mut portal = self.portals.take(&name)?;
         let interrupt = self.interrupt();
         if let (State::Bound(parameters), Some(query @ Statement::Query(_))) =
-            (&portal.state, &portal.kept.prepared.statement)
+            (&portal.state, &portal.named.prepared.statement)
             && let Started::Rows(rows) = self.start(query, parameters, &interrupt).await?
         {
             portal.state = State::Described(rows, interrupt.clone());
         }
         let columns = match &portal.state {
             State::Described(rows, _) | State::Suspended(rows) => Some(rows.schema.clone()),
-            _ => interrupt.guard(portal.kept.prepared.columns(&self.session)).await?,
+            _ => interrupt.guard(portal.named.prepared.columns(&self.session)).await?,
         };
-        self.tell_columns(&portal.kept, columns, &portal.formats)?;
+        self.tell_columns(&portal.named, columns, &portal.formats)?;
         self.portals.put(name, portal)
     }
 
-    fn tell_columns(&mut self, kept: &Kept, columns: Option<SchemaRef>, formats: &Formats) -> Result<()> {
+    fn tell_columns(
+        &mut self,
+        named: &NamedStatement,
+        columns: Option<SchemaRef>,
+        formats: &Formats,
+    ) -> Result<()> {
         let Some(schema) = columns else {
             self.wire.send(NoData::new());
             return Ok(());
         };
-        kept.tell(&schema);
+        named.tell(&schema);
         self.send_columns(&schema, formats)
     }
 
     pub async fn execute(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
-        let Portal { kept, formats, state } = self.portals.take(&name)?;
-        let Some(statement) = &kept.prepared.statement else {
+        let Portal { named, formats, state } = self.portals.take(&name)?;
+        let Some(statement) = &named.prepared.statement else {
             self.wire.send(EmptyQueryResponse::new());
             return Ok(());
         };
@@ -192,7 +197,7 @@ impl Connection {
         match started {
             Started::Done(tag) => self.unconfirmed = Some(tag),
             Started::Rows(mut rows) => {
-                kept.check_as_told(&rows.schema)?;
+                named.check_as_told(&rows.schema)?;
                 let most = if execute.max_rows > 0 { execute.max_rows as u64 } else { u64::MAX };
                 let sent = self.send_rows(&mut rows, &formats, most, &interrupt).await?;
                 if sent < most {
@@ -203,7 +208,7 @@ impl Connection {
                 }
             }
         }
-        self.portals.put(name, Portal { kept, formats, state })
+        self.portals.put(name, Portal { named, formats, state })
     }
 
     pub fn close(&mut self, close: Close) -> Result<()> {

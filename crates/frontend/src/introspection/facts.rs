@@ -46,6 +46,13 @@ pub struct Relation {
     pub options: Option<Vec<String>>,
 }
 
+impl Relation {
+    /// Clients are told that a system table is a view.
+    pub fn is_table(&self) -> bool {
+        self.options.is_some()
+    }
+}
+
 pub fn relations(snapshot: &Snapshot) -> Vec<Relation> {
     let users = snapshot.tables.values().map(|state| Relation {
         oid: FIRST_USER_OID.wrapping_add(state.table.id.0 as i32),
@@ -78,7 +85,7 @@ fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
         Layout::Replicated => vec!["replicated=true".to_owned()],
         Layout::Bucketed { key, buckets } => {
             let group = &snapshot.groups[&table.group];
-            let replicas = group.map.holders(0).len();
+            let replicas = group.map.replicas();
             let layout = [
                 format!("bucket_by={}", names(key)),
                 format!("buckets={buckets}"),
@@ -102,11 +109,10 @@ impl Facts {
             "attributes" => self.attribute_columns(),
             "users" => {
                 let users: Vec<_> = (FIRST_USER_OID..).zip(&self.users).collect();
-                let admins = users.iter().map(|(_, user)| Some(user.role == Role::Admin));
                 vec![
                     ("oid", integers(&users, |(oid, _)| *oid)),
                     ("name", texts(&users, |(_, user)| user.name.clone())),
-                    ("is_admin", Arc::new(admins.collect::<BooleanArray>()) as ArrayRef),
+                    ("is_admin", booleans(&users, |(_, user)| user.role == Role::Admin)),
                 ]
             }
             "settings" => {
@@ -133,10 +139,7 @@ impl Facts {
             ("oid", integers(rows, |row| row.oid)),
             ("schema_name", texts(rows, |row| row.schema)),
             ("name", texts(rows, |row| row.name.clone())),
-            (
-                "is_table",
-                Arc::new(rows.iter().map(|row| Some(row.options.is_some())).collect::<BooleanArray>()),
-            ),
+            ("is_table", booleans(rows, Relation::is_table)),
             ("column_count", integers(rows, |row| row.columns.fields().len() as i32)),
             ("row_count", Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.rows as i64)))),
             ("options", Arc::new(options.finish())),
@@ -148,23 +151,25 @@ impl Facts {
             (1..).zip(relation.columns.fields()).map(|(number, field)| (relation.oid, number, field))
         });
         let rows: Vec<_> = columns.collect();
+        let fields: Vec<_> = rows.iter().map(|(_, _, field)| field).collect();
         vec![
-            ("relation", integers(&rows, |row| row.0)),
-            ("number", integers(&rows, |row| row.1)),
-            ("name", texts(&rows, |row| row.2.name().clone())),
-            ("type_oid", integers(&rows, |row| pg_type(row.2.data_type()).oid() as i32)),
-            ("type_size", integers(&rows, |row| type_size(&pg_type(row.2.data_type())).into())),
-            ("modifier", integers(&rows, |row| type_modifier(row.2.data_type()))),
-            (
-                "not_null",
-                Arc::new(rows.iter().map(|row| Some(!row.2.is_nullable())).collect::<BooleanArray>()),
-            ),
+            ("relation", integers(&rows, |(relation, _, _)| *relation)),
+            ("number", integers(&rows, |(_, number, _)| *number)),
+            ("name", texts(&fields, |field| field.name().clone())),
+            ("type_oid", integers(&fields, |field| pg_type(field.data_type()).oid() as i32)),
+            ("type_size", integers(&fields, |field| type_size(&pg_type(field.data_type())).into())),
+            ("modifier", integers(&fields, |field| type_modifier(field.data_type()))),
+            ("not_null", booleans(&fields, |field| !field.is_nullable())),
         ]
     }
 }
 
 fn integers<R>(rows: &[R], value: impl Fn(&R) -> i32) -> ArrayRef {
     Arc::new(Int32Array::from_iter_values(rows.iter().map(value)))
+}
+
+fn booleans<R>(rows: &[R], value: impl Fn(&R) -> bool) -> ArrayRef {
+    Arc::new(BooleanArray::from(rows.iter().map(value).collect::<Vec<_>>()))
 }
 
 fn texts<R, T: AsRef<str>>(rows: &[R], value: impl Fn(&R) -> T) -> ArrayRef {

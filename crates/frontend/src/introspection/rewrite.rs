@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use berth_engine::respell;
-use berth_engine::syntax::{call, folded};
+use berth_engine::syntax::{call, folded, is_name};
 use datafusion::execution::SessionState;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::*;
@@ -141,13 +141,7 @@ impl Rewriter<'_> {
     /// if it aggregates.
     fn aggregate_lookup(&self, query: &mut Query) {
         let SetExpr::Select(select) = &mut *query.body else { return };
-        let is_lookup = matches!(&select.from[..], [TableWithJoins { relation: TableFactor::Table { name, .. }, joins }]
-            if joins.is_empty() && in_pg_catalog(&last_name(name)));
-        let by_id = matches!(&select.selection, Some(Expr::BinaryOp { left, op: BinaryOperator::Eq, right })
-            if [left, right].iter().all(|side| matches!(***side, Expr::CompoundIdentifier(_) | Expr::Identifier(_)))
-                && [left, right].iter().any(|side| default_name(side).is_some_and(|name| folded(&name) == "oid")));
-        if is_lookup
-            && by_id
+        if looks_up_by_oid(select)
             && query.order_by.is_none()
             && !self.empty.is_one_group(select)
             && let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] =
@@ -158,12 +152,28 @@ impl Rewriter<'_> {
     }
 }
 
+/// `SELECT ... FROM one_catalog_table WHERE oid = column`.
+fn looks_up_by_oid(select: &Select) -> bool {
+    let [TableWithJoins { relation: TableFactor::Table { name, .. }, joins }] = &select.from[..] else {
+        return false;
+    };
+    let Some(Expr::BinaryOp { left, op: BinaryOperator::Eq, right }) = &select.selection else {
+        return false;
+    };
+    let is_oid = |side| default_name(side).is_some_and(|name| folded(&name) == "oid");
+    joins.is_empty()
+        && in_pg_catalog(&last_name(name))
+        && (is_name(left) && is_name(right))
+        && (is_oid(left) || is_oid(right))
+}
+
 /// psql's `\d+` adds the options of a table's TOAST table, `tc`, which no table of ours has.
 fn unnests_toast_options(query: &Query) -> bool {
     matches!(&*query.body, SetExpr::Select(select)
         if matches!(&select.from[..], [from] if from.to_string().to_lowercase().starts_with("unnest(tc.reloptions)")))
 }
 
+/// Without `pg_catalog.` before it.
 fn plain(name: &ObjectName) -> ObjectName {
     match &name.0[..] {
         [schema, last] if schema.to_string().eq_ignore_ascii_case("pg_catalog") => {

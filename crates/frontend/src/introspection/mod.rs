@@ -21,6 +21,7 @@ use datafusion::logical_expr::LogicalPlan;
 use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SQLOptions;
 use datafusion::scalar::ScalarValue;
+use datafusion::sql::parser::Statement;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
@@ -40,13 +41,13 @@ const DURATION_MAX: Duration = Duration::from_secs(20);
 /// For a query's operators, and again for its result.
 const BYTES_MAX: usize = 256 << 20;
 
-pub struct Local {
+pub struct Introspection {
     coordinator: Arc<Coordinator>,
     users: Vec<Login>,
     turns: Arc<Semaphore>,
 }
 
-/// Whether a query with this word in it may be one for here.
+/// Whether a query with this word in it may read these tables, or call their functions.
 pub fn knows_word(word: &str) -> bool {
     word.get(..3).is_some_and(|start| start.eq_ignore_ascii_case("pg_"))
         || ["system", "information_schema", "regclass", "regtype"]
@@ -66,10 +67,10 @@ pub fn is_table_function(table: &TableReference) -> bool {
     ["generate_series", "range", "unnest", "pg_get_keywords"].contains(&table.table())
 }
 
-impl Local {
-    pub fn new(coordinator: Arc<Coordinator>, mut users: Vec<Login>) -> Local {
+impl Introspection {
+    pub fn new(coordinator: Arc<Coordinator>, mut users: Vec<Login>) -> Introspection {
         users.sort_by(|left, right| left.name.cmp(&right.name));
-        Local { coordinator, users, turns: Arc::new(Semaphore::new(QUERIES_AT_ONCE_MAX)) }
+        Introspection { coordinator, users, turns: Arc::new(Semaphore::new(QUERIES_AT_ONCE_MAX)) }
     }
 
     pub async fn describe(&self, sql: &str, login: &Login, settings: &Settings) -> Result<Description> {
@@ -97,7 +98,7 @@ impl Local {
         self.with_plan(sql, login, settings, run).await
     }
 
-    /// Plans the query, and gives it to `then` on a blocking thread.
+    /// Plans the query, and gives the plan to `then`.
     async fn with_plan<T: Send + 'static>(
         &self,
         sql: &str,
@@ -112,7 +113,7 @@ impl Local {
         let catalog = self.coordinator.catalog();
         let snapshot = if lists_tables { catalog.latest().await? } else { catalog.cached() };
         let (users, login, settings) = (self.users.clone(), login.clone(), settings.clone());
-        let (sql, coordinator) = (sql.to_owned(), self.coordinator.clone());
+        let coordinator = self.coordinator.clone();
         let work = async move |mut statement| {
             let facts = Arc::new(facts::Facts { relations: relations(&snapshot), users, login, settings });
             let state = tables::state(&facts).map_err(Error::internal)?;
@@ -127,7 +128,16 @@ impl Local {
             only_queries.verify_plan(&plan).map_err(error)?;
             then(state, plan).await
         };
+        self.in_turn(sql, work).await
+    }
 
+    /// Waits for a turn, and then parses `sql` and runs `work` on a blocking thread.
+    async fn in_turn<T: Send + 'static>(
+        &self,
+        sql: &str,
+        work: impl AsyncFnOnce(Statement) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let sql = sql.to_owned();
         let busy =
             |_| Code::Busy.error("too many queries on system tables are running: try again in a few seconds");
         let turn = timeout(DURATION_MAX, self.turns.clone().acquire_owned())

@@ -2,7 +2,7 @@
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::compute::cast;
@@ -27,6 +27,12 @@ const TEXT: DataType = DataType::Utf8;
 const OID: DataType = DataType::Int32;
 const BOOLEAN: DataType = DataType::Boolean;
 
+const HAS_PRIVILEGE: &str = "has_table_privilege has_any_column_privilege has_column_privilege \
+    has_schema_privilege has_database_privilege";
+/// They describe what Berth does not have.
+const ALWAYS_NULL: &str = "obj_description col_description shobj_description pg_get_expr pg_get_viewdef \
+    pg_get_constraintdef pg_get_indexdef pg_get_partkeydef pg_get_serial_sequence";
+
 /// Names apart by spaces, what they return, how many arguments they need, and the body.
 const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
     ("version", TEXT, 0, |facts, _| some(format!("PostgreSQL {}", facts.settings.get("server_version")?))),
@@ -39,23 +45,8 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
     }),
     ("pg_encoding_to_char", TEXT, 1, |_, _| some("UTF8")),
     ("pg_is_in_recovery", BOOLEAN, 0, |_, _| some(false)),
-    ("pg_get_userbyid", TEXT, 1, |facts, arguments| {
-        let user =
-            arguments[0].parse::<usize>().ok().and_then(|oid| oid.checked_sub(FIRST_USER_OID as usize));
-        some(user.and_then(|index| facts.users.get(index)).map_or(OWNER.1, |user| &user.name))
-    }),
-    (
-        "has_table_privilege has_any_column_privilege has_column_privilege has_schema_privilege has_database_privilege",
-        BOOLEAN,
-        2,
-        |facts, arguments| {
-            let asked = arguments[arguments.len() - 1].to_lowercase();
-            some(
-                facts.login.role == Role::Admin
-                    || ["select", "usage", "connect"].iter().any(|word| asked.contains(word)),
-            )
-        },
-    ),
+    ("pg_get_userbyid", TEXT, 1, user_name),
+    (HAS_PRIVILEGE, BOOLEAN, 2, has_privilege),
     ("pg_table_is_visible", BOOLEAN, 1, |facts, arguments| {
         Ok(relation(facts, arguments[0]).map(|found| (found.schema == "public").to_string()))
     }),
@@ -64,12 +55,7 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
         Ok(relation(facts, arguments[0]).map(|found| found.bytes.to_string()))
     }),
     ("pg_size_pretty", TEXT, 1, |_, arguments| Ok(arguments[0].parse().ok().map(pretty_size))),
-    (
-        "obj_description col_description shobj_description pg_get_expr pg_get_viewdef pg_get_constraintdef pg_get_indexdef pg_get_partkeydef pg_get_serial_sequence",
-        TEXT,
-        1,
-        |_, _| Ok(None),
-    ),
+    (ALWAYS_NULL, TEXT, 1, |_, _| Ok(None)),
     ("to_regclass", OID, 1, |facts, arguments| {
         Ok(relation(facts, arguments[0]).map(|found| found.oid.to_string()))
     }),
@@ -87,7 +73,7 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
 ];
 
 pub fn exists(word: &str) -> bool {
-    static NAMES: std::sync::LazyLock<Vec<&str>> = std::sync::LazyLock::new(|| {
+    static NAMES: LazyLock<Vec<&str>> = LazyLock::new(|| {
         FUNCTIONS
             .iter()
             .flat_map(|(names, ..)| names.split(' '))
@@ -116,6 +102,18 @@ pub fn all(facts: &Arc<Facts>) -> impl Iterator<Item = ScalarUDF> {
 
 fn some(value: impl ToString) -> Result<Option<String>> {
     Ok(Some(value.to_string()))
+}
+
+fn user_name(facts: &Facts, arguments: &[&str]) -> Result<Option<String>> {
+    let index = arguments[0].parse::<usize>().ok().and_then(|oid| oid.checked_sub(FIRST_USER_OID as usize));
+    some(index.and_then(|index| facts.users.get(index)).map_or(OWNER.1, |user| &user.name))
+}
+
+/// The privilege is the last argument.
+fn has_privilege(facts: &Facts, arguments: &[&str]) -> Result<Option<String>> {
+    let asked = arguments[arguments.len() - 1].to_lowercase();
+    let only_reads = ["select", "usage", "connect"].iter().any(|word| asked.contains(word));
+    some(only_reads || facts.login.role == Role::Admin)
 }
 
 /// By id, or by a name as it is written in SQL.
@@ -189,14 +187,12 @@ impl ScalarUDFImpl for Function {
         let as_text = |argument: &ColumnarValue| Ok(cast(&argument.to_array(call.number_rows)?, &TEXT)?);
         let columns = call.args.iter().map(as_text).collect::<datafusion::error::Result<Vec<ArrayRef>>>()?;
         let values = (0..call.number_rows).map(|row| {
-            let text =
-                |column| if Array::is_null(column, row) { "" } else { StringArray::value(column, row) };
-            let arguments: Vec<&str> = columns.iter().map(|column| text(column.as_string())).collect();
             if columns.first().is_some_and(|first| first.is_null(row)) {
-                Ok(None)
-            } else {
-                (self.body)(&self.facts, &arguments)
+                return Ok(None);
             }
+            let texts = columns.iter().map(|column| column.as_string::<i32>());
+            let arguments = texts.map(|text| if text.is_null(row) { "" } else { text.value(row) });
+            (self.body)(&self.facts, &arguments.collect::<Vec<_>>())
         });
         let values = values
             .collect::<Result<StringArray>>()

@@ -1,4 +1,4 @@
-//! The tables of a local query, each made only if the query names it.
+//! The tables that such a query reads, each made only if the query names it.
 //!
 //! Those that describe Berth are views in `catalog.sql`. The rest of `pg_catalog` comes from
 //! datafusion-pg-catalog: types and keywords with their rows, and all others empty, because Berth has no
@@ -111,20 +111,18 @@ pub async fn provide(
             for source in state.resolve_table_references(&query).map_err(Error::internal)? {
                 Box::pin(provide(state, &source, facts, coordinator)).await?;
             }
-            Some(Arc::new(ViewTable::new(
-                state.statement_to_plan(query).await.map_err(Error::internal)?,
-                None,
-            )) as _)
+            let plan = state.statement_to_plan(query).await.map_err(Error::internal)?;
+            Some(Arc::new(ViewTable::new(plan, None)) as _)
         }
         ("system", _) => Some(in_memory(coordinator.system_table(table, facts.login.viewer()).await?)?),
         ("facts", _) => facts.table(table).map(in_memory).transpose()?,
         ("pg_catalog", _) => from_postgres(table, state).map_err(Error::internal)?,
         _ => None,
     };
-    provider
-        .map_or(Ok(None), |provider| schema.register_table(table.to_owned(), provider))
-        .map(drop)
-        .map_err(Error::internal)
+    if let Some(provider) = provider {
+        schema.register_table(table.to_owned(), provider).map_err(Error::internal)?;
+    }
+    Ok(())
 }
 
 fn in_memory(rows: RecordBatch) -> Result<Arc<dyn TableProvider>> {
