@@ -1,9 +1,15 @@
 import contextlib
 import itertools
+import os
 
 import pytest
 
 from cluster import Cluster
+
+
+def pytest_runtest_setup(item):
+    if item.get_closest_marker("root") and os.geteuid() != 0:
+        pytest.skip("only root can cut links and mount disks")
 
 
 @pytest.fixture(scope="module")

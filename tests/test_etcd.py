@@ -2,7 +2,6 @@
 
 import filecmp
 import json
-import os
 import shutil
 import subprocess
 import time
@@ -104,7 +103,7 @@ def test_losing_the_leader_fails_no_query_or_commit(cluster):
     assert add_row(cluster) == total(cluster, coordinator=1)
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="nftables needs root")
+@pytest.mark.root
 def test_members_can_be_cut_off_by_their_addresses(cluster):
     first = leader(cluster)
     second, third = (member for member in cluster.catalogs if member is not first)

@@ -10,6 +10,7 @@ from check import FREED_WITHIN_S
 from cluster import Cluster, wait_until
 
 STALL_MAX_S = 60
+WAYS = [pytest.param(way, marks=[pytest.mark.root] if way == "cut_off" else []) for way in abandon.WAYS]
 
 
 @pytest.fixture(scope="module")
@@ -22,7 +23,7 @@ def cluster(tmp_path_factory):
 
 
 @pytest.mark.parametrize("join", abandon.ENDLESS)
-@pytest.mark.parametrize("way", abandon.WAYS)
+@pytest.mark.parametrize("way", WAYS)
 def test_a_join_without_a_row_is_freed(cluster, way, join):
     outcome = abandon.trial(cluster, way, join)
     assert not outcome["left"] and outcome["seconds"] < FREED_WITHIN_S

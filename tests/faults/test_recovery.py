@@ -120,6 +120,7 @@ def test_a_query_outlives_the_lapse_of_all_its_leases(start_cluster):
     assert retries < 2 * instances, "each share was divided among its other holders"
 
 
+@pytest.mark.root
 def test_a_shuffle_is_answered_though_no_worker_can_reach_another(start_cluster):
     cluster = start_cluster(workers=12)
     cluster.sql("CREATE TABLE pairs (k BIGINT, other BIGINT, body TEXT) WITH (buckets = 48)")
@@ -176,6 +177,7 @@ def test_only_queries_that_need_a_lost_bucket_fail(start_cluster, loss):
         assert ask("SELECT sum(k) FROM keys") == [(1830,)]
 
 
+@pytest.mark.root
 def test_a_coordinator_that_reaches_only_a_deposed_leader_reads_nothing_old(start_cluster):
     cluster = start_cluster(workers=3, coordinators=2)
     count, sum_before = fill(cluster)
@@ -216,6 +218,7 @@ def test_a_bit_that_rots_in_etcd_does_not_change_the_catalog(start_cluster):
         assert cluster.sql("SELECT flood FROM tides") == [(7,)]
 
 
+@pytest.mark.root
 def test_a_coordinator_that_starts_without_a_quorum_waits_for_one(start_cluster):
     cluster = start_cluster(workers=3, flags=["--catalog", "etcd"])
     expected, [coordinator] = fill(cluster), cluster.coordinators

@@ -9,6 +9,7 @@ from schedule import KINDS
 SMALL = {"workers": 9, "buckets": 48, "clients": 8, "writers": 3, "abandon": ""}
 
 
+@pytest.mark.root
 @pytest.mark.parametrize(
     "options",
     [
