@@ -240,9 +240,33 @@ def test_an_emptied_catalog_denies_no_table_before_a_worker_has_told_it(start_cl
     coordinator.wipe()
     coordinator.start(wait=False)
     wait_until(lambda: coordinator.log.read_text().count("serving") > served, "the coordinator to listen")
-    for statement in ["SELECT * FROM notes", "INSERT INTO notes VALUES (1)", "DROP TABLE IF EXISTS notes"]:
+    for statement in [
+        "SELECT * FROM notes",
+        "EXPLAIN SELECT * FROM notes",
+        "EXPLAIN (FORMAT plan) SELECT * FROM notes",
+        "INSERT INTO notes VALUES (1)",
+        "DROP TABLE IF EXISTS notes",
+        "SELECT table_name FROM information_schema.tables",
+        "SELECT * FROM system.replicas",
+    ]:
         with pytest.raises(psycopg.errors.SystemError, match="no worker has checked in"):
             cluster.sql(statement)
+    assert coordinator.is_healthy() and cluster.sql("SELECT name FROM system.workers") == []
+
+
+def test_a_worker_that_was_emptied_with_the_catalog_does_not_make_it_a_new_cluster(start_cluster):
+    cluster = start_cluster()
+    cluster.sql("CREATE TABLE notes (id BIGINT)")
+    coordinator, emptied, whole = cluster.coordinators[0], *cluster.workers[:2]
+    for node in cluster.nodes:
+        node.kill()
+    for node in (coordinator, emptied):
+        node.wipe()
+        node.start()
+    whole.start(wait=False)
+    wait_until(lambda: "another cluster" in whole.log.read_text(), "the worker to be turned away")
+    with pytest.raises(psycopg.Error, match="catalog is empty"):
+        cluster.sql("CREATE TABLE IF NOT EXISTS notes (id BIGINT)")
 
 
 def test_an_embedded_catalog_commits_and_restarts_without_its_largest_zone(start_cluster):

@@ -108,8 +108,18 @@ impl Catalog {
         self.shared.log.cached()
     }
 
-    /// A version with every change that was appended before the call. Concurrent callers share one read.
+    /// [`Catalog::sync`] for whoever acts on which tables there are. A catalog that no worker has joined cannot
+    /// know that: it may have lost its disk, and only a worker can tell it so.
     pub async fn latest(&self) -> Result<Arc<Snapshot>> {
+        let snapshot = self.sync().await?;
+        match snapshot.workers.is_empty() {
+            true => Err(Code::Unavailable.error("no worker has checked in yet, so the tables are not known")),
+            false => Ok(snapshot),
+        }
+    }
+
+    /// A version with every change that was appended before the call. Concurrent callers share one read.
+    pub async fn sync(&self) -> Result<Arc<Snapshot>> {
         self.confirmed().await?;
         if !self.is_embedded() {
             let (reader, outcome) = oneshot::channel();
@@ -128,15 +138,15 @@ impl Catalog {
         Ok(self.cached())
     }
 
-    /// The cached version if the store vouched for it a moment ago, and otherwise [`Catalog::latest`].
+    /// The cached version if the store vouched for it a moment ago, and otherwise [`Catalog::sync`].
     pub async fn recent(&self) -> Result<Arc<Snapshot>> {
         let is_recent = self.shared.last_beat_began.lock().elapsed() < RECENT_FOR;
-        if is_recent { Ok(self.cached()) } else { self.latest().await }
+        if is_recent { Ok(self.cached()) } else { self.sync().await }
     }
 
-    /// Like [`Catalog::latest`], and the floor stays at or below it for as long as it is held.
+    /// Like [`Catalog::sync`], and the floor stays at or below it for as long as it is held.
     pub async fn pin(&self) -> Result<Pinned> {
-        self.latest().await?;
+        self.sync().await?;
         let (snapshot, _hold) = self.shared.pins.take(&self.shared.log);
         Ok(Pinned { snapshot, _hold })
     }
@@ -162,7 +172,7 @@ impl Catalog {
         &self,
         mut decide: impl FnMut(&Snapshot) -> Result<Option<Change>>,
     ) -> Result<Option<Version>> {
-        let mut snapshot = self.latest().await?;
+        let mut snapshot = self.sync().await?;
         for tries in 0..CHANGE_TRIES {
             let Some(change) = decide(&snapshot)? else { return Ok(None) };
             if let Swap::Won(version) = self.append(snapshot.version, &change).await? {
@@ -170,7 +180,7 @@ impl Catalog {
             }
             if tries % 4 == 3 {
                 sleep(Duration::from_millis(rand::random_range(0..20))).await;
-                self.latest().await?;
+                self.sync().await?;
             }
             snapshot = self.cached();
         }

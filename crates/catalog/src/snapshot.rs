@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use berth_plan::{
-    Bucket, BucketMap, ClusterId, Code, CommitId, Error, GroupId, Head, TableId, TableState, Version,
-    WorkerId, WriterId, Zone,
+    Bucket, BucketMap, ClusterId, CommitId, GroupId, Head, TableId, TableState, Version, WorkerId, WriterId,
+    Zone,
 };
 use serde::{Deserialize, Serialize};
 
@@ -112,15 +112,6 @@ impl Snapshot {
 
     pub fn tables_in(&self, group: GroupId) -> impl Iterator<Item = &Arc<TableState>> {
         self.tables.values().filter(move |state| state.table.group == group)
-    }
-
-    /// `missing` says that a table does not exist. A catalog that no worker has joined cannot know that: it may
-    /// have lost its disk, and only a worker can tell it so.
-    pub fn doubt(&self, missing: Error) -> Error {
-        match missing.code == Code::UndefinedTable && self.workers.is_empty() {
-            true => Code::Unavailable.error("no worker has checked in yet, so the tables are not known"),
-            false => missing,
-        }
     }
 
     pub fn members(&self) -> impl Iterator<Item = (WorkerId, &Member)> {

@@ -112,7 +112,7 @@ impl Coordinator {
             outcome => return outcome,
         };
         let newest = self.catalog.latest().await?;
-        if newest.version == cached.version { Err(newest.doubt(error)) } else { plan(newest).await }
+        if newest.version == cached.version { Err(error) } else { plan(newest).await }
     }
 
     async fn explain(self: &Arc<Self>, Request { source, settings, mode, .. }: &Request) -> Result<Answer> {
@@ -121,8 +121,7 @@ impl Coordinator {
             let json = self.plans.export(source, &settings.planner, snapshot.clone()).await?;
             return Ok(explain::answer(vec![json], snapshot.version));
         }
-        let planned = self.plans.get(source, &settings.planner, snapshot.clone()).await;
-        let planned = planned.map_err(|error| snapshot.doubt(error))?;
+        let planned = self.plans.get(source, &settings.planner, snapshot.clone()).await?;
         Ok(explain::preview(&planned, &mut self.workers(snapshot, settings)))
     }
 

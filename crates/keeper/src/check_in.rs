@@ -104,7 +104,7 @@ mod tests {
     use futures::future::join_all;
 
     use super::*;
-    use crate::fixture::joiner;
+    use crate::fixture::{create_table, joiner};
 
     fn check_in(index: u16, seen: Option<(ClusterId, Version)>) -> CheckIn {
         let Joiner { name, zone, address, cores, .. } = joiner(index);
@@ -141,8 +141,9 @@ mod tests {
         assert!(desk.check_in(check_in(0, seen)).await.is_err());
         assert!(desk.check_in(check_in(1, None)).await.is_err(), "an empty disk vouches for nothing");
         assert!(desk.check_in(check_in(2, seen)).await.is_ok());
+        desk.catalog.change(|snapshot| Ok(Some(create_table(snapshot)))).await.unwrap();
         assert!(desk.check_in(check_in(9, Some((ClusterId(0), Version(99))))).await.is_err());
-        assert!(desk.catalog.pin().await.is_ok(), "a stray worker stops nothing");
+        assert!(desk.catalog.pin().await.is_ok(), "a stray worker stops no cluster that has had a table");
     }
 
     #[tokio::test]

@@ -23,9 +23,8 @@ pub fn give_up(snapshot: &Snapshot, worker: u32) -> Snapshot {
     snapshot.then(&Change::Drain { workers: vec![WorkerId(worker)], dismissed: false }).unwrap()
 }
 
-/// With one table that wants three replicas, and one commit of 1,000 bytes to each of its 60 buckets.
-pub fn cluster(workers: u16) -> Snapshot {
-    let joined = join(&Snapshot::empty(ClusterId(1)), workers);
+/// The first table, which wants three replicas of its 60 buckets.
+pub fn create_table(joined: &Snapshot) -> Change {
     let members: Vec<_> = joined.members().map(|(id, it)| layout::Member { id, zone: it.zone }).collect();
     let table = Table {
         id: TableId(0),
@@ -36,17 +35,19 @@ pub fn cluster(workers: u16) -> Snapshot {
         sort_by: Vec::new(),
     };
     let group = Some(NewGroup { name: None, replicas_wanted: 3, map: layout::deal(BUCKETS, 3, &members, 0) });
+    Change::CreateTable { table, group }
+}
+
+/// With that table, and one commit of 1,000 bytes to each of its buckets.
+pub fn cluster(workers: u16) -> Snapshot {
+    let joined = join(&Snapshot::empty(ClusterId(1)), workers);
     let buckets = (0..BUCKETS).map(|bucket| BucketDelta { bucket, rows: 1, bytes: 1000 }).collect();
     let commit = Commit {
         id: CommitId { writer: WriterId(0), sequence: 0 },
         lowest_open: 1,
-        tables: vec![TableDelta { table: table.id, buckets, columns: Vec::new() }],
+        tables: vec![TableDelta { table: TableId(0), buckets, columns: Vec::new() }],
     };
-    [
-        Change::CreateTable { table, group },
-        Change::RegisterWriter(SessionId(0)),
-        Change::Commit(Arc::new(commit)),
-    ]
-    .iter()
-    .fold(joined, |snapshot, change| snapshot.then(change).unwrap())
+    [create_table(&joined), Change::RegisterWriter(SessionId(0)), Change::Commit(Arc::new(commit))]
+        .iter()
+        .fold(joined, |snapshot, change| snapshot.then(change).unwrap())
 }

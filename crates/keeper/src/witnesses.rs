@@ -1,7 +1,7 @@
 //! What workers remember is the only evidence that a catalog has been wiped or rolled back.
 
 use berth_catalog::{Catalog, Snapshot, Trust};
-use berth_plan::{Code, Result};
+use berth_plan::{Code, Error, Result, TableId};
 use berth_protocol::members::CheckIn;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -29,7 +29,7 @@ impl Witnesses {
                 return Err(self.other_cluster(&snapshot, worker));
             }
             if version > snapshot.version && !self.catalog.is_embedded() {
-                snapshot = self.catalog.latest().await?;
+                snapshot = self.catalog.sync().await?;
             }
             if version > snapshot.version {
                 self.refuse(format!(
@@ -59,9 +59,10 @@ impl Witnesses {
         }
     }
 
-    fn other_cluster(&self, snapshot: &Snapshot, worker: &CheckIn) -> berth_plan::Error {
-        // A stray worker must not stop a cluster that is in use.
-        if snapshot.workers.is_empty() {
+    fn other_cluster(&self, snapshot: &Snapshot, worker: &CheckIn) -> Error {
+        // A stray worker must not stop a cluster that is in use. Having workers is no sign of that, since one that
+        // lost its disk along with the catalog's joins without a doubt.
+        if snapshot.next_table == TableId(0) {
             self.refuse(format!(
                 "the catalog is empty, but worker \"{}\" holds data of an earlier one; put that catalog back, or \
                  empty the workers' data directories to start a new cluster, and restart",

@@ -33,7 +33,7 @@ impl Session {
             .tables
             .get(name)
             .filter(|_| !self.transaction.drops.iter().any(|dropped| dropped == name));
-        state.map(|state| state.table.clone()).ok_or_else(|| snapshot.doubt(missing_table(name)))
+        state.map(|state| state.table.clone()).ok_or_else(|| missing_table(name))
     }
 
     /// False if it was there already. It takes effect at once, even inside a transaction.
