@@ -61,6 +61,32 @@ def test_a_worker_that_stays_away_is_replaced_and_may_come_back(start_cluster):
     assert batches.errors == []
 
 
+def test_a_worker_at_the_address_of_a_lost_one_does_not_vote_for_it(start_cluster):
+    cluster = start_cluster(workers=3, coordinators=2)
+    cluster.sql("CREATE TABLE notes (id BIGINT)")
+    lost, mover, third = cluster.workers
+    lost.kill()
+    mover.kill()
+    mover.argv += ["--listen", lost.host]
+    mover.http = lost.http
+    mover.start()
+    cluster.sql("INSERT INTO notes VALUES (1)")
+    third.kill()
+    with pytest.raises(psycopg.errors.SystemError, match="w1 has its address now"):
+        cluster.sql("INSERT INTO notes VALUES (2)")
+
+
+def test_a_lost_worker_is_replaced_though_a_new_one_has_its_address(start_cluster):
+    cluster = start_cluster(workers=3, flags=REPLACE_SOON)
+    Batches(cluster)
+    machine = cluster.node("w1")
+    machine.kill()
+    machine.wipe()
+    machine.argv += ["--name", "new"]
+    machine.start()
+    wait_until(lambda: set(shares(cluster)) == {"w0", "w2", "new"}, "w1 to be replaced", timeout=30)
+
+
 def test_nobody_is_replaced_when_many_are_away_at_once(start_cluster):
     cluster = start_cluster(workers=6, flags=REPLACE_SOON)
     Batches(cluster)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use berth_catalog::{Change, Snapshot};
 use berth_plan::WorkerId;
-use berth_protocol::data::CatchUp;
+use berth_protocol::data::{Addressee, CatchUp};
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep_until, timeout};
@@ -50,8 +50,8 @@ impl Keeper {
     /// The active workers that do not answer.
     async fn call_roll(&self, patience: Duration) -> Vec<WorkerId> {
         let snapshot = self.catalog.cached();
-        let nothing = CatchUp { cluster: snapshot.cluster, heads: Vec::new() };
         let calls = snapshot.active_members().map(|(worker, member)| {
+            let nothing = CatchUp { to: Addressee { cluster: snapshot.cluster, worker }, heads: Vec::new() };
             let reply = timeout(patience, self.network.peer(member.address).call(&nothing, patience));
             async move { (!matches!(reply.await, Ok(Ok(Ok(_))))).then_some(worker) }
         });

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use berth_catalog::{Change, Incoming, Place, Snapshot, Swap, Ticket};
 use berth_plan::{GroupId, Head, ReplicaKey, Result, WorkerId};
-use berth_protocol::data::CatchUp;
+use berth_protocol::data::{Addressee, CatchUp};
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -136,7 +136,7 @@ impl Handover<'_> {
             wanted.entry(incoming.to).or_default().extend(self.missing(incoming));
         }
         let calls = wanted.into_iter().filter(|(_, heads)| !heads.is_empty()).map(|(worker, heads)| {
-            let call = CatchUp { cluster: self.snapshot.cluster, heads };
+            let call = CatchUp { to: Addressee { cluster: self.snapshot.cluster, worker }, heads };
             let peer = self.keeper.network.peer(self.snapshot.workers[worker.index()].address);
             let reply = timeout(CATCH_UP_WAIT_MAX, peer.call(&call, PATIENCE));
             async move { (worker, call.heads, reply.await) }

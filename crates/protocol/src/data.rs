@@ -1,16 +1,23 @@
 //! Commits, from a coordinator to workers, and repair, between workers.
 
-use berth_plan::{ClusterId, CommitId, Head, ReplicaKey, Result, SegmentId};
+use berth_plan::{ClusterId, CommitId, Head, ReplicaKey, Result, SegmentId, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::call;
 
+/// The worker that a call is meant for, and whose answer it counts as. Another may have its address by now.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Addressee {
+    pub cluster: ClusterId,
+    pub worker: WorkerId,
+}
+
 /// Stores segments under a commit's id, where no reader sees them. The reply means that they are synced.
 /// Sending it twice is harmless.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Stage {
-    pub cluster: ClusterId,
+    pub to: Addressee,
     pub commit: CommitId,
     pub segments: Vec<StagedSegment>,
 }
@@ -55,7 +62,7 @@ pub struct Linked {
 /// lists those that it does not hold, synced, when it answers.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct CatchUp {
-    pub cluster: ClusterId,
+    pub to: Addressee,
     pub heads: Vec<(ReplicaKey, Head)>,
 }
 call!(22, Bulk, CatchUp => Result<Vec<ReplicaKey>>);

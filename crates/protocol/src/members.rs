@@ -6,6 +6,7 @@ use berth_plan::{Bucket, ClusterId, Head, ReplicaKey, Result, Table, Version, Wo
 use serde::{Deserialize, Serialize};
 
 use crate::call;
+use crate::data::Addressee;
 
 /// Sent at start-up and every few seconds after. The first one makes the worker a member.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -76,7 +77,7 @@ pub struct Fences {
 /// every later [`CheckIn`] will report it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Remember {
-    pub cluster: ClusterId,
+    pub to: Addressee,
     pub version: Version,
 }
 call!(32, Control, Remember => Result<()>);

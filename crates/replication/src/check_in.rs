@@ -20,10 +20,10 @@ const DEADLINE: Duration = Duration::from_secs(15);
 impl Replicas {
     pub(crate) fn route_versions(self: &Arc<Self>, router: &mut Router) {
         let this = self.clone();
-        router.on(move |Remember { cluster, version }| {
+        router.on(move |Remember { to, version }| {
             let this = this.clone();
             async move {
-                this.check_cluster(cluster)?;
+                this.check_addressee(to)?;
                 let remember = move || this.identity.remember_for_good(version);
                 tokio::task::spawn_blocking(remember).await.map_err(Error::internal)?
             }

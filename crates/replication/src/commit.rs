@@ -44,7 +44,7 @@ impl Replicas {
     pub(crate) fn route_commits(self: &Arc<Self>, router: &mut Router) {
         let this = self.clone();
         router.on(move |stage: Stage| {
-            let checked = this.check_cluster(stage.cluster);
+            let checked = this.check_addressee(stage.to);
             let written = checked.map(|()| this.write(size(&stage), |store| store.stage(arrivals(stage))));
             let this = this.clone();
             async move {
@@ -55,8 +55,8 @@ impl Replicas {
         let this = self.clone();
         router.on(move |Link { stage, links }: Link| {
             let links: Vec<_> = links.iter().map(|link| (link.key, link.parent, link.segments)).collect();
-            let (cluster, commit, to_make) = (stage.cluster, stage.commit, links.clone());
-            let checked = this.check_cluster(stage.cluster);
+            let (cluster, commit, to_make) = (stage.to.cluster, stage.commit, links.clone());
+            let checked = this.check_addressee(stage.to);
             let written = checked.map(|()| {
                 this.write(size(&stage), move |store| store.link(commit, arrivals(stage), &to_make))
             });
@@ -131,8 +131,8 @@ impl Replicas {
         Ok(Linked { refused, is_gaining })
     }
 
-    async fn catch_up(self: Arc<Self>, CatchUp { cluster, heads }: CatchUp) -> Result<Vec<ReplicaKey>> {
-        self.check_cluster(cluster)?;
+    async fn catch_up(self: Arc<Self>, CatchUp { to, heads }: CatchUp) -> Result<Vec<ReplicaKey>> {
+        self.check_addressee(to)?;
         if heads.is_empty() {
             return Ok(Vec::new());
         }

@@ -18,6 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use berth_plan::{Bucket, ClusterId, Code, Error, Head, ReplicaKey, Result, Scan, TableId, WorkerId};
+use berth_protocol::data::Addressee;
 use berth_storage::{Contents, Scanner, Store};
 use berth_transport::{Call, Network, Router};
 use parking_lot::Mutex;
@@ -139,6 +140,15 @@ impl Replicas {
                 Err(Code::Unavailable.error(format!("{} belongs to cluster {own}", self.config.name)))
             }
             None => Err(Code::Unavailable.error(format!("{} has not joined yet", self.config.name))),
+        }
+    }
+
+    fn check_addressee(&self, to: Addressee) -> Result<()> {
+        self.check_cluster(to.cluster)?;
+        match self.identity() {
+            Some((_, own)) if own == to.worker => Ok(()),
+            Some(_) => Err(Code::Unavailable.error(format!("{} has its address now", self.config.name))),
+            None => Err(Code::Unavailable.error(format!("{} has not checked in yet", self.config.name))),
         }
     }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use berth_catalog::Snapshot;
 use berth_plan::{CommitId, Error, ReplicaKey, Result, WorkerId};
-use berth_protocol::data::{Stage, StagedSegment};
+use berth_protocol::data::{Addressee, Stage, StagedSegment};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -130,12 +130,12 @@ fn map_of(snapshot: &Snapshot, key: ReplicaKey) -> &berth_plan::BucketMap {
 impl Round<'_> {
     /// Ends once the worker has synced them all, which may be never.
     async fn deliver(&self, worker: WorkerId, segments: Vec<StagedSegment>) -> WorkerId {
-        let cluster = self.context.catalog.cached().cluster;
+        let to = Addressee { cluster: self.context.catalog.cached().cluster, worker };
         let mut messages: Vec<Stage> = Vec::new();
         let mut bytes = MESSAGE_BYTES;
         for segment in segments {
             if bytes >= MESSAGE_BYTES {
-                messages.push(Stage { cluster, commit: self.commit, segments: Vec::new() });
+                messages.push(Stage { to, commit: self.commit, segments: Vec::new() });
                 bytes = 0;
             }
             bytes += segment.bytes.len();

@@ -2,6 +2,7 @@
 //! workers put its version on their disks, and a coordinator that starts asks them for it.
 
 use berth_plan::{Code, Result, Version};
+use berth_protocol::data::Addressee;
 use berth_protocol::members::Remember;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -19,23 +20,26 @@ pub(crate) async fn tell(context: &Context, version: Version) -> Result<Version>
         return Ok(version);
     }
     let snapshot = context.catalog.cached();
-    let remember = &Remember { cluster: snapshot.cluster, version };
-    let tell_one = |address| async move {
-        while !matches!(context.network.peer(address).call(remember, PATIENCE).await, Ok(Ok(()))) {
-            sleep(ASK_AGAIN_AFTER).await;
-        }
-        address
-    };
-    let replies: FuturesUnordered<_> =
-        snapshot.active_members().map(|(_, member)| tell_one(member.address)).collect();
+    let cluster = snapshot.cluster;
+    let replies: FuturesUnordered<_> = snapshot
+        .active_members()
+        .map(|(worker, member)| async move {
+            let remember = Remember { to: Addressee { cluster, worker }, version };
+            while !matches!(context.network.peer(member.address).call(&remember, PATIENCE).await, Ok(Ok(())))
+            {
+                sleep(ASK_AGAIN_AFTER).await;
+            }
+            &member.name
+        })
+        .collect();
     let telling = async {
-        let mut told = FxHashSet::default();
+        let mut told = FxHashSet::<&String>::default();
         // Counting takes a pass over all members, so replies that have come together share one.
         let mut replies = replies.ready_chunks(REPLIES_AT_ONCE);
-        while !snapshot.most_workers(|member| told.contains(&member.address))
-            && let Some(addresses) = replies.next().await
+        while !snapshot.most_workers(|member| told.contains(&member.name))
+            && let Some(names) = replies.next().await
         {
-            told.extend(addresses);
+            told.extend(names);
         }
     };
     timeout(STUCK_MAX, telling).await.map_err(|_| {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
 use berth_plan::*;
-use berth_protocol::data::{BucketLink, Link, Stage, StagedSegment};
+use berth_protocol::data::{Addressee, BucketLink, Link, Stage, StagedSegment};
 use berth_protocol::members::*;
 use berth_replication::{Config, Replicas};
 use berth_transport::{Call, Network, Router, Security, Server};
@@ -103,6 +103,10 @@ impl Catalog {
     }
 }
 
+pub fn addressee(worker: usize) -> Addressee {
+    Addressee { cluster: CLUSTER, worker: WorkerId(worker as u32) }
+}
+
 impl Cluster {
     pub async fn start() -> Cluster {
         let (head, check_ins) = (Head::EMPTY, Default::default());
@@ -194,19 +198,19 @@ impl Cluster {
         self.network.peer(address).call(call, Duration::from_secs(60)).await.unwrap()
     }
 
+    fn next_commit(&self) -> CommitId {
+        CommitId { writer: WriterId(1), sequence: self.catalog.lock().next_sequence }
+    }
+
     /// The next commit: the same rows for every bucket.
-    pub fn link(&self, values: &[i64]) -> Link {
-        let Catalog { head, next_sequence, .. } = *self.catalog.lock();
+    pub fn link(&self, worker: usize, values: &[i64]) -> Link {
+        let head = self.catalog.lock().head;
         let rows = RecordBatch::try_new(table().schema(), vec![Arc::new(Int64Array::from(values.to_vec()))])
             .unwrap();
         let bytes = berth_storage::segment::encode(&table(), &rows).unwrap();
         let segments = keys().map(|key| StagedSegment { key, ordinal: 0, bytes: bytes.clone() }).collect();
         Link {
-            stage: Stage {
-                cluster: CLUSTER,
-                commit: CommitId { writer: WriterId(1), sequence: next_sequence },
-                segments,
-            },
+            stage: Stage { to: addressee(worker), commit: self.next_commit(), segments },
             links: keys().map(|key| BucketLink { key, parent: head, segments: 1 }).collect(),
         }
     }
@@ -214,12 +218,12 @@ impl Cluster {
     pub async fn commit(&mut self, workers: &[usize], count: usize) {
         let first = self.rows.len() as u64;
         let values: Vec<i64> = (first..first + count as u64).map(|row| hash::mix(row) as i64).collect();
-        let link = self.link(&values);
+        let commit = self.next_commit();
         for &worker in workers {
-            assert_eq!(self.call(worker, &link).await.unwrap().refused, []);
+            assert_eq!(self.call(worker, &self.link(worker, &values)).await.unwrap().refused, []);
         }
         self.change(|catalog| {
-            catalog.head = catalog.head.then(link.stage.commit);
+            catalog.head = catalog.head.then(commit);
             catalog.next_sequence += 1;
         });
         self.rows.extend(values);

@@ -60,7 +60,7 @@ async fn a_link_fetches_its_missing_parent_or_is_refused() {
     assert!(cluster.answers(0).await);
 
     cluster.commit(&[], 10).await;
-    assert_eq!(cluster.call(0, &cluster.link(&[1])).await.unwrap().refused, keys().collect::<Vec<_>>());
+    assert_eq!(cluster.call(0, &cluster.link(0, &[1])).await.unwrap().refused, keys().collect::<Vec<_>>());
     assert!(!cluster.answers(0).await);
     let lagging = || cluster.catalog.lock().check_ins[0].0.as_ref().unwrap().lagging.len();
     until("a report of lagging replicas", || lagging() == 3).await;
@@ -100,7 +100,7 @@ async fn a_newcomer_keeps_its_copy_under_assignments_from_before_the_move() {
     let mut cluster = Cluster::start().await;
     cluster.commit(VOTERS, 10).await;
     let head = cluster.catalog.lock().head;
-    let catch_up = |head| CatchUp { cluster: CLUSTER, heads: keys().map(|key| (key, head)).collect() };
+    let catch_up = |head| CatchUp { to: addressee(GUEST), heads: keys().map(|key| (key, head)).collect() };
     assert_eq!(cluster.call(GUEST, &catch_up(Head(5))).await.unwrap().len(), 3);
     assert_eq!(cluster.call(GUEST, &catch_up(head)).await.unwrap(), []);
     cluster.change(|_| ());
@@ -113,7 +113,7 @@ async fn a_newcomer_keeps_its_copy_under_assignments_from_before_the_move() {
 async fn aborted_commits_and_dropped_tables_are_collected() {
     let mut cluster = Cluster::start().await;
     cluster.commit(VOTERS, 10).await;
-    cluster.call(0, &cluster.link(&[1])).await.unwrap();
+    cluster.call(0, &cluster.link(0, &[1])).await.unwrap();
     cluster.change(|_| ());
     cluster.await_check_ins(0).await;
     assert_eq!(cluster.replicas(0).usage().segments, 6, "it may still win");
@@ -138,7 +138,7 @@ async fn an_older_catalog_or_another_cluster_deletes_nothing() {
         cluster.await_check_ins(0).await;
         assert!(cluster.answers(0).await);
     }
-    let mut foreign = cluster.link(&[1]);
-    foreign.stage.cluster = ClusterId(5);
+    let mut foreign = cluster.link(0, &[1]);
+    foreign.stage.to.cluster = ClusterId(5);
     assert!(cluster.call(0, &foreign).await.is_err());
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use berth_catalog::Snapshot;
 use berth_plan::{Code, CommitId, Error, Head, ReplicaKey, Result, WorkerId};
-use berth_protocol::data::{BucketLink, Link, Linked, Stage};
+use berth_protocol::data::{Addressee, BucketLink, Link, Linked, Stage};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Action, Part, dropped, no_majority};
@@ -131,7 +131,11 @@ impl Ballots {
             segments: ballot.part.segments,
         };
         let message = Link {
-            stage: Stage { cluster: snapshot.cluster, commit: self.commit, segments },
+            stage: Stage {
+                to: Addressee { cluster: snapshot.cluster, worker },
+                commit: self.commit,
+                segments,
+            },
             links: ballots().map(link).collect(),
         };
         let call = CallId(self.next_call);
