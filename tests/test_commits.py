@@ -230,6 +230,36 @@ def test_an_embedded_catalog_that_lacks_only_its_last_change_refuses_to_serve(st
         cluster.sql("SELECT * FROM notes")
 
 
+def test_rows_that_were_never_committed_do_not_pass_for_those_of_a_later_commit(start_cluster, tmp_path):
+    """The old catalog lacks no confirmed change, only the registration of a writer."""
+    cluster = start_cluster(workers=3)
+    coordinator, (reached, *missed) = cluster.coordinators[0], cluster.workers
+    cluster.sql("CREATE TABLE notes (id BIGINT) WITH (buckets = 1)")
+    coordinator.pause()
+    old = coordinator.copy_disk(tmp_path / "old")
+    coordinator.resume()
+    for worker in missed:
+        worker.kill()
+    (seen,) = reached.data_dir.glob("cluster-*")
+    seen_before = seen.read_bytes()
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        pool.submit(cluster.sql, "INSERT INTO notes VALUES (1)")
+        wait_until(lambda: reached.metric("berth_links"), "the link")
+        coordinator.kill()
+    reached.kill()
+    # In case it has checked in just now.
+    seen.write_bytes(seen_before)
+    coordinator.restore_disk(old)
+    for node in cluster.nodes:
+        node.start(wait=False)
+    for node in cluster.nodes:
+        node.wait_healthy()
+    missed[0].kill()
+    cluster.sql("INSERT INTO notes VALUES (2)")
+    missed[1].kill()
+    assert cluster.sql("SELECT id FROM notes") == [(2,)]
+
+
 def test_an_emptied_catalog_denies_no_table_before_a_worker_has_told_it(start_cluster):
     cluster = start_cluster()
     cluster.sql("CREATE TABLE notes (id BIGINT)")

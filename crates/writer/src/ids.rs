@@ -17,7 +17,6 @@ pub(crate) struct Ids {
     sequences: Mutex<Sequences>,
 }
 
-#[derive(Default)]
 struct Sequences {
     next: u64,
     open: BTreeSet<u64>,
@@ -31,7 +30,10 @@ pub(crate) struct OpenCommit {
 
 impl Ids {
     pub fn new(catalog: Catalog) -> Arc<Ids> {
-        Arc::new(Ids { catalog, writer: tokio::sync::Mutex::default(), sequences: Mutex::default() })
+        // Not from zero: a catalog that went back gives out a writer's id again, and a worker would take the rows
+        // of that writer's unfinished commit for those of the new one.
+        let sequences = Sequences { next: rand::random::<u32>().into(), open: BTreeSet::new() };
+        Arc::new(Ids { catalog, writer: tokio::sync::Mutex::default(), sequences: Mutex::new(sequences) })
     }
 
     /// Registers a writer the first time, and again if that one was retired while this process was away.
