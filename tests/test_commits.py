@@ -54,6 +54,34 @@ def test_a_table_that_is_dropped_under_a_transaction_fails_all_of_it(cluster, db
     assert db.execute("SELECT id FROM kept UNION ALL SELECT id FROM doomed").fetchall() == []
 
 
+def test_a_transaction_drops_no_table_that_took_the_name_meanwhile(cluster, db):
+    db.execute("CREATE TABLE renewed (id BIGINT)")
+    with cluster.connect(autocommit=False) as dropper:
+        dropper.execute("DROP TABLE renewed")
+        db.execute("DROP TABLE renewed; CREATE TABLE renewed (id BIGINT); INSERT INTO renewed VALUES (1)")
+    assert db.execute("SELECT id FROM renewed").fetchall() == [(1,)]
+
+
+def test_undoing_create_table_as_loses_nobody_elses_commit(cluster, db):
+    def exists(table):
+        return db.execute("SELECT 1 FROM information_schema.tables WHERE table_name = %s", [table]).fetchall()
+
+    with cluster.connect(autocommit=False) as maker:
+        for table in ["shared", "remade", "undone"]:
+            maker.execute(f"CREATE TABLE {table} AS SELECT 1 AS id")
+        db.execute("INSERT INTO shared VALUES (2); DROP TABLE remade; CREATE TABLE remade (id BIGINT)")
+        maker.rollback()
+    wait_until(lambda: not exists("undone"), "the table to be dropped")
+    assert exists("remade") and db.execute("SELECT id FROM shared").fetchall() == [(2,)]
+
+
+def test_a_bad_definition_does_not_cost_the_table_that_it_was_to_replace(db):
+    db.execute("CREATE TABLE spared (id BIGINT); INSERT INTO spared VALUES (1)")
+    replace = "DROP TABLE spared; CREATE TABLE spared (id BIGINT) WITH (sort_by = 'nothing')"
+    assert sqlstate_of(lambda: db.execute(replace)) == "42703"
+    assert db.execute("SELECT id FROM spared").fetchall() == [(1,)]
+
+
 def test_all_coordinators_commit_to_the_same_buckets_with_one_replica_down(start_cluster):
     cluster = start_cluster(coordinators=3)
     batches = Batches(cluster)

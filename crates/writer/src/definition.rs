@@ -1,6 +1,6 @@
 //! From what CREATE TABLE asks for to a change in the catalog.
 
-use berth_catalog::{Change, Group, NewGroup, Snapshot};
+use berth_catalog::{Group, NewGroup, Snapshot};
 use berth_placement::layout;
 use berth_plan::{Code, Column, ColumnType, Error, GroupId, Layout, Result, Table};
 
@@ -25,13 +25,20 @@ pub struct TableSpec {
     pub replicated: bool,
 }
 
+pub(crate) struct Definition {
+    pub table: Table,
+    pub group: Option<NewGroup>,
+    /// For the client.
+    pub notices: Vec<String>,
+}
+
 fn invalid(message: String) -> Error {
     Code::InvalidDefinition.error(message)
 }
 
 impl TableSpec {
-    /// The change that creates it after `snapshot`, and notices for the client.
-    pub(crate) fn define(&self, snapshot: &Snapshot) -> Result<(Change, Vec<String>)> {
+    /// As it would be created right after `snapshot`.
+    pub(crate) fn define(&self, snapshot: &Snapshot) -> Result<Definition> {
         if snapshot.tables.contains_key(&self.name) {
             return Err(Code::DuplicateTable.error(format!("table \"{}\" already exists", self.name)));
         }
@@ -71,7 +78,7 @@ impl TableSpec {
             },
             sort_by,
         };
-        Ok((Change::CreateTable { table, group: new_group }, Vec::from_iter(notice)))
+        Ok(Definition { table, group: new_group, notices: Vec::from_iter(notice) })
     }
 
     fn check_columns(&self) -> Result<()> {

@@ -114,7 +114,7 @@ impl Session {
                 }
             }
             Statement::CreateTable { spec, if_not_exists, rows_from: None } => {
-                self.create_table(spec.clone(), *if_not_exists).await.map(|_| done("CREATE TABLE"))?
+                self.create_table(spec, *if_not_exists).await.map(|_| done("CREATE TABLE"))?
             }
             Statement::CreateTable { spec, if_not_exists, rows_from: Some(query) } => {
                 let rows = self.rows(query, parameters, cancel).await?;

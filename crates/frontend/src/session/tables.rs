@@ -29,38 +29,38 @@ impl Session {
     /// As of now: another coordinator may just have made it, or made it again.
     pub(super) async fn table_to_write(&self, name: &str) -> Result<Arc<Table>> {
         let snapshot = self.frontend.coordinator.catalog().latest().await?;
-        let state = snapshot
-            .tables
-            .get(name)
-            .filter(|_| !self.transaction.drops.iter().any(|dropped| dropped == name));
+        let state = snapshot.tables.get(name).filter(|_| !self.transaction.drops.contains_key(name));
         state.map(|state| state.table.clone()).ok_or_else(|| missing_table(name))
     }
 
-    /// False if it was there already. It takes effect at once, even inside a transaction.
-    pub(super) async fn create_table(&mut self, spec: TableSpec, if_not_exists: bool) -> Result<bool> {
-        let name = spec.name.clone();
-        if self.transaction.drops.contains(&name) {
-            self.drop_now(&name).await?;
-        }
-        match self.frontend.coordinator.writer().create_table(spec).await {
+    /// None if it was there already. It takes effect at once, even inside a transaction, and so does an earlier
+    /// DROP TABLE of its name.
+    pub(super) async fn create_table(
+        &mut self,
+        spec: &TableSpec,
+        if_not_exists: bool,
+    ) -> Result<Option<Arc<Table>>> {
+        let (name, replacing) = (&spec.name, self.transaction.drops.get(&spec.name).copied());
+        let table = match self.frontend.coordinator.writer().create_table(spec, replacing).await {
+            Ok((table, notices)) => {
+                self.notices.extend(notices);
+                Some(table)
+            }
             Err(error) if error.code == Code::DuplicateTable && if_not_exists => {
                 self.notices.push(format!("table \"{name}\" already exists, skipping"));
-                Ok(false)
+                None
             }
-            created => created.map(|notices| self.notices.extend(notices)).map(|()| true),
+            Err(error) => return Err(error),
+        };
+        if self.transaction.drops.remove(name).is_some() {
+            self.transaction.changed.remove(name);
+            if self.block() == Block::Explicit {
+                self.notices.push(format!(
+                    "the old table \"{name}\" is gone now, and ROLLBACK will not bring it back"
+                ));
+            }
         }
-    }
-
-    /// Makes room for a new table of the same name.
-    async fn drop_now(&mut self, name: &str) -> Result<()> {
-        self.frontend.coordinator.writer().drop_table(name).await?;
-        self.transaction.drops.retain(|dropped| dropped != name);
-        self.transaction.changed.remove(name);
-        if self.block() == Block::Explicit {
-            self.notices
-                .push(format!("the old table \"{name}\" is gone now, and ROLLBACK will not bring it back"));
-        }
-        Ok(())
+        Ok(table)
     }
 
     pub(super) async fn create_table_as(
@@ -70,20 +70,18 @@ impl Session {
         rows: Rows,
     ) -> Result<Outcome> {
         spec.columns = columns_for(&rows.schema)?;
-        let name = spec.name.clone();
-        if !self.create_table(spec, if_not_exists).await? {
+        let Some(table) = self.create_table(&spec, if_not_exists).await? else {
             return Ok(done("CREATE TABLE AS"));
-        }
+        };
         self.transaction.changes += 1;
-        self.transaction.unfilled.0.push((self.frontend.coordinator.writer().clone(), name.clone()));
-        let table = self.table_to_write(&name).await?;
+        self.transaction.unfilled.0.push((self.frontend.coordinator.writer().clone(), table.clone()));
         Ok(Outcome::Done { tag: "SELECT", rows: Some(self.insert(&table, rows).await?) })
     }
 
     /// They go when the transaction commits, so that ROLLBACK saves them.
     pub(super) async fn drop_tables(&mut self, names: &[String], if_exists: bool) -> Result<Outcome> {
         for name in names {
-            match self.table_to_write(name).await {
+            let table = match self.table_to_write(name).await {
                 Err(error) if error.code == Code::UndefinedTable && if_exists => {
                     self.notices.push(format!("table \"{name}\" does not exist, skipping"));
                     continue;
@@ -92,7 +90,7 @@ impl Session {
             };
             self.transaction.changes += 1;
             self.transaction.changed.insert(name.clone());
-            self.transaction.drops.push(name.clone());
+            self.transaction.drops.insert(name.clone(), table.id);
         }
         Ok(done("DROP TABLE"))
     }

@@ -6,12 +6,12 @@
 //!    └──────────── ROLLBACK, COMMIT ────────────┘
 //! ```
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use berth_plan::{Code, Error, Result, Table};
+use berth_plan::{Code, Error, Result, Table, TableId};
 use berth_writer::Writer;
 use tokio::sync::Mutex;
 
@@ -41,8 +41,8 @@ pub struct Transaction {
     writes: Option<berth_writer::Transaction>,
     /// The tables that it has written or will drop.
     pub changed: BTreeSet<String>,
-    pub drops: Vec<String>,
-    /// Tables that CREATE TABLE AS made, which are dropped again unless their rows are committed.
+    pub drops: BTreeMap<String, TableId>,
+    /// Tables that CREATE TABLE AS made, which are dropped again unless they get rows.
     pub unfilled: Unfilled,
     /// Grows with every change, so that a savepoint can tell whether any came after it.
     pub changes: u64,
@@ -54,14 +54,14 @@ pub struct Transaction {
 }
 
 #[derive(Default)]
-pub struct Unfilled(pub Vec<(Writer, String)>);
+pub struct Unfilled(pub Vec<(Writer, Arc<Table>)>);
 
 impl Drop for Unfilled {
     fn drop(&mut self) {
-        for (writer, name) in self.0.drain(..) {
+        for (writer, table) in self.0.drain(..) {
             tokio::spawn(async move {
-                if let Err(error) = writer.drop_table(&name).await {
-                    tracing::warn!(table = name, %error, "a failed CREATE TABLE AS left its table behind");
+                if let Err(error) = writer.drop_table_if_empty(table.id).await {
+                    tracing::warn!(table = table.name, %error, "a failed CREATE TABLE AS left its table behind");
                 }
             });
         }
@@ -128,7 +128,7 @@ impl Session {
 
     pub(super) async fn append(&mut self, table: &Arc<Table>, batch: RecordBatch) -> Result<()> {
         let transaction = &mut self.transaction;
-        if transaction.drops.contains(&table.name) {
+        if transaction.drops.contains_key(&table.name) {
             return Err(missing_table(&table.name));
         }
         transaction.changes += 1;
@@ -198,9 +198,8 @@ impl Transaction {
             self.unfilled.0.clear();
         }
         written?;
-        for name in &self.drops {
-            match writer.drop_table(name).await {
-                Err(error) if error.code == Code::UndefinedTable => {}
+        for (name, &id) in &self.drops {
+            match writer.drop_table(id).await {
                 Err(error) if committed_any => {
                     let message = format!("the transaction was committed up to DROP TABLE {name}: {error}");
                     return Err(Code::OutcomeUnknown.error(message));

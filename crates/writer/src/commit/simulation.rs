@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::TableSpec;
+use crate::definition::{Definition, TableSpec};
 
 const WORKERS: u32 = 5;
 const BUCKETS: u32 = 4;
@@ -70,7 +70,8 @@ impl World {
                 colocate_with: Some("both".into()),
                 ..TableSpec::default()
             };
-            catalog = catalog.then(&spec.define(&catalog).unwrap().0).unwrap();
+            let Definition { table, group, .. } = spec.define(&catalog).unwrap();
+            catalog = catalog.then(&Change::CreateTable { table, group }).unwrap();
         }
         for session in 0..WRITERS as u64 {
             catalog = catalog.then(&Change::RegisterWriter(SessionId(session))).unwrap();
