@@ -90,6 +90,11 @@ second, and it gave **104% at twice that load and 98% at ten times.** That is on
 - **We suspected sorts again, and it was the scan.** Over text of 320 bytes, sorts and top Ns peak within 10 MiB of a plain scan. Over values of 64 kB, `max` alone took 405 MiB on a
   worker limited to 80, and a top 5 was refused, because row groups and a scan's window were bounded only in rows. With both bounded in bytes, each takes about 90 MiB. The window function still takes 188.
   The test for that failed while it made its rows: one computed batch of 96 MB was copied whole to be kept, spilled and sent, and a worker reached 474 MiB. An output now takes such a batch in parts, and it reaches 159.
+- **That window was still too large.** One run of the suite had a failure whose name was lost, at the place where the memory test's last check comes. Four more runs
+  passed that check, at 275 to 317 MiB of 336, always set by six queries at once. So we recorded the stack of every live allocation at the moment of a worker's peak. Of 140 to 217 MiB
+  in use, 113 to 153 were batches that scans had read ahead: 20 MB for each scan of each paused lane. A window is now 3 MiB of the columns that are read. The same
+  queries' peak of anonymous memory went from 152 to 231 MiB, to 97 to 137. The rest of the resident size is the program's code, of which the kernel mapped 100 to 140 MiB.
+- **A spill that filled the disk was an internal error**, since DataFusion wraps the cause twice. We met it by running four of those tests at once. It is now `53100`.
 - **Work that could be divided failed with 53200.** Lanes are sized at 12 bytes a value. A lane that runs short before
   its first row is now halved, and at the last run alone, since a neighbour or a race could hold the memory.
 - **Not after its first row, though.** A union of a scan and a join that needed 20 MB failed under limits of 4 to 16 MB, and passed with its arms swapped. An attempt

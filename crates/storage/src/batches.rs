@@ -15,10 +15,13 @@ use crate::stored::cache::Columns;
 const BATCH_ROWS: usize = 8192;
 /// A batch of long strings ends early. A top N keeps many whole batches alive, and reserves none of them.
 const BATCH_TEXT_BYTES: usize = 512 << 10;
+/// Of the usual number, date or time.
+const NUMBER_BYTES: u64 = 8;
 
 pub(crate) struct Batches {
     schema: SchemaRef,
     columns: Vec<(usize, ColumnType)>,
+    row_bytes: Option<u64>,
     /// How many rows the next batch is likely to have.
     rows_hint: usize,
     gathers: Vec<Gather>,
@@ -31,6 +34,10 @@ impl Batches {
         Batches {
             schema: shape.schema_of(columns.iter().copied()),
             columns: columns.iter().map(|&column| (column, shape.kinds[column])).collect(),
+            row_bytes: columns
+                .iter()
+                .all(|&column| shape.kinds[column] != ColumnType::Text)
+                .then_some(NUMBER_BYTES * columns.len().max(1) as u64),
             rows_hint: rows_hint.min(BATCH_ROWS),
             gathers: Vec::new(),
             gathered_rows: 0,
@@ -61,6 +68,11 @@ impl Batches {
     /// The table's column at this position in a batch.
     pub fn column(&self, position: usize) -> (usize, ColumnType) {
         self.columns[position]
+    }
+
+    /// About what a row takes, unless that depends on its text.
+    pub fn row_bytes(&self) -> Option<u64> {
+        self.row_bytes
     }
 
     pub fn is_ready(&self, rows_enough: usize) -> bool {

@@ -21,10 +21,8 @@ use crate::zone::Zone;
 use crate::{Contents, Store};
 
 const WINDOW_GROUPS: usize = 16;
-/// A window of large row groups ends early, which bounds the batches that wait to be taken.
-const WINDOW_ROWS: usize = 65_536;
-/// Toward that, a wider row counts as several.
-const ROW_BYTES: u64 = 256;
+/// A window of large row groups ends early. Its batches wait to be taken, and no query has reserved them.
+const WINDOW_BYTES: u64 = 3 << 20;
 /// The search looks this far to each side of its guess first.
 const GUESS_MARGIN_ROWS: usize = 33;
 
@@ -142,7 +140,7 @@ impl Iterator for Scanner {
         // The sooner a top N sees rows, the sooner it narrows its cutoff.
         let rows_enough = if filter.cutoff.is_some() { 1 } else { usize::MAX };
         while !batches.is_ready(rows_enough) && self.buckets.get(self.position.bucket).is_some() {
-            let window = self.position.advance(&self.buckets, filter);
+            let window = self.position.advance(&self.buckets, filter, batches);
             if let Err(error) = filter.read(&self.store, window, batches) {
                 self.reader = None;
                 return Some(Err(error));
@@ -159,23 +157,22 @@ impl Buckets {
 }
 
 impl Position {
-    fn advance<'a>(&mut self, contents: &'a Buckets, filter: &Filter) -> Window<'a> {
-        let (mut window, mut rows) = (Window::new(), 0);
+    fn advance<'a>(&mut self, contents: &'a Buckets, filter: &Filter, batches: &Batches) -> Window<'a> {
+        let (mut window, mut bytes) = (Window::new(), 0);
         while let Some(bucket) = contents.get(self.bucket) {
             let ahead = |buckets| contents.get(self.bucket + buckets).and_then(Contents::top);
             ahead(2 * WINDOW_GROUPS).map(prefetch);
             ahead(WINDOW_GROUPS).and_then(|layer| layer.below.top()).map(prefetch);
-            let plain_bytes = bucket.rows() * ROW_BYTES;
-            let weight = if bucket.bytes() > plain_bytes { bucket.bytes() / plain_bytes.max(1) } else { 1 };
+            let row_bytes = batches.row_bytes().unwrap_or_else(|| bucket.bytes() / bucket.rows().max(1));
             for part in bucket.parts().skip(self.part) {
                 if filter.search.is_none_or(|(_, zone)| zone.overlaps(&part.sort_zone)) {
                     prefetch(&part.segment.groups);
                     while self.group < part.groups as usize {
-                        if window.len() == WINDOW_GROUPS || rows >= WINDOW_ROWS {
+                        if window.len() == WINDOW_GROUPS || bytes >= WINDOW_BYTES {
                             return window;
                         }
                         window.push((&part.segment, self.group));
-                        rows += (part.rows / part.groups) as usize * weight as usize;
+                        bytes += u64::from(part.rows / part.groups) * row_bytes;
                         self.group += 1;
                     }
                 }

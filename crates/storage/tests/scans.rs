@@ -107,6 +107,31 @@ fn includes(all: &[Vec<u8>], some: &[Vec<u8>]) -> bool {
     some.iter().all(|row| all.any(|other| other == row))
 }
 
+fn table(columns: Vec<Column>, sort_by: Vec<usize>) -> Table {
+    Table {
+        id: TableId(3),
+        name: String::new(),
+        columns,
+        group: GroupId(0),
+        layout: Layout::Replicated,
+        sort_by,
+    }
+}
+
+fn scan_of(table: &Table, columns: Vec<usize>, ranges: Vec<ColumnRange>) -> Scan {
+    Scan { table: table.id, replicated: false, bucket_key: None, columns, buckets: BucketSet::All, ranges }
+}
+
+/// As one segment of an empty bucket.
+fn store_whole(store: &Store, table: &Table, bucket: Bucket, rows: &RecordBatch) -> (Bucket, Head) {
+    let (key, id) = (ReplicaKey { table: table.id, bucket }, SegmentId::staged(COMMIT, 0));
+    store
+        .stage(vec![Arrival { key, id, commit: COMMIT, bytes: segment::encode(table, rows).unwrap() }])
+        .unwrap();
+    store.link(COMMIT, Vec::new(), &[(key, Head::EMPTY, 1)]).unwrap();
+    (bucket, Head::EMPTY.then(COMMIT))
+}
+
 struct Fixture {
     table: Table,
     rows: Vec<Row>,
@@ -119,14 +144,7 @@ fn fill(store: &Store, random: &mut SmallRng, most_rows: usize) -> Fixture {
         |_| Column { name: String::new(), kind: KINDS[random.random_range(0..KINDS.len())], nullable: true };
     let columns: Vec<_> = (0..4).map(column).collect();
     let sort_by = (0..random.random_range(0..3)).collect();
-    let table = Table {
-        id: TableId(3),
-        name: String::new(),
-        columns,
-        group: GroupId(0),
-        layout: Layout::Replicated,
-        sort_by,
-    };
+    let table = table(columns, sort_by);
     let spreads: Vec<u32> =
         (0..4).map(|_| [1, 7, 8, 15, 31, 40, 64, 127][random.random_range(0..8)]).collect();
     let (mut rows, mut heads) = (Vec::new(), Vec::new());
@@ -236,14 +254,7 @@ fn check(seed: u64, most_rows: usize) {
             select(&ranges.iter().filter(is_exact).collect::<Vec<_>>(), &[]),
         );
 
-        let scan = Scan {
-            table: table.id,
-            replicated: false,
-            bucket_key: None,
-            columns: columns.clone(),
-            buckets: BucketSet::All,
-            ranges,
-        };
+        let scan = scan_of(table, columns.clone(), ranges);
         let batches =
             store.scan(store.read(table.id, heads).unwrap(), &scan).through(sieves).map(Result::unwrap);
         let found = comparable(batches.inspect(|batch| assert!((1..=8192).contains(&batch.num_rows()))));
@@ -259,19 +270,13 @@ fn check_pieces(seed: u64, most_rows: usize) {
     let store = Store::open(directory.path(), 1 << 30).unwrap();
     let Fixture { table, rows, heads, .. } = fill(&store, random, most_rows);
     let all = batch(&table, &rows.iter().rev().collect::<Vec<_>>());
-    let (key, id) = (ReplicaKey { table: table.id, bucket: 9 }, SegmentId::staged(COMMIT, 0));
-    store
-        .stage(vec![Arrival { key, id, commit: COMMIT, bytes: segment::encode(&table, &all).unwrap() }])
-        .unwrap();
-    store.link(COMMIT, Vec::new(), &[(key, Head::EMPTY, 1)]).unwrap();
+    let merged_head = store_whole(&store, &table, 9, &all);
 
-    let (columns, buckets) = (vec![0, 1, 2, 3], BucketSet::All);
-    let scan =
-        Scan { table: table.id, replicated: false, bucket_key: None, columns, buckets, ranges: Vec::new() };
+    let scan = scan_of(&table, vec![0, 1, 2, 3], Vec::new());
     let (by, of) = ([random.random_range(0..4), random.random_range(0..4)], random.random_range(1..7));
     let mut found = Vec::new();
     for index in 0..of {
-        let [piece, merged] = [&heads[..], &[(9, Head::EMPTY.then(COMMIT))]].map(|heads| {
+        let [piece, merged] = [&heads[..], &[merged_head]].map(|heads| {
             let scanner = store.scan(store.read(table.id, heads).unwrap(), &scan);
             comparable(scanner.piece(Piece { unit: 0, index, of }, &by).map(Result::unwrap))
         });
@@ -298,4 +303,21 @@ proptest! {
         check(seed, 30_000);
         check_pieces(seed, 30_000);
     }
+}
+
+/// Hundreds of lanes may each be paused in a scan, and no query has reserved what it has read ahead.
+#[test]
+fn a_scan_of_text_reads_only_a_few_megabytes_ahead() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path(), 1 << 30).unwrap();
+    let table =
+        table(vec![Column { name: String::new(), kind: ColumnType::Text, nullable: true }], Vec::new());
+    let text = StringViewArray::from_iter_values((0..4000).map(|row| format!("{row:0320}")));
+    let rows = RecordBatch::try_new(table.schema(), vec![Arc::new(text)]).unwrap();
+    let heads: Vec<_> = (0..16).map(|bucket| store_whole(&store, &table, bucket, &rows)).collect();
+
+    let mut scanner =
+        store.scan(store.read(table.id, &heads).unwrap(), &scan_of(&table, vec![0], Vec::new()));
+    scanner.next().unwrap().unwrap();
+    assert!((1..5 << 20).contains(&store.usage().cache_bytes), "{:?}", store.usage().cache_bytes);
 }
