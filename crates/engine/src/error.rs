@@ -94,10 +94,18 @@ fn from_arrow(cause: &ArrowError) -> Error {
     }
 }
 
+/// Operators do no I/O but to spill.
 fn from_io(cause: &io::Error) -> Error {
+    // A spill file wraps its errors once more on their way through Arrow.
+    if let Some(inner) = cause.get_ref().and_then(|inner| inner.downcast_ref()) {
+        return from_datafusion(inner);
+    }
     match cause.kind() {
-        io::ErrorKind::StorageFull => {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => {
             Code::DiskFull.error("the query spilled until a worker's disk was full")
+        }
+        _ if cause.to_string().contains("disk space") => {
+            Code::DiskFull.error("queries have spilled as much as one worker allows")
         }
         _ => Error::internal(cause),
     }
@@ -118,4 +126,16 @@ fn from_other(cause: &(dyn StdError + 'static)) -> Error {
 fn by_phrase(text: &str, phrases: &[(&str, Code)], otherwise: Code) -> Error {
     let found = phrases.iter().find(|(phrase, _)| text.contains(phrase));
     found.map_or(otherwise, |(_, code)| *code).error(text)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_spill_that_finds_the_disk_full_is_not_our_bug() {
+        let in_the_file = DataFusionError::IoError(io::ErrorKind::StorageFull.into());
+        let in_the_writer = ArrowError::from(io::Error::from(in_the_file));
+        assert_eq!(error(in_the_writer.into()).code, Code::DiskFull);
+    }
 }
