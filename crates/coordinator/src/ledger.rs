@@ -65,6 +65,20 @@ struct Account {
     lapsed_at: Option<Instant>,
 }
 
+/// How a session wants its fragments placed.
+#[derive(Debug, Clone, Copy)]
+pub struct Placing {
+    pub policy: Policy,
+    pub uses_guests: bool,
+    pub uses_paces: bool,
+}
+
+impl Default for Placing {
+    fn default() -> Placing {
+        Placing { policy: Policy::default(), uses_guests: true, uses_paces: true }
+    }
+}
+
 /// A charge to one worker, which is released on drop however its attempt ends.
 pub struct Reservation {
     ledger: Arc<Ledger>,
@@ -129,9 +143,7 @@ impl Ledger {
         &self,
         demand: &Demand,
         snapshot: &Snapshot,
-        policy: Policy,
-        has_guests: bool,
-        has_paces: bool,
+        Placing { policy, uses_guests, uses_paces }: Placing,
         unreserved: &[(WorkerId, u64)],
     ) -> Result<Solution, Unplaceable> {
         let mut workers = self.book.lock().views.clone();
@@ -140,7 +152,7 @@ impl Ledger {
         // and giving it too much sets everyone's latency.
         workers.iter_mut().for_each(|view| view.slowdown *= view.slowdown);
         // A light fragment's time goes in fixed costs and queues, which paces say nothing of.
-        if has_paces
+        if uses_paces
             && demand.work.iter().map(|work| work.cost_us).sum::<f32>() > TELLING_US * workers.len() as f32
         {
             let paces = self.paces.read();
@@ -153,7 +165,7 @@ impl Ledger {
         }
         let solution = {
             let (popularity, nobody) = (self.popularity.read(), Popularity::default());
-            let popularity = if has_guests { &popularity } else { &nobody };
+            let popularity = if uses_guests { &popularity } else { &nobody };
             let home = match demand.group {
                 Some(group) => {
                     Home::Replicas { map: &snapshot.groups[&group].map, extra: popularity.extra(group) }

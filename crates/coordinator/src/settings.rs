@@ -3,9 +3,10 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use berth_placement::Policy;
 use berth_plan::{Code, Error, Result};
 use berth_supervisor::Routing;
+
+use crate::ledger::Placing;
 
 #[derive(Debug, Clone, Default)]
 pub struct Settings {
@@ -13,11 +14,9 @@ pub struct Settings {
     pub statement_timeout: Option<Duration>,
     pub(crate) query_memory_bytes: Option<u64>,
     pub(crate) planner: berth_planner::Options,
-    pub(crate) policy: Policy,
+    pub(crate) placing: Placing,
     pub(crate) supervisor: berth_supervisor::Options,
     pub(crate) never_race: bool,
-    pub(crate) no_guests: bool,
-    pub(crate) no_paces: bool,
 }
 
 const TIME_UNITS_US: &[(&str, f64)] =
@@ -72,28 +71,28 @@ const ALL: &[Setting] = &[
     },
     Setting {
         name: "berth.replica_choice",
-        set: |all, value| parse(value).map(|choice| all.policy.choice = choice),
-        show: |all| all.policy.choice.to_string(),
+        set: |all, value| parse(value).map(|choice| all.placing.policy.choice = choice),
+        show: |all| all.placing.policy.choice.to_string(),
     },
     Setting {
         name: "berth.guests",
-        set: |all, value| switch(value).map(|on| all.no_guests = !on),
-        show: |all| word_for(!all.no_guests, SWITCH),
+        set: |all, value| switch(value).map(|on| all.placing.uses_guests = on),
+        show: |all| word_for(all.placing.uses_guests, SWITCH),
     },
     Setting {
         name: "berth.paces",
-        set: |all, value| switch(value).map(|on| all.no_paces = !on),
-        show: |all| word_for(!all.no_paces, SWITCH),
+        set: |all, value| switch(value).map(|on| all.placing.uses_paces = on),
+        show: |all| word_for(all.placing.uses_paces, SWITCH),
     },
     Setting {
         name: "berth.width",
-        set: |all, value| parse(value).map(|width| all.policy.width = width),
-        show: |all| all.policy.width.to_string(),
+        set: |all, value| parse(value).map(|width| all.placing.policy.width = width),
+        show: |all| all.placing.policy.width.to_string(),
     },
     Setting {
         name: "berth.cutting",
-        set: |all, value| parse(value).map(|cutting| all.policy.cutting = cutting),
-        show: |all| all.policy.cutting.to_string(),
+        set: |all, value| parse(value).map(|cutting| all.placing.policy.cutting = cutting),
+        show: |all| all.placing.policy.cutting.to_string(),
     },
     Setting {
         name: "berth.inline_bytes",

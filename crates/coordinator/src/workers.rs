@@ -32,15 +32,8 @@ impl Cluster for Workers {
     }
 
     fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable> {
-        let Settings { policy, no_guests, no_paces, .. } = self.settings;
-        let solution = self.coordinator.ledger.place(
-            demand,
-            &self.snapshot,
-            policy,
-            !no_guests,
-            !no_paces,
-            &self.just_cut,
-        )?;
+        let solution =
+            self.coordinator.ledger.place(demand, &self.snapshot, self.settings.placing, &self.just_cut)?;
         let cut = solution.instances.iter().filter(|instance| !instance.share.pieces.is_empty());
         self.just_cut.extend(cut.map(|instance| (instance.worker, instance.cost_us)));
         Ok(solution)
