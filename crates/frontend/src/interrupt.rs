@@ -33,7 +33,7 @@ impl Interrupt {
             () = self.cancel.cancelled() => Err(Code::Cancelled.error("canceling statement due to user request")),
             () = timed_out => Err(Code::Cancelled.error("canceling statement due to statement timeout")),
             result = AssertUnwindSafe(work).catch_unwind() => {
-                result.unwrap_or_else(|_| Err(Error::internal("the statement panicked")))
+                result.unwrap_or_else(|panic| Err(Error::from_panic(panic)))
             }
         }
     }

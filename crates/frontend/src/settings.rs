@@ -33,49 +33,48 @@ struct Definition {
     reported: bool,
 }
 
-const fn setting(name: &'static str, default: &'static str, accepts: Accepts, reported: bool) -> Definition {
-    Definition { name, default, accepts, reported }
+const fn setting(name: &'static str, default: &'static str, accepts: Accepts) -> Definition {
+    Definition { name, default, accepts, reported: false }
 }
 
+const fn reported(name: &'static str, default: &'static str, accepts: Accepts) -> Definition {
+    Definition { name, default, accepts, reported: true }
+}
+
+const SERVER_VERSION: &str = concat!("15.0 (Berth ", env!("CARGO_PKG_VERSION"), ")");
 const UTC: &[&str] = &["utc", "gmt", "etcutc", "etcgmt", "z", "zulu", "0", "00", "0000", "local"];
 const ISOLATION: &[&str] = &["readcommitted", "readuncommitted"];
 const DEFINITIONS: &[Definition] = &[
-    setting("application_name", "", Accepts::Anything, true),
-    setting("bytea_output", "hex", Accepts::Only(&["hex"]), false),
-    setting("client_encoding", "UTF8", Accepts::Only(&["utf8", "unicode", "sqlascii"]), true),
-    setting("client_min_messages", "notice", Accepts::Anything, false),
-    setting("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "isomdy", "isodmy", "isoymd"]), true),
-    setting("default_table_access_method", "heap", Accepts::Nothing, false),
-    setting("default_transaction_isolation", "read committed", Accepts::Only(ISOLATION), false),
-    setting(READ_ONLY, "off", Accepts::Boolean, true),
-    setting("extra_float_digits", "1", Accepts::Anything, false),
-    setting(IDLE_TIMEOUT, "600000ms", Accepts::Duration, false),
-    setting("in_hot_standby", "off", Accepts::Nothing, true),
-    setting("integer_datetimes", "on", Accepts::Nothing, true),
-    setting("IntervalStyle", "postgres", Accepts::Only(&["postgres"]), true),
-    setting("is_superuser", "off", Accepts::Nothing, true),
-    setting("lc_collate", "C", Accepts::Nothing, false),
-    setting("lock_timeout", "0", Accepts::Anything, false),
-    setting("max_identifier_length", "63", Accepts::Nothing, false),
-    setting("max_index_keys", "32", Accepts::Nothing, false),
+    reported("application_name", "", Accepts::Anything),
+    setting("bytea_output", "hex", Accepts::Only(&["hex"])),
+    reported("client_encoding", "UTF8", Accepts::Only(&["utf8", "unicode", "sqlascii"])),
+    setting("client_min_messages", "notice", Accepts::Anything),
+    reported("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "isomdy", "isodmy", "isoymd"])),
+    setting("default_table_access_method", "heap", Accepts::Nothing),
+    setting("default_transaction_isolation", "read committed", Accepts::Only(ISOLATION)),
+    reported(READ_ONLY, "off", Accepts::Boolean),
+    setting("extra_float_digits", "1", Accepts::Anything),
+    setting(IDLE_TIMEOUT, "600000ms", Accepts::Duration),
+    reported("in_hot_standby", "off", Accepts::Nothing),
+    reported("integer_datetimes", "on", Accepts::Nothing),
+    reported("IntervalStyle", "postgres", Accepts::Only(&["postgres"])),
+    reported("is_superuser", "off", Accepts::Nothing),
+    setting("lc_collate", "C", Accepts::Nothing),
+    setting("lock_timeout", "0", Accepts::Anything),
+    setting("max_identifier_length", "63", Accepts::Nothing),
+    setting("max_index_keys", "32", Accepts::Nothing),
     setting(
         "search_path",
         "public",
         Accepts::Only(&["public", "userpublic", "publicpgcatalog", "pgcatalogpublic"]),
-        false,
     ),
-    setting("server_encoding", "UTF8", Accepts::Nothing, true),
-    setting(
-        "server_version",
-        concat!("15.0 (Berth ", env!("CARGO_PKG_VERSION"), ")"),
-        Accepts::Nothing,
-        true,
-    ),
-    setting("server_version_num", "150000", Accepts::Nothing, false),
-    setting("session_authorization", "", Accepts::Nothing, true),
-    setting("standard_conforming_strings", "on", Accepts::Only(&["on", "true"]), true),
-    setting("TimeZone", "UTC", Accepts::Only(UTC), true),
-    setting("transaction_isolation", "read committed", Accepts::Only(ISOLATION), false),
+    reported("server_encoding", "UTF8", Accepts::Nothing),
+    reported("server_version", SERVER_VERSION, Accepts::Nothing),
+    setting("server_version_num", "150000", Accepts::Nothing),
+    reported("session_authorization", "", Accepts::Nothing),
+    reported("standard_conforming_strings", "on", Accepts::Only(&["on", "true"])),
+    reported("TimeZone", "UTC", Accepts::Only(UTC)),
+    setting("transaction_isolation", "read committed", Accepts::Only(ISOLATION)),
 ];
 
 #[derive(Clone)]

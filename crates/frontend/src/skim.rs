@@ -51,6 +51,10 @@ pub fn statements(sql: &str) -> impl Iterator<Item = &str> {
     })
 }
 
+pub fn starts_with(sql: &str, word: &str) -> bool {
+    lexemes(sql).next().is_some_and(|(first, _)| first.is_word(word))
+}
+
 /// The highest `$n`.
 pub fn parameter_count(sql: &str) -> usize {
     let number = |(lexeme, _)| if let Lexeme::Parameter(number) = lexeme { number } else { 0 };
@@ -65,10 +69,10 @@ fn first(text: &str) -> Option<(Lexeme<'_>, usize)> {
         [] => return None,
         // Only a comment that never ends gets here.
         [b'/', b'*', ..] => (Lexeme::Literal, bytes.len()),
-        [b'\'', ..] => (Lexeme::Literal, quoted_len(bytes, false)),
-        [b'e' | b'E', b'\'', ..] => (Lexeme::Literal, 1 + quoted_len(&bytes[1..], true)),
+        [b'\'', ..] => (Lexeme::Literal, quoted_len(bytes, None)),
+        [b'e' | b'E', b'\'', ..] => (Lexeme::Literal, 1 + quoted_len(&bytes[1..], Some(b'\\'))),
         [b'"', ..] => {
-            let len = quoted_len(bytes, false);
+            let len = quoted_len(bytes, None);
             let name = &text[1..len];
             (Lexeme::Quoted(name.strip_suffix('"').unwrap_or(name)), len)
         }
@@ -96,14 +100,15 @@ fn in_word(byte: &u8) -> bool {
     byte.is_ascii_alphanumeric() || *byte == b'_' || !byte.is_ascii()
 }
 
-fn quoted_len(bytes: &[u8], backslash_escapes: bool) -> usize {
+/// A quote does not end it if it is doubled, or follows `escape`.
+fn quoted_len(bytes: &[u8], escape: Option<u8>) -> usize {
     let quote = bytes[0];
     let mut at = 1;
     while let Some(&byte) = bytes.get(at) {
         if byte == quote && bytes.get(at + 1) != Some(&quote) {
             return at + 1;
         }
-        at += if byte == quote || (backslash_escapes && byte == b'\\') { 2 } else { 1 };
+        at += if byte == quote || Some(byte) == escape { 2 } else { 1 };
     }
     bytes.len()
 }

@@ -28,10 +28,8 @@ pub async fn accept(listener: &TcpListener) -> (TcpStream, IpAddr) {
     loop {
         match listener.accept().await {
             Ok((socket, client)) => {
-                if socket
-                    .set_nodelay(true)
-                    .and_then(|()| SockRef::from(&socket).set_tcp_keepalive(&keepalive))
-                    .is_ok()
+                if socket.set_nodelay(true).is_ok()
+                    && SockRef::from(&socket).set_tcp_keepalive(&keepalive).is_ok()
                 {
                     return (socket, client.ip());
                 }

@@ -3,7 +3,7 @@
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{CastOptions, cast, cast_with_options};
-use arrow::datatypes::{DataType, Float32Type, Float64Type, TimeUnit};
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
 use berth_plan::{Code, Column, ColumnType, Error};
@@ -22,11 +22,8 @@ pub struct Misfit {
 /// Strings are read as COPY reads text. Numbers round to a float or a decimal, but never to an integer.
 pub fn convert(values: &ArrayRef, column: &Column) -> Result<ArrayRef, Misfit> {
     let converted = to_type(values, column.kind)?;
-    match converted
-        .nulls()
-        .filter(|_| !column.nullable)
-        .and_then(|nulls| nulls.iter().position(|valid| !valid))
-    {
+    let forbidden_nulls = converted.nulls().filter(|_| !column.nullable);
+    match forbidden_nulls.and_then(|nulls| nulls.iter().position(|valid| !valid)) {
         Some(row) => Err(Misfit { row, error: null_refused() }),
         None => Ok(converted),
     }
@@ -58,20 +55,19 @@ fn to_type(values: &ArrayRef, kind: ColumnType) -> Result<ArrayRef, Misfit> {
         // Sessions are in UTC, so an instant keeps its number whichever side has a zone.
         (Timestamp(unit, Some(_)), _) => to_type(&relabel(values, Timestamp(*unit, None))?, kind),
         (Timestamp(..) | Date32 | Date64, Timestamp(..)) => {
-            relabel(&checked(values, &Timestamp(TimeUnit::Microsecond, None), false)?, to)
+            relabel(&cast_rounding(values, &Timestamp(TimeUnit::Microsecond, None))?, to)
         }
-        (Timestamp(..) | Date64, Date32) => checked(values, &to, true),
+        (Timestamp(..) | Date64, Date32) => cast_exactly(values, &to),
         (Decimal128(..), Decimal128(precision, _)) => {
             // Nothing has checked that the sender's values keep to the precision it declared.
-            let converted = checked(values, &to, false)?;
-            let decimals = converted.as_primitive::<arrow::datatypes::Decimal128Type>();
+            let converted = cast_rounding(values, &to)?;
+            let decimals = converted.as_primitive::<Decimal128Type>();
             decimals.validate_decimal_precision(*precision).map_err(whole_column)?;
             Ok(converted)
         }
         (from, _) if *from == to => Ok(values.clone()),
-        (from, _) if from.is_numeric() && to.is_numeric() => {
-            checked(values, &to, to.is_integer() && !from.is_integer())
-        }
+        (from, _) if from.is_numeric() && !from.is_integer() && to.is_integer() => cast_exactly(values, &to),
+        (from, _) if from.is_numeric() && to.is_numeric() => cast_rounding(values, &to),
         (from, _) => {
             let message =
                 format!("values of type {from} cannot go into a column of type {}", sql_name(&pg_type(&to)));
@@ -80,25 +76,37 @@ fn to_type(values: &ArrayRef, kind: ColumnType) -> Result<ArrayRef, Misfit> {
     }
 }
 
+/// The same numbers under another type.
 fn relabel(values: &ArrayRef, to: DataType) -> Result<ArrayRef, Misfit> {
     cast(values, &DataType::Int64).and_then(|numbers| cast(&numbers, &to)).map_err(whole_column)
 }
 
-/// Casts, and finds the first value that overflowed or, if it must be `exact`, changed.
-fn checked(values: &ArrayRef, to: &DataType, exact: bool) -> Result<ArrayRef, Misfit> {
+/// Refuses a value that the cast changes.
+fn cast_exactly(values: &ArrayRef, to: &DataType) -> Result<ArrayRef, Misfit> {
     let converted = cast(values, to).map_err(whole_column)?;
-    let lost: BooleanArray = if exact {
-        cast(&converted, values.data_type()).and_then(|back| distinct(values, &back)).map_err(whole_column)?
-    } else if let (Some(from), Some(to)) =
+    let back = cast(&converted, values.data_type()).map_err(whole_column)?;
+    refuse_first(&distinct(values, &back).map_err(whole_column)?, values, to)?;
+    Ok(converted)
+}
+
+/// Refuses a value that overflows, which Arrow turns into NULL or, for a float, into an infinity.
+fn cast_rounding(values: &ArrayRef, to: &DataType) -> Result<ArrayRef, Misfit> {
+    let converted = cast(values, to).map_err(whole_column)?;
+    if let (Some(wide), Some(narrow)) =
         (values.as_primitive_opt::<Float64Type>(), converted.as_primitive_opt::<Float32Type>())
     {
-        BooleanArray::from_binary(from, to, |from, to| from.is_finite() && !to.is_finite())
+        let overflowed =
+            BooleanArray::from_binary(wide, narrow, |wide, narrow| wide.is_finite() && !narrow.is_finite());
+        refuse_first(&overflowed, values, to)?;
     } else if converted.null_count() > values.null_count() {
-        (0..values.len()).map(|row| Some(values.is_valid(row) && converted.is_null(row))).collect()
-    } else {
-        return Ok(converted);
-    };
-    let Some(row) = lost.iter().position(|lost| lost == Some(true)) else { return Ok(converted) };
+        let overflowed = (0..values.len()).map(|row| Some(values.is_valid(row) && converted.is_null(row)));
+        refuse_first(&overflowed.collect(), values, to)?;
+    }
+    Ok(converted)
+}
+
+fn refuse_first(misfits: &BooleanArray, values: &ArrayRef, to: &DataType) -> Result<(), Misfit> {
+    let Some(row) = misfits.iter().position(|misfit| misfit == Some(true)) else { return Ok(()) };
     let value = text::excerpt(&array_value_to_string(values, row).unwrap_or_default());
     let message = format!("value {value} does not fit a column of type {}", sql_name(&pg_type(to)));
     Err(Misfit { row, error: Code::OutOfRange.error(message) })

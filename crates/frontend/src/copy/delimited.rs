@@ -1,10 +1,13 @@
-//! PostgreSQL's CSV and text formats. CSV libraries do not tell `""` from an empty field, which is NULL.
+//! Reads PostgreSQL's CSV and text formats. CSV libraries do not tell `""` from an empty field, which is NULL.
 
 use arrow::array::RecordBatch;
 use berth_plan::{Error, Result};
 
 use super::text_column::{TextColumn, text_column};
-use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Dialect, Header, Quoting, Target, malformed, null_refused};
+use super::{
+    BATCH_BYTES, BATCH_ROWS, Decoder, Dialect, END_MARKER, ESCAPES, Header, Quoting, Target, malformed,
+    null_refused,
+};
 use crate::values::text;
 
 const RECORD_BYTES_MAX: usize = 64 << 20;
@@ -19,11 +22,13 @@ pub struct Delimited {
     /// How far the search for that record's end has come, so that a long one is searched only once.
     searched: usize,
     in_quotes: bool,
+    /// No more input comes.
     ended: bool,
     saw_end_marker: bool,
     columns: Vec<Box<dyn TextColumn>>,
     batch_rows: usize,
     batch_bytes: usize,
+    /// The last field that had quotes or backslashes, without them.
     unescaped: Vec<u8>,
 }
 
@@ -108,11 +113,11 @@ impl Delimited {
     }
 
     fn read(&mut self, record: &[u8]) -> Result<()> {
-        let record = without_line_end(record, self.dialect.quoting.is_none());
+        let record = without_line_end(&self.dialect, record);
         if self.saw_end_marker {
             return Err(self.error(malformed("there is data after the end marker \\.")));
         }
-        if record == b"\\." {
+        if record == END_MARKER {
             self.saw_end_marker = true;
             return Ok(());
         }
@@ -147,9 +152,11 @@ impl Delimited {
     }
 }
 
-fn without_line_end(record: &[u8], backslash_escapes: bool) -> &[u8] {
-    let unescaped =
-        |line: &&[u8]| !backslash_escapes || line.iter().rev().take_while(|b| **b == b'\\').count() % 2 == 0;
+/// In the text format, a line break after a backslash belongs to the value.
+fn without_line_end<'a>(dialect: &Dialect, record: &'a [u8]) -> &'a [u8] {
+    let unescaped = |line: &&[u8]| {
+        dialect.quoting.is_some() || line.iter().rev().take_while(|b| **b == b'\\').count() % 2 == 0
+    };
     let line = record.strip_suffix(b"\n").filter(unescaped).unwrap_or(record);
     line.strip_suffix(b"\r").filter(unescaped).unwrap_or(line)
 }
@@ -210,7 +217,7 @@ fn unescape(bytes: &[u8], delimiter: u8, out: &mut Vec<u8>) -> usize {
             [b'\\', b'0'..=b'7', ..] => number(at + 1, 8, 3),
             [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => number(at + 2, 16, 2),
             [b'\\', letter, ..] => {
-                let control = super::output::ESCAPES.iter().find(|(_, written)| *written == letter);
+                let control = ESCAPES.iter().find(|(_, written)| *written == letter);
                 (control.map_or(letter, |(byte, _)| *byte), at + 2)
             }
             [byte, ..] => (byte, at + 1),

@@ -4,7 +4,7 @@ use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Schema;
 use berth_plan::{Code, Result};
 
-use super::ipc_messages::{Messages, invalid};
+use super::ipc_messages::{Messages, PREFIX_BYTES, invalid};
 use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Target, convert, malformed};
 
 const HEADER_BYTES_MAX: usize = 1 << 20;
@@ -12,6 +12,7 @@ const HEADER_BYTES_MAX: usize = 1 << 20;
 pub struct Ipc {
     target: Target,
     input: Vec<u8>,
+    /// Where the next message starts in `input`.
     start: usize,
     ended: bool,
     messages: Messages,
@@ -41,10 +42,9 @@ impl Decoder for Ipc {
                 self.rows_done += len;
                 return Ok(Some(batch));
             }
-            let row = self.rows_done;
-            if !self
-                .read_frame()
-                .map_err(|error| self.target.error_at(format_args!("after row {row}"), error))?
+            let read = self.read_message();
+            if !read
+                .map_err(|error| self.target.error_at(format_args!("after row {}", self.rows_done), error))?
             {
                 return Ok(None);
             }
@@ -54,21 +54,20 @@ impl Decoder for Ipc {
 
 impl Ipc {
     pub fn new(target: Target) -> Ipc {
-        let (input, messages) = Default::default();
         Ipc {
             target,
-            input,
+            input: Vec::new(),
             start: 0,
             ended: false,
-            messages,
+            messages: Messages::default(),
             saw_end_marker: false,
             unconverted: None,
             rows_done: 0,
         }
     }
 
-    /// False if there is no whole one to read.
-    fn read_frame(&mut self) -> Result<bool> {
+    /// False if no whole message is waiting.
+    fn read_message(&mut self) -> Result<bool> {
         let input = &self.input[self.start..];
         if self.saw_end_marker {
             return if input.is_empty() {
@@ -77,10 +76,10 @@ impl Ipc {
                 Err(malformed("there is data after the stream's end"))
             };
         }
-        let Some((header, body)) = frame(input)? else {
+        let Some((header, body)) = split_message(input)? else {
             return if self.ended { Err(malformed("the Arrow stream was cut short")) } else { Ok(false) };
         };
-        self.start += 8 + header.len() + body.len();
+        self.start += PREFIX_BYTES + header.len() + body.len();
         self.saw_end_marker = header.is_empty();
         if !self.saw_end_marker {
             self.unconverted = self.messages.read(header, body)?;
@@ -91,6 +90,7 @@ impl Ipc {
         Ok(true)
     }
 
+    /// The first of `rows`, as many as make a batch.
     fn convert_some(&self, rows: &RecordBatch) -> Result<RecordBatch> {
         let mut len = rows.num_rows().min(BATCH_ROWS);
         loop {
@@ -115,8 +115,8 @@ impl Ipc {
 }
 
 /// The first message's header and body, once all of it is there. The stream's end has an empty header.
-fn frame(input: &[u8]) -> Result<Option<(&[u8], &[u8])>> {
-    let Some((prefix, rest)) = input.split_first_chunk::<8>() else { return Ok(None) };
+fn split_message(input: &[u8]) -> Result<Option<(&[u8], &[u8])>> {
+    let Some((prefix, rest)) = input.split_first_chunk::<PREFIX_BYTES>() else { return Ok(None) };
     let header_len = (u64::from_le_bytes(*prefix) >> 32) as usize;
     if *prefix != Messages::prefix(header_len) || header_len > HEADER_BYTES_MAX {
         return Err(invalid("this is not the IPC streaming format"));

@@ -12,6 +12,8 @@ use berth_plan::{Code, Error, Result};
 
 use super::malformed;
 
+pub const PREFIX_BYTES: usize = 8;
+const CONTINUATION: u64 = 0xffff_ffff;
 const BODY_BYTES_MAX: usize = 256 << 20;
 /// A column of type Null has any number of rows in no bytes.
 const ROWS_MAX: i64 = 1 << 24;
@@ -33,8 +35,8 @@ fn parse(header: &[u8]) -> Result<Message<'_>> {
 
 impl Messages {
     /// What stands before each header in a stream. With a length of 0, it ends the stream.
-    pub fn prefix(header_len: usize) -> [u8; 8] {
-        ((header_len as u64) << 32 | 0xffff_ffff).to_le_bytes()
+    pub fn prefix(header_len: usize) -> [u8; PREFIX_BYTES] {
+        ((header_len as u64) << 32 | CONTINUATION).to_le_bytes()
     }
 
     pub fn body_len(header: &[u8]) -> Result<usize> {
@@ -61,9 +63,8 @@ impl Messages {
             check_batch(batch, [values].into_iter(), body.len())?;
             reader::read_dictionary(&body, dictionary, schema, &mut self.dictionaries, &version)
                 .map_err(invalid)?;
-            if self.dictionaries.values().map(|values| values.get_buffer_memory_size()).sum::<usize>()
-                > BODY_BYTES_MAX
-            {
+            let bytes: usize = self.dictionaries.values().map(|values| values.get_buffer_memory_size()).sum();
+            if bytes > BODY_BYTES_MAX {
                 return Err(invalid("its dictionaries take more than 256 MiB"));
             }
             return Ok(None);
@@ -80,7 +81,7 @@ impl Messages {
             return Err(invalid("it is big-endian"));
         }
         let fields = written.fields().ok_or_else(|| invalid("it has no columns"))?;
-        if let Some(unfit) = fields.iter().find(|field| is_plain(field) != Some(true)) {
+        if let Some(unfit) = fields.iter().find(|field| plain(field).is_none()) {
             let name = unfit.name().unwrap_or_default();
             return Err(
                 Code::InvalidData.error(format!("column {name} has an Arrow type that no table can hold"))
@@ -101,8 +102,8 @@ impl Messages {
     }
 }
 
-/// Whether the type is well-formed and not nested.
-fn is_plain(field: &ipc::Field) -> Option<bool> {
+/// None unless the type is well-formed and not nested.
+fn plain(field: &ipc::Field) -> Option<()> {
     use ipc::Type as T;
     let is_integer = |integer: ipc::Int| matches!(integer.bitWidth(), 8 | 16 | 32 | 64);
     let keys_fit = field.dictionary().is_none_or(|dictionary| dictionary.indexType().is_some_and(is_integer));
@@ -123,7 +124,11 @@ fn is_plain(field: &ipc::Field) -> Option<bool> {
         }
         _ => false,
     };
-    Some(keys_fit && values_fit)
+    require(keys_fit && values_fit)
+}
+
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
 }
 
 fn check_batch<'a>(
@@ -141,20 +146,20 @@ fn check_batch<'a>(
         .ok_or_else(|| invalid("a batch does not fit its schema or its size"))
 }
 
-/// Arrow checks the rest: that buffers are long enough, and what is in them.
+/// None unless each column has its buffers, in order and inside the body. Arrow checks the rest: that they are
+/// long enough, and what is in them.
 fn fits<'a>(
     batch: ipc::RecordBatch,
     columns: impl Iterator<Item = &'a DataType>,
     body_len: i64,
 ) -> Option<()> {
-    let require = |condition: bool| condition.then_some(());
     let (mut nodes, mut buffers) = (batch.nodes()?.iter(), batch.buffers()?.iter());
     let mut extra_counts = batch.variadicBufferCounts().into_iter().flatten();
     let mut end = 0;
     // Buffers that overlap would each be copied to align them.
     let mut next_len = || {
-        let buffer =
-            buffers.next().filter(|buffer| buffer.offset() >= if buffer.length() == 0 { 0 } else { end })?;
+        let buffer = buffers.next()?;
+        require(buffer.offset() >= if buffer.length() == 0 { 0 } else { end })?;
         end = end.max(buffer.offset().checked_add(buffer.length())?);
         usize::try_from(buffer.length()).ok().filter(|_| end <= body_len)
     };

@@ -12,13 +12,21 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use berth_plan::{Code, Column, Error, Result, Table};
 
+use crate::values::Form;
+
 pub use convert::convert;
 pub use ipc_messages::Messages;
-pub use output::Output;
+pub use output::DelimitedWriter;
 
 /// A decoded batch ends at whichever comes first.
 const BATCH_ROWS: usize = 65_536;
 const BATCH_BYTES: usize = 8 << 20;
+
+/// Bytes that the text format writes as a backslash and a letter.
+const ESCAPES: [(u8, u8); 6] =
+    [(8, b'b'), (12, b'f'), (b'\n', b'n'), (b'\r', b'r'), (b'\t', b't'), (11, b'v')];
+/// Alone on a line, it ends the data.
+const END_MARKER: &[u8] = b"\\.";
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Format {
@@ -49,6 +57,16 @@ pub enum Header {
     Checked,
 }
 
+impl Format {
+    /// What the protocol calls it.
+    pub fn form(&self) -> Form {
+        match self {
+            Format::Delimited(_) => Form::Text,
+            Format::Arrow => Form::Binary,
+        }
+    }
+}
+
 impl Dialect {
     pub fn text() -> Dialect {
         Dialect { delimiter: b'\t', null: "\\N".to_owned(), header: Header::Absent, quoting: None }
@@ -62,7 +80,7 @@ impl Dialect {
 
 /// The columns of a table that the input gives, in its order. The others become NULL.
 pub struct Target {
-    pub table: Arc<Table>,
+    table: Arc<Table>,
     given: Vec<usize>,
 }
 
@@ -104,7 +122,7 @@ impl Target {
     }
 
     fn error_at(&self, place: std::fmt::Arguments, error: Error) -> Error {
-        error.code.error(format!("COPY {}, {place}: {}", self.table.name, error.message))
+        error.at(format_args!("COPY {}, {place}", self.table.name))
     }
 }
 

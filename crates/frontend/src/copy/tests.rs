@@ -52,12 +52,12 @@ fn what_is_written_reads_back_however_it_is_cut() {
     let escaped = Some(Quoting { quote: b'"', escape: b'\\' });
     let checked = Dialect { header: Header::Checked, ..Dialect::csv() };
     for dialect in [Dialect::text(), checked, Dialect { quoting: escaped, ..Dialect::csv() }] {
-        let (mut output, mut bytes) = (Output::new(dialect.clone()), Vec::new());
+        let (mut output, mut bytes) = (DelimitedWriter::new(dialect.clone()), Vec::new());
         if output.has_header() {
             output.header(&rows().schema(), &mut bytes);
         }
         let columns: Vec<_> =
-            rows().columns().iter().map(|column| Encoder::new(column, false).unwrap()).collect();
+            rows().columns().iter().map(|column| Encoder::new(column, Form::Text).unwrap()).collect();
         (0..rows().num_rows()).for_each(|row| output.row(&columns, row, &mut bytes));
         for piece_len in 1..=bytes.len() {
             assert_eq!(decode(&Format::Delimited(dialect.clone()), &bytes, piece_len), Ok(rows()));

@@ -24,12 +24,8 @@ pub fn text_column(kind: ColumnType) -> Box<dyn TextColumn> {
             parsed::<Decimal128Type>(kind, move |value| text::decimal(value, precision, scale))
         }
         ColumnType::Date => parsed::<Date32Type>(kind, text::date),
-        ColumnType::Timestamp => {
-            parsed::<TimestampMicrosecondType>(kind, |value| text::timestamp(value, false))
-        }
-        ColumnType::TimestampTz => {
-            parsed::<TimestampMicrosecondType>(kind, |value| text::timestamp(value, true))
-        }
+        ColumnType::Timestamp => parsed::<TimestampMicrosecondType>(kind, text::timestamp),
+        ColumnType::TimestampTz => parsed::<TimestampMicrosecondType>(kind, text::timestamptz),
     }
 }
 

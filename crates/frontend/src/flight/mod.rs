@@ -72,11 +72,8 @@ impl Flight {
             return self.ticket_for(TicketStatementQuery { statement_handle: handle.encode() }, request);
         }
         handle.update(session, None).await.map_err(status)?;
-        Ok(Response::new(
-            FlightInfo::new()
-                .try_with_schema(&Schema::empty())
-                .map_err(|error| status(Error::internal(error)))?,
-        ))
+        let no_rows = FlightInfo::new().try_with_schema(&Schema::empty());
+        Ok(Response::new(no_rows.map_err(|error| status(Error::internal(error)))?))
     }
 
     fn ticket_for(

@@ -18,13 +18,15 @@ use crate::rows::Rows;
 use crate::session::{Outcome, Prepared, Session, columns_for};
 use crate::settings::IDLE_MAX;
 use crate::sql::{self, Statement};
-use crate::values::{Encoder, arrow_type, parameter, pg_type};
+use crate::values::{Encoder, Form, arrow_type, parameter, pg_type};
+
+/// As the PostgreSQL protocol would carry it: a type's id, and the value as text.
+type Parameter = (u32, Option<String>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Handle {
     sql: String,
-    /// As the PostgreSQL protocol would carry them: a type's id, and the value as text.
-    parameters: Vec<(u32, Option<String>)>,
+    parameters: Vec<Parameter>,
 }
 
 fn malformed(why: impl std::fmt::Display) -> Error {
@@ -99,10 +101,9 @@ impl Handle {
     }
 
     /// Runs it once for each row of parameters, or just once, all as one transaction.
-    pub async fn update(self, mut session: Session, upload: Option<Upload>) -> Result<i64> {
+    pub async fn update(self, mut session: Session, mut upload: Option<Upload>) -> Result<i64> {
         let statement = self.statement().await?;
         let (mut messages, mut count, mut has_parameters) = (Messages::default(), 0, false);
-        let mut upload = upload;
         while let Some(upload) = &mut upload
             && let Some(batch) = next_batch(upload, &mut messages).await?
         {
@@ -118,34 +119,27 @@ impl Handle {
     }
 }
 
-async fn run(
-    session: &mut Session,
-    statement: &Statement,
-    parameters: &[(u32, Option<String>)],
-) -> Result<u64> {
+async fn run(session: &mut Session, statement: &Statement, parameters: &[Parameter]) -> Result<u64> {
     match session.run(statement, &values(parameters)?, &session.interrupt()).await? {
         Outcome::Done { rows, .. } => Ok(rows.unwrap_or(0)),
         _ => Ok(0),
     }
 }
 
-fn values(parameters: &[(u32, Option<String>)]) -> Result<Vec<ScalarValue>> {
-    let value = |(oid, text): &(u32, Option<String>)| {
+fn values(parameters: &[Parameter]) -> Result<Vec<ScalarValue>> {
+    let value = |(oid, text): &Parameter| {
         let pg = Type::from_oid(*oid).ok_or_else(|| malformed("a parameter's type is unknown"))?;
-        parameter(&pg, text.as_ref().map(String::as_bytes), false)
+        parameter(&pg, text.as_ref().map(String::as_bytes), Form::Text)
     };
     parameters.iter().map(value).collect()
 }
 
-fn row_as_text(batch: &RecordBatch, row: usize) -> Result<Vec<(u32, Option<String>)>> {
+fn row_as_text(batch: &RecordBatch, row: usize) -> Result<Vec<Parameter>> {
     let mut values = Vec::new();
     for column in batch.columns() {
-        let (encoder, mut text) = (Encoder::new(&column.slice(row, 1), false)?, Vec::new());
-        let value = (!encoder.is_null(0)).then(|| encoder.write(0, &mut text));
-        values.push((
-            pg_type(column.data_type()).oid(),
-            value.map(|()| String::from_utf8_lossy(&text).into_owned()),
-        ));
+        let encoder = Encoder::new(&column.slice(row, 1), Form::Text)?;
+        let text = encoder.value(0, &mut Vec::new()).map(|text| String::from_utf8_lossy(text).into_owned());
+        values.push((pg_type(column.data_type()).oid(), text));
     }
     Ok(values)
 }
@@ -188,7 +182,8 @@ pub async fn ingest(
     messages.read(&first.data_header, &first.data_body)?;
     let schema = messages.schema().ok_or_else(|| malformed("there is no schema"))?;
     if options.if_not_exist() == TableNotExistOption::Create {
-        let spec = TableSpec { columns: columns_for(schema)?, ..sql::plain_table(command.table.clone()) };
+        let spec =
+            TableSpec { name: command.table.clone(), columns: columns_for(schema)?, ..TableSpec::default() };
         let if_not_exists = options.if_exists() == TableExistsOption::Append;
         run(&mut session, &Statement::CreateTable { spec, if_not_exists, rows_from: None }, &[]).await?;
     }
@@ -199,10 +194,9 @@ pub async fn ingest(
     };
     let mut next = Some(first);
     while let Some(FlightData { data_header, data_body, .. }) = next {
-        if Messages::body_len(&data_header)? > data_body.len() {
-            return Err(malformed("a batch was cut short"));
-        }
-        let body = &data_body[..Messages::body_len(&data_header)?];
+        let body = data_body
+            .get(..Messages::body_len(&data_header)?)
+            .ok_or_else(|| malformed("a batch was cut short"))?;
         for part in [&Messages::prefix(data_header.len()), &data_header[..], body] {
             load.push(&mut session, part).await?;
         }

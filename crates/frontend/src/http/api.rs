@@ -22,10 +22,11 @@ use crate::rows::Rows;
 use crate::session::{Block, Outcome, Prepared, Session};
 use crate::sql::{self, Query, Reads, Statement};
 use crate::users::Login;
-use crate::values::{Encoder, parameter, pg_type, sql_name};
+use crate::values::{Encoder, Form, parameter, pg_type, sql_name};
 use crate::{Frontend, skim};
 
 const REPLY_BYTES_MAX: usize = 64 << 20;
+const ROWS_BETWEEN_YIELDS: u64 = 1024;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -101,9 +102,9 @@ fn parameters(types: &[Type], values: &[Value]) -> Result<Vec<ScalarValue>> {
         )));
     }
     let read = |(pg, value): (&Type, &Value)| match value {
-        Value::Null => parameter(pg, None, false),
-        Value::String(text) => parameter(pg, Some(text.as_bytes()), false),
-        Value::Bool(_) | Value::Number(_) => parameter(pg, Some(value.to_string().as_bytes()), false),
+        Value::Null => parameter(pg, None, Form::Text),
+        Value::String(text) => parameter(pg, Some(text.as_bytes()), Form::Text),
+        Value::Bool(_) | Value::Number(_) => parameter(pg, Some(value.to_string().as_bytes()), Form::Text),
         _ => Err(malformed("a parameter must be null, true, false, a number or a string")),
     };
     types.iter().zip(values).map(read).collect()
@@ -142,24 +143,17 @@ impl Reply {
         self.write(&columns(&rows.schema));
         self.json.extend(b",\"rows\":[");
         let types: Vec<Type> = rows.schema.fields().iter().map(|field| pg_type(field.data_type())).collect();
-        let (mut left, mut text) = (self.limit, Vec::new());
+        let (mut left, mut buffer) = (self.limit, Vec::new());
         while left > 0 {
-            let Some(batch) = interrupt.guard(rows.next(left.min(1024))).await? else { break };
+            let Some(batch) = interrupt.guard(rows.next(left.min(ROWS_BETWEEN_YIELDS))).await? else { break };
             left -= batch.num_rows() as u64;
-            let encoders = batch
-                .columns()
-                .iter()
-                .map(|column| Encoder::new(column, false))
-                .collect::<Result<Vec<_>>>()?;
+            let encoders = batch.columns().iter().map(|column| Encoder::new(column, Form::Text));
+            let encoders = encoders.collect::<Result<Vec<_>>>()?;
             for row in 0..batch.num_rows() {
                 self.comma();
                 self.json.push(b'[');
                 for (encoder, pg) in encoders.iter().zip(&types) {
-                    text.clear();
-                    self.value(
-                        pg,
-                        (!encoder.is_null(row)).then(|| encoder.write(row, &mut text)).map(|()| &text[..]),
-                    );
+                    self.value(pg, encoder.value(row, &mut buffer));
                 }
                 self.json.push(b']');
                 if self.json.len() > REPLY_BYTES_MAX {
@@ -182,6 +176,7 @@ impl Reply {
             (&Type::BOOL, Some(text)) => {
                 self.json.extend(if text == b"t" { "true" } else { "false" }.as_bytes())
             }
+            // NaN and the infinities end in a letter.
             (
                 &Type::INT2 | &Type::INT4 | &Type::INT8 | &Type::FLOAT4 | &Type::FLOAT8,
                 Some(text @ [.., b'0'..=b'9']),

@@ -2,22 +2,20 @@
 
 mod api;
 mod listener;
+mod login;
 
 use std::sync::Arc;
 
 use axum::Router;
-use axum::extract::{FromRequestParts, State};
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
-use axum::http::request::Parts;
-use axum::http::{Extensions, StatusCode};
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
-use berth_plan::{Code, Error, Result};
+use berth_plan::{Code, Error};
 use serde_json::json;
 
 use crate::Frontend;
-use crate::users::Login;
 
 pub const REQUEST_BYTES_MAX: usize = 16 << 20;
 
@@ -27,42 +25,6 @@ pub fn routes() -> Router<Arc<Frontend>> {
         .route("/metrics", get(metrics))
         .route("/v1/sql", post(api::sql))
         .route("/v1/plans", post(api::plan))
-}
-
-impl Frontend {
-    /// By the header `Authorization`: a name and a password, or a token from Flight's handshake.
-    pub(crate) fn log_in(&self, header: Option<&[u8]>, request: &Extensions) -> Result<Login> {
-        let header = header.and_then(|value| std::str::from_utf8(value).ok()).unwrap_or_default();
-        let (scheme, secret) = header.split_once(' ').unwrap_or_default();
-        let basic = BASE64_STANDARD_NO_PAD
-            .decode(secret.trim_end_matches('='))
-            .ok()
-            .and_then(|bytes| String::from_utf8(bytes).ok());
-        let basic = basic
-            .as_ref()
-            .and_then(|text| text.split_once(':'))
-            .filter(|_| scheme.eq_ignore_ascii_case("basic"));
-        if let Some(login) = self.users.trusted(basic.map_or("admin", |(name, _)| name)) {
-            return Ok(login);
-        }
-        if request.get::<listener::Exposed>().is_some() {
-            return Err(Code::BadLogin.error("this coordinator needs TLS: use https:// or grpc+tls://"));
-        }
-        match basic {
-            Some((name, password)) => self.users.check_password(name, password),
-            None if scheme.eq_ignore_ascii_case("bearer") => self.users.check_token(secret),
-            None => Err(Code::BadLogin.error("log in with a name and a password, by basic authentication")),
-        }
-    }
-}
-
-impl FromRequestParts<Arc<Frontend>> for Login {
-    type Rejection = Failure;
-
-    async fn from_request_parts(parts: &mut Parts, frontend: &Arc<Frontend>) -> Result<Login, Failure> {
-        Ok(frontend
-            .log_in(parts.headers.get(AUTHORIZATION).map(|value| value.as_bytes()), &parts.extensions)?)
-    }
 }
 
 /// An error as JSON. It never asks for a login, so that no browser keeps a password and sends it unasked.

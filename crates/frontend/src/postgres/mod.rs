@@ -12,7 +12,7 @@ use std::sync::Arc;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::Frontend;
-use crate::socket::{accept, is_on_this_machine};
+use crate::socket::accept;
 
 pub use startup::Security;
 
@@ -24,8 +24,8 @@ impl Frontend {
     }
 
     pub(crate) async fn serve_postgres_client(self: Arc<Self>, socket: TcpStream, client: IpAddr) {
-        let (on_this_machine, stopping) = (is_on_this_machine(client), self.stopping.child_token());
-        if let Some(connection) = Box::pin(startup::greet(self, Box::new(socket), on_this_machine)).await {
+        let stopping = self.stopping.child_token();
+        if let Some(connection) = Box::pin(startup::greet(self, Box::new(socket), client)).await {
             connection.serve(&stopping).await;
         }
     }

@@ -1,6 +1,7 @@
 //! From a new socket to a session: TLS, then SCRAM, then the client's settings.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::Arc;
 
 use berth_plan::{Code, Result};
@@ -18,7 +19,7 @@ use super::connection::Connection;
 use super::wire::Wire;
 use crate::session::Session;
 use crate::settings::Settings;
-use crate::socket::{GREETING_TIMEOUT, Socket};
+use crate::socket::{GREETING_TIMEOUT, Socket, is_on_this_machine};
 use crate::users::{Login, refused};
 use crate::{Frontend, Tls};
 
@@ -39,19 +40,14 @@ impl Security {
 }
 
 /// None for a cancel request, and for a client that was turned away.
-pub async fn greet(
-    frontend: Arc<Frontend>,
-    socket: Box<dyn Socket>,
-    on_this_machine: bool,
-) -> Option<Connection> {
+pub async fn greet(frontend: Arc<Frontend>, socket: Box<dyn Socket>, client: IpAddr) -> Option<Connection> {
     let greeting = async {
-        let (mut wire, encrypted) = negotiate(&frontend.security, socket).await?;
+        let mut wire = negotiate(&frontend.security, socket).await?;
+        let is_exposed = frontend.security.tls.is_some() && !wire.encrypted && !is_on_this_machine(client);
         let admitted = match wire.receive().await {
-            Ok(Received::Startup(_)) if frontend.security.tls.is_some() && !encrypted && !on_this_machine => {
-                Err(Code::BadLogin
-                    .error("this coordinator needs TLS: connect with sslmode=require or verify-full"))
-            }
-            Ok(Received::Startup(startup)) => start(&frontend, &mut wire, &startup, encrypted).await,
+            Ok(Received::Startup(_)) if is_exposed => Err(Code::BadLogin
+                .error("this coordinator needs TLS: connect with sslmode=require or verify-full")),
+            Ok(Received::Startup(startup)) => start(&frontend, &mut wire, &startup).await,
             Ok(Received::CancelRequest(request)) => {
                 let key = SessionKey { id: request.pid, secret: request.secret_key.as_i32()? };
                 frontend.coordinator.cancel_session(key).await;
@@ -79,35 +75,30 @@ pub async fn greet(
     timeout(GREETING_TIMEOUT, greeting).await.ok()?
 }
 
-/// Returns the wire before its first real message, and whether it is encrypted.
-async fn negotiate(security: &Security, socket: Box<dyn Socket>) -> Option<(Wire, bool)> {
-    let (mut wire, mut encrypted) = (Wire::new(socket), false);
+/// Returns the wire before its first real message.
+async fn negotiate(security: &Security, socket: Box<dyn Socket>) -> Option<Wire> {
+    let mut wire = Wire::new(socket);
     // At most a request for GSS, a request for TLS, and the first message.
     for _ in 0..3 {
         let Received::SslNegotiation(request) = wire.receive().await.ok()? else { return None };
         let tls = match request {
             Negotiation::None => {
                 wire.context.awaiting_frontend_ssl = false;
-                return Some((wire, encrypted));
+                return Some(wire);
             }
-            Negotiation::PostgresSsl(_) if !encrypted => security.tls.as_ref(),
+            Negotiation::PostgresSsl(_) if !wire.encrypted => security.tls.as_ref(),
             _ => None,
         };
         wire.output.push(if tls.is_some() { b'S' } else { b'N' });
         wire.flush(GREETING_TIMEOUT).await.ok()?;
         if let Some(tls) = tls {
-            (wire, encrypted) = (Wire::new(Box::new(tls.accept(wire.into_socket()?).await.ok()?)), true);
+            wire = wire.start_tls(tls).await?;
         }
     }
     None
 }
 
-async fn start(
-    frontend: &Arc<Frontend>,
-    wire: &mut Wire,
-    startup: &Startup,
-    encrypted: bool,
-) -> Result<Session> {
+async fn start(frontend: &Arc<Frontend>, wire: &mut Wire, startup: &Startup) -> Result<Session> {
     wire.context.awaiting_frontend_startup = false;
     let extensions: Vec<_> =
         startup.parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
@@ -115,19 +106,19 @@ async fn start(
         wire.send(NegotiateProtocolVersion::new(Startup::PROTOCOL_VERSION_3_0, extensions));
     }
     let user = startup.parameters.get("user").map_or("", String::as_str);
-    let login = log_in(frontend, wire, user, encrypted).await?;
+    let login = log_in(frontend, wire, user).await?;
     wire.context.authentication_in_progress = false;
     let mut session = Session::new(frontend.clone(), login)?;
     apply(&startup.parameters, &mut session.settings)?;
     Ok(session)
 }
 
-async fn log_in(frontend: &Frontend, wire: &mut Wire, user: &str, encrypted: bool) -> Result<Login> {
+async fn log_in(frontend: &Frontend, wire: &mut Wire, user: &str) -> Result<Login> {
     if let Some(login) = frontend.users.trusted(user) {
         return Ok(login);
     }
     let mut scram = frontend.security.scram.clone();
-    scram.set_channel_binding_supported(encrypted);
+    scram.set_channel_binding_supported(wire.encrypted);
     let bound = scram.supports_channel_binding().then_some(SCRAM_SHA_256_PLUS_METHOD);
     let methods = bound.into_iter().chain([SCRAM_SHA_256_METHOD]).map(String::from).collect();
     let (secret, login) = frontend.users.scram_secret(user);

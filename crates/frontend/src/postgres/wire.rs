@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use berth_plan::{Code, Error, Result};
 use bytes::{Buf, BytesMut};
-use pgwire::messages::copy::CopyData;
+use pgwire::messages::copy::{CopyData, MESSAGE_TYPE_BYTE_COPY_DATA};
+use pgwire::messages::extendedquery::MESSAGE_TYPE_BYTE_PARSE;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use pgwire::messages::simplequery::MESSAGE_TYPE_BYTE_QUERY;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
 
 use crate::socket::Socket;
 
@@ -32,6 +35,7 @@ pub struct Wire {
     /// Whole messages only. The first `sent` bytes have gone.
     pub output: Vec<u8>,
     sent: usize,
+    pub encrypted: bool,
     /// Nothing more can be read from it, and the session must end.
     pub broken: bool,
 }
@@ -47,13 +51,18 @@ impl Wire {
             copy_bytes_left: 0,
             output: Vec::new(),
             sent: 0,
+            encrypted: false,
             broken: false,
         }
     }
 
-    /// Refuses if more has arrived, which TLS would not have protected.
-    pub fn into_socket(self) -> Option<Box<dyn Socket>> {
-        self.input.is_empty().then_some(self.socket)
+    /// None if the handshake fails, or if more has already arrived, which TLS would not have protected.
+    pub async fn start_tls(self, tls: &TlsAcceptor) -> Option<Wire> {
+        if !self.input.is_empty() {
+            return None;
+        }
+        let socket = tls.accept(self.socket).await.ok()?;
+        Some(Wire { encrypted: true, ..Wire::new(Box::new(socket)) })
     }
 
     pub fn fatal(&mut self, code: Code, message: impl Into<String>) -> Error {
@@ -92,6 +101,7 @@ impl Wire {
         }
     }
 
+    /// pgwire decodes whole messages. This checks a length before they gather, and hands COPY data on in pieces.
     fn decode(&mut self) -> Result<Option<PgWireFrontendMessage>, String> {
         let framed = !self.context.awaiting_frontend_startup && self.copy_bytes_left == 0;
         if framed {
@@ -102,7 +112,7 @@ impl Wire {
             let logging_in = self.context.authentication_in_progress;
             let most = if logging_in { BYTES_BEFORE_LOGIN_MAX } else { MESSAGE_BYTES_MAX };
             match len {
-                Some(len @ 1..) if kind == b'd' && !logging_in => {
+                Some(len @ 1..) if kind == MESSAGE_TYPE_BYTE_COPY_DATA && !logging_in => {
                     self.input.advance(5);
                     self.copy_bytes_left = len;
                 }
@@ -199,7 +209,9 @@ impl Wire {
 /// pgwire would replace what is not UTF-8, and an INSERT would store the damage.
 fn check_encoding(kind: u8, body: &[u8]) -> Result<(), String> {
     let mut strings = body.split(|byte| *byte == 0).take(2);
-    if matches!(kind, b'Q' | b'P') && strings.any(|text| std::str::from_utf8(text).is_err()) {
+    if matches!(kind, MESSAGE_TYPE_BYTE_QUERY | MESSAGE_TYPE_BYTE_PARSE)
+        && strings.any(|text| std::str::from_utf8(text).is_err())
+    {
         return Err("the statement is not UTF-8, which is the only client encoding".to_owned());
     }
     Ok(())

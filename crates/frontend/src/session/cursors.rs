@@ -1,4 +1,4 @@
-//! DECLARE, FETCH and CLOSE. A cursor only moves forward, and ends with its transaction.
+//! DECLARE, FETCH, MOVE and CLOSE. A cursor only moves forward, and ends with its transaction.
 
 use std::sync::Arc;
 
@@ -39,7 +39,7 @@ impl Session {
         done("DECLARE CURSOR")
     }
 
-    pub(super) async fn fetch(&self, name: &str, most: u64, discard: bool) -> Result<Outcome> {
+    pub(super) fn fetch(&self, name: &str, most: u64) -> Result<Rows> {
         let (schema, cursor) = self.transaction.cursors.get(name).ok_or_else(|| missing(name))?.clone();
         let batches = stream::try_unfold((cursor, most), async |(cursor, left)| {
             let batch = if left == 0 { None } else { cursor.lock().await.next(left).await? };
@@ -48,11 +48,11 @@ impl Session {
                 (batch, (cursor, left))
             }))
         });
-        let mut rows = Rows::new(schema, batches.boxed());
-        if !discard {
-            return Ok(Outcome::Rows(rows));
-        }
-        let mut skipped = 0;
+        Ok(Rows::new(schema, batches.boxed()))
+    }
+
+    pub(super) async fn skip(&self, name: &str, most: u64) -> Result<Outcome> {
+        let (mut rows, mut skipped) = (self.fetch(name, most)?, 0);
         while let Some(batch) = rows.next(u64::MAX).await? {
             skipped += batch.num_rows() as u64;
         }

@@ -7,6 +7,7 @@ use berth_plan::{Error, Result, Table};
 
 use super::Session;
 use crate::copy::{Decoder, Format, Target, decoder};
+use crate::values::Form;
 
 /// Clients send as little as a row at a time, which is not worth a trip to another thread.
 const GATHER_BYTES: usize = 1 << 20;
@@ -16,9 +17,11 @@ pub struct Load {
     /// None while a blocking thread has it.
     decoder: Option<Box<dyn Decoder>>,
     gathered: Vec<u8>,
+    /// The client has sent everything.
+    ended: bool,
     decoded: Option<RecordBatch>,
     pub columns: usize,
-    pub binary: bool,
+    pub form: Form,
     rows: u64,
 }
 
@@ -29,9 +32,10 @@ impl Load {
         Ok(Load {
             table,
             columns,
-            binary: *format == Format::Arrow,
+            form: format.form(),
             decoder: Some(decoder(target, format)),
             gathered: Vec::new(),
+            ended: false,
             decoded: None,
             rows: 0,
         })
@@ -39,24 +43,25 @@ impl Load {
 
     pub async fn push(&mut self, session: &mut Session, bytes: &[u8]) -> Result<()> {
         self.gathered.extend_from_slice(bytes);
-        if self.gathered.len() >= GATHER_BYTES { self.drain(session, false).await } else { Ok(()) }
+        if self.gathered.len() >= GATHER_BYTES { self.drain(session).await } else { Ok(()) }
     }
 
     /// Returns how many rows the transaction has gained.
     pub async fn finish(mut self, session: &mut Session) -> Result<u64> {
-        self.drain(session, true).await?;
+        self.ended = true;
+        self.drain(session).await?;
         Ok(self.rows)
     }
 
-    async fn drain(&mut self, session: &mut Session, end: bool) -> Result<()> {
+    async fn drain(&mut self, session: &mut Session) -> Result<()> {
         loop {
             let mut decoder = self.decoder.take().ok_or_else(|| Error::internal("a failed COPY went on"))?;
-            let bytes = std::mem::take(&mut self.gathered);
+            let (bytes, ended) = (std::mem::take(&mut self.gathered), self.ended);
             let decoding = tokio::task::spawn_blocking(move || {
                 if !bytes.is_empty() {
                     decoder.push(&bytes);
                 }
-                if end {
+                if ended {
                     decoder.end();
                 }
                 decoder.next_batch().map(|batch| (decoder, batch))

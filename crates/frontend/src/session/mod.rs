@@ -104,14 +104,10 @@ impl Session {
                 Outcome::Rows(self.rows(query, parameters, cancel).await?)
             }
             Statement::Insert(query) => {
-                let Answer { insert_into, schema, batches, .. } =
-                    self.answer(query, parameters, cancel).await?;
-                let table =
-                    insert_into.ok_or_else(|| Error::internal("an INSERT was planned without a table"))?;
-                Outcome::Done {
-                    tag: "INSERT 0",
-                    rows: Some(self.insert(&table, Rows::new(schema, batches)).await?),
-                }
+                let answer = self.answer(query, parameters, cancel).await?;
+                let table = answer.insert_into.ok_or_else(|| Error::internal("an INSERT has no table"))?;
+                let rows = self.insert(&table, Rows::new(answer.schema, answer.batches)).await?;
+                Outcome::Done { tag: "INSERT 0", rows: Some(rows) }
             }
             Statement::CreateTable { spec, if_not_exists, rows_from: None } => {
                 self.create_table(spec, *if_not_exists).await.map(|_| done("CREATE TABLE"))?
@@ -141,7 +137,8 @@ impl Session {
                 let rows = self.rows(query, parameters, cancel).await?;
                 self.declare(cursor, rows)
             }
-            Statement::Fetch { cursor, rows, discard } => self.fetch(cursor, *rows, *discard).await?,
+            Statement::Fetch { cursor, rows } => Outcome::Rows(self.fetch(cursor, *rows)?),
+            Statement::Move { cursor, rows } => self.skip(cursor, *rows).await?,
             Statement::Close(cursor) => self.close(cursor.as_deref())?,
             Statement::Deallocate(name) => done(if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }),
             Statement::DrainWorker(name) => {
@@ -166,7 +163,7 @@ impl Session {
             }
             Statement::Query(query) => Some(self.describe(sql, query.reads).await?.schema),
             Statement::Show(name) => Some(self.show(name)?.schema()),
-            Statement::Fetch { cursor, discard: false, .. } => self.cursor_schema(cursor),
+            Statement::Fetch { cursor, .. } => self.cursor_schema(cursor),
             _ => None,
         })
     }

@@ -99,10 +99,9 @@ impl Session {
         let (schema, mut count) = (table.schema(), 0);
         while let Some(batch) = rows.next(u64::MAX).await? {
             let columns = batch.columns().iter().zip(&table.columns).map(|(values, column)| {
-                let place = |error: Error| {
-                    error.code.error(format!("column {} of {}: {error}", column.name, table.name))
-                };
-                convert(values, column).map_err(|misfit| place(misfit.error))
+                convert(values, column).map_err(|misfit| {
+                    misfit.error.at(format_args!("column {} of {}", column.name, table.name))
+                })
             });
             let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)
                 .map_err(Error::internal)?;

@@ -22,7 +22,7 @@ use crate::sql::Control;
 
 const SAVEPOINTS_MAX: usize = 1000;
 
-/// By name.
+/// By name. The rows are shared with the FETCH that is reading them.
 type Cursors = HashMap<String, (SchemaRef, Arc<Mutex<Rows>>)>;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -46,6 +46,7 @@ pub struct Transaction {
     pub unfilled: Unfilled,
     /// Grows with every change, so that a savepoint can tell whether any came after it.
     pub changes: u64,
+    /// Each with its name, and `changes` as it was then.
     savepoints: Vec<(String, u64)>,
     pub cursors: Cursors,
     /// The settings to go back to after a rollback, and after a commit if SET LOCAL was used.
@@ -204,7 +205,8 @@ impl Transaction {
                     let message = format!("the transaction was committed up to DROP TABLE {name}: {error}");
                     return Err(Code::OutcomeUnknown.error(message));
                 }
-                dropped => committed_any = dropped.map(|()| true)?,
+                Err(error) => return Err(error),
+                Ok(()) => committed_any = true,
             }
         }
         Ok(())

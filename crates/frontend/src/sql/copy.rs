@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use berth_plan::{Code, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::Statement;
 use super::query::query;
 use super::reader::{Reader, boolean, unsupported};
-use super::{Statement, quote};
 use crate::copy::{Dialect, Format, Header, Quoting};
 
 pub fn statement(reader: &mut Reader) -> Result<Statement> {
@@ -36,8 +36,8 @@ fn format(reader: &mut Reader, stream: &str) -> Result<Format> {
         )));
     }
     let mut options = options(reader)?;
-    let mut dialect = match options.remove("format").unwrap_or_else(|| "text".into()).to_lowercase().as_str()
-    {
+    let name = options.remove("format").map_or("text".into(), |name| name.to_lowercase());
+    let mut dialect = match name.as_str() {
         "text" => Dialect::text(),
         "csv" => Dialect::csv(),
         "arrow" if options.is_empty() => return Ok(Format::Arrow),
@@ -75,8 +75,7 @@ fn options(reader: &mut Reader) -> Result<BTreeMap<String, String>> {
         if name.starts_with("force_") {
             return Err(unsupported(format!("the COPY option {}", name.to_uppercase())));
         }
-        let bare = matches!(reader.peek(), Token::Comma | Token::RParen);
-        Ok((name, if bare { "true".to_owned() } else { reader.value()? }))
+        Ok((name, reader.option_value()?))
     })?;
     while !reader.at_end() {
         let name = reader.name()?;
@@ -101,4 +100,8 @@ fn byte(option: &str, value: &str) -> Result<u8> {
                 .error(format!("{option} must be one ASCII character, and no line break")))
         }
     }
+}
+
+fn quote(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
 }

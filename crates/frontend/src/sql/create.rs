@@ -12,26 +12,12 @@ use super::reader::{Reader, boolean, unsupported};
 /// What DECIMAL means without a precision. PostgreSQL's own keeps any number of digits.
 const PLAIN_DECIMAL: ColumnType = ColumnType::Decimal { precision: 38, scale: 10 };
 
-/// With no columns yet, and no options.
-pub fn plain_table(name: String) -> TableSpec {
-    TableSpec {
-        name,
-        columns: Vec::new(),
-        bucket_by: Vec::new(),
-        buckets: None,
-        replicas: None,
-        colocate_with: None,
-        sort_by: Vec::new(),
-        replicated: false,
-    }
-}
-
 pub fn table(reader: &mut Reader) -> Result<Statement> {
     if !reader.eat("table") {
         return Err(unsupported(format!("CREATE {}", reader.name()?.to_uppercase())));
     }
     let if_not_exists = reader.eat("if not exists");
-    let mut spec = plain_table(reader.table_name()?);
+    let mut spec = TableSpec { name: reader.table_name()?, ..TableSpec::default() };
     spec.columns = reader.optional_list(column)?;
     if reader.eat("with") {
         reader.optional_list(|reader| option(reader, &mut spec))?;
@@ -49,7 +35,9 @@ fn column(reader: &mut Reader) -> Result<Column> {
     let name = reader.name()?;
     let kind = column_type(&reader.data_type()?)?;
     let nullable = !reader.eat("not null");
-    let _ = nullable && reader.eat("null");
+    if nullable {
+        reader.eat("null");
+    }
     refuse_constraint(reader)?;
     Ok(Column { name, kind, nullable })
 }

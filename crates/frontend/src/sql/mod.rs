@@ -14,8 +14,10 @@ use berth_writer::TableSpec;
 use crate::copy::Format;
 use crate::skim;
 
-pub use create::plain_table;
-pub use parse::parse;
+use parse::parse;
+
+/// A statement that is longer takes too long to parse on an I/O thread.
+const SHORT_BYTES_MAX: usize = 16 << 10;
 
 #[derive(Debug, Clone)]
 pub enum Statement {
@@ -55,7 +57,11 @@ pub enum Statement {
     Fetch {
         cursor: String,
         rows: u64,
-        discard: bool,
+    },
+    /// A FETCH whose rows are thrown away.
+    Move {
+        cursor: String,
+        rows: u64,
     },
     /// With no name, all of them.
     Close(Option<String>),
@@ -109,7 +115,7 @@ impl Statement {
 
 /// Parses a long statement on a blocking thread, where it delays no other client.
 pub async fn parse_off_thread(sql: &str) -> Result<Statement> {
-    if sql.len() <= 16 << 10 {
+    if sql.len() <= SHORT_BYTES_MAX {
         return parse(sql);
     }
     let sql = sql.to_owned();
@@ -124,8 +130,4 @@ pub async fn parse_one(sql: &str) -> Result<Option<Statement>> {
         (Some(only), None) => parse_off_thread(only).await.map(Some),
         _ => Err(Code::Syntax.error("cannot insert multiple commands into a prepared statement")),
     }
-}
-
-pub fn quote(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
 }

@@ -23,16 +23,12 @@ pub fn parse(sql: &str) -> Result<Statement> {
     if starts_query(sql) {
         return Ok(Statement::Query(query(sql)?));
     }
-    if starts_with(sql, "insert") {
+    if skim::starts_with(sql, "insert") {
         return Ok(Statement::Insert(Query { text: sql.to_owned(), reads: Reads::Tables, mode: Mode::Run }));
     }
     let mut reader = Reader::new(sql)?;
     let statement = statement(&mut reader)?;
     if reader.at_end() { Ok(statement) } else { Err(reader.expected("the end of the statement")) }
-}
-
-fn starts_with(sql: &str, word: &str) -> bool {
-    skim::lexemes(sql).next().is_some_and(|(first, _)| first.is_word(word))
 }
 
 fn statement(reader: &mut Reader) -> Result<Statement> {
@@ -51,7 +47,8 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
         "reset" => Statement::Set { name: setting_name(reader)?, value: None, local: false },
         "show" => Statement::Show(setting_name(reader)?),
         "declare" => declare(reader)?,
-        "fetch" | "move" => fetch(reader, verb == "move")?,
+        "fetch" => cursor_and_count(reader).map(|(cursor, rows)| Statement::Fetch { cursor, rows })?,
+        "move" => cursor_and_count(reader).map(|(cursor, rows)| Statement::Move { cursor, rows })?,
         "close" => Statement::Close(name_or_all(reader)?),
         "deallocate" => {
             reader.eat("prepare");
@@ -72,7 +69,9 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
 fn control(reader: &mut Reader) -> Result<Option<Control>> {
     let mut verb = |words: &str| {
         let seen = reader.eat(words);
-        let _ = seen && (reader.eat("work") || reader.eat("transaction"));
+        if seen {
+            reader.eat_any(&["work", "transaction"]);
+        }
         seen
     };
     Ok(Some(if verb("begin") || verb("start transaction") {
@@ -80,14 +79,14 @@ fn control(reader: &mut Reader) -> Result<Option<Control>> {
     } else if verb("commit") || verb("end") {
         Control::Commit
     } else if verb("rollback") || verb("abort") {
-        if reader.eat("to savepoint") || reader.eat("to") {
+        if reader.eat_any(&["to savepoint", "to"]) {
             Control::RollbackTo(reader.name()?)
         } else {
             Control::Rollback
         }
     } else if reader.eat("savepoint") {
         Control::Savepoint(reader.name()?)
-    } else if reader.eat("release savepoint") || reader.eat("release") {
+    } else if reader.eat_any(&["release savepoint", "release"]) {
         Control::Release(reader.name()?)
     } else if reader.eat("set transaction") {
         Control::SetMode { read_only: modes(reader)? }
@@ -101,7 +100,7 @@ fn modes(reader: &mut Reader) -> Result<Option<bool>> {
     let mut read_only = None;
     while !reader.at_end() {
         if reader.eat("isolation level") {
-            if !reader.eat("read committed") && !reader.eat("read uncommitted") {
+            if !reader.eat_any(&["read committed", "read uncommitted"]) {
                 return Err(Code::Unsupported.error(
                     "READ COMMITTED is the only isolation level: each statement reads the newest version",
                 ));
@@ -110,10 +109,7 @@ fn modes(reader: &mut Reader) -> Result<Option<bool>> {
             read_only = Some(true);
         } else if reader.eat("read write") {
             read_only = Some(false);
-        } else if !(reader.eat("deferrable")
-            || reader.eat("not deferrable")
-            || reader.eat_token(Token::Comma))
-        {
+        } else if !reader.eat_any(&["deferrable", "not deferrable"]) && !reader.eat_token(Token::Comma) {
             return Err(reader.expected("a transaction mode"));
         }
     }
@@ -127,12 +123,12 @@ fn drop_tables(reader: &mut Reader) -> Result<Statement> {
     let if_exists = reader.eat("if exists");
     let names = reader.list(Reader::table_name)?;
     // Nothing can depend on a table, so the two mean the same.
-    let _ = reader.eat("cascade") || reader.eat("restrict");
+    reader.eat_any(&["cascade", "restrict"]);
     Ok(Statement::DropTables { names, if_exists })
 }
 
 fn explain(reader: &mut Reader) -> Result<Query> {
-    let mut analyze = reader.eat("analyze") || reader.eat("analyse");
+    let mut analyze = reader.eat_any(&["analyze", "analyse"]);
     let mut export = false;
     reader.eat("verbose");
     let ahead = reader.rest();
@@ -140,9 +136,7 @@ fn explain(reader: &mut Reader) -> Result<Query> {
     *reader = Reader::new(ahead)?;
     if has_options {
         reader.optional_list(|reader| {
-            let option = reader.name()?;
-            let bare = matches!(reader.peek(), Token::Comma | Token::RParen);
-            let value = if bare { "true".to_owned() } else { reader.value()? };
+            let (option, value) = (reader.name()?, reader.option_value()?);
             match (option.as_str(), value.as_str()) {
                 ("analyze" | "analyse", _) => analyze = boolean("ANALYZE", &value)?,
                 ("format", "plan") => export = true,
@@ -186,7 +180,9 @@ fn set(reader: &mut Reader) -> Result<Statement> {
     }
     let local = !reader.eat("session") && reader.eat("local");
     let name = setting_name(reader)?;
-    let _ = reader.eat("to") || reader.eat_token(Token::Eq);
+    if !reader.eat("to") {
+        reader.eat_token(Token::Eq);
+    }
     let value = if reader.eat("default") { None } else { Some(reader.list(Reader::value)?.join(", ")) };
     Ok(Statement::Set { name, value, local })
 }
@@ -207,7 +203,7 @@ fn setting_name(reader: &mut Reader) -> Result<String> {
 
 fn declare(reader: &mut Reader) -> Result<Statement> {
     let cursor = reader.name()?;
-    let _ = reader.eat("insensitive") || reader.eat("asensitive");
+    reader.eat_any(&["insensitive", "asensitive"]);
     reader.eat("no scroll");
     if reader.sees("binary") || reader.sees("scroll") || reader.sees("cursor with hold") {
         return Err(unsupported("a cursor that is BINARY, SCROLL or WITH HOLD"));
@@ -218,12 +214,12 @@ fn declare(reader: &mut Reader) -> Result<Statement> {
     Ok(Statement::Declare { cursor, query: query(reader.rest())? })
 }
 
-fn fetch(reader: &mut Reader, discard: bool) -> Result<Statement> {
+fn cursor_and_count(reader: &mut Reader) -> Result<(String, u64)> {
     let backwards = || unsupported("moving a cursor in any way but FORWARD");
     if ["prior", "first", "last", "absolute", "relative", "backward"].iter().any(|word| reader.sees(word)) {
         return Err(backwards());
     }
-    let _ = reader.eat("next") || reader.eat("forward");
+    reader.eat_any(&["next", "forward"]);
     let rows = match reader.peek() {
         Token::Number(..) | Token::Minus => {
             reader.value()?.parse().ok().filter(|rows| *rows > 0).ok_or_else(backwards)?
@@ -231,8 +227,8 @@ fn fetch(reader: &mut Reader, discard: bool) -> Result<Statement> {
         _ if reader.sees("all") => reader.expect("all").map(|()| u64::MAX)?,
         _ => 1,
     };
-    let _ = reader.eat("from") || reader.eat("in");
-    Ok(Statement::Fetch { cursor: reader.name()?, rows, discard })
+    reader.eat_any(&["from", "in"]);
+    Ok((reader.name()?, rows))
 }
 
 fn name_or_all(reader: &mut Reader) -> Result<Option<String>> {

@@ -48,6 +48,11 @@ impl<'a> Reader<'a> {
         seen
     }
 
+    /// Eats the first of these that comes next, if any does.
+    pub fn eat_any(&mut self, choices: &[&str]) -> bool {
+        choices.iter().any(|words| self.eat(words))
+    }
+
     pub fn expect(&mut self, words: &str) -> Result<()> {
         if self.eat(words) { Ok(()) } else { Err(self.expected(&words.to_uppercase())) }
     }
@@ -70,8 +75,7 @@ impl<'a> Reader<'a> {
     }
 
     pub fn name(&mut self) -> Result<String> {
-        let Token::Word(word) = self.peek() else { return Err(self.expected("a name")) };
-        if word.value.is_empty() {
+        if !matches!(self.peek(), Token::Word(word) if !word.value.is_empty()) {
             return Err(self.expected("a name"));
         }
         self.parser.parse_identifier().map(|name| folded(&name)).map_err(syntax)
@@ -112,7 +116,12 @@ impl<'a> Reader<'a> {
         Ok(value)
     }
 
-    /// Types can nest without end, and none of ours does.
+    /// What follows an option's name in a list. The name alone means true.
+    pub fn option_value(&mut self) -> Result<String> {
+        if matches!(self.peek(), Token::Comma | Token::RParen) { Ok("true".to_owned()) } else { self.value() }
+    }
+
+    /// sqlparser follows nested types without a limit. None of ours nests, and each ends within a few tokens.
     pub fn data_type(&mut self) -> Result<DataType> {
         let ends = |ahead| {
             matches!(self.parser.peek_nth_token_ref(ahead).token, Token::Comma | Token::RParen | Token::EOF)

@@ -29,7 +29,7 @@ pub fn reads(sql: &str) -> Result<Reads> {
 
 /// One of `tables` that the query or the INSERT reads.
 pub fn any_read(sql: &str, tables: &BTreeSet<String>) -> Result<Option<String>> {
-    let inserts = skim::lexemes(sql).next().is_some_and(|(first, _)| first.is_word("insert"));
+    let inserts = skim::starts_with(sql, "insert");
     let selects = |(lexeme, _): (Lexeme, _)| lexeme.is_word("select") || lexeme.is_word("from");
     let named = |(lexeme, _): (Lexeme, _)| lexeme.name().is_some_and(|name| tables.contains(&*name));
     if (inserts && !skim::lexemes(sql).any(selects)) || !skim::lexemes(sql).any(named) {

@@ -8,11 +8,10 @@ use arrow::util::display::{ArrayFormatter, FormatOptions};
 use berth_engine::print::{clock, date, decimal, double, duration, interval, real, show, timestamp};
 use berth_plan::{Code, Error, Result};
 use bytes::BufMut;
+use pgwire::api::Type;
 
 use super::types::{canonical, pg_type};
-use super::{EPOCH_DAYS, EPOCH_US, numeric};
-
-const DAY_US: i64 = 86_400_000_000;
+use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, numeric};
 
 type WriteValue = Box<dyn Fn(usize, &mut Vec<u8>) + Send + Sync>;
 
@@ -23,28 +22,33 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    pub fn new(column: &ArrayRef, binary: bool) -> Result<Encoder> {
+    pub fn new(column: &ArrayRef, form: Form) -> Result<Encoder> {
         let strict = CastOptions { safe: false, ..CastOptions::default() };
         let column =
             cast_with_options(column, &canonical(column.data_type()), &strict).map_err(unsendable)?;
-        let write = if binary { binary_form(&column)? } else { text_form(&column)? };
+        let write = match form {
+            Form::Text => text_form(&column)?,
+            Form::Binary => binary_form(&column)?,
+        };
         Ok(Encoder { column, write })
     }
 
-    pub fn is_null(&self, row: usize) -> bool {
-        self.column.is_null(row)
-    }
-
-    pub fn write(&self, row: usize, out: &mut Vec<u8>) {
-        (self.write)(row, out);
+    /// The value, written to `buffer`, or None for NULL.
+    pub fn value<'a>(&self, row: usize, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        if self.column.is_null(row) {
+            return None;
+        }
+        buffer.clear();
+        (self.write)(row, buffer);
+        Some(buffer)
     }
 
     /// The value after its length, which is -1 for NULL.
     pub fn write_field(&self, row: usize, out: &mut Vec<u8>) {
         let start = out.len();
         out.put_i32(-1);
-        if !self.is_null(row) {
-            self.write(row, out);
+        if !self.column.is_null(row) {
+            (self.write)(row, out);
             let len = (out.len() - start - 4) as u32;
             out[start..start + 4].copy_from_slice(&len.to_be_bytes());
         }
@@ -130,7 +134,7 @@ fn binary_form(column: &ArrayRef) -> Result<WriteValue> {
             let values = column.as_binary::<i32>().clone();
             Box::new(move |row, out| out.extend(values.value(row)))
         }
-        // The ends of the range are PostgreSQL's infinities.
+        // What is too early for PostgreSQL's range becomes its -infinity.
         DataType::Date32 => {
             each::<Date32Type>(column, |days, out| out.put_i32(days.saturating_sub(EPOCH_DAYS)))
         }
@@ -162,20 +166,17 @@ fn item_range(lists: &ListArray, row: usize) -> std::ops::Range<usize> {
 }
 
 fn text_array(lists: ListArray) -> Result<WriteValue> {
-    let items = Encoder::new(lists.values(), false)?;
+    let items = Encoder::new(lists.values(), Form::Text)?;
     Ok(Box::new(move |row, out| {
-        let mut value = Vec::new();
+        let mut buffer = Vec::new();
         out.push(b'{');
         for (position, item) in item_range(&lists, row).enumerate() {
             if position > 0 {
                 out.push(b',');
             }
-            if items.is_null(item) {
-                out.extend(b"NULL");
-            } else {
-                value.clear();
-                items.write(item, &mut value);
-                array_item(&value, out);
+            match items.value(item, &mut buffer) {
+                Some(value) => array_item(value, out),
+                None => out.extend(b"NULL"),
             }
         }
         out.push(b'}');
@@ -198,17 +199,22 @@ fn array_item(value: &[u8], out: &mut Vec<u8>) {
 }
 
 fn binary_array(lists: ListArray) -> Result<WriteValue> {
-    let nested = matches!(lists.value_type(), DataType::List(_));
-    let item_type = if nested { pgwire::api::Type::TEXT } else { pg_type(&lists.value_type()) }.oid();
-    let items = Encoder::new(lists.values(), !nested)?;
+    let (item_type, form) = match lists.value_type() {
+        DataType::List(_) => (Type::TEXT, Form::Text),
+        scalar => (pg_type(&scalar), Form::Binary),
+    };
+    let items = Encoder::new(lists.values(), form)?;
     Ok(Box::new(move |row, out| {
         let range = item_range(&lists, row);
-        out.put_i32((!range.is_empty()).into());
-        out.put_i32(range.clone().any(|item| items.is_null(item)).into());
-        out.put_u32(item_type);
-        if !range.is_empty() {
+        let dimensions = i32::from(!range.is_empty());
+        let has_nulls = range.clone().any(|item| items.column.is_null(item));
+        out.put_i32(dimensions);
+        out.put_i32(has_nulls.into());
+        out.put_u32(item_type.oid());
+        if dimensions == 1 {
+            let lower_bound = 1;
             out.put_i32(range.len() as i32);
-            out.put_i32(1);
+            out.put_i32(lower_bound);
         }
         range.for_each(|item| items.write_field(item, out));
     }))
@@ -217,15 +223,12 @@ fn binary_array(lists: ListArray) -> Result<WriteValue> {
 #[cfg(test)]
 mod tests {
     use datafusion::scalar::ScalarValue;
-    use pgwire::api::Type;
 
     use super::*;
     use crate::values::parameter;
 
-    fn encoded(value: &ScalarValue, binary: bool) -> Vec<u8> {
-        let mut out = Vec::new();
-        Encoder::new(&value.to_array().unwrap(), binary).unwrap().write(0, &mut out);
-        out
+    fn encoded(value: &ScalarValue, form: Form) -> Vec<u8> {
+        Encoder::new(&value.to_array().unwrap(), form).unwrap().value(0, &mut Vec::new()).unwrap().to_vec()
     }
 
     /// Each text is as PostgreSQL prints it.
@@ -248,16 +251,16 @@ mod tests {
         ];
         for (pg, texts) in cases {
             for text in texts {
-                let value = parameter(&pg, Some(text.as_bytes()), false).unwrap();
+                let value = parameter(&pg, Some(text.as_bytes()), Form::Text).unwrap();
                 assert_eq!(pg_type(&value.data_type()), pg);
-                let value = parameter(&pg, Some(&encoded(&value, true)), true).unwrap();
-                assert_eq!(String::from_utf8(encoded(&value, false)).unwrap(), *text);
+                let value = parameter(&pg, Some(&encoded(&value, Form::Binary)), Form::Binary).unwrap();
+                assert_eq!(String::from_utf8(encoded(&value, Form::Text)).unwrap(), *text);
             }
         }
     }
 
     #[test]
     fn an_unsigned_value_past_bigint_is_an_error() {
-        assert!(Encoder::new(&ScalarValue::from(u64::MAX).to_array().unwrap(), false).is_err());
+        assert!(Encoder::new(&ScalarValue::from(u64::MAX).to_array().unwrap(), Form::Text).is_err());
     }
 }

@@ -12,6 +12,13 @@ pub use parameter::parameter;
 pub use portable::{portable, portable_schema};
 pub use types::{arrow_type, column_type, pg_type, sql_name, type_modifier, type_size};
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Form {
+    Text,
+    Binary,
+}
+
+const DAY_US: i64 = 86_400_000_000;
 /// From 1970, where Arrow counts from, to 2000, where PostgreSQL does.
 const EPOCH_DAYS: i32 = 10_957;
-const EPOCH_US: i64 = EPOCH_DAYS as i64 * 86_400_000_000;
+const EPOCH_US: i64 = EPOCH_DAYS as i64 * DAY_US;

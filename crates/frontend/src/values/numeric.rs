@@ -20,8 +20,10 @@ pub fn to_binary(text: &str, out: &mut Vec<u8>) {
     );
     let start = groups.iter().position(|group| *group != 0).unwrap_or(0);
     let end = groups.iter().rposition(|group| *group != 0).map_or(0, |last| last + 1);
+    // The power of 10,000 that the first group stands for.
+    let weight = whole_groups - 1 - start as i16;
     out.put_u16((end - start) as u16);
-    out.put_i16(whole_groups - 1 - start as i16);
+    out.put_i16(weight);
     out.put_u16(if text.starts_with('-') { NEGATIVE } else { 0 });
     out.put_u16(fraction.len() as u16);
     groups[start..end].iter().for_each(|group| out.put_u16(*group));

@@ -9,20 +9,23 @@ use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 
 use super::types::{arrow_type, item_type};
-use super::{EPOCH_DAYS, EPOCH_US, numeric, text};
+use super::{EPOCH_DAYS, EPOCH_US, Form, numeric, text};
 
-pub fn parameter(pg: &Type, bytes: Option<&[u8]>, binary: bool) -> Result<ScalarValue> {
+pub fn parameter(pg: &Type, bytes: Option<&[u8]>, form: Form) -> Result<ScalarValue> {
     let unsupported = || Code::Unsupported.error(format!("a parameter of type {pg} is not supported"));
     let data_type = arrow_type(pg).ok_or_else(unsupported)?;
     let Some(bytes) = bytes else {
         return ScalarValue::try_new_null(&data_type).map_err(berth_engine::error);
     };
-    match item_type(pg) {
-        Some(item) => array(&item, bytes, binary),
-        None if binary && data_type != DataType::Utf8View => {
-            from_binary(pg, bytes).ok_or_else(|| malformed(pg))?
+    if let Some(item) = item_type(pg) {
+        return array(&item, bytes, form);
+    }
+    match (form, data_type) {
+        (Form::Text, _) | (Form::Binary, DataType::Utf8View) => from_text(pg, text::utf8(bytes)?),
+        (Form::Binary, DataType::Decimal128(..)) => {
+            from_text(pg, &numeric::to_text(bytes).ok_or_else(|| malformed(pg))?)
         }
-        None => from_text(pg, text::utf8(bytes)?),
+        (Form::Binary, _) => from_binary(pg, bytes).ok_or_else(|| malformed(pg)),
     }
 }
 
@@ -45,9 +48,8 @@ fn from_text(pg: &Type, value: &str) -> Result<ScalarValue> {
         Type::BYTEA => ScalarValue::Binary(Some(hex(value).ok_or_else(|| text::invalid("bytea", value))?)),
         Type::DATE => ScalarValue::Date32(Some(text::date(value)?)),
         Type::TIME => ScalarValue::Time64Microsecond(Some(text::time_of_day(value)?)),
-        Type::TIMESTAMP | Type::TIMESTAMPTZ => {
-            timestamp(pg, text::timestamp(value, *pg == Type::TIMESTAMPTZ)?)
-        }
+        Type::TIMESTAMP => timestamp(pg, text::timestamp(value)?),
+        Type::TIMESTAMPTZ => timestamp(pg, text::timestamptz(value)?),
         Type::INTERVAL => ScalarValue::IntervalMonthDayNano(Some(
             interval(value).ok_or_else(|| text::invalid("interval", value))?,
         )),
@@ -55,10 +57,10 @@ fn from_text(pg: &Type, value: &str) -> Result<ScalarValue> {
     })
 }
 
-fn from_binary(pg: &Type, bytes: &[u8]) -> Option<Result<ScalarValue>> {
+fn from_binary(pg: &Type, bytes: &[u8]) -> Option<ScalarValue> {
     let int4 = || bytes.try_into().ok().map(i32::from_be_bytes);
     let int8 = || bytes.try_into().ok().map(i64::from_be_bytes);
-    Some(Ok(match *pg {
+    Some(match *pg {
         Type::BOOL => (u8::from_be_bytes(bytes.try_into().ok()?) != 0).into(),
         Type::INT2 => i16::from_be_bytes(bytes.try_into().ok()?).into(),
         Type::INT4 => int4()?.into(),
@@ -66,7 +68,6 @@ fn from_binary(pg: &Type, bytes: &[u8]) -> Option<Result<ScalarValue>> {
         Type::OID => i64::from(int4()? as u32).into(),
         Type::FLOAT4 => f32::from_bits(int4()? as u32).into(),
         Type::FLOAT8 => f64::from_bits(int8()? as u64).into(),
-        Type::NUMERIC => return Some(from_text(pg, &numeric::to_text(bytes)?)),
         Type::BYTEA => ScalarValue::Binary(Some(bytes.to_vec())),
         Type::DATE => ScalarValue::Date32(Some(int4()?.checked_add(EPOCH_DAYS)?)),
         Type::TIME => ScalarValue::Time64Microsecond(Some(int8()?)),
@@ -77,7 +78,7 @@ fn from_binary(pg: &Type, bytes: &[u8]) -> Option<Result<ScalarValue>> {
             ScalarValue::new_interval_mdn(months, days, micros.checked_mul(1000)?)
         }
         _ => return None,
-    }))
+    })
 }
 
 fn timestamp(pg: &Type, micros: i64) -> ScalarValue {
@@ -99,21 +100,24 @@ fn interval(text: &str) -> Option<IntervalMonthDayNano> {
     parse_interval_month_day_nano(amounts).ok()?.checked_add(IntervalMonthDayNano::new(0, 0, nanos))
 }
 
-fn array(item: &Type, bytes: &[u8], binary: bool) -> Result<ScalarValue> {
-    let items = if binary { binary_items(bytes) } else { array_text::items(text::utf8(bytes)?) };
+fn array(item: &Type, bytes: &[u8], form: Form) -> Result<ScalarValue> {
+    let items = match form {
+        Form::Text => array_text::items(text::utf8(bytes)?),
+        Form::Binary => binary_items(bytes),
+    };
     let items = items.ok_or_else(|| {
         Code::InvalidData
             .error(format!("malformed array: it must have one dimension, of {ITEMS_MAX} items at most"))
     })?;
     let values =
-        items.iter().map(|bytes| parameter(item, bytes.as_deref(), binary)).collect::<Result<Vec<_>>>()?;
+        items.iter().map(|bytes| parameter(item, bytes.as_deref(), form)).collect::<Result<Vec<_>>>()?;
     let scales = values.iter().filter_map(|value| match value {
         ScalarValue::Decimal128(Some(_), _, scale) => Some(*scale),
         _ => None,
     });
     let data_type = match scales.max() {
         Some(scale) => DataType::Decimal128(38, scale),
-        None => parameter(item, None, binary)?.data_type(),
+        None => parameter(item, None, form)?.data_type(),
     };
     let values: Result<Vec<_>, _> = values.iter().map(|value| value.cast_to(&data_type)).collect();
     Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values.map_err(berth_engine::error)?, &data_type)))

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use arrow::array::timezone::Tz;
 use arrow::datatypes::Date32Type;
 use berth_plan::{Code, Error, Result};
-use chrono::NaiveDate;
+use chrono::{DateTime, NaiveDate, NaiveTime};
 
 const DIGITS_MAX: i64 = 38;
 
@@ -116,32 +116,40 @@ fn leading_date(text: &str) -> Option<(NaiveDate, &str)> {
 pub fn date(text: &str) -> Result<i32> {
     let is_zone = |rest: &str| rest.trim_ascii().parse::<Tz>().is_ok();
     match leading_date(text) {
-        Some((date, rest)) if rest.is_empty() || is_zone(rest) || timestamp(text, false).is_ok() => {
+        Some((date, rest)) if rest.is_empty() || is_zone(rest) || local_time(text).is_some() => {
             Ok(Date32Type::from_naive_date(date))
         }
         _ => Err(invalid("date", text)),
     }
 }
 
-/// Microseconds since 1970. An offset counts only if `zoned`, and where none is written it is UTC.
-pub fn timestamp(text: &str, zoned: bool) -> Result<i64> {
-    let failed = || invalid(if zoned { "timestamptz" } else { "timestamp" }, text);
-    let (date, rest) = leading_date(text).ok_or_else(failed)?;
+/// Microseconds since 1970. A zone may be written, and is ignored.
+pub fn timestamp(text: &str) -> Result<i64> {
+    local_time(text).map(|(local_us, _)| local_us).ok_or_else(|| invalid("timestamp", text))
+}
+
+/// Microseconds since 1970. Where no zone is written, it is UTC.
+pub fn timestamptz(text: &str) -> Result<i64> {
+    let instant = |(local_us, zone): (i64, Option<Tz>)| {
+        let Some(zone) = zone else { return Some(local_us) };
+        let local = DateTime::from_timestamp_micros(local_us)?.naive_utc();
+        Some(local.and_local_timezone(zone).latest()?.timestamp_micros())
+    };
+    local_time(text).and_then(instant).ok_or_else(|| invalid("timestamptz", text))
+}
+
+/// What the clock showed, in microseconds since 1970, and its zone if one is written.
+fn local_time(text: &str) -> Option<(i64, Option<Tz>)> {
+    let (date, rest) = leading_date(text)?;
     let rest = rest.get(1..).unwrap_or_default().trim_ascii_start();
     let (time, zone) =
         rest.split_at(rest.find(|c| !matches!(c, '0'..='9' | ':' | '.')).unwrap_or(rest.len()));
-    let local = date.and_time(chrono::NaiveTime::MIN).and_utc().timestamp_micros()
-        + if time.is_empty() { 0 } else { time_of_day(time).map_err(|_| failed())? };
-    let zone = zone.trim_ascii();
-    if zone.is_empty() || zone == "Z" {
-        return Ok(local);
-    }
-    let zone: Tz = zone.parse().map_err(|_| failed())?;
-    if !zoned {
-        return Ok(local);
-    }
-    let naive = chrono::DateTime::from_timestamp_micros(local).ok_or_else(failed)?.naive_utc();
-    Ok(naive.and_local_timezone(zone).latest().ok_or_else(failed)?.timestamp_micros())
+    let time_us = if time.is_empty() { 0 } else { time_of_day(time).ok()? };
+    let zone = match zone.trim_ascii() {
+        "" | "Z" => None,
+        zone => Some(zone.parse().ok()?),
+    };
+    Some((date.and_time(NaiveTime::MIN).and_utc().timestamp_micros() + time_us, zone))
 }
 
 /// Microseconds since midnight, rounded.
@@ -177,12 +185,12 @@ mod tests {
 
     #[test]
     fn an_offset_moves_only_a_timestamp_with_time_zone() {
-        assert_eq!(timestamp("1970-01-01 02:00:00.0000015+01", true), Ok(3_600_000_002));
-        assert_eq!(timestamp("1970-01-01T02:00+01:00", false), Ok(7_200_000_000));
-        assert_eq!(timestamp("1970-01-01 09:00:00 Asia/Tokyo", true), Ok(0));
+        assert_eq!(timestamptz("1970-01-01 02:00:00.0000015+01"), Ok(3_600_000_002));
+        assert_eq!(timestamp("1970-01-01T02:00+01:00"), Ok(7_200_000_000));
+        assert_eq!(timestamptz("1970-01-01 09:00:00 Asia/Tokyo"), Ok(0));
         assert_eq!(date("1970-01-02 +01"), Ok(1));
         for text in ["1970-02-30", "1970-01-01 25:00", "1970-01-01 x", "01-02-1970", "1970-01-01 1"] {
-            assert!(timestamp(text, true).is_err() && date(text).is_err(), "{text}");
+            assert!(timestamptz(text).is_err() && date(text).is_err(), "{text}");
         }
     }
 }

@@ -131,6 +131,7 @@ pub fn column_type(data_type: &DataType) -> Option<ColumnType> {
     }
 }
 
+/// PostgreSQL's `typlen`: bytes, or -1 if values differ in length.
 pub fn type_size(pg: &Type) -> i16 {
     match *pg {
         Type::BOOL => 1,

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use berth_plan::{Code, Error, Result};
+use berth_plan::{Code, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
@@ -109,8 +109,8 @@ impl Connection {
         let formats = Formats(bind.parameter_format_codes);
         formats.check(types.len())?;
         let parameters = types.iter().zip(&bind.parameters).enumerate().map(|(index, (pg, bytes))| {
-            let place = |error: Error| error.code.error(format!("parameter ${}: {error}", index + 1));
-            parameter(pg, bytes.as_deref(), formats.is_binary(index)).map_err(place)
+            let value = parameter(pg, bytes.as_deref(), formats.form(index));
+            value.map_err(|error| error.at(format_args!("parameter ${}", index + 1)))
         });
         let state = State::Bound(parameters.collect::<Result<_>>()?);
         self.portals.put(name, Portal { named, formats: Formats(bind.result_column_format_codes), state })?;

@@ -1,5 +1,6 @@
 //! A session's loop over its client's messages, and the simple query protocol.
 
+mod copy;
 mod extended;
 mod results;
 
@@ -52,13 +53,12 @@ enum Started {
 
 impl Connection {
     pub fn new(wire: Wire, session: Session, registration: Registration) -> Connection {
-        let (statements, portals) = Default::default();
         Connection {
             wire,
             session,
             registration,
-            statements,
-            portals,
+            statements: Statements::default(),
+            portals: Portals::default(),
             unconfirmed: None,
             skipping: false,
             at_rest: false,

@@ -1,27 +1,20 @@
-//! Rows to the client and, for COPY, from it. At most one batch and one buffer are held.
+//! Rows to the client. At most one batch and one buffer are held.
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
-use arrow::ipc::writer::StreamWriter;
-use berth_plan::{Code, Error, Result};
+use berth_plan::{Code, Result};
 use bytes::BufMut;
-use pgwire::messages::PgWireFrontendMessage as Received;
-use pgwire::messages::copy::{
-    CopyDone, CopyInResponse, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA as COPY_DATA,
-};
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW as DATA_ROW, RowDescription};
 
 use super::Connection;
-use crate::copy::{Format, Output};
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
-use crate::session::Load;
 use crate::sql::Statement;
-use crate::values::{Encoder, pg_type, type_modifier, type_size};
+use crate::values::{Encoder, Form, pg_type, type_modifier, type_size};
 
 const COLUMNS_MAX: usize = 10_000;
 
-/// None for all in text, one for all alike, or one for each.
+/// A client's format codes: none if all values are text, one for all alike, or one for each.
 #[derive(Default)]
 pub struct Formats(pub Vec<i16>);
 
@@ -36,8 +29,19 @@ impl Formats {
         Ok(())
     }
 
-    pub fn is_binary(&self, index: usize) -> bool {
-        self.0.get(index).or(self.0.first()) == Some(&1)
+    pub fn form(&self, index: usize) -> Form {
+        if self.0.get(index).or(self.0.first()) == Some(&format_code(Form::Binary)) {
+            Form::Binary
+        } else {
+            Form::Text
+        }
+    }
+}
+
+pub fn format_code(form: Form) -> i16 {
+    match form {
+        Form::Text => 0,
+        Form::Binary => 1,
     }
 }
 
@@ -49,7 +53,7 @@ pub fn row_tag(statement: &Statement, rows: u64) -> String {
     }
 }
 
-fn column_count(schema: &Schema) -> Result<i16> {
+pub fn column_count(schema: &Schema) -> Result<i16> {
     match schema.fields().len() {
         count @ ..=COLUMNS_MAX => Ok(count as i16),
         _ => Err(Code::TooComplex.error(format!("a result may have {COLUMNS_MAX} columns at most"))),
@@ -61,7 +65,7 @@ fn encoders(batch: &RecordBatch, formats: &Formats) -> Result<Vec<Encoder>> {
         .columns()
         .iter()
         .enumerate()
-        .map(|(index, column)| Encoder::new(column, formats.is_binary(index)))
+        .map(|(index, column)| Encoder::new(column, formats.form(index)))
         .collect()
 }
 
@@ -70,7 +74,7 @@ impl Connection {
         formats.check(column_count(schema)? as usize)?;
         let fields = schema.fields().iter().enumerate().map(|(index, field)| {
             let (pg, modifier) = (pg_type(field.data_type()), type_modifier(field.data_type()));
-            let (name, format) = (field.name().replace('\0', ""), formats.is_binary(index).into());
+            let (name, format) = (field.name().replace('\0', ""), format_code(formats.form(index)));
             FieldDescription::new(name, 0, 0, pg.oid(), type_size(&pg), modifier, format)
         });
         self.wire.send(RowDescription::new(fields.collect()));
@@ -94,7 +98,8 @@ impl Connection {
         self.send_each(DATA_ROW, body, rows, formats, most, interrupt).await
     }
 
-    async fn send_each(
+    /// Sends a message of this `kind` for each row.
+    pub async fn send_each(
         &mut self,
         kind: u8,
         mut body: impl FnMut(&[Encoder], usize, &mut Vec<u8>),
@@ -118,61 +123,5 @@ impl Connection {
             sent += batch.num_rows() as u64;
         }
         Ok(sent)
-    }
-
-    pub async fn copy_out(&mut self, mut rows: Rows, format: &Format, interrupt: &Interrupt) -> Result<u64> {
-        let (count, binary) = (column_count(&rows.schema)?, *format == Format::Arrow);
-        self.wire.send(CopyOutResponse::new(binary.into(), count, vec![binary.into(); count as usize]));
-        let sent = match format {
-            Format::Arrow => interrupt.guard(self.copy_out_arrow(rows)).await?,
-            Format::Delimited(dialect) => {
-                let mut output = Output::new(dialect.clone());
-                if output.has_header() {
-                    self.wire.send_with(COPY_DATA, |out| output.header(&rows.schema, out))?;
-                }
-                let body = |columns: &[Encoder], row: usize, out: &mut Vec<u8>| output.row(columns, row, out);
-                self.send_each(COPY_DATA, body, &mut rows, &Formats::default(), u64::MAX, interrupt).await?
-            }
-        };
-        self.wire.send(CopyDone::new());
-        Ok(sent)
-    }
-
-    async fn copy_out_arrow(&mut self, mut rows: Rows) -> Result<u64> {
-        let schema = crate::values::portable_schema(&rows.schema);
-        let mut writer = StreamWriter::try_new(Vec::new(), &schema).map_err(Error::internal)?;
-        let mut sent = 0;
-        while let Some(batch) = self.wire.watch(rows.next(u64::MAX)).await? {
-            sent += batch.num_rows() as u64;
-            writer.write(&crate::values::portable(&batch, &schema)?).map_err(Error::internal)?;
-            self.wire.send_with(COPY_DATA, |out| out.append(writer.get_mut()))?;
-            self.flush().await?;
-        }
-        writer.finish().map_err(Error::internal)?;
-        self.wire.send_with(COPY_DATA, |out| out.append(writer.get_mut())).map(|()| sent)
-    }
-
-    pub async fn copy_in(&mut self, mut load: Load) -> Result<u64> {
-        self.wire.send(CopyInResponse::new(
-            load.binary.into(),
-            load.columns as i16,
-            vec![load.binary.into(); load.columns],
-        ));
-        self.flush().await?;
-        loop {
-            match self.receive_in_time().await? {
-                Received::CopyData(data) => self.wire.watch(load.push(&mut self.session, &data.data)).await?,
-                Received::CopyDone(_) => return self.wire.watch(load.finish(&mut self.session)).await,
-                Received::CopyFail(fail) => {
-                    return Err(Code::Cancelled.error(format!("COPY from stdin failed: {}", fail.message)));
-                }
-                Received::Flush(_) | Received::Sync(_) => {}
-                _ => {
-                    return Err(self
-                        .wire
-                        .fatal(Code::ProtocolViolation, "unexpected message during COPY from stdin"));
-                }
-            }
-        }
     }
 }
