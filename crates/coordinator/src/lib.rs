@@ -32,5 +32,5 @@ pub use gate::{Limits, ResourceGroup};
 pub use overview::Overview;
 pub use request::{Answer, Mode, Request, Source};
 pub use sessions::{Registration, Sessions};
-pub use settings::Settings;
+pub use settings::{Settings, parse_duration};
 pub use system::system_schema;

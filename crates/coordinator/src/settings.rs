@@ -40,9 +40,7 @@ struct Setting {
 const ALL: &[Setting] = &[
     Setting {
         name: "statement_timeout",
-        set: |all, value| {
-            quantity(value, TIME_UNITS_US).map(|us| all.statement_timeout = Some(Duration::from_micros(us)))
-        },
+        set: |all, value| parse_duration(value).map(|timeout| all.statement_timeout = Some(timeout)),
         show: |all| match all.statement_timeout.unwrap_or_default().as_millis() {
             0 => "0".into(),
             milliseconds if milliseconds % 1000 == 0 => format!("{}s", milliseconds / 1000),
@@ -149,6 +147,11 @@ fn or_auto(value: Option<impl ToString>) -> String {
 
 fn switch(word: &str) -> Result<bool> {
     one_of(word, SWITCH)
+}
+
+/// As PostgreSQL's settings take it: milliseconds, unless it has a unit.
+pub fn parse_duration(value: &str) -> Result<Duration> {
+    quantity(value.trim(), TIME_UNITS_US).map(Duration::from_micros)
 }
 
 fn size_bytes(value: &str) -> Result<u64> {

@@ -4,15 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use berth_coordinator::parse_duration;
 use berth_plan::{Code, Result};
 
 use crate::users::{Login, Role};
 use crate::values::text;
 
-const IDLE_TIMEOUT: &str = "idle_in_transaction_session_timeout";
 const READ_ONLY: &str = "default_transaction_read_only";
 /// A session may lower it, but nobody can keep staged rows or a query alive for longer by doing nothing.
 pub const IDLE_MAX: Duration = Duration::from_secs(600);
+const IDLE_MIN: Duration = Duration::from_millis(1);
 const VALUE_BYTES_MAX: usize = 1024;
 
 enum Accepts {
@@ -22,7 +23,7 @@ enum Accepts {
     /// Only these ways to spell its one value, in lower case and without punctuation.
     Only(&'static [&'static str]),
     Boolean,
-    Duration,
+    IdleTimeout,
 }
 
 struct Definition {
@@ -54,7 +55,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("default_transaction_isolation", "read committed", Accepts::Only(ISOLATION)),
     reported(READ_ONLY, "off", Accepts::Boolean),
     setting("extra_float_digits", "1", Accepts::Anything),
-    setting(IDLE_TIMEOUT, "600000ms", Accepts::Duration),
+    setting("idle_in_transaction_session_timeout", "600000ms", Accepts::IdleTimeout),
     reported("in_hot_standby", "off", Accepts::Nothing),
     reported("integer_datetimes", "on", Accepts::Nothing),
     reported("IntervalStyle", "postgres", Accepts::Only(&["postgres"])),
@@ -81,6 +82,7 @@ const DEFINITIONS: &[Definition] = &[
 pub struct Settings {
     pub query: berth_coordinator::Settings,
     changed: BTreeMap<&'static str, String>,
+    idle_timeout: Duration,
     /// What RESET goes back to: the settings that the client connected with.
     at_start: Option<Arc<Settings>>,
 }
@@ -103,7 +105,7 @@ impl Settings {
         if login.role == Role::Admin {
             changed.insert("is_superuser", "on".to_owned());
         }
-        Settings { query: Default::default(), changed, at_start: None }
+        Settings { query: Default::default(), changed, idle_timeout: IDLE_MAX, at_start: None }
     }
 
     /// From here on, RESET goes back to the present values.
@@ -146,9 +148,11 @@ impl Settings {
                     .error(format!("{name} '{value}' is not supported: it is always '{default}'")));
             }
             Accepts::Boolean => if text::boolean(value)? { "on" } else { "off" }.to_owned(),
-            Accepts::Duration => {
-                let timeout = duration(value).ok_or_else(|| invalid("must be a time, such as '30s'"))?;
-                format!("{}ms", if timeout.is_zero() { IDLE_MAX } else { timeout.min(IDLE_MAX) }.as_millis())
+            Accepts::IdleTimeout => {
+                let timeout = parse_duration(value).map_err(|_| invalid("must be a time, such as '30s'"))?;
+                self.idle_timeout =
+                    if timeout.is_zero() { IDLE_MAX } else { timeout.clamp(IDLE_MIN, IDLE_MAX) };
+                format!("{}ms", self.idle_timeout.as_millis())
             }
         };
         self.changed.insert(known.name, value);
@@ -165,7 +169,7 @@ impl Settings {
     }
 
     pub fn idle_timeout(&self) -> Duration {
-        self.changed.get(IDLE_TIMEOUT).and_then(|value| duration(value)).unwrap_or(IDLE_MAX)
+        self.idle_timeout
     }
 
     pub fn read_only_by_default(&self) -> bool {
@@ -175,11 +179,4 @@ impl Settings {
     fn value(&self, known: &Definition) -> &str {
         self.changed.get(known.name).map_or(known.default, String::as_str)
     }
-}
-
-fn duration(text: &str) -> Option<Duration> {
-    let (amount, unit) = text.split_at(text.find(|c: char| !c.is_ascii_digit()).unwrap_or(text.len()));
-    let units = [("", 1), ("ms", 1), ("s", 1000), ("min", 60_000), ("h", 3_600_000), ("d", 86_400_000)];
-    let (_, unit_ms) = units.into_iter().find(|(name, _)| *name == unit.trim())?;
-    Some(Duration::from_millis(u64::from(amount.parse::<u32>().ok()?) * unit_ms))
 }
