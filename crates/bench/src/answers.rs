@@ -10,7 +10,8 @@ use rand::distr::{Distribution, weighted::WeightedIndex};
 use rand::rngs::SmallRng;
 use serde::Deserialize;
 
-use crate::client::Rows;
+/// Cells as PostgreSQL prints them.
+pub type Rows = Vec<Vec<Option<String>>>;
 
 /// Sums of floats depend on the order of their terms. Everything else must be exact.
 const FLOAT_TOLERANCE: f64 = 1e-9;

@@ -1,57 +1,19 @@
 //! One client's connection, which moves to the next coordinator when its own is lost.
 
-use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::Request;
-use serde::Deserialize;
-use serde_json::Value;
 use tokio::time::{sleep, timeout};
-use tokio_postgres::error::SqlState;
 use tokio_postgres::{NoTls, SimpleQueryMessage};
 
+use crate::answers::Rows;
+use crate::failure::Failure;
 use crate::http::Http;
-
-/// Cells as PostgreSQL prints them.
-pub type Rows = Vec<Vec<Option<String>>>;
+use crate::trino;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause once every coordinator has been tried in vain.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
-
-#[derive(Debug)]
-pub enum Failure {
-    /// The server answered with an error.
-    Refused { code: String, message: String },
-    /// The connection broke, so the statement may or may not have run.
-    Lost(String),
-    /// Nothing came back in all the time that a client waits.
-    Hung,
-}
-
-impl fmt::Display for Failure {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            Self::Refused { code, message } => write!(f, "{code}: {message}"),
-            Self::Lost(why) => write!(f, "lost: {why}"),
-            Self::Hung => write!(f, "hung: no answer within --patience"),
-        }
-    }
-}
-
-impl std::error::Error for Failure {}
-
-impl From<tokio_postgres::Error> for Failure {
-    fn from(error: tokio_postgres::Error) -> Self {
-        match error.as_db_error() {
-            Some(db) if ![SqlState::ADMIN_SHUTDOWN, SqlState::CANNOT_CONNECT_NOW].contains(db.code()) => {
-                Self::Refused { code: db.code().code().to_owned(), message: db.message().to_owned() }
-            }
-            _ => Self::Lost(format!("{:#}", anyhow::Error::new(error))),
-        }
-    }
-}
 
 /// What all clients of a run have in common.
 pub struct Target {
@@ -70,6 +32,7 @@ impl Target {
 
 pub struct Client {
     target: Arc<Target>,
+    /// Which of the target's it is using.
     url: usize,
     session: Option<tokio_postgres::Client>,
 }
@@ -141,7 +104,7 @@ impl Client {
 
     async fn send(&mut self, sql: &str) -> Result<Rows, Failure> {
         if !self.target.speaks_postgres() {
-            return statement(&self.target.http, &self.target.urls[self.url], sql).await;
+            return trino::query(&self.target.http, &self.target.urls[self.url], sql).await;
         }
         let messages = self.session().await?.simple_query(sql).await?;
         let rows = messages.iter().filter_map(|message| match message {
@@ -160,43 +123,4 @@ pub async fn connect(url: &str) -> Result<tokio_postgres::Client, Failure> {
         connecting.await.map_err(|_| Failure::Lost("cannot connect in time".into()))??;
     tokio::spawn(connection);
     Ok(client)
-}
-
-/// One reply of Trino's client protocol.
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Page {
-    next_uri: Option<String>,
-    data: Option<Vec<Vec<Value>>>,
-    error: Option<PageError>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct PageError {
-    error_name: String,
-    message: String,
-}
-
-async fn statement(http: &Http, url: &str, sql: &str) -> Result<Rows, Failure> {
-    let text = |cell| match cell {
-        Value::Null => None,
-        Value::String(text) => Some(text),
-        other => Some(other.to_string()),
-    };
-    let (mut request, mut body) = (Request::post(format!("{url}/v1/statement")), sql);
-    let mut rows = Rows::new();
-    loop {
-        let session = [("User", "bench"), ("Catalog", "hive"), ("Schema", "freight")];
-        request =
-            session.iter().fold(request, |r, (name, value)| r.header(format!("X-Trino-{name}"), *value));
-        let reply = http.send(request, body).await.map_err(|error| Failure::Lost(format!("{error:#}")))?;
-        let page: Page = serde_json::from_slice(&reply).map_err(|error| Failure::Lost(error.to_string()))?;
-        if let Some(PageError { error_name, message }) = page.error {
-            return Err(Failure::Refused { code: error_name, message });
-        }
-        rows.extend(page.data.into_iter().flatten().map(|row| row.into_iter().map(text).collect()));
-        let Some(next) = page.next_uri else { return Ok(rows) };
-        (request, body) = (Request::get(next), "");
-    }
 }

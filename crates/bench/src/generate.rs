@@ -25,7 +25,7 @@ pub struct Options {
 }
 
 pub fn generate(options: &Options) -> Result<()> {
-    let generator = options.data.generator()?;
+    let generator = options.data.generator();
     for table in tables() {
         let dir = options.dir.join(table.name);
         if dir.exists() {

@@ -1,4 +1,4 @@
-//! Plain HTTP, for metrics and for the peers.
+//! Plain HTTP, for metrics, and for the engines that Berth is compared with.
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;

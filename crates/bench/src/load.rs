@@ -75,7 +75,7 @@ pub async fn create(options: &CreateOptions) -> Result<()> {
 }
 
 pub async fn load(options: &Options) -> Result<()> {
-    let (cluster, generator, tables) = (options.cluster.cluster()?, options.data.generator()?, tables());
+    let (cluster, generator, tables) = (options.cluster.cluster()?, options.data.generator(), tables());
     let (began, count) = (Instant::now(), options.streams.into());
     let copies = tables.iter().flat_map(|table| {
         let mine = options.part.of(&(0..generator.parts(table)));

@@ -2,8 +2,11 @@
 //! every answer and reports. `bench/README.md` shows how the steps fit together.
 
 mod answers;
+mod bench;
+mod check;
 mod client;
 mod cluster;
+mod failure;
 mod faults;
 mod generate;
 mod http;
@@ -13,8 +16,10 @@ mod print;
 mod record;
 mod report;
 mod run;
+mod score;
 mod traffic;
 mod trickle;
+mod trino;
 
 use anyhow::Result;
 use berth_freight::Generator;
@@ -30,29 +35,25 @@ enum Command {
     /// Make the data, or one slice of it, and stream it into the cluster.
     Load(load::Options),
     /// Run each query by itself and compare its answer.
-    Check(run::CheckOptions),
+    Check(check::Options),
     /// Send the traffic and report.
     Run(Box<run::Options>),
     /// Report again on a run's record, with the times of faults that were made from outside.
-    Score(run::ScoreOptions),
+    Score(score::Options),
 }
 
 #[derive(Args, Clone, Copy)]
 struct Data {
     /// 1 is about 51 million rows.
-    #[arg(long, default_value_t = 1.0)]
+    #[arg(long, default_value_t = 1.0, value_parser = berth_freight::parse_scale)]
     scale: f64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
 }
 
 impl Data {
-    fn generator(self) -> Result<Generator> {
-        anyhow::ensure!(
-            self.scale > 0.0 && self.scale <= 5_000.0,
-            "--scale must be above 0 and at most 5000"
-        );
-        Ok(Generator::new(self.scale, self.seed))
+    fn generator(self) -> Generator {
+        Generator::new(self.scale, self.seed)
     }
 }
 
@@ -69,9 +70,9 @@ async fn main() -> Result<()> {
             Command::Generate(options) => generate::generate(&options),
             Command::Create(options) => load::create(&options).await,
             Command::Load(options) => load::load(&options).await,
-            Command::Check(options) => run::check(&options).await,
+            Command::Check(options) => check::check(&options).await,
             Command::Run(options) => run::run(&options).await,
-            Command::Score(options) => run::score(&options),
+            Command::Score(options) => score::score(&options),
         }
     };
     // Dropping the work undoes the faults that are in force.

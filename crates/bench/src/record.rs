@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::client::Failure;
+use crate::failure::Failure;
 use crate::meter::Usage;
 
 const VIOLATIONS_KEPT: usize = 20;
@@ -110,8 +110,7 @@ impl Recorder {
         let sample = Sample { kind, due_s, done_s: self.now_s(), answered: failure.is_none() };
         let mut events = self.events.lock();
         events.samples.push(sample);
-        if let Some(text) = failure.map(Failure::to_string) {
-            let (code, message) = text.split_once(": ").unwrap_or_default();
+        if let Some((code, message)) = failure.map(Failure::code_and_message) {
             let errors = events.errors.entry(code.to_owned()).or_default();
             errors.count += 1;
             errors.example = message.to_owned();

@@ -1,57 +1,27 @@
-//! Puts a run together: connections, traffic, the trickle, faults and meters.
+//! `berth-bench run`: connections, traffic, the trickle, faults and meters, put together.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use berth_freight::{Class, Generator};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
 use tokio::task::JoinSet;
 
-use crate::answers::Answers;
-use crate::client::{Client, Target};
-use crate::cluster::{self, Node, Role};
+use crate::bench::{Bench, Common};
+use crate::client::Client;
+use crate::cluster::Role;
 use crate::faults::Fault;
-use crate::http::Http;
 use crate::meter::{self, CPU_S, Usage};
-use crate::print;
-use crate::record::{FaultMark, Record, Recorder, Setup};
-use crate::report::Report;
+use crate::record::{Record, Recorder, Setup};
+use crate::score::publish;
 use crate::traffic::{self, Traffic};
 use crate::trickle::Trickle;
 
 const CONNECTS_AT_ONCE: usize = 32;
-
-#[derive(clap::Args)]
-pub struct Common {
-    #[command(flatten)]
-    cluster: cluster::Options,
-    /// The file that bench/answers.py made, which also gives the scale and the seed.
-    #[arg(long)]
-    answers: PathBuf,
-    /// NAME=VALUE, set in every session.
-    #[arg(long, value_parser = setting)]
-    set: Vec<(String, String)>,
-    /// Only the queries with these names or classes.
-    #[arg(long, value_delimiter = ',')]
-    only: Vec<String>,
-    /// Seconds after which a query counts as hung.
-    #[arg(long, default_value_t = 120)]
-    patience: u64,
-}
-
-#[derive(clap::Args)]
-pub struct CheckOptions {
-    #[command(flatten)]
-    common: Common,
-    /// Sets of parameters to try for each query.
-    #[arg(long, default_value_t = 3)]
-    variants: usize,
-}
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -93,66 +63,6 @@ pub struct Options {
     record: Option<PathBuf>,
 }
 
-#[derive(clap::Args)]
-pub struct ScoreOptions {
-    record: PathBuf,
-    /// Unix times of faults, in seconds.
-    #[arg(long, value_delimiter = ',')]
-    fault_at: Vec<f64>,
-    /// Write the reports here.
-    #[arg(long)]
-    json: Option<PathBuf>,
-}
-
-fn setting(text: &str) -> Result<(String, String)> {
-    let (name, value) = text.split_once('=').context("write it as NAME=VALUE")?;
-    Ok((name.to_owned(), value.to_owned()))
-}
-
-/// What the runs of a sweep share.
-struct Bench {
-    answers: Arc<Answers>,
-    target: Arc<Target>,
-    nodes: Mutex<Vec<Node>>,
-}
-
-impl Common {
-    fn bench(&self) -> Result<Bench> {
-        let cluster = self.cluster.cluster()?;
-        let patience = Duration::from_secs(self.patience);
-        let target = Target { urls: cluster.urls, settings: self.set.clone(), patience, http: Http::new() };
-        Ok(Bench {
-            answers: Answers::read(&self.answers)?.into(),
-            target: target.into(),
-            nodes: cluster.nodes.into(),
-        })
-    }
-
-    fn wants(&self, query: &berth_freight::Query) -> bool {
-        self.only.is_empty() || self.only.iter().any(|only| only == query.name || only == query.class.name())
-    }
-}
-
-pub async fn check(options: &CheckOptions) -> Result<()> {
-    let bench = options.common.bench()?;
-    let mut client = Client::open(&bench.target, 0).await?;
-    let mut faults = Vec::new();
-    for dashboard in bench.answers.dashboards.iter().filter(|each| options.common.wants(&each.query)) {
-        print!("{:<22}", dashboard.query.name);
-        for variant in dashboard.variants.iter().take(options.variants) {
-            let began = Instant::now();
-            let result = client.read(&variant.sql).await;
-            let took_ms = began.elapsed().as_secs_f64() * 1e3;
-            let fault = result.map_or_else(|error| Some(error.to_string()), |rows| variant.difference(&rows));
-            print!("{took_ms:>9.1} ms{}", if fault.is_some() { " FAILED" } else { "" });
-            faults.extend(fault.map(|fault| format!("{}: {fault}", dashboard.query.name)));
-        }
-        println!();
-    }
-    ensure!(faults.is_empty(), "{} answers are wrong or missing\n{}", faults.len(), faults.join("\n"));
-    Ok(())
-}
-
 pub async fn run(options: &Options) -> Result<()> {
     let bench = options.common.bench()?;
     let _idle = bench.connect(options.idle).await?;
@@ -168,27 +78,6 @@ pub async fn run(options: &Options) -> Result<()> {
         }
     }
     publish(&records, options.json.as_deref())
-}
-
-pub fn score(options: &ScoreOptions) -> Result<()> {
-    let mut records: Vec<Record> = serde_json::from_slice(&fs::read(&options.record)?)?;
-    for Record { setup, events, .. } in &mut records {
-        let times_s = options.fault_at.iter().map(|unix_s| unix_s - setup.began_unix_s);
-        let times_s = times_s.filter(|at_s| (0.0..setup.duration_s).contains(at_s));
-        events.faults.extend(times_s.map(|at_s| FaultMark { at_s, what: "fault".to_owned() }));
-    }
-    publish(&records, options.json.as_deref())
-}
-
-fn publish(records: &[Record], json: Option<&Path>) -> Result<()> {
-    let reports: Vec<Report> = records.iter().map(Report::new).collect();
-    if let Some(path) = json {
-        fs::write(path, serde_json::to_vec(&reports)?)?;
-    }
-    reports.iter().for_each(print::tables);
-    reports.iter().for_each(print::key_figures);
-    ensure!(reports.iter().all(|report| report.wrong == 0), "a wrong answer voids the run");
-    Ok(())
 }
 
 impl Bench {

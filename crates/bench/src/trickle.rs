@@ -8,7 +8,9 @@ use berth_freight::Generator;
 use berth_freight::trickle::{BATCH_ROWS, census_sql, commit_sql};
 use tokio::sync::watch;
 
-use crate::client::{Client, Failure, Rows, Target};
+use crate::answers::Rows;
+use crate::client::{Client, Target};
+use crate::failure::Failure;
 use crate::record::{Kind, Recorder};
 
 /// Numbers left out after an earlier run's last batch, since it may have died with a commit in flight.

@@ -33,9 +33,13 @@ static SETTINGS: &[u8; 59] = b"background_thread:true,max_background_threads:1,t
 /// for a worker with memory to spare. Returns whether this is one.
 pub fn allow_huge_pages(bytes_for_each_thread: usize) -> bool {
     let is_allowed = bytes_for_each_thread >= HUGE_PAGES_BYTES_MIN;
-    // A kernel that refuses this has no huge pages to give.
     _ = rustix::thread::disable_transparent_huge_pages(!is_allowed);
     is_allowed
+}
+
+/// How every process starts. A kernel that refuses this has no huge pages to give.
+pub fn forbid_huge_pages() {
+    _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
 /// Freed pages stay resident for ten seconds, in which a query can take and free several times a worker's

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use berth_frontend::{Role, User};
 use berth_transport::Security;
 use rand::distr::{Alphanumeric, SampleString};
 use rcgen::{
@@ -13,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::files;
 
-pub const ADMIN: &str = "admin";
-pub const READER: &str = "reader";
+const ADMIN: &str = "admin";
+const READER: &str = "reader";
 /// About 143 bits.
 const PASSWORD_LENGTH: usize = 24;
 
@@ -58,25 +59,11 @@ impl From<Identity> for berth_catalog::Tls {
     }
 }
 
+/// The file `users.toml`.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Users {
     user: Vec<User>,
-}
-
-#[derive(Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct User {
-    pub name: String,
-    pub password: String,
-    pub role: Role,
-}
-
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Role {
-    Admin,
-    ReadOnly,
 }
 
 impl Credentials {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use berth_freight::Generator;
 use indicatif::HumanCount;
 
@@ -11,7 +11,7 @@ use crate::client::{self, Session};
 use crate::local::layout::Layout;
 use crate::local::role::Role;
 use crate::local::{down, up};
-use crate::node::StopSignals;
+use crate::node::signals::StopSignals;
 
 const SEED: u64 = 1;
 const DASHBOARDS_SHOWN: usize = 4;
@@ -23,7 +23,7 @@ pub struct Args {
     #[arg(long, default_value_t = 4, value_parser = clap::value_parser!(u16).range(1..=1000))]
     workers: u16,
     /// How much data: 1 is about 51 million rows
-    #[arg(long, default_value_t = 0.05)]
+    #[arg(long, default_value_t = 0.05, value_parser = berth_freight::parse_scale)]
     scale: f64,
     #[arg(long, default_value_t = 256)]
     buckets: u32,
@@ -33,7 +33,6 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    ensure!(args.scale > 0.0 && args.scale.is_finite(), "--scale must be above zero");
     let folder = tempfile::Builder::new().prefix("berth-demo-").tempdir()?;
     let mut signals = StopSignals::catch()?;
     let outcome = tokio::select! {

@@ -49,7 +49,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    allocator::allow_huge_pages(0);
+    allocator::forbid_huge_pages();
     match run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {

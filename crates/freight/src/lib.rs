@@ -8,6 +8,6 @@ mod queries;
 mod tables;
 pub mod trickle;
 
-pub use generator::Generator;
+pub use generator::{Generator, parse_scale};
 pub use queries::{Class, Query, queries, sample_dashboards};
 pub use tables::{Layout, Table, tables};

@@ -28,8 +28,6 @@ impl Class {
 #[derive(Clone, Debug)]
 pub struct Query {
     pub name: &'static str,
-    /// What it asks of a scheduler.
-    pub shape: &'static str,
     pub class: Class,
     /// How many of every 100 queries.
     pub weight: u32,
@@ -51,7 +49,6 @@ impl Query {
         };
         Some(Self {
             name: header("name")?,
-            shape: header("shape")?,
             class: Class::ALL.into_iter().find(|class| Some(class.name()) == header("class"))?,
             weight: header("weight")?.parse().ok()?,
             parameters: header("parameters")?,

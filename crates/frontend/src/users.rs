@@ -9,19 +9,22 @@ use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
 use berth_plan::{Code, Error, Result};
 use parking_lot::Mutex;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
+use serde::{Deserialize, Serialize};
 
 const TOKEN_LIFE: Duration = Duration::from_secs(24 * 3600);
 /// For each user.
 const REVOKED_TOKENS_MAX: usize = 1024;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct User {
     pub name: String,
     pub password: String,
     pub role: Role,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
 pub enum Role {
     Admin,
     /// Runs queries, and sees and cancels only its own.

@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 
-use super::{Session, Target, csv, explain, parquet};
+use super::{Session, Target, csv, parquet, readable};
 
 #[derive(clap::Args)]
 #[group(id = "load")]
@@ -43,7 +43,7 @@ pub async fn run(args: Args) -> Result<()> {
         .map_err(|error| anyhow!("{error:#}. Nothing was loaded"))?;
     progress.set_message("committing");
     session.client.batch_execute("COMMIT").await.map_err(|error| match error.as_db_error() {
-        Some(_) => explain(error),
+        Some(_) => readable(error),
         None => anyhow!(
             "{error} during the commit, so its outcome is unknown: check the table before loading again"
         ),

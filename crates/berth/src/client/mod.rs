@@ -35,7 +35,7 @@ pub struct Session {
 impl Session {
     pub async fn open(url: &str) -> Result<Session> {
         let (url, connector) = tls::configure(url)?;
-        let mut config: Config = url.parse().map_err(explain).context("cannot read the URL")?;
+        let mut config: Config = url.parse().map_err(readable).context("cannot read the URL")?;
         if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
             config.password(password);
         }
@@ -43,7 +43,7 @@ impl Session {
         let (client, connection) = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(connector))
             .await
             .context("the coordinator did not answer")?
-            .map_err(explain)
+            .map_err(readable)
             .context("cannot connect: check the URL, and that the cluster is up")?;
         // If it fails, so does the client's next call.
         tokio::spawn(connection);
@@ -51,12 +51,12 @@ impl Session {
     }
 
     pub async fn execute(&self, statement: &str) -> Result<()> {
-        self.client.batch_execute(statement).await.map_err(explain)
+        self.client.batch_execute(statement).await.map_err(readable)
     }
 
     pub async fn query(&self, statement: &str) -> Result<Rows> {
         let mut rows = Rows::default();
-        for message in self.client.simple_query(statement).await.map_err(explain)? {
+        for message in self.client.simple_query(statement).await.map_err(readable)? {
             match message {
                 SimpleQueryMessage::RowDescription(columns) => {
                     rows.columns = columns.iter().map(|column| column.name().into()).collect();
@@ -72,34 +72,34 @@ impl Session {
 
     /// The columns that `statement` would return.
     async fn describe(&self, statement: &str) -> Result<tokio_postgres::Statement> {
-        self.client.prepare(statement).await.map_err(explain)
+        self.client.prepare(statement).await.map_err(readable)
     }
 
     /// Runs `COPY ... FROM STDIN`, and returns the number of rows. An error in `data` aborts it.
     pub async fn copy_in(&self, statement: &str, data: impl Stream<Item = Result<Bytes>>) -> Result<u64> {
-        let mut sink = std::pin::pin!(self.client.copy_in::<_, Bytes>(statement).await.map_err(explain)?);
+        let mut sink = std::pin::pin!(self.client.copy_in::<_, Bytes>(statement).await.map_err(readable)?);
         let mut data = std::pin::pin!(data);
         while let Some(mut chunk) = data.next().await.transpose()? {
             while !chunk.is_empty() {
-                sink.feed(chunk.split_to(chunk.len().min(COPY_MESSAGE_BYTES))).await.map_err(explain)?;
+                sink.feed(chunk.split_to(chunk.len().min(COPY_MESSAGE_BYTES))).await.map_err(readable)?;
             }
         }
-        sink.finish().await.map_err(explain)
+        sink.finish().await.map_err(readable)
     }
 }
 
 /// The library's own text for an error of the server is just "db error".
-fn explain(error: tokio_postgres::Error) -> anyhow::Error {
+fn readable(error: tokio_postgres::Error) -> anyhow::Error {
     match error.as_db_error() {
         Some(error) => anyhow!("{} (SQLSTATE {})", error.message(), error.code().code()),
         None => error.into(),
     }
 }
 
-pub fn quote_identifier(name: &str) -> String {
+fn quote_identifier(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 
-pub fn quote_literal(text: &str) -> String {
+fn quote_literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }

@@ -4,6 +4,7 @@ use std::io::{ErrorKind, Write};
 
 use anyhow::Result;
 use comfy_table::{CellAlignment, Table, presets};
+use tokio_postgres::Column;
 use tokio_postgres::types::Type;
 
 /// Values as PostgreSQL prints them.
@@ -47,24 +48,22 @@ impl Rows {
     }
 
     /// Numbers keep the digits that the coordinator sent, which a float could not.
-    pub fn json(&self, types: &[Type]) -> String {
+    pub fn json(&self, described: &[Column]) -> String {
         const NUMBERS: [Type; 6] =
             [Type::INT2, Type::INT4, Type::INT8, Type::FLOAT4, Type::FLOAT8, Type::NUMERIC];
         let string = |text: &str| serde_json::Value::from(text).to_string();
-        let member = |((name, kind), value): ((&String, &Type), &Option<String>)| {
+        let member = |(column, value): (&Column, &Option<String>)| {
+            let kind = column.type_();
             let value = match value {
                 None => "null".into(),
                 Some(text) if *kind == Type::BOOL => (text == "t").to_string(),
                 Some(text) if NUMBERS.contains(kind) && is_number(text) => text.clone(),
                 Some(text) => string(text),
             };
-            format!("{}: {value}", string(name))
+            format!("{}: {value}", string(column.name()))
         };
         let object = |row: &Vec<Option<String>>| {
-            format!(
-                "\n  {{{}}}",
-                self.columns.iter().zip(types).zip(row).map(member).collect::<Vec<_>>().join(", ")
-            )
+            format!("\n  {{{}}}", described.iter().zip(row).map(member).collect::<Vec<_>>().join(", "))
         };
         format!("[{}\n]\n", self.rows.iter().map(object).collect::<Vec<_>>().join(","))
     }

@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tokio_postgres::types::Type;
 
 use super::{Session, Target, quote_literal};
 use crate::files;
@@ -55,9 +54,7 @@ pub async fn run(args: Args) -> Result<()> {
         Format::Csv => rows.csv(),
         Format::Json => {
             let description = session.describe(&statement).await?;
-            rows.json(
-                &description.columns().iter().map(|column| column.type_().clone()).collect::<Vec<Type>>(),
-            )
+            rows.json(description.columns())
         }
     };
     super::output::print(&text)

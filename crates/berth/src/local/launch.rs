@@ -14,6 +14,7 @@ use super::layout::{Layout, Node};
 use super::processes::{self, Process};
 use super::role::Role;
 use super::{down, manifest};
+use crate::node::once_free;
 use crate::{client, files, http};
 
 const POLL: Duration = Duration::from_millis(50);
@@ -40,17 +41,9 @@ impl Launch {
     pub fn check_ports(&self, layout: &Layout) -> Result<()> {
         for node in layout.nodes().iter().filter(|node| !self.found_running(node)) {
             for port in layout.addresses.ports(node.role) {
-                // A node that was killed a moment ago has lost its command line before its sockets.
-                let bind = || TcpListener::bind((node.host, port));
-                let bound = (0..20).fold(bind(), |bound, _| {
-                    bound.or_else(|_| {
-                        std::thread::sleep(POLL);
-                        bind()
-                    })
-                });
                 let remedy =
                     if port == layout.addresses.sql_port { ", or choose another with --port" } else { "" };
-                if let Err(error) = bound {
+                if let Err(error) = once_free(|| TcpListener::bind((node.host, port))) {
                     bail!(
                         "{} cannot listen on {}:{port}: {error}. Stop what uses that port{remedy}",
                         node.name,

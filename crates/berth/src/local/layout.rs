@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::addresses::Addresses;
 use super::role::Role;
-use crate::credentials::{self, Credentials};
+use crate::credentials::Credentials;
 use crate::files;
 
 pub const CATALOG_MEMBERS: u16 = 3;
@@ -124,7 +124,7 @@ impl Layout {
     }
 
     /// How the first user with `role` connects to `coordinator`, if there is such a user.
-    pub fn url(&self, coordinator: &Node, role: credentials::Role) -> Result<Option<String>> {
+    pub fn url(&self, coordinator: &Node, role: berth_frontend::Role) -> Result<Option<String>> {
         let escape = |text| percent_encoding::utf8_percent_encode(text, percent_encoding::NON_ALPHANUMERIC);
         let users = self.credentials().users()?;
         Ok(users.iter().find(|user| user.role == role).map(|user| {
@@ -134,6 +134,7 @@ impl Layout {
     }
 
     pub fn admin_url(&self, coordinator: &Node) -> Result<String> {
-        self.url(coordinator, credentials::Role::Admin)?.context("credentials/users.toml must have an admin")
+        self.url(coordinator, berth_frontend::Role::Admin)?
+            .context("credentials/users.toml must have an admin")
     }
 }

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use super::layout::{Layout, Node};
 use super::role::Role;
-use crate::{credentials, files};
+use crate::files;
 
 #[derive(Serialize)]
 struct Manifest {
@@ -44,8 +44,8 @@ pub fn write(layout: &Layout, pids: &HashMap<String, u32>) -> Result<()> {
             pid: pids[&node.name],
             host: node.host,
             http: format!("http://{}", node.http),
-            url: url(credentials::Role::Admin)?,
-            reader_url: url(credentials::Role::ReadOnly)?,
+            url: url(berth_frontend::Role::Admin)?,
+            reader_url: url(berth_frontend::Role::ReadOnly)?,
             argv: [program.clone()].into_iter().chain(node.arguments()).collect(),
             name: node.name,
             data_dir: node.data_dir,

@@ -10,8 +10,8 @@ use berth_coordinator::Coordinator;
 use berth_frontend::Frontend;
 use berth_plan::Code;
 
-use super::{Node, StopSignals, discovery, limits};
-use crate::credentials::Role;
+use super::signals::StopSignals;
+use super::{Node, discovery, limits};
 use crate::{host, settings};
 
 const LOAD_MEMORY_DEFAULT_MAX: usize = 3 << 30;
@@ -130,13 +130,7 @@ fn frontend_config(args: &Args) -> Result<berth_frontend::Config> {
     if let Some(credentials) = args.node.credentials() {
         let own = credentials.identity()?;
         config.tls = Some(berth_frontend::Tls { certificate: own.certificate, key: own.key });
-        for user in credentials.users()? {
-            let role = match user.role {
-                Role::Admin => berth_frontend::Role::Admin,
-                Role::ReadOnly => berth_frontend::Role::ReadOnly,
-            };
-            config.users.push(berth_frontend::User { name: user.name, password: user.password, role });
-        }
+        config.users = credentials.users()?;
     }
     Ok(config)
 }

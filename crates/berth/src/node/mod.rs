@@ -1,9 +1,10 @@
-//! What all nodes share: their name, addresses and credentials, and how they start and stop.
+//! What all nodes share: their name, addresses and credentials, and how they start.
 
 pub mod coordinator;
 mod discovery;
 mod limits;
 mod logging;
+pub mod signals;
 pub mod worker;
 
 use std::fs::DirBuilder;
@@ -16,7 +17,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use berth_transport::{Network, Security, Server};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::credentials::Credentials;
 use crate::{BUILD, host};
@@ -108,7 +108,7 @@ impl Node {
     }
 }
 
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
@@ -116,7 +116,7 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
 }
 
 /// A node that was killed keeps its ports until the kernel has freed its memory, and may be started again sooner.
-fn once_free<T>(bind: impl Fn() -> io::Result<T>) -> io::Result<T> {
+pub fn once_free<T>(bind: impl Fn() -> io::Result<T>) -> io::Result<T> {
     let began = Instant::now();
     loop {
         match bind() {
@@ -139,41 +139,5 @@ fn cannot_listen(address: SocketAddr, flag: &str, error: io::Error) -> anyhow::E
             anyhow!("{} is not an address of this machine: check --listen", address.ip())
         }
         _ => anyhow!("cannot listen on {address}: {error}"),
-    }
-}
-
-/// SIGTERM asks a node to finish its work first. SIGINT, or a second SIGTERM, stops it at once, which is
-/// as safe as a crash is.
-pub struct StopSignals {
-    terminate: Signal,
-    interrupt: Signal,
-}
-
-impl StopSignals {
-    pub fn catch() -> io::Result<StopSignals> {
-        Ok(StopSignals {
-            terminate: signal(SignalKind::terminate())?,
-            interrupt: signal(SignalKind::interrupt())?,
-        })
-    }
-
-    pub async fn next(&mut self) -> SignalKind {
-        tokio::select! {
-            _ = self.terminate.recv() => SignalKind::terminate(),
-            _ = self.interrupt.recv() => SignalKind::interrupt(),
-        }
-    }
-
-    /// Returns when the node should exit. `drain` is not polled before a SIGTERM.
-    async fn until_stopped(mut self, drain: impl Future<Output = ()>, patience: Duration) {
-        if self.next().await == SignalKind::terminate() {
-            tracing::info!("draining");
-            tokio::select! {
-                () = drain => {}
-                () = tokio::time::sleep(patience) => tracing::warn!(?patience, "stopping with work unfinished"),
-                _ = self.next() => {}
-            }
-        }
-        tracing::info!("stopped");
     }
 }

@@ -6,8 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use berth_worker::Worker;
 
-use super::{Node, StopSignals, discovery};
-use crate::{host, huge_code, settings};
+use super::signals::StopSignals;
+use super::{Node, discovery};
+use crate::{allocator, host, huge_code, settings};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -73,12 +74,12 @@ pub async fn run(args: Args) -> Result<()> {
         threads: args.threads.map_or_else(host::cores, usize::from),
         memory_bytes: args.memory.unwrap_or(machine_bytes / 100 * 45),
         cache_bytes: args.cache.unwrap_or(machine_bytes / 100 * 30),
-        is_overgrown: crate::allocator::is_overgrown,
+        is_overgrown: allocator::is_overgrown,
         coordinators: discovery::follow_coordinators(args.coordinators, etcd, node.listen).await,
     };
     let limit_bytes = config.memory_bytes + config.cache_bytes;
-    crate::allocator::keep_within(limit_bytes);
-    let has_huge_pages = crate::allocator::allow_huge_pages(limit_bytes / config.threads);
+    allocator::keep_within(limit_bytes);
+    let has_huge_pages = allocator::allow_huge_pages(limit_bytes / config.threads);
     let worker = Worker::start(config, server, network).await?;
     if has_huge_pages {
         let worker = worker.clone();

@@ -20,6 +20,19 @@ const TRANSPORTS: [&str; 5] = ["sea", "sea", "rail", "road", "air"];
 /// Customers or shipments in one part, which makes a batch of a few megabytes.
 const PART_LENGTH: i64 = 50_000;
 
+/// At a larger scale, the number of customers would not fit an `i32`.
+const SCALE_MAX: f64 = 5_000.0;
+const SCALES: &str = "the scale must be a number above 0, and at most 5000";
+
+fn is_scale(scale: f64) -> bool {
+    scale > 0.0 && scale <= SCALE_MAX
+}
+
+/// Reads a scale from a command line.
+pub fn parse_scale(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|scale| is_scale(*scale)).ok_or(SCALES)
+}
+
 #[derive(Clone, Copy)]
 pub struct Generator {
     pub(crate) dice: Dice,
@@ -31,7 +44,7 @@ pub struct Generator {
 impl Generator {
     /// Scale 1 is about 51 million rows.
     pub fn new(scale: f64, seed: u64) -> Self {
-        assert!(scale > 0.0 && scale <= 5_000.0, "the scale must be above 0 and at most 5,000");
+        assert!(is_scale(scale), "{SCALES}");
         let scaled = |rows: f64| (rows * scale).ceil();
         Self {
             dice: Dice::new(seed),

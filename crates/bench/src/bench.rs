@@ -1,0 +1,60 @@
+//! What `check` and `run` both start from: the cluster, and the answers to expect of it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+
+use crate::answers::Answers;
+use crate::client::Target;
+use crate::cluster::{self, Node};
+use crate::http::Http;
+
+#[derive(clap::Args)]
+pub struct Common {
+    #[command(flatten)]
+    cluster: cluster::Options,
+    /// The file that bench/answers.py made, which also gives the scale and the seed.
+    #[arg(long)]
+    answers: PathBuf,
+    /// NAME=VALUE, set in every session.
+    #[arg(long, value_parser = setting)]
+    pub set: Vec<(String, String)>,
+    /// Only the queries with these names or classes.
+    #[arg(long, value_delimiter = ',')]
+    pub only: Vec<String>,
+    /// Seconds after which a query counts as hung.
+    #[arg(long, default_value_t = 120)]
+    patience: u64,
+}
+
+fn setting(text: &str) -> Result<(String, String)> {
+    let (name, value) = text.split_once('=').context("write it as NAME=VALUE")?;
+    Ok((name.to_owned(), value.to_owned()))
+}
+
+pub struct Bench {
+    pub answers: Arc<Answers>,
+    pub target: Arc<Target>,
+    /// A node that a fault has killed comes back with another process id.
+    pub nodes: Mutex<Vec<Node>>,
+}
+
+impl Common {
+    pub fn bench(&self) -> Result<Bench> {
+        let cluster = self.cluster.cluster()?;
+        let patience = Duration::from_secs(self.patience);
+        let target = Target { urls: cluster.urls, settings: self.set.clone(), patience, http: Http::new() };
+        Ok(Bench {
+            answers: Answers::read(&self.answers)?.into(),
+            target: target.into(),
+            nodes: cluster.nodes.into(),
+        })
+    }
+
+    pub fn wants(&self, query: &berth_freight::Query) -> bool {
+        self.only.is_empty() || self.only.iter().any(|only| only == query.name || only == query.class.name())
+    }
+}
