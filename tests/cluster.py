@@ -185,7 +185,9 @@ class Node:
 
     def metric(self, name):
         """The sum of one metric over its labels."""
-        return sum(value for key, value in self.metrics().items() if key.partition("{")[0] == name)
+        values = [value for key, value in self.metrics().items() if key.partition("{")[0] == name]
+        assert values, f"{self.name} has no metric {name}"
+        return sum(values)
 
     def instances(self):
         return json.loads(self.get("/v1/instances"))
