@@ -28,6 +28,15 @@ def test_a_timeout(db, access, endless):
     access.wait_freed("test_a_timeout")
 
 
+def test_the_coordinators_timeout_is_shown_and_is_what_reset_goes_back_to(start_cluster, endless):
+    with start_cluster(workers=1, flags=["--coordinator-set", "statement-timeout=2s"]).connect() as db:
+        assert db.execute("SHOW statement_timeout").fetchone() == ("2s",)
+        db.execute("SET statement_timeout = '1h'; RESET statement_timeout")
+        assert db.execute("SHOW statement_timeout").fetchone() == ("2s",)
+        with pytest.raises(errors.QueryCanceled, match=r"timeout \(2s\)"):
+            db.execute(endless)
+
+
 def test_a_client_that_leaves(db, access, endless):
     db.pgconn.send_query(endless.encode())
     access.wait_running("test_a_client_that_leaves")
@@ -90,7 +99,7 @@ def test_a_client_that_stops_reading(db, access, large):
 
 def test_a_cursor_holds_little_of_a_large_result(db, access, large):
     def resident():
-        return access.coordinator.metric("process_resident_memory_bytes")
+        return access.coordinator.metric("berth_process_resident_bytes")
 
     before = resident()
     with db.transaction(), db.cursor("slowly") as cursor:

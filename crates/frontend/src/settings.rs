@@ -1,7 +1,6 @@
 //! A session's settings. The coordinator owns those that shape a query; these are the ones drivers expect.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use berth_coordinator::parse_duration;
@@ -83,8 +82,8 @@ pub struct Settings {
     pub query: berth_coordinator::Settings,
     changed: BTreeMap<&'static str, String>,
     idle_timeout: Duration,
-    /// What RESET goes back to: the settings that the client connected with.
-    at_start: Option<Arc<Settings>>,
+    /// For the queries of a session that has set no timeout.
+    coordinators_timeout: Duration,
 }
 
 fn definition(name: &str) -> Result<&'static Definition> {
@@ -100,32 +99,30 @@ pub fn spelling(name: &str) -> &str {
 }
 
 impl Settings {
-    pub fn new(login: &Login) -> Settings {
+    pub fn new(login: &Login, coordinators_timeout: Duration) -> Settings {
         let mut changed = BTreeMap::from([("session_authorization", login.name.to_string())]);
         if login.role == Role::Admin {
             changed.insert("is_superuser", "on".to_owned());
         }
-        Settings { query: Default::default(), changed, idle_timeout: IDLE_MAX, at_start: None }
-    }
-
-    /// From here on, RESET goes back to the present values.
-    pub fn keep_as_defaults(&mut self) {
-        self.at_start = Some(Arc::new(self.clone()));
-    }
-
-    /// What RESET goes back to.
-    pub fn defaults(&self, login: &Login) -> Settings {
-        match &self.at_start {
-            Some(at_start) => Settings { at_start: Some(at_start.clone()), ..Settings::clone(at_start) },
-            None => Settings::new(login),
-        }
+        Settings { query: Default::default(), changed, idle_timeout: IDLE_MAX, coordinators_timeout }
     }
 
     pub fn get(&self, name: &str) -> Result<String> {
-        match self.query.show(name) {
+        let mut in_force = self.query.clone();
+        in_force.statement_timeout.get_or_insert(self.coordinators_timeout);
+        match in_force.show(name) {
             Some(value) => Ok(value),
             None => definition(name).map(|known| self.value(known).to_owned()),
         }
+    }
+
+    pub fn reset(&mut self, name: &str, defaults: &Settings) -> Result<()> {
+        // No text says that a session has no timeout of its own.
+        if name == "statement_timeout" {
+            self.query.statement_timeout = defaults.query.statement_timeout;
+            return Ok(());
+        }
+        self.set(name, &defaults.get(name)?)
     }
 
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {

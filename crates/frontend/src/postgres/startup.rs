@@ -110,6 +110,7 @@ async fn start(frontend: &Arc<Frontend>, wire: &mut Wire, startup: &Startup) -> 
     wire.context.authentication_in_progress = false;
     let mut session = Session::new(frontend.clone(), login)?;
     apply(&startup.parameters, &mut session.settings)?;
+    session.keep_settings_as_defaults();
     Ok(session)
 }
 
@@ -166,6 +167,5 @@ fn apply(parameters: &BTreeMap<String, String>, settings: &mut Settings) -> Resu
         let (name, value) = assignment.split_once('=').ok_or_else(invalid)?;
         settings.set(&name.to_lowercase().replace('-', "_"), &value.replace('\0', " "))?;
     }
-    settings.keep_as_defaults();
     Ok(())
 }

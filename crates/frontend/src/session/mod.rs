@@ -37,6 +37,8 @@ pub struct Session {
     frontend: Arc<Frontend>,
     pub login: Login,
     pub settings: Settings,
+    /// What RESET goes back to: the settings that the client connected with.
+    defaults: Settings,
     transaction: transaction::Transaction,
     /// For the client to be told, before the statement's outcome.
     pub notices: Vec<String>,
@@ -61,14 +63,15 @@ fn done(tag: &'static str) -> Outcome {
 impl Session {
     pub fn new(frontend: Arc<Frontend>, login: Login) -> Result<Session> {
         frontend.check_open()?;
-        let (settings, _awaited_by_drain) = (Settings::new(&login), frontend.sessions.token());
+        let settings = Settings::new(&login, frontend.coordinator.limits().statement_timeout);
         Ok(Session {
+            _awaited_by_drain: frontend.sessions.token(),
             frontend,
             login,
+            defaults: settings.clone(),
             settings,
             transaction: Default::default(),
             notices: Vec::new(),
-            _awaited_by_drain,
         })
     }
 

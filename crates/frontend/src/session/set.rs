@@ -6,27 +6,34 @@ use arrow::array::{RecordBatch, StringArray};
 use berth_plan::{Error, Result};
 
 use super::{Outcome, Session, done, text_row};
-use crate::settings;
+use crate::settings::{self, Settings};
 
 impl Session {
+    /// From here on, RESET goes back to the present values.
+    pub fn keep_settings_as_defaults(&mut self) {
+        self.defaults = self.settings.clone();
+    }
+
     pub(super) fn reset_settings(&mut self) {
-        let defaults = self.settings.defaults(&self.login);
-        self.transaction.settings_before.get_or_insert(std::mem::replace(&mut self.settings, defaults));
+        let before = std::mem::replace(&mut self.settings, self.defaults.clone());
+        self.transaction.settings_before.get_or_insert(before);
         self.transaction.settings_after = None;
     }
 
     pub(super) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<Outcome> {
-        let tag = if value.is_some() { "SET" } else { "RESET" };
-        let value = value
-            .map_or_else(|| self.settings.defaults(&self.login).get(name), |value| Ok(value.to_owned()))?;
+        let change = |settings: &mut Settings| match value {
+            Some(value) => settings.set(name, value),
+            None => settings.reset(name, &self.defaults),
+        };
         let transaction = &mut self.transaction;
         transaction.settings_before.get_or_insert_with(|| self.settings.clone());
         if local {
             transaction.settings_after.get_or_insert_with(|| self.settings.clone());
         } else if let Some(after) = &mut transaction.settings_after {
-            after.set(name, &value)?;
+            change(after)?;
         }
-        self.settings.set(name, &value).map(|()| done(tag))
+        change(&mut self.settings)?;
+        Ok(done(if value.is_some() { "SET" } else { "RESET" }))
     }
 
     pub(super) fn show(&self, name: &str) -> Result<RecordBatch> {
