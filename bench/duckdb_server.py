@@ -10,7 +10,7 @@ from pathlib import Path
 
 import duckdb
 
-import reference
+import freight_in_duckdb
 
 
 class Server(ThreadingHTTPServer):
@@ -30,7 +30,7 @@ class Handler(BaseHTTPRequestHandler):
     def do_POST(self) -> None:
         sql = self.rfile.read(int(self.headers["Content-Length"])).decode()
         try:
-            page = {"data": reference.answer(self.cursor, sql)}
+            page = {"data": freight_in_duckdb.answer(self.cursor, sql)}
         except duckdb.Error as error:
             page = {"error": {"errorName": type(error).__name__, "message": str(error)}}
         body = json.dumps(page).encode()
@@ -43,7 +43,7 @@ class Handler(BaseHTTPRequestHandler):
 def main(data: Path, port: int) -> None:
     path = data / "freight.duckdb"
     path.unlink(missing_ok=True)
-    Server.database = reference.load(data, path)
+    Server.database = freight_in_duckdb.load(data, path)
     Server(("127.0.0.1", port), Handler).serve_forever()
 
 

@@ -13,6 +13,7 @@ import subprocess
 import sys
 import time
 from collections import Counter, defaultdict
+from typing import NamedTuple
 
 import duckdb
 import numpy as np
@@ -26,7 +27,9 @@ POLICIES = {
     "ledger, no guests": {"guests": "off"},
     "ledger": {},
 }
-CPU, ROWS, INSTANCES = ("berth_instance_cpu_seconds_total", "berth_scanned_rows_total", "berth_instances_total")
+CPU = "berth_instance_cpu_seconds_total"
+ROWS = "berth_scanned_rows_total"
+INSTANCES = "berth_instances_total"
 PROCESS_CPU = "berth_process_cpu_seconds"
 SCAN = "SELECT v % 16, count(*), sum(id), avg(v) FROM facts {where} GROUP BY 1"
 ALL_BUCKETS = SCAN.format(where="")
@@ -46,10 +49,19 @@ def at_once(queries: list[str]) -> list[tuple[float, str]]:
     return [(0.0, sql) for sql in queries]
 
 
-def work_of(cluster, action) -> tuple[np.ndarray, np.ndarray]:
+class Work(NamedTuple):
+    """What each worker did, and the seconds that each query took."""
+
+    cpu_s: np.ndarray
+    rows: np.ndarray
+    instances: np.ndarray
+    seconds: np.ndarray
+
+
+def work_of(cluster, action) -> Work:
     before = lab.per_worker(cluster, CPU, ROWS, INSTANCES)
     seconds = action()
-    return lab.per_worker(cluster, CPU, ROWS, INSTANCES) - before, seconds
+    return Work(*(lab.per_worker(cluster, CPU, ROWS, INSTANCES) - before), seconds)
 
 
 def best_possible(reads: Counter, holders: dict[int, list[str]]) -> float:
@@ -80,11 +92,11 @@ def burst(cluster, clients, options) -> None:
         clients.send(at_once([ALL_BUCKETS] * 100_000), 8)
         send = lambda: clients.send(at_once([ALL_BUCKETS] * CLIENTS))
         trials = [work_of(cluster, send) for _ in range(options.rounds)]
-        trials.sort(key=lambda trial: busiest_over_mean(trial[0][1]))
-        (cpu, scanned, instances), seconds = trials[len(trials) // 2]
+        trials.sort(key=lambda trial: busiest_over_mean(trial.rows))
+        cpu, scanned, instances, seconds = trials[len(trials) // 2]
         copies, over_best = (round(cluster.coordinators[0].metric("berth_guest_copies")), [])
         for keys in lookups:
-            (*_, runs), _ = work_of(cluster, lambda: clients.send(at_once([lookup(each) for each in keys])))
+            runs = work_of(cluster, lambda: clients.send(at_once([lookup(each) for each in keys]))).instances
             reads = Counter(lab.bucket_of(np.concatenate(keys), len(holders)).tolist())
             over_best.append(runs.max() / best_possible(reads, holders))
         rows.append(
@@ -92,7 +104,7 @@ def burst(cluster, clients, options) -> None:
                 "policy": name,
                 "busiest / mean, CPU": busiest_over_mean(cpu),
                 "busiest / mean, rows": busiest_over_mean(scanned),
-                "worst round": busiest_over_mean(trials[-1][0][1]),
+                "worst round": busiest_over_mean(trials[-1].rows),
                 "instances a query": round(instances.sum() / CLIENTS),
                 "guests": 0 if settings.get("guests") == "off" else copies,
                 "p95 s": np.percentile(seconds, 95),
@@ -125,14 +137,14 @@ def guests(cluster, clients, options) -> None:
         queries = at_once([lookup([lab.HOT_KEY])] * 100_000)
         for _ in range(periods):
             idle = lambda: time.sleep(2) or []
-            (*_, runs), seconds = work_of(cluster, idle if phase == "idle" else lambda: clients.send(queries, 2))
+            work = work_of(cluster, idle if phase == "idle" else lambda: clients.send(queries, 2))
             rows.append(
                 {
                     "s": round(time.monotonic() - began),
                     "phase": phase,
                     "guests": round(cluster.coordinators[0].metric("berth_guest_copies")),
-                    "workers used": int((runs > 0).sum()),
-                    "queries a second": len(seconds) // 2,
+                    "workers used": int((work.instances > 0).sum()),
+                    "queries a second": len(work.seconds) // 2,
                 }
             )
     lab.report(options.out, "herding-guests", rows, draw_guests)

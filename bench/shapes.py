@@ -64,6 +64,7 @@ def load(running: lab.Cluster, db, buckets: int) -> None:
 
 
 def cpu_s(nodes) -> float:
+    """By each process's own clock, whose id is what clock_getcpuclockid(3) would give. /proc counts in ticks."""
     return sum(time.clock_gettime(~node.pid << 3 | 2) for node in nodes)
 
 

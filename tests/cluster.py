@@ -10,7 +10,7 @@ import socket
 import subprocess
 import time
 import urllib.request
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from pathlib import Path
 
 import psycopg
@@ -23,9 +23,17 @@ _HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 def berth(*arguments, check=True, timeout=600, **options):
     """Runs one `berth` command to its end, and returns it with its output as text."""
-    command = [str(BERTH), *map(str, arguments)]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
-    assert not check or done.returncode == 0, f"berth {arguments[0]} failed:\n{done.stdout}{done.stderr}"
+    return _run(BERTH, arguments, check, timeout=timeout, **options)
+
+
+def bench(*arguments, check=True):
+    """The same for `berth-bench`."""
+    return _run(BERTH.with_name("berth-bench"), arguments, check, timeout=1200)
+
+
+def _run(program, arguments, check, **options):
+    done = subprocess.run([str(program), *map(str, arguments)], capture_output=True, text=True, **options)
+    assert not check or done.returncode == 0, f"{program.name} {arguments[0]} failed:\n{done.stdout}{done.stderr}"
     return done
 
 
@@ -92,13 +100,6 @@ class Node:
     log: Path
     url: str | None = None
     reader_url: str | None = None
-    # The whole entry, for what is not named above.
-    entry: dict = field(default_factory=dict, repr=False)
-
-    @classmethod
-    def from_entry(cls, entry):
-        known = {key: value for key, value in entry.items() if key in cls.__dataclass_fields__}
-        return cls(**known | {"data_dir": Path(entry["data_dir"]), "log": Path(entry["log"]), "entry": entry})
 
     def is_running(self):
         return is_running(self.pid)
@@ -196,6 +197,12 @@ class Node:
         return psycopg.connect(self.url, **{"autocommit": True, "connect_timeout": 10} | options)
 
 
+def nodes_in(folder):
+    """The nodes of the cluster that `berth up` made there."""
+    entries = json.loads((Path(folder) / "cluster.json").read_text())["nodes"]
+    return [Node(**entry | {"data_dir": Path(entry["data_dir"]), "log": Path(entry["log"])}) for entry in entries]
+
+
 class Cluster:
     """`with Cluster(folder, workers=4) as cluster:`. `flags` are passed on to `berth up`."""
 
@@ -213,8 +220,7 @@ class Cluster:
     def up(self, *flags):
         """Starts the nodes that are not running. `up("--workers", n)` adds workers."""
         berth("up", "--dir", self.dir, *flags)
-        entries = json.loads((self.dir / "cluster.json").read_text())["nodes"]
-        self.nodes = [Node.from_entry(entry) for entry in entries]
+        self.nodes = nodes_in(self.dir)
         return self
 
     def down(self):

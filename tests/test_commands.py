@@ -1,7 +1,6 @@
 """`berth up`, `down`, `status` and `demo`, and nodes that are started by hand."""
 
 import contextlib
-import json
 import os
 import re
 import shutil
@@ -14,7 +13,7 @@ from urllib.parse import urlsplit
 import psycopg
 import pytest
 
-from cluster import BERTH, berth, by_hand, fill, free_port, is_running, total, wait_until
+from cluster import BERTH, berth, by_hand, fill, free_port, is_running, nodes_in, total, wait_until
 
 
 def established_from(pid):
@@ -111,7 +110,7 @@ def test_a_taken_port_is_named_and_leaves_the_folder_usable(tmp_path):
     assert failed.returncode == 1 and f":{port}" in failed.stderr and "--port" in failed.stderr
     try:
         berth("up", "--dir", tmp_path, "--workers", 1, "--port", port)
-        assert urlsplit(json.loads((tmp_path / "cluster.json").read_text())["nodes"][0]["url"]).port == port
+        assert urlsplit(nodes_in(tmp_path)[0].url).port == port
     finally:
         berth("down", "--dir", tmp_path)
 
@@ -169,8 +168,8 @@ def test_the_demo_answers_and_leaves_no_process_behind(tmp_path, ending):
             url = next(line.split()[1] for line in demo.stdout if line.startswith("  psql "))
             with psycopg.connect(url) as db:
                 assert db.execute("SELECT count(*) > 0 FROM shipments").fetchone() == (True,)
-            (manifest,) = tmp_path.glob("*/cluster.json")
-            pids = [node["pid"] for node in json.loads(manifest.read_text())["nodes"]]
+            (folder,) = tmp_path.iterdir()
+            pids = [node.pid for node in nodes_in(folder)]
         finally:
             demo.send_signal(ending)
             demo.stdout.read()

@@ -2,26 +2,19 @@
 
 import json
 import re
-import subprocess
 import tempfile
 from pathlib import Path
 
 import duckdb
 
-from cluster import BERTH, ROOT
+from cluster import ROOT, bench
 
 VARIANTS = 24
 
 
-def _bench(*arguments):
-    command = [BERTH.with_name("berth-bench"), *map(str, arguments)]
-    done = subprocess.run(command, capture_output=True, text=True, timeout=1200)
-    assert done.returncode == 0, done.stdout + done.stderr
-
-
 def load(cluster, scale, seed, buckets):
-    _bench("create", "--cluster", cluster.dir, "--buckets", buckets)
-    _bench("load", "--cluster", cluster.dir, "--scale", scale, "--seed", seed)
+    bench("create", "--cluster", cluster.dir, "--buckets", buckets)
+    bench("load", "--cluster", cluster.dir, "--scale", scale, "--seed", seed)
 
 
 def reference(scale, seed):
@@ -29,7 +22,7 @@ def reference(scale, seed):
     text = (ROOT / "crates/freight/queries.sql").read_text()
     weights = dict(re.findall(r"-- name: (\w+).*?-- weight: (\d+)", text, re.S))
     with tempfile.TemporaryDirectory() as folder, duckdb.connect(config={"threads": 2}) as db:
-        _bench("generate", "--scale", scale, "--seed", seed, "--dir", folder)
+        bench("generate", "--scale", scale, "--seed", seed, "--dir", folder)
         workload = json.loads((Path(folder) / "workload.json").read_text())
         for name in (table["name"] for table in workload["tables"]):
             db.execute(f"CREATE TABLE {name} AS FROM read_parquet(?)", [f"{folder}/{name}/*.parquet"])

@@ -26,7 +26,7 @@ from pyarrow import flight
 
 import corpus
 import mutators
-from cluster import Node
+from cluster import nodes_in
 from raw_client import PATIENCE_S, RawClient, dial, message, sasl_start, send_and_hang_up, startup, strings
 
 MOST_GROWTH_BYTES = 1 << 30
@@ -248,9 +248,8 @@ def fuzz(nodes, numbers, processes=8):
 
 
 if __name__ == "__main__":
-    entries = json.loads((Path(sys.argv[1]) / "cluster.json").read_text())["nodes"]
     first, _, last = sys.argv[2].partition("-")
-    outcomes, findings = fuzz([Node.from_entry(entry) for entry in entries], range(int(first), int(last or first) + 1))
+    outcomes, findings = fuzz(nodes_in(sys.argv[1]), range(int(first), int(last or first) + 1))
     for target in TARGETS:
         print(f"{target:12} {outcomes[target, 'refused']:8} refused {outcomes[target, 'no error']:8} without an error")
     print(*findings, f"{len(findings)} findings", sep="\n")

@@ -65,12 +65,11 @@ def check(cluster, reference, fragments, query):
             assert submit(db, fragments) == expected, settings
 
 
+COUNT_OF = "SELECT count(*) AS n FROM "
 TOTAL = result("SELECT sum(n) FROM fragment.part")
 CLAIMS_BY_CUSTOMER = fragment("c", "SELECT * FROM claims", {"buckets_of": "customers", "by": ["customer_id"]})
 
 
 def part(body, output="gather", **more):
+    """A fragment that gives `n`, and the result that adds those up."""
     return [fragment("part", body, output, **more), TOTAL]
-
-
-N = "SELECT count(*) AS n FROM "

@@ -6,7 +6,7 @@ import jsonschema
 import pytest
 from psycopg import sql
 
-from fragments import CLAIMS_BY_CUSTOMER, EXAMPLES, SCHEMA, TOTAL, N, check, fragment, part, result, submit
+from fragments import CLAIMS_BY_CUSTOMER, COUNT_OF, EXAMPLES, SCHEMA, check, fragment, part, result, submit
 
 
 @pytest.mark.parametrize(
@@ -40,10 +40,7 @@ def test_the_documented_examples(cluster, reference, name, query):
 
 PLANS = {
     "no input runs once": ([result("SELECT 1 + 1")], "SELECT 2"),
-    "a replicated table runs once": (
-        [fragment("part", "SELECT count(*) AS n FROM carriers", "gather"), TOTAL],
-        "SELECT count(*) FROM carriers",
-    ),
+    "a replicated table runs once": (part("SELECT count(*) AS n FROM carriers"), "SELECT count(*) FROM carriers"),
     "one bucket may be the result": (
         [
             result(
@@ -52,12 +49,9 @@ PLANS = {
         ],
         "SELECT count(*) FROM carriers LEFT JOIN (SELECT * FROM shipments WHERE customer_id = 5) s USING (carrier_id)",
     ),
-    "no bucket runs once": (
-        [fragment("part", "SELECT count(*) + 1 AS n FROM shipments WHERE customer_id IN (NULL)", "gather"), TOTAL],
-        "SELECT 1",
-    ),
+    "no bucket runs once": (part("SELECT count(*) + 1 AS n FROM shipments WHERE customer_id IN (NULL)"), "SELECT 1"),
     "an input that is proved empty": (
-        [CLAIMS_BY_CUSTOMER, fragment("part", "SELECT count(*) AS n FROM fragment.c WHERE false", "gather"), TOTAL],
+        [CLAIMS_BY_CUSTOMER, *part("SELECT count(*) AS n FROM fragment.c WHERE false")],
         "SELECT 0",
     ),
     "a bucket is whole without a split": (
@@ -70,14 +64,11 @@ PLANS = {
     "shuffled rows reach pruned buckets": (
         [
             CLAIMS_BY_CUSTOMER,
-            fragment(
-                "part",
+            *part(
                 "SELECT count(*) + count(segment) AS n FROM fragment.c"
                 " LEFT JOIN customers u ON u.customer_id = c.customer_id AND u.customer_id = 3",
-                "gather",
                 split={"rows_of": "fragment.c"},
             ),
-            TOTAL,
         ],
         "SELECT count(*) + count(*) FILTER (customer_id = 3) FROM claims",
     ),
@@ -85,56 +76,35 @@ PLANS = {
         [
             fragment("c", "SELECT customer_id FROM claims", {"hash": ["customer_id"]}),
             fragment("U", "SELECT customer_id, customer_id AS again FROM customers", {"hash": ["Again"]}),
-            fragment(
-                "part", "SELECT count(*) AS n FROM fragment.c FULL JOIN fragment.U ON c.customer_id = again", "gather"
-            ),
-            TOTAL,
+            *part("SELECT count(*) AS n FROM fragment.c FULL JOIN fragment.U ON c.customer_id = again"),
         ],
         "SELECT count(*) FROM claims FULL JOIN customers USING (customer_id)",
     ),
     "readers see the same rows": (
         [
             fragment("r", "SELECT shipment_id, random() AS x FROM shipments", {"hash": ["shipment_id"]}),
-            fragment(
-                "part", "SELECT count(*) AS n FROM fragment.r a JOIN fragment.r b USING (shipment_id, x)", "gather"
-            ),
-            TOTAL,
+            *part("SELECT count(*) AS n FROM fragment.r a JOIN fragment.r b USING (shipment_id, x)"),
         ],
         "SELECT count(*) FROM shipments",
     ),
     "a split by columns that the body does not read": (
-        [
-            fragment(
-                "part",
-                "SELECT count(*) AS n FROM (SELECT 1 FROM shipments UNION ALL SELECT 1 FROM charges) u",
-                "gather",
-                split={"by": ["shipment_id"]},
-            ),
-            TOTAL,
-        ],
+        part(
+            "SELECT count(*) AS n FROM (SELECT 1 FROM shipments UNION ALL SELECT 1 FROM charges) u",
+            split={"by": ["shipment_id"]},
+        ),
         "SELECT (SELECT count(*) FROM shipments) + (SELECT count(*) FROM charges)",
     ),
     "a split that repeats the other table": (
-        [
-            fragment(
-                "part",
-                "SELECT count(*) + count(segment) AS n FROM shipments LEFT JOIN customers USING (customer_id)",
-                "gather",
-                split={"rows_of": "shipments"},
-            ),
-            TOTAL,
-        ],
+        part(
+            "SELECT count(*) + count(segment) AS n FROM shipments LEFT JOIN customers USING (customer_id)",
+            split={"rows_of": "shipments"},
+        ),
         "SELECT count(*) + count(segment) FROM shipments LEFT JOIN customers USING (customer_id)",
     ),
     "not in a broadcast": (
         [
             fragment("c", "SELECT customer_id FROM claims", "broadcast"),
-            fragment(
-                "part",
-                "SELECT count(*) AS n FROM shipments WHERE shipment_id NOT IN (SELECT * FROM fragment.c)",
-                "gather",
-            ),
-            TOTAL,
+            *part("SELECT count(*) AS n FROM shipments WHERE shipment_id NOT IN (SELECT * FROM fragment.c)"),
         ],
         "SELECT count(*) FROM shipments WHERE shipment_id NOT IN (SELECT customer_id FROM claims)",
     ),
@@ -156,7 +126,7 @@ def test_a_split_is_used(db, reference):
 
 
 def test_filters_prune_buckets(db, reference):
-    plan = [fragment("part", "SELECT count(*) AS n FROM shipments WHERE customer_id IN (1, 2)", "gather"), TOTAL]
+    plan = part("SELECT count(*) AS n FROM shipments WHERE customer_id IN (1, 2)")
     explained = "\n".join(line for (line,) in submit(db, plan, "EXPLAIN "))
     assert "2 of 64 buckets" in explained and "read part" in explained
 
@@ -174,7 +144,7 @@ def test_the_results_columns_are_named_as_in_sql(db, reference):
 
 
 def test_the_command_line(cluster, reference):
-    plan = {"fragments": part(N + "shipments")}
+    plan = {"fragments": part(COUNT_OF + "shipments")}
     assert cluster.submit(plan, "--format", "csv").stdout.splitlines()[1:] == ["3000"]
-    refused = cluster.submit({"fragments": part(N + "fragment.absent")}, check=False)
+    refused = cluster.submit({"fragments": part(COUNT_OF + "fragment.absent")}, check=False)
     assert refused.returncode != 0 and 'fragment "part"' in refused.stderr

@@ -3,7 +3,7 @@
 import psycopg
 import pytest
 
-from fragments import CLAIMS_BY_CUSTOMER, TOTAL, N, fragment, part, result, submit
+from fragments import CLAIMS_BY_CUSTOMER, COUNT_OF, TOTAL, fragment, part, result, submit
 
 
 def hashed(name, column):
@@ -12,55 +12,61 @@ def hashed(name, column):
 
 BROADCAST = fragment("b", "SELECT customer_id FROM claims", "broadcast")
 REFUSED = [
-    ("cycle: part reads a reads part", [*part(N + "fragment.a"), fragment("a", N + "fragment.part", "gather")]),
-    ("cycle: part reads part", part(N + "fragment.part")),
-    ("the result, which makes a cycle", part(N + "fragment.answer")),
-    ("unknown input fragment.absent", part(N + "fragment.absent")),
-    ('table "absent" does not exist', part(N + "absent")),
-    ("no fragment reads it", [part(N + "claims")[0], result("SELECT 1")]),
-    ("another fragment has this id", [part(N + "claims")[0], *part(N + "claims")]),
-    ("partitioned differently", part(N + "claims JOIN shipments USING (shipment_id)")),
+    (
+        "cycle: part reads a reads part",
+        [*part(COUNT_OF + "fragment.a"), fragment("a", COUNT_OF + "fragment.part", "gather")],
+    ),
+    ("cycle: part reads part", part(COUNT_OF + "fragment.part")),
+    ("the result, which makes a cycle", part(COUNT_OF + "fragment.answer")),
+    ("unknown input fragment.absent", part(COUNT_OF + "fragment.absent")),
+    ('table "absent" does not exist', part(COUNT_OF + "absent")),
+    ("no fragment reads it", [part(COUNT_OF + "claims")[0], result("SELECT 1")]),
+    ("another fragment has this id", [part(COUNT_OF + "claims")[0], *part(COUNT_OF + "claims")]),
+    ("partitioned differently", part(COUNT_OF + "claims JOIN shipments USING (shipment_id)")),
     (
         "partitioned differently",
-        [hashed("h", "customer_id"), *part(N + "fragment.h JOIN customers ON k = customer_id")],
+        [hashed("h", "customer_id"), *part(COUNT_OF + "fragment.h JOIN customers ON k = customer_id")],
     ),
-    ("partitioned differently", [hashed("a", "reason"), hashed("b", "amount"), *part(N + "fragment.a, fragment.b")]),
-    ("partitioned differently", [CLAIMS_BY_CUSTOMER, *part(N + "fragment.c JOIN claims USING (shipment_id)")]),
     (
         "partitioned differently",
-        [BROADCAST | {"output": "gather"}, *part(N + "fragment.b JOIN customers USING (customer_id)")],
+        [hashed("a", "reason"), hashed("b", "amount"), *part(COUNT_OF + "fragment.a, fragment.b")],
     ),
-    ("repeat the rows of carriers", part(N + "carriers LEFT JOIN shipments USING (carrier_id)")),
-    ("repeat the rows of carriers", part(N + "shipments FULL JOIN carriers USING (carrier_id)")),
-    ("repeat the rows of carriers", part(N + "carriers WHERE carrier_id IN (SELECT carrier_id FROM shipments)")),
+    ("partitioned differently", [CLAIMS_BY_CUSTOMER, *part(COUNT_OF + "fragment.c JOIN claims USING (shipment_id)")]),
+    (
+        "partitioned differently",
+        [BROADCAST | {"output": "gather"}, *part(COUNT_OF + "fragment.b JOIN customers USING (customer_id)")],
+    ),
+    ("repeat the rows of carriers", part(COUNT_OF + "carriers LEFT JOIN shipments USING (carrier_id)")),
+    ("repeat the rows of carriers", part(COUNT_OF + "shipments FULL JOIN carriers USING (carrier_id)")),
+    ("repeat the rows of carriers", part(COUNT_OF + "carriers WHERE carrier_id IN (SELECT carrier_id FROM shipments)")),
     (
         "repeat the rows of fragment.b",
-        [BROADCAST, *part(N + "(SELECT * FROM fragment.b EXCEPT SELECT customer_id FROM customers) x")],
+        [BROADCAST, *part(COUNT_OF + "(SELECT * FROM fragment.b EXCEPT SELECT customer_id FROM customers) x")],
     ),
     (
         "an arm of a union",
-        [BROADCAST, *part(N + "(SELECT customer_id FROM customers UNION ALL SELECT * FROM fragment.b) x")],
+        [BROADCAST, *part(COUNT_OF + "(SELECT customer_id FROM customers UNION ALL SELECT * FROM fragment.b) x")],
     ),
-    ("repeat the rows of a constant", part(N + "shipments UNION ALL SELECT 1")),
+    ("repeat the rows of a constant", part(COUNT_OF + "shipments UNION ALL SELECT 1")),
     (
         "every piece would repeat the rows of customers",
-        part(N + "customers LEFT JOIN shipments USING (customer_id)", split={"rows_of": "shipments"}),
+        part(COUNT_OF + "customers LEFT JOIN shipments USING (customer_id)", split={"rows_of": "shipments"}),
     ),
     (
         'customers has no column "shipment_id"',
-        part(N + "customers JOIN shipments USING (customer_id)", split={"by": ["shipment_id"]}),
+        part(COUNT_OF + "customers JOIN shipments USING (customer_id)", split={"by": ["shipment_id"]}),
     ),
-    ("none of its partitioned inputs", part(N + "shipments", split={"rows_of": "claims"})),
-    ("no partitioned input to cut", part(N + "carriers", split={"by": ["carrier_id"]})),
-    ('has no column "m"', part(N + "claims", {"hash": ["m"]})),
-    ("is empty", part(N + "claims", {"hash": []})),
-    ("carriers is replicated", part(N + "claims", {"buckets_of": "carriers", "by": ["n"]})),
+    ("none of its partitioned inputs", part(COUNT_OF + "shipments", split={"rows_of": "claims"})),
+    ("no partitioned input to cut", part(COUNT_OF + "carriers", split={"by": ["carrier_id"]})),
+    ('has no column "m"', part(COUNT_OF + "claims", {"hash": ["m"]})),
+    ("is empty", part(COUNT_OF + "claims", {"hash": []})),
+    ("carriers is replicated", part(COUNT_OF + "claims", {"buckets_of": "carriers", "by": ["n"]})),
     (r"sends by \(text\)", part("SELECT reason FROM claims", {"buckets_of": "customers", "by": ["reason"]})),
     ("two columns called", part("SELECT * FROM shipments s JOIN charges c ON s.customer_id = c.customer_id")),
-    ("an output must be", part(N + "claims", "scatter")),
-    ("an output must be", part(N + "claims", {"hash": ["n"], "by": ["n"]})),
-    ("a split must be", part(N + "claims", split="yes")),
-    ("unknown field `instances`", part(N + "claims", instances=3)),
+    ("an output must be", part(COUNT_OF + "claims", "scatter")),
+    ("an output must be", part(COUNT_OF + "claims", {"hash": ["n"], "by": ["n"]})),
+    ("a split must be", part(COUNT_OF + "claims", split="yes")),
+    ("unknown field `instances`", part(COUNT_OF + "claims", instances=3)),
     ("needs one body", [{"id": "part", "output": "gather"}, TOTAL]),
     ("not base64", [{"id": "part", "substrait": "?", "output": "gather"}, TOTAL]),
     ("syntax error", part("SELECT count( FROM claims")),

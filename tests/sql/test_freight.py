@@ -6,26 +6,16 @@ import sys
 
 import pytest
 
-from cluster import BERTH, ROOT
+from cluster import ROOT, bench
 from scale import SCALE, WORKER_COUNTS
 
 DATA = ["--scale", SCALE, "--seed", 7]
 
 
-def bench(*arguments):
-    command = [BERTH.with_name("berth-bench"), *map(str, arguments)]
-    return subprocess.run(command, capture_output=True, text=True, timeout=1200, check=False)
-
-
-def succeed(*arguments):
-    done = bench(*arguments)
-    assert done.returncode == 0, done.stdout + done.stderr
-
-
 @pytest.fixture(scope="module")
 def answers(tmp_path_factory):
     folder = tmp_path_factory.mktemp("freight")
-    succeed("generate", *DATA, "--dir", folder)
+    bench("generate", *DATA, "--dir", folder)
     subprocess.run([sys.executable, ROOT / "bench/answers.py", folder, folder / "answers.json"], check=True)
     return folder / "answers.json"
 
@@ -33,19 +23,19 @@ def answers(tmp_path_factory):
 @pytest.mark.parametrize("workers", WORKER_COUNTS)
 def test_dashboards_equal_duckdb(start_cluster, answers, workers):
     cluster = start_cluster(workers=workers)
-    succeed("create", "--cluster", cluster.dir)
-    succeed("load", "--cluster", cluster.dir, *DATA)
-    succeed("check", "--cluster", cluster.dir, "--answers", answers)
+    bench("create", "--cluster", cluster.dir)
+    bench("load", "--cluster", cluster.dir, *DATA)
+    bench("check", "--cluster", cluster.dir, "--answers", answers)
 
 
 def test_a_run_passes_on_all_the_data_and_is_void_on_half(cluster, answers, tmp_path):
     traffic = ["--cluster", cluster.dir, "--answers", answers, "--clients", 4, "--warm-up", 0, "--duration", 3]
-    succeed("create", "--cluster", cluster.dir, "--buckets", 64)
-    succeed("load", "--cluster", cluster.dir, *DATA, "--part", "0/2")
-    assert "a wrong answer voids the run" in bench("run", *traffic).stderr
+    bench("create", "--cluster", cluster.dir, "--buckets", 64)
+    bench("load", "--cluster", cluster.dir, *DATA, "--part", "0/2")
+    assert "a wrong answer voids the run" in bench("run", *traffic, check=False).stderr
 
-    succeed("load", "--cluster", cluster.dir, *DATA, "--part", "1/2")
-    succeed("run", *traffic, "--json", tmp_path / "report.json")
+    bench("load", "--cluster", cluster.dir, *DATA, "--part", "1/2")
+    bench("run", *traffic, "--json", tmp_path / "report.json")
     [report] = json.loads((tmp_path / "report.json").read_text())
     assert not report["errors"]
     assert {row["name"] for row in report["background"]} == {"commit", "census"}

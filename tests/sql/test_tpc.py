@@ -6,7 +6,6 @@ import subprocess
 import sys
 from pathlib import Path
 
-import psycopg
 import pytest
 
 import reference
@@ -46,8 +45,6 @@ LAYOUTS = {
         "customer_demographics": bucketed("cd_demo_sk", "demographics"),
     },
 }
-# TPC-DS queries that are refused with 0A000. One that starts to work must leave this list.
-UNSUPPORTED = set()
 
 
 def export(suite):
@@ -108,5 +105,4 @@ def test_tpch(tpch, number):
 
 @pytest.mark.parametrize("number", range(1, 100))
 def test_tpcds(tpcds, number):
-    with pytest.raises(psycopg.NotSupportedError) if number in UNSUPPORTED else contextlib.nullcontext():
-        assert not tpcds.difference(number)
+    assert not tpcds.difference(number)
