@@ -1,5 +1,7 @@
 //! One fragment's operators as a SELECT. They share one for as long as SQL's order of clauses allows.
 
+mod aggregate;
+
 use std::collections::HashMap;
 use std::rc::Rc;
 
@@ -12,7 +14,7 @@ use datafusion::common::utils::quote_identifier;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast};
 
 use super::expression::{Printer, quoted};
-use super::{aggregate, unsupported};
+use super::unsupported;
 use crate::tree::{Col, Columns, Join, Node, Op, Route, Scan, SortKey, Tree};
 
 pub struct Writer<'a> {
@@ -26,12 +28,12 @@ pub struct Writer<'a> {
 #[derive(Default)]
 pub struct Select {
     /// The SQL for each column, by its name.
-    pub values: Vec<(String, String)>,
+    values: Vec<(String, String)>,
     from: String,
     conditions: Vec<String>,
     /// GROUP BY and the like. No operator can be added after these, nor after a computed value.
-    pub tail: String,
-    pub is_closed: bool,
+    tail: String,
+    is_closed: bool,
     order: Vec<SortKey>,
 }
 

@@ -5,9 +5,9 @@ use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::logical_expr::Expr;
 
-use super::expression::cast_sql;
-use super::select::{Select, Writer};
-use super::unsupported;
+use super::{Select, Writer};
+use crate::submitted::export::expression::cast_sql;
+use crate::submitted::export::unsupported;
 use crate::tree::{Aggregate, Col, Node, Op, Phase};
 
 /// The names of the state columns that `node` passes on.
