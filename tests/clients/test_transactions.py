@@ -88,6 +88,22 @@ def test_settings_follow_the_transaction(cluster):
             db.execute("BEGIN READ ONLY; INSERT INTO a VALUES (1)")
 
 
+def test_settings_are_undone_by_a_savepoint_and_by_a_commit_that_fails(cluster, db):
+    def name_after(sql):
+        db.execute(sql)
+        return db.execute("SHOW application_name").fetchone()[0]
+
+    db.execute("BEGIN; SET application_name = 'kept'; SET LOCAL application_name = 'local'; SAVEPOINT s")
+    assert name_after("SET application_name = 'undone'; SET TRANSACTION READ ONLY; ROLLBACK TO s") == "local"
+    assert name_after("INSERT INTO a VALUES (1); COMMIT") == "kept"
+
+    db.execute("BEGIN; SET application_name = 'undone'; INSERT INTO a VALUES (1)")
+    cluster.sql("DROP TABLE a")
+    with pytest.raises(errors.UndefinedTable):
+        db.execute("COMMIT")
+    assert name_after("SELECT 1") == "kept"
+
+
 def test_idling_on_uncommitted_rows_ends_the_session(cluster, db):
     db.execute("SET idle_in_transaction_session_timeout = '200ms'; BEGIN; INSERT INTO a VALUES (1)")
     with pytest.raises(psycopg.OperationalError):

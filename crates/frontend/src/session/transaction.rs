@@ -46,12 +46,20 @@ pub struct Transaction {
     pub unfilled: Unfilled,
     /// Grows with every change, so that a savepoint can tell whether any came after it.
     pub changes: u64,
-    /// Each with its name, and `changes` as it was then.
-    savepoints: Vec<(String, u64)>,
+    savepoints: Vec<Savepoint>,
     pub cursors: Cursors,
     /// The settings to go back to after a rollback, and after a commit if SET LOCAL was used.
     pub settings_before: Option<Settings>,
     pub settings_after: Option<Settings>,
+}
+
+/// What the session and its transaction had when it was made.
+struct Savepoint {
+    name: String,
+    changes: u64,
+    read_only: Option<bool>,
+    settings: Settings,
+    settings_after: Option<Settings>,
 }
 
 #[derive(Default)]
@@ -115,10 +123,16 @@ impl Session {
         if ended.changes == 0 {
             return Ok(());
         }
+        let settings_before = ended.settings_before.take();
         // In a task of its own, so that it ends properly even if the client has gone.
         let committing =
             self.frontend.sessions.spawn(ended.commit(self.frontend.coordinator.writer().clone()));
-        committing.await.map_err(|error| Code::OutcomeUnknown.error(Error::internal(error).message))?
+        let outcome =
+            committing.await.map_err(|error| Code::OutcomeUnknown.error(Error::internal(error).message))?;
+        if let (Err(_), Some(settings)) = (&outcome, settings_before) {
+            self.settings = settings;
+        }
+        outcome
     }
 
     fn roll_back(&mut self) {
@@ -176,14 +190,23 @@ impl Session {
                 );
             }
             Control::Savepoint(name) => {
-                transaction.savepoints.push((name.clone(), transaction.changes));
+                transaction.savepoints.push(Savepoint {
+                    name: name.clone(),
+                    changes: transaction.changes,
+                    read_only: transaction.read_only,
+                    settings: self.settings.clone(),
+                    settings_after: transaction.settings_after.clone(),
+                });
                 done("SAVEPOINT")
             }
             Control::Release(name) => {
                 transaction.savepoints.truncate(transaction.savepoint(name)?);
                 done("RELEASE")
             }
-            Control::RollbackTo(name) => transaction.roll_back_to(name).map(|()| done("ROLLBACK"))?,
+            Control::RollbackTo(name) => {
+                self.settings = transaction.roll_back_to(name)?;
+                done("ROLLBACK")
+            }
         })
     }
 }
@@ -213,14 +236,14 @@ impl Transaction {
     }
 
     fn savepoint(&self, name: &str) -> Result<usize> {
-        let position = self.savepoints.iter().rposition(|(own, _)| own == name);
+        let position = self.savepoints.iter().rposition(|savepoint| savepoint.name == name);
         position.ok_or_else(|| Code::UndefinedObject.error(format!("savepoint \"{name}\" does not exist")))
     }
 
-    /// Staged rows are mixed by bucket, so it can undo all of them or none.
-    fn roll_back_to(&mut self, name: &str) -> Result<()> {
+    /// Staged rows are mixed by bucket, so it can undo all of them or none. Returns the settings to go back to.
+    fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
         let position = self.savepoint(name)?;
-        match self.savepoints[position].1 {
+        match self.savepoints[position].changes {
             changes if changes == self.changes => {}
             0 => {
                 (self.writes, self.changes, self.unfilled) = Default::default();
@@ -233,7 +256,9 @@ impl Transaction {
             }
         }
         self.savepoints.truncate(position + 1);
-        self.block = Block::Explicit;
-        Ok(())
+        let Savepoint { read_only, settings, settings_after, .. } = &self.savepoints[position];
+        (self.block, self.read_only, self.settings_after) =
+            (Block::Explicit, *read_only, settings_after.clone());
+        Ok(settings.clone())
     }
 }
