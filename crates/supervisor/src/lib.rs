@@ -16,7 +16,6 @@ mod stage;
 mod vocabulary;
 
 pub use cost::Sizes;
-pub use grid::Grid;
 pub use preview::{Preview, estimate_us, preview};
 pub use query::Supervisor;
 pub use stage::Summary;

@@ -12,7 +12,8 @@ use std::time::Duration;
 use berth_placement::{Instance, Work};
 use berth_plan::{AttemptId, WorkerId};
 
-use crate::{Grid, Sources};
+use crate::Sources;
+use crate::grid::Grid;
 
 #[derive(Default)]
 pub(crate) struct Stage {

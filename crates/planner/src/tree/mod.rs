@@ -329,15 +329,14 @@ pub struct Side {
 impl Side {
     /// Left and right.
     pub fn of(kind: JoinType) -> [Side; 2] {
-        let side =
-            |preserved, keeps_unmatched, null_extended| Side { preserved, keeps_unmatched, null_extended };
-        let plain = side(false, false, false);
+        let plain = Side { preserved: false, keeps_unmatched: false, null_extended: false };
+        let outer = Side { preserved: true, keeps_unmatched: true, ..plain };
         match kind {
             JoinType::Inner => [plain, plain],
-            JoinType::Left => [side(true, true, false), side(false, false, true)],
-            JoinType::Full => [side(true, true, true); 2],
-            JoinType::LeftSemi => [side(true, false, false), plain],
-            JoinType::LeftAnti | JoinType::LeftMark => [side(true, true, false), plain],
+            JoinType::Left => [outer, Side { null_extended: true, ..plain }],
+            JoinType::Full => [Side { null_extended: true, ..outer }; 2],
+            JoinType::LeftSemi => [Side { preserved: true, ..plain }, plain],
+            JoinType::LeftAnti | JoinType::LeftMark => [outer, plain],
             JoinType::Right | JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => {
                 let [left, right] = Side::of(kind.swap());
                 [right, left]

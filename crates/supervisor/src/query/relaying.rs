@@ -6,8 +6,9 @@ use std::sync::Arc;
 use berth_placement::Instance;
 use berth_plan::{AttemptId, FragmentId, Share, WorkerId};
 
+use crate::grid::Grid;
 use crate::stage::Pace;
-use crate::{Cause, Cluster, Demand, Feeds, Grid, Role, Sources, Supervisor, Task};
+use crate::{Cause, Cluster, Demand, Feeds, Role, Sources, Supervisor, Task};
 
 /// What each column of a grid has collected, for the columns that have readers.
 pub(super) type Columns = BTreeMap<usize, Arc<Sources>>;

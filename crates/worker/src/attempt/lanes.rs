@@ -46,7 +46,7 @@ pub(super) async fn run(
     shares: &[Share],
 ) -> Result<Buffer> {
     let program = &prepared.program;
-    let partitioned_bytes = input_bytes(&program.inputs, &inputs, true).max(1);
+    let partitioned_bytes = input_bytes(&program.inputs, &inputs, Input::is_partitioned).max(1);
     let units_in_first_part =
         (attempt.run.share.whole.len() as u64 * FIRST_PART_BYTES / partitioned_bytes).max(1) as usize;
     let lanes = |is_careful| {

@@ -183,8 +183,8 @@ impl Attempt {
         let cpu = &self.worker.cpu;
         let outlook = Outlook {
             cost_us: self.run.cost_us,
-            partitioned_bytes: input_bytes(inputs, ready, true),
-            repeated_bytes: input_bytes(inputs, ready, false),
+            partitioned_bytes: input_bytes(inputs, ready, Input::is_partitioned),
+            repeated_bytes: input_bytes(inputs, ready, |input| !input.is_partitioned()),
             lane_bytes_max: (self.memory_bytes_max / 8 / cpu.threads() as u64).clamp(1 << 20, LANE_BYTES_MAX),
             threads: cpu.idle_threads() + 1,
         };
@@ -194,10 +194,9 @@ impl Attempt {
     }
 }
 
-/// Of the inputs that are partitioned, or of the others.
-fn input_bytes(inputs: &[Input], ready: &[Ready], partitioned: bool) -> u64 {
-    let of_kind = inputs.iter().zip(ready).filter(|(input, _)| input.is_partitioned() == partitioned);
-    of_kind.map(|(input, ready)| ready.bytes(input)).sum()
+fn input_bytes(inputs: &[Input], ready: &[Ready], counts: fn(&Input) -> bool) -> u64 {
+    let counted = inputs.iter().zip(ready).filter(|(input, _)| counts(input));
+    counted.map(|(input, ready)| ready.bytes(input)).sum()
 }
 
 impl Ready {
