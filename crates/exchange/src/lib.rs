@@ -3,7 +3,6 @@
 
 mod buffer;
 mod builder;
-mod narrow;
 mod rows;
 mod select;
 mod spill;

@@ -68,9 +68,5 @@ fn little_endian(bytes: &[u8]) -> i128 {
 }
 
 pub(crate) fn take<'a>(from: &mut &'a [u8], bytes: usize) -> Result<&'a [u8]> {
-    from.split_off(..bytes).ok_or_else(cut_short)
-}
-
-pub(crate) fn cut_short() -> Error {
-    Error::internal("an exchange's rows were cut short")
+    from.split_off(..bytes).ok_or_else(|| Error::internal("a packed column was cut short"))
 }

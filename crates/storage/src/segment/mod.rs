@@ -1,33 +1,26 @@
-//! A segment's bytes: a checksummed summary, and then a sorted Parquet file.
+//! A segment's bytes: a checksummed summary, and then a body of sorted rows. That is a Parquet file, or for a
+//! few rows just their packed columns.
 //!
 //! The summary has a zone and a checksum for every column of every row group, so that a reader can skip
 //! or check any part without touching the rest.
+
+pub(crate) mod parquet;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices, take_arrays};
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_plan::{ColumnType, Error, Result, Table};
 use bytes::Bytes;
-use parquet::arrow::ArrowWriter;
-use parquet::arrow::arrow_writer::ArrowWriterOptions;
-use parquet::basic::{Compression, Encoding};
-use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use serde::{Deserialize, Serialize};
 
 use crate::zone::Zone;
 
-/// A row group is read, decoded and cached as one. Several let a scan skip most of a sorted segment, but
-/// each has a summary in memory.
-const GROUPS: usize = 8;
-const GROUP_ROWS_MIN: usize = 4096;
-const GROUP_ROWS_MAX: usize = 65_536;
-/// Decoded. A scan holds a few copies of one, which no query has reserved.
-const GROUP_BYTES_MAX: u64 = 16 << 20;
-/// With fewer rows, setting up a dictionary and a compressor costs more than they save.
-const COMPRESS_ROWS_MIN: usize = 64;
+/// As Arrow. Up to here, setting up Parquet's writer or reader costs more than all the rows. A commit may make
+/// such a segment for every bucket.
+const PACKED_BYTES_MAX: u64 = 64 << 10;
 /// The summary's length and its checksum.
 const PREFIX_BYTES: usize = 8;
 
@@ -42,6 +35,7 @@ pub(crate) struct Shape {
 pub(crate) struct Summary {
     pub shape: Shape,
     pub arrow_bytes: u64,
+    /// Parquet's. A packed body has none, and this covers all of it.
     pub footer: Extent,
     pub groups: Vec<GroupSummary>,
 }
@@ -52,12 +46,20 @@ pub(crate) struct GroupSummary {
     pub columns: Vec<(Zone, Extent)>,
 }
 
-/// A checksummed part of the Parquet file.
+/// A checksummed part of the body.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Extent {
     pub start: u32,
     pub length: u32,
     pub checksum: u32,
+}
+
+/// A body, and where its parts lie.
+struct Body {
+    bytes: Vec<u8>,
+    /// Each row group's number of rows, and its columns.
+    groups: Vec<(usize, Vec<Range<usize>>)>,
+    footer: Range<usize>,
 }
 
 /// Makes a segment of one bucket's rows, which have the table's column types.
@@ -79,32 +81,33 @@ impl Shape {
 
     pub fn encode(&self, columns: &[ArrayRef]) -> Result<Bytes> {
         let rows = RecordBatch::try_new(self.schema(), self.sorted(columns)?).map_err(Error::internal)?;
-        let mut parquet = Vec::new();
-        let metadata = write_parquet(&rows, &mut parquet).map_err(Error::internal)?;
-        if u32::try_from(parquet.len()).is_err() {
+        let arrow_bytes = rows.columns().iter().map(arrow_bytes).sum();
+        let body = match arrow_bytes {
+            ..=PACKED_BYTES_MAX => pack(&rows),
+            _ => parquet::write(&rows).map_err(Error::internal)?,
+        };
+        if u32::try_from(body.bytes.len()).is_err() {
             return Err(Error::internal("a segment is larger than 4 GiB"));
         }
 
-        let (mut groups, mut first_row, mut end) = (Vec::new(), 0, 0);
-        for group in metadata.row_groups() {
-            let part = rows.slice(first_row, group.num_rows() as usize);
-            first_row += part.num_rows();
-            let columns = group.columns().iter().enumerate().map(|(index, chunk)| {
-                let (start, length) = chunk.byte_range();
-                end = (start + length) as usize;
-                (Zone::of(self.kinds[index], part.column(index)), Extent::of(&parquet, start as usize..end))
+        let (mut groups, mut first_row) = (Vec::new(), 0);
+        for (count, columns) in body.groups {
+            let part = rows.slice(first_row, count);
+            first_row += count;
+            let columns = columns.into_iter().enumerate().map(|(index, range)| {
+                (Zone::of(self.kinds[index], part.column(index)), Extent::of(&body.bytes, range))
             });
-            groups.push(GroupSummary { rows: part.num_rows() as u32, columns: columns.collect() });
+            groups.push(GroupSummary { rows: count as u32, columns: columns.collect() });
         }
         let summary = Summary {
             shape: self.clone(),
-            arrow_bytes: rows.columns().iter().map(arrow_bytes).sum(),
-            footer: Extent::of(&parquet, end..parquet.len()),
+            arrow_bytes,
+            footer: Extent::of(&body.bytes, body.footer),
             groups,
         };
         let summary = postcard::to_stdvec(&summary).map_err(Error::internal)?;
         let (length, checksum) = (summary.len() as u32, crc32fast::hash(&summary));
-        Ok([&length.to_le_bytes()[..], &checksum.to_le_bytes(), &summary, &parquet].concat().into())
+        Ok([&length.to_le_bytes()[..], &checksum.to_le_bytes(), &summary, &body.bytes].concat().into())
     }
 
     fn sorted(&self, columns: &[ArrayRef]) -> Result<Vec<ArrayRef>> {
@@ -125,7 +128,7 @@ impl Summary {
         Some(PREFIX_BYTES + u32::from_le_bytes(*start.first_chunk()?) as usize)
     }
 
-    /// Also says where the Parquet file begins.
+    /// Also says where the body begins.
     pub fn parse(start: &[u8]) -> Option<(Summary, usize)> {
         let end = Summary::length(start)?;
         let summary = start.get(PREFIX_BYTES..end)?;
@@ -154,46 +157,26 @@ impl Extent {
         crc32fast::hash(bytes) == self.checksum
     }
 
-    fn of(parquet: &[u8], range: Range<usize>) -> Extent {
+    /// Whether the segment that has this for its footer is packed.
+    pub fn is_whole_body(&self) -> bool {
+        self.start == 0
+    }
+
+    fn of(body: &[u8], range: Range<usize>) -> Extent {
         let (start, length) = (range.start as u32, range.len() as u32);
-        Extent { start, length, checksum: crc32fast::hash(&parquet[range]) }
+        Extent { start, length, checksum: crc32fast::hash(&body[range]) }
     }
 }
 
-fn write_parquet(
-    rows: &RecordBatch,
-    out: &mut Vec<u8>,
-) -> parquet::errors::Result<parquet::file::metadata::ParquetMetaData> {
-    let groups_min = rows.columns().iter().map(arrow_bytes).sum::<u64>().div_ceil(GROUP_BYTES_MAX) as usize;
-    let mut group_rows = (rows.num_rows() / GROUPS).clamp(GROUP_ROWS_MIN, GROUP_ROWS_MAX);
-    if groups_min > 1 {
-        group_rows = group_rows.min(rows.num_rows().div_ceil(groups_min));
-    }
-    let mut properties = WriterProperties::builder()
-        .set_max_row_group_row_count(Some(group_rows))
-        .set_statistics_enabled(EnabledStatistics::None)
-        .set_offset_index_disabled(true)
-        .set_created_by("berth".into())
-        .set_dictionary_enabled(false);
-    let fields = rows.schema_ref().fields().iter().filter(|_| rows.num_rows() >= COMPRESS_ROWS_MIN);
-    for field in fields {
-        let column = || field.name().as_str().into();
-        properties = match field.data_type() {
-            DataType::Boolean => properties,
-            DataType::Utf8View => properties
-                .set_column_dictionary_enabled(column(), true)
-                .set_column_compression(column(), Compression::SNAPPY),
-            DataType::Float32 | DataType::Float64 | DataType::Decimal128(19.., _) => {
-                properties.set_column_compression(column(), Compression::SNAPPY)
-            }
-            _ => properties.set_column_encoding(column(), Encoding::DELTA_BINARY_PACKED),
-        };
-    }
-    let options =
-        ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
-    let mut writer = ArrowWriter::try_new_with_options(out, rows.schema(), options)?;
-    writer.write(rows)?;
-    writer.close()
+fn pack(rows: &RecordBatch) -> Body {
+    let mut bytes = Vec::with_capacity(1024);
+    let columns = rows.columns().iter().map(|column| {
+        let start = bytes.len();
+        berth_packing::write(column, &mut bytes);
+        start..bytes.len()
+    });
+    let groups = (rows.num_rows() > 0).then(|| (rows.num_rows(), columns.collect())).into_iter().collect();
+    Body { footer: 0..bytes.len(), bytes, groups }
 }
 
 /// Of these rows alone, however large the buffers are that they were cut from.

@@ -1,0 +1,96 @@
+//! A column as bytes: each number takes only what the column's range needs, and text goes without its views.
+//!
+//! Parquet and Arrow IPC spend microseconds on the metadata of every column, which is most of the cost of a
+//! few rows. Here the reader knows the type and the number of rows. Small segments are stored like this, so a
+//! change must still read the old form.
+
+mod narrow;
+
+use std::sync::Arc;
+
+use arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, MAX_INLINE_VIEW_LEN, PrimitiveArray, StringArray,
+    StringViewArray, downcast_primitive, downcast_primitive_array,
+};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
+use arrow::datatypes::{ArrowPrimitiveType, DataType};
+use berth_plan::{Error, Result};
+
+use crate::narrow::take;
+
+/// `column` has numbers of 2 to 16 bytes, booleans or views of text.
+pub fn write(column: &dyn Array, into: &mut Vec<u8>) {
+    let nulls = column.nulls().filter(|nulls| nulls.null_count() > 0);
+    into.push(nulls.is_some().into());
+    if let Some(nulls) = nulls {
+        write_bits(nulls.inner(), into);
+    }
+    downcast_primitive_array!(
+        column => write_numbers(column.values().inner(), column.data_type(), into),
+        DataType::Boolean => write_bits(column.as_boolean().values(), into),
+        _ => {
+            let strings = || column.as_string_view().iter().map(Option::unwrap_or_default);
+            narrow::write(&strings().map(|string| string.len() as i32).collect::<Vec<_>>(), into);
+            strings().for_each(|string| into.extend_from_slice(string.as_bytes()));
+        }
+    )
+}
+
+/// Leaves `from` at the end of the column.
+pub fn read(from: &mut &[u8], kind: DataType, rows: usize) -> Result<ArrayRef> {
+    fn typed<T: ArrowPrimitiveType>(values: Buffer, kind: DataType, nulls: Option<NullBuffer>) -> ArrayRef {
+        Arc::new(PrimitiveArray::<T>::new(ScalarBuffer::from(values), nulls).with_data_type(kind))
+    }
+    let has_nulls = take(from, 1)? != [0];
+    let nulls = has_nulls.then(|| read_bits(from, rows)).transpose()?.map(NullBuffer::new);
+    macro_rules! numbers {
+        ($type:ty) => {
+            typed::<$type>(read_numbers(from, &kind, rows)?, kind, nulls)
+        };
+    }
+    Ok(downcast_primitive! {
+        kind => (numbers),
+        DataType::Boolean => Arc::new(BooleanArray::new(read_bits(from, rows)?, nulls)),
+        _ => Arc::new(read_text(from, rows, nulls)?),
+    })
+}
+
+/// Every number is taken for the signed integer of its width, whose bits come back as they were.
+fn write_numbers(values: &Buffer, kind: &DataType, into: &mut Vec<u8>) {
+    match kind.primitive_width() {
+        Some(2) => narrow::write::<i16>(values.typed_data(), into),
+        Some(4) => narrow::write::<i32>(values.typed_data(), into),
+        Some(8) => narrow::write::<i64>(values.typed_data(), into),
+        _ => narrow::write::<i128>(values.typed_data(), into),
+    }
+}
+
+fn read_numbers(from: &mut &[u8], kind: &DataType, rows: usize) -> Result<Buffer> {
+    Ok(match kind.primitive_width() {
+        Some(2) => narrow::read::<i16>(from, rows)?.into(),
+        Some(4) => narrow::read::<i32>(from, rows)?.into(),
+        Some(8) => narrow::read::<i64>(from, rows)?.into(),
+        _ => narrow::read::<i128>(from, rows)?.into(),
+    })
+}
+
+fn read_text(from: &mut &[u8], rows: usize, nulls: Option<NullBuffer>) -> Result<StringViewArray> {
+    let lengths = narrow::read::<i32>(from, rows)?;
+    let lengths = || lengths.iter().map(|length| *length as usize);
+    let text = Buffer::from(take(from, lengths().sum())?);
+    let strings =
+        StringArray::try_new(OffsetBuffer::from_lengths(lengths()), text, nulls).map_err(Error::internal)?;
+    // Views with no text beside them are compared and hashed as plain numbers.
+    Ok(match lengths().all(|length| length <= MAX_INLINE_VIEW_LEN as usize) {
+        true => strings.iter().collect(),
+        false => StringViewArray::from(&strings),
+    })
+}
+
+fn write_bits(bits: &BooleanBuffer, into: &mut Vec<u8>) {
+    into.extend_from_slice(&bits.sliced()[..bits.len().div_ceil(8)]);
+}
+
+fn read_bits(from: &mut &[u8], rows: usize) -> Result<BooleanBuffer> {
+    Ok(BooleanBuffer::new(take(from, rows.div_ceil(8))?.into(), 0, rows))
+}
