@@ -15,6 +15,17 @@ import reference
 from tape import Tape
 
 
+def exported(db, query):
+    (plan,) = db.execute(f"EXPLAIN (FORMAT plan) {query}").fetchone()
+    return sql.SQL("SUBMIT {}").format(plan)
+
+
+def test_a_body_is_read_back_with_the_same_meaning(db):
+    db.execute("CREATE TABLE events (day DATE, name TEXT); INSERT INTO events VALUES ('2026-03-04', 'ab')")
+    values = r"regexp_replace(name, '(a)', '\1\1'), sum(extract(month FROM day)::int) OVER () / 2"
+    assert db.execute(exported(db, f"SELECT {values} FROM events")).fetchall() == [("aab", 1)]
+
+
 @pytest.mark.parametrize("seed", range(8))
 def test_random_queries_survive_export(cluster, seed):
     tables = random_tables.tables(random.Random(seed), f"export{seed}")
@@ -26,15 +37,15 @@ def test_random_queries_survive_export(cluster, seed):
             if pair.compare(query, overrides.draw(rng)).kind != "equal":
                 continue
             try:
-                (plan,) = pair.berth.execute(f"EXPLAIN (FORMAT plan) {query.sql}").fetchone()
+                submit = exported(pair.berth, query.sql)
             except psycopg.errors.FeatureNotSupported as refusal:
                 counts[str(refusal)] += 1
                 continue
             counts["exported"] += 1
-            rows = pair.berth.execute(sql.SQL("SUBMIT {}").format(plan)).fetchall()
+            rows = pair.berth.execute(submit).fetchall()
             difference = reference.difference(pair.duckdb.execute(query.sql).fetchall(), rows, query.ordered)
             if difference:
                 difference = reference.difference(pair.unoptimised(query), rows, query.ordered)
-            assert not difference, f"{query.sql}\n{plan}"
+            assert not difference, f"{query.sql}\n{submit.as_string()}"
 
     assert counts["exported"] >= 0.8 * counts.total(), counts

@@ -5,6 +5,7 @@
     python3 tests/sql/test_expressions.py postgres://HOST/DATABASE
 """
 
+import re
 import sys
 from pathlib import Path
 
@@ -32,7 +33,7 @@ def answer(db, expression):
     text = cursor.pgresult.get_value(0, 0)
     if text is None:
         return "NULL"
-    is_number = cursor.description[0].type_display.startswith(("int2", "int4", "int8", "float", "numeric"))
+    is_number = re.fullmatch(r"(int\d|float\d|numeric)[^[]*", cursor.description[0].type_display)
     return f"{float(text):.10g}" if is_number else f"[{text.decode()}]"
 
 

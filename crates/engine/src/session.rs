@@ -26,6 +26,7 @@ pub(crate) static CONFIG: LazyLock<SessionConfig> = LazyLock::new(|| {
     let options = config.options_mut();
     options.sql_parser.dialect = Dialect::PostgreSQL;
     options.sql_parser.parse_float_as_decimal = true;
+    options.sql_parser.enable_subquery_sort_elimination = false;
     options.execution.time_zone = Some(UTC.into());
     // Parallelism comes from instances and lanes.
     options.execution.target_partitions = 1;

@@ -34,7 +34,6 @@ SELECT -v AS v FROM sparse ORDER BY v + 0 FETCH FIRST 2 ROWS ONLY;
 SELECT {generate_series(min(v), max(v)) FROM sparse|n FROM generate_series((SELECT min(v) FROM sparse), 5) n|n FROM unnest(ARRAY[1, 2, 3, 4, 5]) n};
 
 -- An unnest refers to a table beside it or outside it.
--- error: 0A000
 SELECT {n FROM sparse, unnest(ARRAY[k, v]) AS u (n)|(SELECT sum(n) FROM unnest(ARRAY[k, v]) AS u (n)) FROM sparse};
 
 -- A window builds on a named one.

@@ -116,8 +116,12 @@ SELECT k, (SELECT count(*) FROM lines b WHERE b.k < a.n) FROM
 (SELECT {v + 1 AS k, max(k) AS n, DATE '2026-01-01' + v FROM sparse GROUP BY CUBE (v + 1, DATE '2026-01-01' + v)|k, round(v * 1.5, 0) AS n FROM sparse UNION ALL SELECT k, v + 0.25 FROM clicks}) a;
 
 -- A merged column's bare name in a deeper subquery is never taken for the outer query's.
+SELECT k, (SELECT {max((SELECT k)) FROM orders FULL JOIN lines USING (k)|count(*) FROM orders JOIN lines USING (k) WHERE EXISTS (SELECT 1 FROM (SELECT 3 AS z) s WHERE z = k)|lines.k FROM orders JOIN lines USING (k) ORDER BY (SELECT k) LIMIT 1})
+FROM sparse;
+
+-- Where it cannot be told from that, it is refused.
 -- error: 0A000
-SELECT k, (SELECT {max((SELECT k)) FROM orders FULL JOIN lines USING (k)|count(*) FROM orders JOIN lines USING (k) WHERE EXISTS (SELECT 1 FROM (SELECT 3 AS z) s WHERE z = k)|lines.k FROM orders JOIN lines USING (k) ORDER BY (SELECT k) LIMIT 1|max(k) FROM lines JOIN LATERAL (SELECT 3 AS k) s USING (k)})
+SELECT k, (SELECT {max((SELECT (SELECT k))) FROM orders FULL JOIN lines USING (k)|max(k) FROM lines JOIN LATERAL (SELECT 3 AS k) s USING (k)})
 FROM sparse;
 
 -- With its table's name it can be read there.

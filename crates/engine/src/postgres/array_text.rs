@@ -28,3 +28,19 @@ pub fn items(text: &str) -> Option<Vec<Option<Vec<u8>>>> {
     }
     (!in_quotes && item.is_empty()).then_some(items)
 }
+
+/// One that is not NULL, in quotes if it needs them.
+pub fn write_item(value: &[u8], out: &mut Vec<u8>) {
+    let special = |byte: &u8| b"{},\"\\".contains(byte) || byte.is_ascii_whitespace();
+    if !value.is_empty() && !value.eq_ignore_ascii_case(b"null") && !value.iter().any(special) {
+        return out.extend(value);
+    }
+    out.push(b'"');
+    for &byte in value {
+        if byte == b'"' || byte == b'\\' {
+            out.push(b'\\');
+        }
+        out.push(byte);
+    }
+    out.push(b'"');
+}

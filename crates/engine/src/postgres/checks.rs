@@ -6,13 +6,12 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::config::ConfigOptions;
 use datafusion::error::Result;
-use datafusion::functions::math::expr_fn::round;
 use datafusion::logical_expr::expr::{
-    AggregateFunction, AggregateFunctionParams, InList, WindowFunction, WindowFunctionParams,
+    AggregateFunction, AggregateFunctionParams, InList, ScalarFunction, WindowFunction, WindowFunctionParams,
 };
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Expr, ExprSchemable, GroupingSet, LogicalPlan, Operator, SortExpr, TryCast,
-    WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, lit, when,
+    WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition, cast, when,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
@@ -20,12 +19,10 @@ use datafusion::scalar::ScalarValue;
 use super::aggregates::{SQL_SUM, SUM};
 use super::arithmetic::{Arithmetic, decimal};
 use super::concatenation::CONCATENATE;
-use super::digits::TO_DECIMAL;
 use super::interval_groups::regroup;
 use super::interval_order::{LONGEST, SHORTEST, by_spans, has_fields};
-use super::intervals::{DURATION, IN_DAYS};
-use super::print::AS_TEXT;
-use super::{functions, guards, rewrite_node, time, windows};
+use super::print::ITEMS_AS_TEXT;
+use super::{casts, functions, guards, rewrite_node, windows};
 
 /// Runs after coercion, when operands have their final types.
 #[derive(Debug)]
@@ -58,25 +55,7 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => {
             CONCATENATE.call(vec![*left, *right])
         }
-        // `||` on arrays is planned without a look at the session's functions.
-        Expr::ScalarFunction(mut call) if call.name() == "array_concat" => {
-            call.func = functions::checked(call.func);
-            Expr::ScalarFunction(call)
-        }
-        Expr::ScalarFunction(call)
-            if ["greatest", "least"].contains(&call.name()) && has_fields(&call.args[0], schema) =>
-        {
-            if call.name() == "least" { SHORTEST } else { LONGEST }.call(call.args)
-        }
-        Expr::ScalarFunction(call) if call.name() == "nullif" && has_fields(&call.args[0], schema) => {
-            let [mut value, mut other] = [0, 1].map(|at| call.args[at].clone());
-            by_spans([&mut value, &mut other], schema);
-            when(value.eq(other).is_not_true(), call.args[0].clone()).end()?
-        }
-        Expr::ScalarFunction(mut call) if call.name() == "nullif" => {
-            merge_zeros(call.args.iter_mut(), schema)?;
-            Expr::ScalarFunction(call)
-        }
+        Expr::ScalarFunction(call) => scalar(call, schema)?,
         Expr::Case(mut case) if case.expr.is_some() => {
             let compared = case.when_then_expr.iter_mut().map(|(when, _)| when).chain(&mut case.expr);
             let mut compared: Vec<&mut Expr> = compared.map(Box::as_mut).collect();
@@ -90,18 +69,11 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             kind if kind.is_signed_integer() || kind.is_floating() => Arithmetic::Negate.call(vec![*operand]),
             _ => Expr::Negative(operand),
         },
-        Expr::Cast(Cast { expr, field })
-            if matches!(field.data_type(), DataType::Decimal128(..))
-                && expr.get_type(schema)?.is_floating() =>
-        {
-            TO_DECIMAL.call(vec![*expr, lit(ScalarValue::try_from(field.data_type())?)])
-        }
-        Expr::Cast(Cast { expr, field }) => {
-            Expr::Cast(Cast { expr: Box::new(before_cast(*expr, field.data_type(), schema)?), field })
-        }
-        Expr::TryCast(TryCast { expr, field }) => {
-            Expr::TryCast(TryCast { expr: Box::new(before_cast(*expr, field.data_type(), schema)?), field })
-        }
+        Expr::Cast(Cast { expr, field }) => casts::checked(*expr, field, schema)?,
+        Expr::TryCast(TryCast { expr, field }) => Expr::TryCast(TryCast {
+            expr: Box::new(casts::prepared(*expr, field.data_type(), schema)?),
+            field,
+        }),
         Expr::InList(mut list) => {
             merge_zeros(list.list.iter_mut().chain([list.expr.as_mut()]), schema)?;
             without_choices(list)
@@ -114,6 +86,31 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         other => other,
     })
+}
+
+fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
+    match call.name() {
+        // `||` on arrays is planned without a look at the session's functions.
+        "array_concat" => call.func = functions::checked(call.func),
+        "array_to_string" => {
+            if let DataType::List(item) = call.args[0].get_type(schema)?
+                && !item.data_type().is_string()
+                && !item.data_type().is_list()
+            {
+                call.args[0] = ITEMS_AS_TEXT.call(vec![std::mem::take(&mut call.args[0])]);
+            }
+        }
+        "greatest" if has_fields(&call.args[0], schema) => call.func = LONGEST.function(),
+        "least" if has_fields(&call.args[0], schema) => call.func = SHORTEST.function(),
+        "nullif" if has_fields(&call.args[0], schema) => {
+            let [mut value, mut other] = [0, 1].map(|at| call.args[at].clone());
+            by_spans([&mut value, &mut other], schema);
+            return when(value.eq(other).is_not_true(), call.args[0].clone()).end();
+        }
+        "nullif" => merge_zeros(call.args.iter_mut(), schema)?,
+        _ => {}
+    }
+    Ok(Expr::ScalarFunction(call))
 }
 
 /// DataFusion takes an item for a constant if it gives one value for no rows, as a CASE can.
@@ -210,7 +207,7 @@ fn guard_arguments(call: &mut AggregateFunctionParams, schema: &DFSchema) -> Res
     let Some(filter) = filter else { return Ok(()) };
     let has_domain = |part: &Expr| {
         Ok(match part {
-            Expr::ScalarFunction(inner) => !["+", "-", "*", "cast", "coalesce"].contains(&inner.name()),
+            Expr::ScalarFunction(inner) => !["+", "-", "*", "labelled", "coalesce"].contains(&inner.name()),
             Expr::BinaryExpr(binary) => matches!(binary.op, Operator::Divide | Operator::Modulo),
             Expr::Cast(cast) => cast.expr.get_type(schema)?.is_string(),
             _ => false,
@@ -229,38 +226,6 @@ fn widen(summand: &mut Expr, schema: &DFSchema) -> Result<()> {
         *summand = cast(std::mem::take(summand), DataType::Int64);
     }
     Ok(())
-}
-
-/// Does the part of a cast that Arrow would do otherwise: it truncates to an integer, and prints in its own way.
-fn before_cast(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
-    Ok(match (value.get_type(schema)?, to) {
-        (DataType::Decimal128(_, 1..), _) if to.is_integer() => rounded(value, 0),
-        (DataType::Decimal128(_, places), DataType::Decimal128(_, fewer)) if *fewer < places => {
-            rounded(value, *fewer)
-        }
-        (from, _) if from.is_floating() && to.is_integer() => {
-            Arithmetic::RoundToEven.call(vec![value.cast_to(&DataType::Float64, schema)?])
-        }
-        (ref from, _)
-            if to.is_string()
-                && let Some(taken) = (AS_TEXT.takes)(std::slice::from_ref(from)) =>
-        {
-            AS_TEXT.call(vec![value.cast_to(&taken[0], schema)?])
-        }
-        (DataType::Duration(_), DataType::Interval(_)) => {
-            IN_DAYS.call(vec![value.cast_to(&DURATION, schema)?])
-        }
-        (_, DataType::Timestamp(_, zone)) => {
-            time::repair_literal(&mut value, zone.is_some());
-            value
-        }
-        _ => value,
-    })
-}
-
-/// A cast would round too, but DataFusion takes it out of a comparison with a constant.
-fn rounded(decimal: Expr, places: i8) -> Expr {
-    round(vec![decimal, lit(i32::from(places))])
 }
 
 fn keys(order: &mut [SortExpr]) -> impl Iterator<Item = &mut Expr> {

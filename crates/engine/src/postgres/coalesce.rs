@@ -1,7 +1,9 @@
-//! `coalesce`, which also takes a quoted constant beside a date or the like.
+//! `coalesce`, which also takes a quoted constant beside a date, an array or the like.
 
 use std::sync::Arc;
 
+use arrow::compute::is_not_null;
+use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::error::Result;
 use datafusion::functions::core::coalesce;
@@ -31,7 +33,9 @@ impl ScalarUDFImpl for Coalesce {
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
         let typed = kinds.iter().find_map(|kind| match kind {
             DataType::Duration(_) => Some(&INTERVAL),
-            _ => Some(kind).filter(|kind| kind.is_temporal() || **kind == DataType::Boolean),
+            _ => {
+                Some(kind).filter(|kind| kind.is_temporal() || kind.is_list() || **kind == DataType::Boolean)
+            }
         });
         let read_as = |kind: &DataType| typed.filter(|_| kind.is_string()).unwrap_or(kind).clone();
         self.0.coerce_types(&kinds.iter().map(read_as).collect::<Vec<_>>())
@@ -46,6 +50,10 @@ impl ScalarUDFImpl for Coalesce {
     }
 
     fn simplify(&self, arguments: Vec<Expr>, context: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        // As a CASE it would compute each value twice.
+        if arguments.iter().rev().skip(1).any(Expr::is_volatile) {
+            return Ok(ExprSimplifyResult::Original(arguments));
+        }
         self.0.simplify(arguments, context)
     }
 
@@ -58,6 +66,9 @@ impl ScalarUDFImpl for Coalesce {
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        self.0.invoke_with_args(call)
+        let mut values = ColumnarValue::values_to_arrays(&call.args)?;
+        let last = values.pop().expect("the signature asks for one");
+        let chosen = values.iter().try_rfold(last, |rest, value| zip(&is_not_null(value)?, value, &rest));
+        Ok(chosen?.into())
     }
 }

@@ -80,7 +80,14 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             not_impl_err!("RANGE with an offset over intervals; order by extract(epoch FROM ...)")
         }
         Expr::WindowFunction(call) if ["lag", "lead"].contains(&call.fun.name()) => {
-            let changed = make_room_for_default(&mut call.params.args, schema)?;
+            let arguments = &mut call.params.args;
+            let mut changed = make_room_for_default(arguments, schema)?;
+            // DataFusion takes a NULL offset for none.
+            if let [value, Expr::Literal(offset, _), ..] = &arguments[..]
+                && offset.is_null()
+            {
+                (*arguments, changed) = (vec![lit(ScalarValue::try_from(value.get_type(schema)?)?)], true);
+            }
             Ok(Transformed::new_transformed(expr, changed))
         }
         Expr::ScalarFunction(call) if ["concat", "concat_ws"].contains(&call.name()) => {

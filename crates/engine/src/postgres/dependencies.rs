@@ -7,7 +7,7 @@
 use std::cell::Cell;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
+use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchemaRef, FunctionalDependencies};
 use datafusion::error::Result;
 use datafusion::logical_expr::planner::{
@@ -16,6 +16,8 @@ use datafusion::logical_expr::planner::{
 use datafusion::logical_expr::{Distinct, LogicalPlan, Projection};
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::TableFactor;
+
+use super::search::any_operator;
 
 /// The optimiser's rules that act on dependencies. Other rules rebuild them, so [`Forget`] goes before each.
 pub(super) const BELIEVERS: [&str; 4] =
@@ -55,9 +57,7 @@ impl OptimizerRule for Forget {
     }
 
     fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        let look =
-            |node: &_| Ok(if believes(node) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue });
-        if plan.apply_with_subqueries(look)? != TreeNodeRecursion::Stop {
+        if !any_operator(&plan, |node| Ok(believes(node)))? {
             return Ok(Transformed::no(plan));
         }
         // It is no reason for another round of all the rules.

@@ -18,7 +18,7 @@ use crate::error::wrap;
 pub(super) const PERCENTILE: Scalar = Scalar {
     name: "array_percentile_disc",
     takes: |kinds| match kinds {
-        [list @ DataType::List(_), _, fraction] if fraction.is_numeric() => {
+        [list @ DataType::List(_), _, fraction] if fraction.is_numeric() || fraction.is_null() => {
             Some(vec![list.clone(), DataType::Boolean, DataType::Float64])
         }
         _ => None,

@@ -8,14 +8,16 @@ use arrow::datatypes::{
     DECIMAL128_MAX_PRECISION, DataType, FieldRef, Float64Type, Int64Type, IntervalMonthDayNanoType, TimeUnit,
 };
 use berth_plan::Code;
-use datafusion::common::plan_err;
+use datafusion::common::{plan_datafusion_err, plan_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
 use datafusion::scalar::ScalarValue;
 
-use super::floats;
+use super::intervals::INTERVAL;
+use super::scalar::is_untyped;
+use super::{floats, patterns};
 use crate::error::wrap;
 
 /// For one batch. No memory pool sees a function's result, and a failed allocation ends the process.
@@ -29,6 +31,7 @@ enum Check {
     Repeats,
     /// The second argument is the result's length.
     Pads,
+    /// It lists the values from the first argument to the second.
     Counts,
     /// Each match of the second argument becomes the third.
     Replaces,
@@ -77,11 +80,14 @@ impl ScalarUDFImpl for Checked {
 
     fn signature(&self) -> &Signature {
         static OWN: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
-        if self.1 == Check::Carries { &OWN } else { self.0.signature() }
+        if matches!(self.1, Check::Carries | Check::Counts) { &OWN } else { self.0.signature() }
     }
 
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
         match kinds {
+            _ if self.1 == Check::Counts => series_types(kinds).ok_or_else(|| {
+                plan_datafusion_err!("{} takes integers, or two instants and an interval", self.name())
+            }),
             _ if self.1 != Check::Carries => self.0.coerce_types(kinds),
             [DataType::Decimal128(_, scale)] => {
                 Ok(vec![DataType::Decimal128(DECIMAL128_MAX_PRECISION, *scale)])
@@ -100,15 +106,18 @@ impl ScalarUDFImpl for Checked {
     }
 
     fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        // DataFusion reserves room by a negative length before it takes that for none.
-        if let ("lpad" | "rpad", [_, ColumnarValue::Array(lengths), ..]) = (self.name(), &mut call.args[..]) {
-            *lengths =
-                Arc::new(lengths.as_primitive::<Int64Type>().unary::<_, Int64Type>(|length| length.max(0)));
-        }
-        if let ("lpad" | "rpad", [_, ColumnarValue::Scalar(ScalarValue::Int64(Some(length))), ..]) =
-            (self.name(), &mut call.args[..])
-        {
-            *length = (*length).max(0);
+        match (self.name(), &mut call.args[..]) {
+            // DataFusion reserves room by a negative length before it takes that for none.
+            ("lpad" | "rpad", [_, ColumnarValue::Array(lengths), ..]) => {
+                *lengths = Arc::new(
+                    lengths.as_primitive::<Int64Type>().unary::<_, Int64Type>(|length| length.max(0)),
+                );
+            }
+            ("lpad" | "rpad", [_, ColumnarValue::Scalar(ScalarValue::Int64(Some(length))), ..]) => {
+                *length = (*length).max(0);
+            }
+            ("regexp_replace", [_, _, new, ..]) => *new = patterns::replacements(new)?,
+            _ => {}
         }
         if self.1 == Check::Finite {
             let (operands, rows) = (call.args.clone(), call.number_rows);
@@ -121,6 +130,19 @@ impl ScalarUDFImpl for Checked {
         }
         self.0.invoke_with_args(call)
     }
+}
+
+/// Those that DataFusion's `generate_series` takes. A series of dates is one of timestamps, as in PostgreSQL.
+pub fn series_types(kinds: &[DataType]) -> Option<Vec<DataType>> {
+    if kinds.len() != 3 || !kinds.iter().any(DataType::is_temporal) {
+        let are_whole = kinds.iter().all(|kind| kind.is_integer() || is_untyped(kind));
+        return (are_whole && (1..=3).contains(&kinds.len())).then(|| vec![DataType::Int64; kinds.len()]);
+    }
+    let zone = kinds
+        .iter()
+        .find_map(|kind| if let DataType::Timestamp(_, zone) = kind { zone.clone() } else { None });
+    let instant = DataType::Timestamp(TimeUnit::Nanosecond, zone);
+    (!kinds.iter().any(DataType::is_numeric)).then(|| vec![instant.clone(), instant, INTERVAL])
 }
 
 fn is_too_large(check: Check, arguments: &[ColumnarValue], rows: usize) -> Result<bool> {

@@ -8,6 +8,8 @@
 mod aggregates;
 mod arithmetic;
 pub mod array_text;
+mod arrays;
+mod casts;
 mod checks;
 mod coalesce;
 mod common_type;
@@ -34,6 +36,7 @@ mod refusals;
 mod respell;
 mod rows;
 mod scalar;
+pub mod search;
 mod similar;
 mod subscripts;
 mod sum;
@@ -58,13 +61,19 @@ use datafusion::optimizer::Analyzer;
 
 pub(crate) use arithmetic::decimal::add_small;
 pub(crate) use floats::with_one_nan;
+pub use functions::series_types;
 pub use numbers::follow_numbers;
 pub use respell::respell;
 pub use types::type_planner;
 
-/// The casts make values of any Arrow type, of any size. `to_char` has another name, which ours must not get.
-const LEFT_OUT: [&str; 3] = ["arrow_cast", "arrow_try_cast", "to_char"];
+/// The casts make values of any Arrow type, of any size, and `array_dims` is not PostgreSQL's. The rest have
+/// other names too, which ours must not get.
+const LEFT_OUT: [&str; 6] =
+    ["arrow_cast", "arrow_try_cast", "array_dims", "array_remove", "array_replace", "to_char"];
 const OWN_SCALARS: &[scalar::Scalar] = &[
+    arrays::REMOVE,
+    arrays::REPLACE,
+    casts::READABLE,
     digits::ROUND_AS_NUMERIC,
     digits::TO_DECIMAL,
     distributions::INTERPOLATE,
@@ -81,6 +90,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     interval_order::SHORTEST,
     patterns::LIKE_ESCAPE,
     print::AS_TEXT,
+    print::ITEMS_AS_TEXT,
     similar::TO_REGEX,
     subscripts::SUBSCRIPT,
     templates::PARSE,

@@ -132,6 +132,11 @@ fn operand(expr: Expr, kind: DataType, other: &DataType, operation: Arithmetic) 
         {
             INTERVAL
         }
+        (Expr::Literal(ScalarValue::Utf8(_), _), _, DataType::Timestamp(..) | DataType::Date32)
+            if operation == Arithmetic::Subtract =>
+        {
+            other.clone()
+        }
         // PostgreSQL has no unsigned numbers, whose differences could not be negative.
         (_, DataType::UInt64, _) => DataType::Int64,
         (_, DataType::Date32, DataType::Interval(_) | DataType::Duration(_)) => ColumnType::Timestamp.arrow(),

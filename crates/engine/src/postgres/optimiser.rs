@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{JoinType, NullEquality};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::split_conjunction;
@@ -11,6 +11,7 @@ use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRul
 
 use super::dependencies::{BELIEVERS, Forget};
 use super::rewrite_node;
+use super::search::{any_expression, any_operator};
 use super::time::CompareAsDates;
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
@@ -90,14 +91,10 @@ fn keep_null_safe_keys_out(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transf
 /// The rule takes a run of joins apart, and drops any key that fits none of the joins that it builds, as
 /// `a.k = b.x + c.y` may not. It is given the whole plan.
 fn keep_wide_keys(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
-    let found = plan.apply_with_subqueries(|node| {
-        let is_wide = |(left, right): &(Expr, Expr)| left.column_refs().len() + right.column_refs().len() > 2;
-        Ok(match node {
-            LogicalPlan::Join(join) if join.on.iter().any(is_wide) => TreeNodeRecursion::Stop,
-            _ => TreeNodeRecursion::Continue,
-        })
-    })?;
-    if found == TreeNodeRecursion::Stop { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+    let is_wide = |(left, right): &(Expr, Expr)| left.column_refs().len() + right.column_refs().len() > 2;
+    let has_wide_key =
+        |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Join(join) if join.on.iter().any(is_wide)));
+    if any_operator(&plan, has_wide_key)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
 }
 
 /// A mark takes its table's name from the columns of the side that is asked about, and the rule may take the
@@ -105,17 +102,11 @@ fn keep_wide_keys(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<Log
 fn keep_marks_named(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
     let is_outer =
         |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Join(join) if join.join_type.is_outer()));
-    let found = plan.apply_with_subqueries(|node| {
-        Ok(match node {
-            LogicalPlan::Join(join)
-                if join.join_type == JoinType::LeftMark && join.right.exists(is_outer)? =>
-            {
-                TreeNodeRecursion::Stop
-            }
-            _ => TreeNodeRecursion::Continue,
-        })
-    })?;
-    if found == TreeNodeRecursion::Stop { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+    let marks_outer_join = |node: &LogicalPlan| match node {
+        LogicalPlan::Join(join) if join.join_type == JoinType::LeftMark => join.right.exists(is_outer),
+        _ => Ok(false),
+    };
+    if any_operator(&plan, marks_outer_join)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
 }
 
 /// The rule puts one sum on top of another, which widens a decimal a second time.
@@ -140,14 +131,7 @@ fn keep_types(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<Logical
 /// AND x IN (3, 4)` becomes false even where `x` is NULL. It does not see a list through an alias.
 fn keep_lists_apart(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
     const SCREEN: &str = "\0list";
-    let found = plan.apply_expressions(|expr| {
-        Ok(if expr.exists(|part| Ok(may_join_lists(part)))? {
-            TreeNodeRecursion::Stop
-        } else {
-            TreeNodeRecursion::Continue
-        })
-    })?;
-    if found != TreeNodeRecursion::Stop {
+    if !any_expression(&plan, may_join_lists)? {
         return rewrite(plan);
     }
     let screened = rewrite_node(plan, |expr, _| match (may_join_lists(&expr), expr) {

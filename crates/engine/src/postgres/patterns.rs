@@ -4,6 +4,9 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, StringViewArray};
 use arrow::datatypes::DataType;
+use datafusion::error::Result;
+use datafusion::logical_expr::ColumnarValue;
+use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast::Expr;
 
 use super::scalar::{Scalar, is_untyped};
@@ -32,8 +35,21 @@ fn with_backslashes(pattern: &str, escape: Option<char>) -> String {
     out
 }
 
-/// For `regexp_replace`. To DataFusion `$` starts a group, and a backslash only does before a digit.
-pub(super) fn replacement(written: &str) -> String {
+/// For `regexp_replace`.
+pub(super) fn replacements(written: &ColumnarValue) -> Result<ColumnarValue> {
+    let kind = written.data_type();
+    match written.cast_to(&DataType::Utf8View, None)? {
+        ColumnarValue::Scalar(text) => ScalarValue::Utf8(text.try_as_str().flatten().map(replacement)).into(),
+        ColumnarValue::Array(texts) => {
+            let texts = texts.as_string_view().iter().map(|text| text.map(replacement));
+            ColumnarValue::Array(Arc::new(texts.collect::<StringViewArray>()))
+        }
+    }
+    .cast_to(&kind, None)
+}
+
+/// To DataFusion `$` starts a group, and a backslash only does before a digit.
+fn replacement(written: &str) -> String {
     let (mut out, mut chars) = (String::new(), written.chars().peekable());
     while let Some(next) = chars.next() {
         match next {

@@ -4,7 +4,8 @@ use std::fmt::{Display, LowerExp};
 use std::io::Write;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, StringViewBuilder};
+use arrow::array::{ArrayRef, AsArray, StringViewArray, StringViewBuilder};
+use arrow::compute::cast;
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, DurationMicrosecondType, Float32Type, Float64Type, IntervalMonthDayNano,
     IntervalMonthDayNanoType, TimestampMicrosecondType,
@@ -12,7 +13,10 @@ use arrow::datatypes::{
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY as DAY_US;
 use berth_plan::ColumnType;
 use chrono::{Datelike, NaiveDate, TimeDelta};
+use datafusion::error::Result;
 
+use super::array_text;
+use super::arrays::{Items, lists};
 use super::intervals::{DURATION, INTERVAL};
 use super::scalar::Scalar;
 
@@ -26,6 +30,7 @@ pub(super) const AS_TEXT: Scalar = Scalar {
             [DataType::Timestamp(..)] => ColumnType::TimestampTz.arrow(),
             [DataType::Interval(_)] => INTERVAL,
             [DataType::Duration(_)] => DURATION,
+            [list @ DataType::List(_)] => list.clone(),
             _ => return None,
         }])
     },
@@ -38,11 +43,46 @@ pub(super) const AS_TEXT: Scalar = Scalar {
             DataType::Timestamp(_, zone) => {
                 texts::<TimestampMicrosecondType>(column, |us, out| timestamp(us, zone.is_some(), out))
             }
+            DataType::List(_) => arrays_as_text(column)?,
             DataType::Interval(_) => texts::<IntervalMonthDayNanoType>(column, interval),
             _ => texts::<DurationMicrosecondType>(column, duration),
         })
     },
 };
+
+/// An array of what its items look like in it.
+pub(super) const ITEMS_AS_TEXT: Scalar = Scalar {
+    name: "items_as_text",
+    takes: |kinds| matches!(kinds, [DataType::List(_)]).then(|| kinds.to_vec()),
+    gives: |_| DataType::new_list(DataType::Utf8View, true),
+    compute: |arguments| {
+        let Items { values, offsets } = Items::of(&arguments[0]);
+        let letter = |truth: Option<bool>| truth.map(|truth| if truth { "t" } else { "f" });
+        let texts = match ((AS_TEXT.takes)(&[values.data_type().clone()]), values.as_boolean_opt()) {
+            (Some(taken), _) => (AS_TEXT.compute)(&[cast(&values, &taken[0])?])?,
+            (_, Some(truths)) => Arc::new(truths.iter().map(letter).collect::<StringViewArray>()),
+            _ => cast(&values, &DataType::Utf8View)?,
+        };
+        Ok(lists(offsets, texts, &arguments[0]))
+    },
+};
+
+fn arrays_as_text(column: &ArrayRef) -> Result<ArrayRef> {
+    let is_nested = column.as_list::<i32>().value_type().is_list();
+    let text = |items: ArrayRef| {
+        let mut out = vec![b'{'];
+        for (position, item) in items.as_string_view().iter().enumerate() {
+            out.extend((position > 0).then_some(b','));
+            match item {
+                Some(item) if !is_nested => array_text::write_item(item.as_bytes(), &mut out),
+                other => out.extend(other.unwrap_or("NULL").as_bytes()),
+            }
+        }
+        String::from_utf8_lossy(&out).into_owned() + "}"
+    };
+    let items = (ITEMS_AS_TEXT.compute)(std::slice::from_ref(column))?;
+    Ok(Arc::new(items.as_list::<i32>().iter().map(|items| items.map(text)).collect::<StringViewArray>()))
+}
 
 fn texts<T: ArrowPrimitiveType>(column: &ArrayRef, write: impl Fn(T::Native, &mut Vec<u8>)) -> ArrayRef {
     let (mut texts, mut text) = (StringViewBuilder::with_capacity(column.len()), Vec::new());

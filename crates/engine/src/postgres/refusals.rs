@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Distinct, Expr, OrderBy, OrderByKind, Query, SelectItem, SetExpr, Value,
 };
 
-use super::syntax::{folded, has_part, text};
+use super::syntax::{folded, has_part, is_name, item_value, text, whole};
 
 const ALWAYS: &str = "refused";
 const IF_INPUT_HAS: &str = "refused if the input has";
@@ -35,22 +35,17 @@ pub(super) fn guard_aliases(query: &mut Query) {
         return;
     }
     let mut hiding = Vec::new();
-    for key in keys.iter_mut().filter(|key| !is_bare(&key.expr)) {
+    for key in keys.iter_mut().filter(|key| is_compound(&key.expr)) {
         let hides = |item: &SelectItem| {
             let SelectItem::ExprWithAlias { expr, alias } = item else { return false };
             let is_it = |part: &Expr| matches!(part, Expr::Identifier(name) if folded(name) == folded(alias));
             let is_same = matches!(expr, Expr::CompoundIdentifier(parts) if parts.last().map(folded) == Some(folded(alias)));
             !is_same && !is_it(expr) && has_part(&key.expr, is_it)
         };
-        let found: Vec<_> =
-            (0..select.projection.len()).filter(|at| hides(&select.projection[*at])).collect();
-        let mut before_any_star = select.projection.iter().map_while(|item| match item {
-            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => Some(expr),
-            _ => None,
-        });
-        match before_any_star.position(|output| !found.is_empty() && *output == key.expr) {
-            Some(position) => key.expr = Expr::value(Value::Number((position + 1).to_string(), false)),
-            None => hiding.extend(found),
+        let mut outputs = select.projection.iter().map_while(item_value);
+        match outputs.position(|output| *output == key.expr) {
+            Some(position) => key.expr = whole(position as u64 + 1),
+            None => hiding.extend((0..select.projection.len()).filter(|at| hides(&select.projection[*at]))),
         }
     }
     for (position, item) in select.projection.iter_mut().enumerate() {
@@ -60,10 +55,10 @@ pub(super) fn guard_aliases(query: &mut Query) {
     }
 }
 
-fn is_bare(key: &Expr) -> bool {
+fn is_compound(key: &Expr) -> bool {
     match key {
-        Expr::Nested(inner) => is_bare(inner),
-        other => matches!(other, Expr::Identifier(_)),
+        Expr::Nested(inner) => is_compound(inner),
+        other => !is_name(other) && !matches!(other, Expr::Value(_)),
     }
 }
 

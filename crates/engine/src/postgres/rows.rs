@@ -3,14 +3,11 @@
 
 use datafusion::sql::sqlparser::ast::BinaryOperator::{self, And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Query, SetExpr, TableAliasColumnDef, TableFactor,
-    UnaryOperator,
+    Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, Query, SetExpr, UnaryOperator,
 };
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 
 use super::refusals::refusal;
-use super::syntax::{call, is_name};
+use super::syntax::{binary, call, is_name, joined, nested, query_over};
 
 /// Fields are written more than once, which nesting would multiply. Longer comparisons are refused.
 const SQL_BYTES_MAX: usize = 16 << 10;
@@ -75,8 +72,8 @@ pub(super) fn in_condition(condition: &mut Expr) {
             *condition = joined(tests, &And).expect("the list is one of the tests");
             continue;
         }
-        if let Expr::InSubquery { expr: row, subquery, negated: false } = &*condition
-            && let Some(test) = exists_in(row, subquery)
+        if let Expr::InSubquery { expr: row, subquery, negated } = &*condition
+            && let Some(test) = exists_in(row, subquery, *negated)
         {
             *condition = test;
             continue;
@@ -89,30 +86,19 @@ pub(super) fn in_condition(condition: &mut Expr) {
     }
 }
 
-fn exists_in(row: &Expr, members: &Query) -> Option<Expr> {
+/// `NOT IN` compares every pair of rows, since a NULL on either side could be any value.
+fn exists_in(row: &Expr, members: &Query, negated: bool) -> Option<Expr> {
     let fields = fields(row)?;
-    let names: Vec<String> = (0..fields.len()).map(|at| format!("\"field {at}\"")).collect();
-    let sql = format!("SELECT 1 FROM (SELECT 1) AS \"members of a row\" ({})", names.join(", "));
-    let mut subquery = Parser::new(&PostgreSqlDialect {}).try_with_sql(&sql).ok()?.parse_query().ok()?;
+    let names: Vec<Ident> =
+        (0..fields.len()).map(|at| Ident::with_quote('"', format!("field {at}"))).collect();
+    let list = names.iter().map(Ident::to_string).collect::<Vec<_>>().join(", ");
+    let sql = format!("SELECT 1 FROM (SELECT 1) AS \"members of a row\" ({list})");
+    let mut subquery = query_over(&sql, Box::new(members.clone()));
     let SetExpr::Select(select) = subquery.body.as_mut() else { return None };
-    let TableFactor::Derived { subquery: inner, alias: Some(alias), .. } = &mut select.from[0].relation
-    else {
-        return None;
-    };
-    **inner = members.clone();
-    let equal = |(column, field): (&TableAliasColumnDef, &Expr)| {
-        binary(Expr::Identifier(column.name.clone()), Eq, field.clone())
-    };
-    select.selection = joined(alias.columns.iter().zip(fields).map(equal).collect(), &And);
-    Some(Expr::Exists { subquery, negated: false })
-}
-
-pub(super) fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
-    *nested(Expr::BinaryOp { left: nested(left), op, right: nested(right) })
-}
-
-fn nested(expr: Expr) -> Box<Expr> {
-    Box::new(Expr::Nested(Box::new(expr)))
+    let equal = |(name, field): (Ident, &Expr)| binary(Expr::Identifier(name), Eq, field.clone());
+    let matches = joined(names.into_iter().zip(fields).map(equal).collect(), &And)?;
+    select.selection = Some(if negated { Expr::IsNotFalse(nested(matches)) } else { matches });
+    Some(Expr::Exists { subquery, negated })
 }
 
 fn fields(row: &Expr) -> Option<Vec<&Expr>> {
@@ -151,13 +137,4 @@ fn compare(left: &Expr, op: &BinaryOperator, right: &Expr) -> Option<Expr> {
     let last = left.len().checked_sub(1)?;
     let before = |rest, position| binary(at(position, &strict), Or, binary(at(position, &Eq), And, rest));
     Some((0..last).rev().fold(at(last, op), before))
-}
-
-/// As a balanced tree, which stays shallow.
-pub(super) fn joined(mut terms: Vec<Expr>, op: &BinaryOperator) -> Option<Expr> {
-    if terms.len() < 2 {
-        return terms.pop();
-    }
-    let second_half = terms.split_off(terms.len() / 2);
-    Some(binary(joined(terms, op)?, op.clone(), joined(second_half, op)?))
 }

@@ -77,26 +77,6 @@ pub(super) const FROM_EPOCH: Scalar = Scalar {
     },
 };
 
-/// Arrow cannot read '2026-01-01 10:00'. And it applies an offset that PostgreSQL ignores, unless `is_zoned`.
-pub(super) fn repair_literal(literal: &mut Expr, is_zoned: bool) {
-    const MINUTES_END: usize = "2026-01-01 10:00".len();
-    let Expr::Literal(ScalarValue::Utf8(Some(text)) | ScalarValue::Utf8View(Some(text)), _) = literal else {
-        return;
-    };
-    let Some(([.., b':', b'0'..=b'9', b'0'..=b'9'], rest)) = text.as_bytes().split_at_checked(MINUTES_END)
-    else {
-        return;
-    };
-    let lacks_seconds = matches!(rest, [] | [b' ' | b'+' | b'-' | b'Z', ..]);
-    let offset = rest.iter().position(|byte| !matches!(byte, b'0'..=b'9' | b':' | b'.' | b' '));
-    if let Some(offset) = offset.filter(|at| !is_zoned && matches!(rest[*at], b'+' | b'-')) {
-        text.truncate(text[..MINUTES_END + offset].trim_end().len());
-    }
-    if lacks_seconds {
-        text.insert_str(MINUTES_END, ":00");
-    }
-}
-
 /// Takes the cast off the column in `day < DATE '...' + INTERVAL '...'` and in `instant::date = '...'`, and
 /// `date_trunc` likewise, so that scans can skip by it.
 #[derive(Debug)]

@@ -5,6 +5,7 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use berth_engine::array_text;
 use berth_engine::print::{clock, date, decimal, double, duration, interval, real, show, timestamp};
 use berth_plan::{Code, Error, Result};
 use bytes::BufMut;
@@ -175,27 +176,12 @@ fn text_array(lists: ListArray) -> Result<WriteValue> {
                 out.push(b',');
             }
             match items.value(item, &mut buffer) {
-                Some(value) => array_item(value, out),
+                Some(value) => array_text::write_item(value, out),
                 None => out.extend(b"NULL"),
             }
         }
         out.push(b'}');
     }))
-}
-
-fn array_item(value: &[u8], out: &mut Vec<u8>) {
-    let special = |byte: &u8| b"{},\"\\".contains(byte) || byte.is_ascii_whitespace();
-    if !value.is_empty() && !value.eq_ignore_ascii_case(b"null") && !value.iter().any(special) {
-        return out.extend(value);
-    }
-    out.push(b'"');
-    for &byte in value {
-        if byte == b'"' || byte == b'\\' {
-            out.push(b'\\');
-        }
-        out.push(byte);
-    }
-    out.push(b'"');
 }
 
 fn binary_array(lists: ListArray) -> Result<WriteValue> {

@@ -32,10 +32,14 @@ impl Distributor<'_> {
         if aggregate.keys().is_empty() && aggregate.calls.is_empty() {
             return one_row();
         }
-        let rewritten = self.without_distinct(&aggregate, input);
-        let rewritten = rewritten.or_else(|| self.sets_as_arrays(&aggregate, input));
-        let rewritten = rewritten.or_else(|| self.before_outer_join(&aggregate, input));
-        if let Some(rewritten) = rewritten.or_else(|| self.finest_set_first(&aggregate, input)) {
+        let rewrites = [
+            Self::by_each_order,
+            Self::without_distinct,
+            Self::sets_as_arrays,
+            Self::before_outer_join,
+            Self::finest_set_first,
+        ];
+        if let Some(rewritten) = rewrites.iter().find_map(|rewrite| rewrite(self, &aggregate, input)) {
             return self.place(&rewritten, needed, wanted);
         }
         let by = if aggregate.sets.is_none() { preferred(&aggregate.groups, wanted, input) } else { vec![] };

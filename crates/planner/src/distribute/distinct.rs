@@ -73,9 +73,15 @@ impl Distributor<'_> {
     /// The same aggregate without DISTINCT calls, if that is worth it.
     pub(super) fn without_distinct(&mut self, aggregate: &Aggregate, input: &Tree) -> Option<Tree> {
         let groups = input.estimate.groups(&aggregate.groups);
-        let is_large =
-            distinct_values(aggregate, input) > MERGED_VALUES_MAX && groups < self.costs.most_runs();
-        if !is_large || aggregate.sets.is_some() || !input.is_repeatable(self.columns) {
+        let is_text = |argument: Expr| self.columns.kind_of(&argument).is_some_and(|kind| kind.is_string());
+        let has_text = aggregate.calls.iter().filter_map(|(_, call)| distinct_argument(call)).any(is_text);
+        // Sets of text that do not fit in memory spill a large block for each group.
+        let are_sets_slow = groups < self.costs.most_runs() || has_text && groups > SETS_MAX;
+        if distinct_values(aggregate, input) <= MERGED_VALUES_MAX
+            || !are_sets_slow
+            || aggregate.sets.is_some()
+            || !input.is_repeatable(self.columns)
+        {
             return None;
         }
         let mut plain = Vec::new();
@@ -128,7 +134,7 @@ impl Distributor<'_> {
     }
 
     /// Joins two aggregates that have the same groups.
-    fn side_by_side(&mut self, left: Tree, right: Tree, groups: &[Col]) -> Tree {
+    pub(super) fn side_by_side(&mut self, left: Tree, right: Tree, groups: &[Col]) -> Tree {
         let copies: Vec<_> =
             groups.iter().map(|group| (self.columns.add_copy(*group), group.expr())).collect();
         let same = |(copy, group): &(Col, Expr)| {

@@ -12,6 +12,7 @@ mod join_filter;
 mod join_graph;
 mod join_order;
 mod levels;
+mod ordered;
 mod scan;
 mod window;
 

@@ -9,7 +9,7 @@ use datafusion::common::{JoinType, Result, ScalarValue, not_impl_err};
 use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr, lit, when};
 
-use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, SortKey, Tree, Window, substitute};
+use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, Tree, Window, substitute};
 
 pub struct Decorrelated {
     pub tree: Tree,
@@ -153,7 +153,11 @@ impl Carrier<'_> {
             }
             Op::Sort { fetch, .. } => self.limit(tree, 0, *fetch)?,
             Op::Limit { skip, fetch, .. } => self.limit(&tree.inputs[0], *skip, *fetch)?,
-            _ => return not_impl_err!("grouping sets, unnest or recursion in a correlated subquery"),
+            Op::Unnest { plan, from, to } => {
+                let [from, to] = [from, to].map(|own| [&own[..], &self.arguments].concat());
+                Node::new(Op::Unnest { plan: plan.clone(), from, to }, vec![self.carry(&tree.inputs[0])?])
+            }
+            _ => return not_impl_err!("grouping sets or recursion in a correlated subquery"),
         };
         Ok(carried.keep(&tree.output.iter().chain(&self.arguments).copied().collect()))
     }
@@ -217,7 +221,7 @@ impl Carrier<'_> {
     fn limit(&mut self, input: &Tree, skip: usize, fetch: Option<usize>) -> Result<Tree> {
         let (order, rows) = match &input.op {
             Op::Sort { order, .. } => (order.clone(), &input.inputs[0]),
-            _ => (order_of(input), input),
+            _ => (input.order(), input),
         };
         let rows = self.carry(rows)?;
         let number = self.columns.add_for(&row_number())?;
@@ -230,14 +234,6 @@ impl Carrier<'_> {
             conditions.push(number.expr().lt_eq(bound(skip.saturating_add(fetch))?));
         }
         Ok(Node::new(Op::Filter(conditions), vec![Node::new(Op::Window(window), vec![rows])]))
-    }
-}
-
-fn order_of(tree: &Node) -> Vec<SortKey> {
-    match &tree.op {
-        Op::Sort { order, .. } => order.clone(),
-        Op::Compute(_) | Op::Limit { .. } => order_of(&tree.inputs[0]),
-        _ => vec![],
     }
 }
 

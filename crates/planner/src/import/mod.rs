@@ -17,7 +17,8 @@ use datafusion::logical_expr::{
 use crate::prune;
 use crate::sql::{Bound, Lateral, SharedRef, Source, SubqueryCall, has_call};
 use crate::tree::{
-    Aggregate, Col, Columns, GroupingSets, Join, Node, Op, Phase, Scan, SortKey, Tree, Window, recurses,
+    Aggregate, Col, Columns, GroupingSets, Join, Node, Op, Scan, SortKey, Tree, Window, recurses,
+    takes_rows_in_order,
 };
 
 /// A tree, and its columns in the order of the plan's schema.
@@ -40,21 +41,21 @@ pub fn import(bound: &Bound, columns: &mut Columns, other_leaf: OtherLeaf) -> Re
 }
 
 struct Importer<'a> {
-    pub columns: &'a mut Columns,
+    columns: &'a mut Columns,
     other_leaf: OtherLeaf<'a>,
     shared: Vec<Relation>,
     /// The outer columns that the placeholders stand for, while a subquery is imported.
-    pub arguments: Vec<Col>,
+    arguments: Vec<Col>,
 }
 
 /// An operator's input while its expressions are imported, which may add to it.
 struct Scope<'a> {
-    pub tree: Tree,
-    pub schema: &'a DFSchema,
-    pub columns: Vec<Col>,
+    tree: Tree,
+    schema: &'a DFSchema,
+    columns: Vec<Col>,
     /// Values that the operator wants as columns, not yet added to `tree`.
     pending: Vec<(Col, Expr)>,
-    pub subqueries: HashMap<Expr, Expr>,
+    subqueries: HashMap<Expr, Expr>,
 }
 
 impl<'a> Scope<'a> {
@@ -69,7 +70,7 @@ impl<'a> Scope<'a> {
 }
 
 impl Importer<'_> {
-    pub fn relation(&mut self, plan: &LogicalPlan) -> Result<Relation> {
+    fn relation(&mut self, plan: &LogicalPlan) -> Result<Relation> {
         match plan {
             LogicalPlan::TableScan(scan) => self.scan(plan, scan),
             LogicalPlan::SubqueryAlias(alias) => self.relation(&alias.input),
@@ -247,8 +248,10 @@ impl Importer<'_> {
 
     fn aggregate(&mut self, plan: &logical::Aggregate) -> Result<Relation> {
         let mut scope = self.scope(&plan.input)?;
+        let order = scope.tree.order();
+        scope.tree = scope.tree.unsorted();
         let exprs = grouping_set_to_exprlist(&plan.group_expr)?;
-        let mut aggregate = Aggregate { groups: vec![], sets: None, calls: vec![], phase: Phase::Whole };
+        let mut aggregate = Aggregate::new(vec![], vec![]);
         let mut columns = Vec::new();
         if let [Expr::GroupingSet(sets)] = plan.group_expr.as_slice() {
             // A set may leave a column NULL, so above here it is not the input's column any more.
@@ -270,7 +273,10 @@ impl Importer<'_> {
             }
         }
         for call in &plan.aggr_expr {
-            let call = self.expr(call, &mut scope)?;
+            let mut call = self.expr(call, &mut scope)?;
+            if let (true, Expr::AggregateFunction(call)) = (takes_rows_in_order(&call), &mut call) {
+                call.params.order_by = order.iter().map(SortKey::expr).collect();
+            }
             let column = self.columns.add_for(&call)?;
             columns.push(column);
             aggregate.calls.push((column, call));
@@ -281,7 +287,7 @@ impl Importer<'_> {
     fn window(&mut self, plan: &logical::Window) -> Result<Relation> {
         let mut scope = self.scope(&plan.input)?;
         let mut columns = scope.columns.clone();
-        let mut windows: Vec<Window> = Vec::new();
+        let (mut windows, input_order) = (Vec::<Window>::new(), scope.tree.order());
         for expr in &plan.window_expr {
             let Expr::WindowFunction(mut call) = expr.clone().unalias_nested().data else {
                 return internal_err!("{expr} is no window function");
@@ -289,7 +295,10 @@ impl Importer<'_> {
             let partition = std::mem::take(&mut call.params.partition_by);
             let partition = partition.iter().map(|expr| self.column(expr, &mut scope));
             let partition = partition.collect::<Result<Vec<_>>>()?;
-            let order = self.order(&std::mem::take(&mut call.params.order_by), &mut scope)?;
+            let order = match takes_rows_in_order(expr) {
+                true => input_order.clone(),
+                false => self.order(&std::mem::take(&mut call.params.order_by), &mut scope)?,
+            };
             let call = self.expr(&Expr::WindowFunction(call), &mut scope)?;
             let column = self.columns.add_for(&call)?;
             columns.push(column);

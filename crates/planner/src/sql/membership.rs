@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use berth_engine::search::any_expression;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison, SetQuantifier};
@@ -17,12 +18,7 @@ use datafusion::logical_expr::{
 
 pub fn spell_out_nulls(plan: LogicalPlan) -> Result<LogicalPlan> {
     let rewritten = plan.transform_up_with_subqueries(|plan| {
-        let mut found = false;
-        plan.apply_expressions(|expr| {
-            found |= expr.exists(|part| Ok(as_membership(part).is_some()))?;
-            Ok(datafusion::common::tree_node::TreeNodeRecursion::Continue)
-        })?;
-        if !found {
+        if !any_expression(&plan, |part| as_membership(part).is_some())? {
             return Ok(Transformed::no(plan));
         }
         let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));

@@ -1,16 +1,21 @@
 //! From SQL text to DataFusion's optimised logical plan.
 
-mod casts;
 mod distinct_on;
+mod grouping;
+mod inner_order;
+mod labels;
 mod lateral;
 mod membership;
-mod multiset;
 mod named_windows;
+mod names;
 mod nesting;
 mod parameters;
+mod precedence;
 mod provider;
 mod series;
+mod set_operations;
 mod shared;
+mod sort_inputs;
 mod subquery;
 mod syntax;
 mod tokens;
@@ -19,8 +24,9 @@ mod using;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, Schema};
+use berth_engine::search::{any_expression, any_operator};
 use berth_plan::Table;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::dml::InsertOp;
@@ -34,13 +40,13 @@ use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast;
 
 pub use lateral::Lateral;
+pub use names::column_name;
 pub use nesting::{check_size, with_statement};
 pub use parameters::parameter_types;
 pub use provider::{Provider, Source};
 pub use shared::SharedRef;
 use subquery::Hider;
 pub use subquery::{SubqueryCall, has_call};
-pub use syntax::column_name;
 
 use crate::{Description, Tables};
 
@@ -88,21 +94,21 @@ pub fn describe(statement: Statement, tables: &Tables) -> Result<Description> {
 
 /// The query, or the rows that an INSERT adds and its table.
 fn resolve(
-    mut statement: Statement,
+    statement: Statement,
     parameters: &[ScalarValue],
     provider: &Provider,
 ) -> Result<(LogicalPlan, Option<Arc<Table>>)> {
-    let is_ours =
-        |inner: &ast::Statement| matches!(inner, ast::Statement::Query(_) | ast::Statement::Insert(_));
-    match &mut statement {
-        Statement::Statement(inner) if is_ours(inner) => {
-            *provider.with_names.borrow_mut() = syntax::repair(inner)?
+    let mut statement = match statement {
+        Statement::Statement(ours)
+            if matches!(*ours, ast::Statement::Query(_) | ast::Statement::Insert(_)) =>
+        {
+            ours
         }
         other => return not_impl_err!("{}", other.to_string().split_whitespace().next().unwrap_or_default()),
-    }
+    };
+    *provider.with_names.borrow_mut() = syntax::repair(&mut statement)?;
+    labels::add(&mut statement);
     let options = ParserOptions::from(&SESSION.config_options().sql_parser);
-    casts::name_all(&mut statement);
-    let Statement::Statement(statement) = statement else { unreachable!("others were refused") };
     let context = &mut PlannerContext::new().with_prepare_param_data_types(parameters::fields(parameters));
     let plan = SqlToRel::new_with_options(provider, options)
         .sql_statement_to_plan_with_context(*statement, context)?;
@@ -145,12 +151,13 @@ fn complete(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan
     if !parameters.is_empty() || !plan.get_parameter_names()?.is_empty() {
         plan = parameters::fill_in(plan, parameters)?;
     }
-    berth_engine::follow_numbers(plan)
+    berth_engine::follow_numbers(set_operations::widen(sort_inputs::pass_on(plan)?)?)
 }
 
 /// Rewrites what DataFusion would get wrong.
 fn prepare(plan: LogicalPlan) -> Result<LogicalPlan> {
-    let plan = multiset::count_copies(membership::spell_out_nulls(plan)?)?;
+    let plan = membership::spell_out_nulls(inner_order::drop_unseen_sorts(plan)?)?;
+    let plan = set_operations::count_copies(plan)?;
     let plan = distinct_on::number_rows(plan)?;
     // What is left of ANY and ALL becomes EXISTS.
     RewriteSetComparison::new()
@@ -164,20 +171,14 @@ fn analyse(plan: LogicalPlan) -> Result<LogicalPlan> {
 
 /// Whether planning will compute a value that the next run must compute again.
 fn is_folded_too_early(plan: &LogicalPlan) -> Result<bool> {
-    let found = plan.apply_with_subqueries(|part| {
+    any_operator(plan, |operator| {
         // VALUES are evaluated as they are planned, even `random()`.
-        let is_values = matches!(part, LogicalPlan::Values(_));
-        part.apply_expressions(|expr| {
-            let folded = is_stable(expr)? || is_values && expr.is_volatile();
-            Ok(if folded { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-        })
-    })?;
-    Ok(found == TreeNodeRecursion::Stop)
+        let is_values = matches!(operator, LogicalPlan::Values(_));
+        any_expression(operator, |part| is_stable(part) || is_values && part.is_volatile_node())
+    })
 }
 
-/// Whether it calls a function that is constant for one statement only, as `now()` is.
-fn is_stable(expr: &Expr) -> Result<bool> {
-    expr.exists(|part| {
-        Ok(matches!(part, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable))
-    })
+/// Whether it is a call of a function that is constant for one statement only, as `now()` is.
+fn is_stable(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable)
 }

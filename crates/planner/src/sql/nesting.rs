@@ -7,9 +7,9 @@ use std::collections::HashMap;
 use std::ops::ControlFlow;
 
 use berth_engine::error;
+use berth_engine::search::any_operator;
 use berth_engine::syntax::folded;
 use berth_plan::{Code, Error, Result};
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::{DFParserBuilder, Statement};
@@ -53,7 +53,6 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
             parser.build().and_then(|mut parser| parser.parse_statements()).map_err(error)?;
         match (statements.pop_front(), statements.is_empty()) {
             (Some(statement), true) => check_shape(&statement).and_then(|()| work(statement)),
-
             _ => Err(Code::Syntax.error("expected exactly one statement")),
         }
     })
@@ -203,13 +202,14 @@ fn rereads(tokens: &[TokenWithSpan]) -> u64 {
 
 pub fn check_size(plan: &LogicalPlan) -> datafusion::common::Result<()> {
     let mut operators = 0;
-    let counted = plan.apply_with_subqueries(|_| {
+    let is_too_many = |_: &LogicalPlan| {
         operators += 1;
-        Ok(if operators > OPERATORS_MAX { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-    })?;
-    match counted {
-        TreeNodeRecursion::Stop => Err(DataFusionError::External(Box::new(too_large()))),
-        _ => Ok(()),
+        Ok(operators > OPERATORS_MAX)
+    };
+    if any_operator(plan, is_too_many)? {
+        Err(DataFusionError::External(Box::new(too_large())))
+    } else {
+        Ok(())
     }
 }
 

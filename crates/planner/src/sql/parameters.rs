@@ -93,6 +93,12 @@ impl Types {
                 return arguments
                     .try_for_each(|(at, argument)| self.note(argument, || taken_by(call, at, schema)));
             }
+            Expr::WindowFunction(call)
+                if let ("ntile", [count]) | ("lag" | "lead" | "nth_value", [_, count, ..]) =
+                    (call.fun.name(), &call.params.args[..]) =>
+            {
+                return self.note(count, || Some(DataType::Int32));
+            }
             other => return self.note(other, || None),
         };
         let common = || common(choices.iter().filter_map(|choice| choice.get_type(schema).ok()));
@@ -129,7 +135,7 @@ fn taken_by(call: &ScalarFunction, position: usize, schema: &DFSchema) -> Option
         trial.args[position] = lit(ScalarValue::try_from(kind).unwrap_or(ScalarValue::Null));
         Expr::ScalarFunction(trial).get_type(schema).is_ok()
     };
-    let numbers = if position == 0 {
+    let numbers = if position == 0 || call.name().starts_with("array_percentile") {
         [DataType::Float64, DataType::Int32]
     } else {
         [DataType::Int32, DataType::Float64]

@@ -1,12 +1,13 @@
 //! What DataFusion's SQL binder looks up: the catalog's tables, and the engine's functions.
 
 use std::cell::{Cell, RefCell};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, SchemaRef};
 use berth_plan::{Code, Table, TableState};
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::catalog::cte_worktable::CteWorkTable;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{DFSchema, Result, TableReference, plan_datafusion_err};
 use datafusion::config::ConfigOptions;
 use datafusion::datasource::provider_as_source;
@@ -16,8 +17,9 @@ use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, TableSource, WindowUDF};
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
-use super::casts::NAMED_CAST;
-use super::{SESSION, is_stable, series, using};
+use super::labels::LABELLED;
+use super::using::Merger;
+use super::{SESSION, is_stable, series};
 use crate::Tables;
 
 /// One of our tables, in a logical plan.
@@ -40,7 +42,6 @@ pub struct Provider<'a> {
     folded_time: Cell<bool>,
     /// The names of the statement's WITH queries.
     pub(super) with_names: RefCell<Vec<String>>,
-    relation_planners: Vec<Arc<dyn RelationPlanner>>,
 }
 
 impl<'a> Provider<'a> {
@@ -51,12 +52,6 @@ impl<'a> Provider<'a> {
             used: RefCell::default(),
             folded_time: Cell::new(false),
             with_names: RefCell::default(),
-            relation_planners: SESSION
-                .relation_planners()
-                .iter()
-                .cloned()
-                .chain([Arc::new(using::Merger) as _])
-                .collect(),
         }
     }
 
@@ -98,7 +93,7 @@ impl ContextProvider for Provider<'_> {
         let context = SimplifyContext::builder().with_config_options(SESSION.config_options().clone());
         let simplifier = ExprSimplifier::new(context.with_current_time().build());
         let constant = |arg: Expr| {
-            self.folded_time.set(self.folded_time.get() || is_stable(&arg)?);
+            self.folded_time.set(self.folded_time.get() || arg.exists(|part| Ok(is_stable(part)))?);
             simplifier.simplify(simplifier.coerce(arg, &DFSchema::empty())?)
         };
         let args = series::with_their_types(args.into_iter().map(constant).collect::<Result<_>>()?)?;
@@ -112,11 +107,15 @@ impl ContextProvider for Provider<'_> {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        SESSION.expr_planners()
+        static PLANNERS: LazyLock<Vec<Arc<dyn ExprPlanner>>> =
+            LazyLock::new(|| [&[Arc::new(Merger) as _], SESSION.expr_planners()].concat());
+        &PLANNERS
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
-        &self.relation_planners
+        static PLANNERS: LazyLock<Vec<Arc<dyn RelationPlanner>>> =
+            LazyLock::new(|| [SESSION.relation_planners(), &[Arc::new(Merger) as _]].concat());
+        &PLANNERS
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
@@ -124,8 +123,8 @@ impl ContextProvider for Provider<'_> {
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {
-        let named_cast = Some(&*NAMED_CAST).filter(|function| function.name() == name);
-        named_cast.or_else(|| SESSION.scalar_functions().get(name)).cloned()
+        let labelled = Some(&*LABELLED).filter(|function| function.name() == name);
+        labelled.or_else(|| SESSION.scalar_functions().get(name)).cloned()
     }
 
     fn get_higher_order_meta(&self, name: &str) -> Option<Arc<HigherOrderUDF>> {

@@ -1,19 +1,18 @@
-//! `generate_series`, `unnest` and `VALUES`, in the places where PostgreSQL has them.
+//! `generate_series`, `unnest`, `ARRAY(SELECT ...)` and `VALUES`, in the places where PostgreSQL has them.
 //!
 //! DataFusion's `generate_series` gives rows only in FROM and for constants. Elsewhere it gives an array.
 
 use std::mem::replace;
 
-use arrow::datatypes::{DataType, IntervalUnit, TimeUnit};
-use berth_engine::syntax::{call, folded, has_part, is_name, plain_arguments};
-use datafusion::common::Result;
+use berth_engine::syntax::{
+    call, folded, has_part, has_subquery, is_name, plain_arguments, query, query_over, text,
+};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr as Bound, lit};
 use datafusion::sql::sqlparser::ast::{
-    Expr, FunctionArg, Ident, ObjectName, Query, SelectItem, SetExpr, SetOperator, SetQuantifier,
-    TableAliasColumnDef, TableFactor, Value,
+    Expr, Function, FunctionArguments, Ident, ObjectName, Query, SelectItem, SetExpr, SetOperator,
+    SetQuantifier, TableAlias, TableAliasColumnDef, TableFactor, TableFunctionArgs, Value,
 };
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
-use datafusion::sql::sqlparser::parser::Parser;
 
 /// Each is a level of the plan.
 const UNION_ROWS_MAX: usize = 50;
@@ -24,46 +23,67 @@ fn is_called(name: &ObjectName, wanted: &str) -> bool {
 }
 
 pub fn in_expression(expr: &mut Expr) {
-    if matches!(expr, Expr::Function(function) if is_called(&function.name, SERIES)) {
-        *expr = call("unnest", [replace(expr, Expr::value(Value::Null))]);
+    match expr {
+        Expr::Function(function) if is_called(&function.name, SERIES) => {
+            *expr = call("unnest", [replace(expr, Expr::value(Value::Null))]);
+        }
+        Expr::Function(Function { name, args: FunctionArguments::Subquery(rows), .. })
+            if is_called(name, "array") =>
+        {
+            let items = query_over("SELECT array_agg(item) FROM (SELECT 1) AS items (item)", rows.clone());
+            *expr = call("coalesce", [Expr::Subquery(items), text("{}")]);
+        }
+        // DataFusion looks for the value to compare with in a select list.
+        Expr::InSubquery { subquery, .. } if matches!(*subquery.body, SetExpr::Values(_)) => {
+            *subquery = query_over("SELECT * FROM (SELECT 1) AS members", subquery.clone());
+        }
+        _ => {}
     }
 }
 
 /// An alias names the one column too. A call that is not constant becomes a subquery.
 pub fn in_from(factor: &mut TableFactor) {
-    let (rows, alias) = match factor {
-        TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality: false, .. } => {
-            let [array] = &array_exprs[..] else { return };
-            (Some(call("unnest", [array.clone()])), alias)
+    let (name, rows, alias) = match factor {
+        TableFactor::UNNEST { alias, array_exprs, with_offset: false, .. } if array_exprs.len() == 1 => {
+            ("unnest", array_exprs[0].clone(), alias)
         }
-        TableFactor::Table { name, args: Some(list), alias, with_ordinality: false, .. } => {
-            (called(name, &list.args), alias)
-        }
-        TableFactor::Function { name, args, alias, with_ordinality: false, .. } => {
-            (called(name, args), alias)
-        }
+        TableFactor::Table { name, args: Some(TableFunctionArgs { args, .. }), alias, .. }
+        | TableFactor::Function { name, args, alias, .. } => match plain_arguments(args) {
+            Some(arguments) if is_called(name, SERIES) => (SERIES, call(SERIES, arguments), alias),
+            Some(arguments) if is_called(name, "unnest") && arguments.len() == 1 => {
+                ("unnest", arguments[0].clone(), alias)
+            }
+            _ => return,
+        },
         _ => return,
     };
-    let (Some(rows), Some(alias)) = (rows, alias) else { return };
-    if alias.columns.is_empty() {
+    let is_parameter =
+        |part: &Expr| matches!(part, Expr::Value(value) if matches!(value.value, Value::Placeholder(_)));
+    let is_constant = !has_subquery(&rows) && !has_part(&rows, |part| is_name(part) || is_parameter(part));
+    if alias.is_none() && !is_constant {
+        *alias = Some(TableAlias { explicit: true, name: name.into(), columns: vec![], at: None });
+    }
+    if let Some(alias) = alias.as_mut().filter(|alias| alias.columns.is_empty()) {
         alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
     }
-    let has_subquery = has_part(&rows, |part| matches!(part, Expr::Subquery(_)));
-    if has_subquery || has_part(&rows, is_name) {
-        let (lateral, alias) = (!has_subquery, Some(alias.clone()));
+    if !is_constant {
         *factor = TableFactor::Derived {
-            lateral,
-            subquery: select(vec![SelectItem::UnnamedExpr(rows)]),
-            alias,
+            lateral: !has_subquery(&rows) && has_part(&rows, is_name),
+            subquery: select(vec![SelectItem::UnnamedExpr(call("unnest", [rows]))]),
+            alias: alias.take(),
             sample: None,
         };
     }
 }
 
-/// `LATERAL (VALUES ...)` as a union, since only a SELECT can refer to the row beside it.
+/// Only a SELECT can hold a subquery, or refer to the row of another query.
 pub fn values_as_union(query: &mut Query) {
     let SetExpr::Values(values) = query.body.as_ref() else { return };
-    if values.rows.len() > UNION_ROWS_MAX || !has_part(values, is_name) {
+    let is_default = |part: &Expr| matches!(part, Expr::Identifier(name) if folded(name) == "default");
+    if values.rows.len() > UNION_ROWS_MAX
+        || !has_part(values, is_name) && !has_subquery(values)
+        || has_part(values, is_default)
+    {
         return;
     }
     let item = |(expr, number): (&Expr, usize)| SelectItem::ExprWithAlias {
@@ -84,38 +104,22 @@ pub fn values_as_union(query: &mut Query) {
     }
 }
 
-fn called(name: &ObjectName, arguments: &[FunctionArg]) -> Option<Expr> {
-    let arguments = plain_arguments(arguments)?;
-    if is_called(name, SERIES) {
-        return Some(call("unnest", [call(SERIES, arguments)]));
-    }
-    (is_called(name, "unnest") && arguments.len() == 1).then(|| call("unnest", arguments))
-}
-
 fn select(items: Vec<SelectItem>) -> Box<Query> {
-    let parser = Parser::new(&PostgreSqlDialect {}).try_with_sql("SELECT 1");
-    let mut query = parser.and_then(|mut parser| parser.parse_query()).expect("it is valid");
+    let mut query = query("SELECT 1");
     if let SetExpr::Select(select) = query.body.as_mut() {
         select.projection = items;
     }
     query
 }
 
-/// The constants of a series of instants, in the only types that DataFusion takes.
+/// The constants of a series, in the only types that DataFusion takes.
 pub fn with_their_types(arguments: Vec<Bound>) -> Result<Vec<Bound>> {
-    let is_time =
-        |argument: &Bound| argument.as_literal().is_some_and(|value| value.data_type().is_temporal());
-    if arguments.len() != 3 || !arguments.iter().any(is_time) {
-        return Ok(arguments);
-    }
-    let typed = |(position, argument): (usize, Bound)| {
-        let Some(value) = argument.as_literal() else { return Ok(argument) };
-        let kind = match (position, value.data_type()) {
-            (2, _) => DataType::Interval(IntervalUnit::MonthDayNano),
-            (_, DataType::Timestamp(_, zone)) => DataType::Timestamp(TimeUnit::Nanosecond, zone),
-            _ => DataType::Timestamp(TimeUnit::Nanosecond, None),
-        };
-        value.cast_to(&kind).map(lit)
+    let kinds: Option<Vec<_>> = arguments.iter().map(|each| Some(each.as_literal()?.data_type())).collect();
+    let Some(kinds) = kinds.as_deref().and_then(berth_engine::series_types) else { return Ok(arguments) };
+    let values = arguments.iter().filter_map(Bound::as_literal);
+    let typed = |(value, kind): (&ScalarValue, _)| match value {
+        ScalarValue::Null => Ok(lit(ScalarValue::Null)),
+        _ => value.cast_to(kind).map(lit),
     };
-    arguments.into_iter().enumerate().map(typed).collect()
+    values.zip(&kinds).map(typed).collect()
 }

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
+use berth_engine::search::{any_expression, any_operator};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{DFSchemaRef, Result};
 use datafusion::logical_expr::{
@@ -84,7 +85,7 @@ impl Extractor<'_> {
 }
 
 fn may_differ(query: &LogicalPlan) -> Result<bool> {
-    let found = query.apply_with_subqueries(|part| {
+    any_operator(query, |part| {
         let differs = match part {
             LogicalPlan::Limit(_) | LogicalPlan::Window(_) | LogicalPlan::Distinct(Distinct::On(_)) => true,
             LogicalPlan::Aggregate(aggregate) => {
@@ -95,10 +96,8 @@ fn may_differ(query: &LogicalPlan) -> Result<bool> {
             }
             _ => false,
         };
-        let differs = differs || part.expressions().iter().any(Expr::is_volatile);
-        Ok(if differs { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-    })?;
-    Ok(found == TreeNodeRecursion::Stop)
+        Ok(differs || any_expression(part, Expr::is_volatile_node)?)
+    })
 }
 
 impl PartialOrd for SharedRef {

@@ -2,7 +2,7 @@
 //!
 //! It refuses many of the others, and loses the columns of some. So each becomes a call of a function whose
 //! arguments are the outer values that it uses, and is optimised by itself with placeholders for them.
-//! `tree::subquery` then makes a join of the call.
+//! `import::subquery` then makes a join of the call.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -52,9 +52,18 @@ impl<'a> Hider<'a> {
 
     /// Works from the inside out, so that a reference past a subquery has become an argument within it.
     pub fn hide(&self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-        // DataFusion runs these whole, with their subqueries.
-        if matches!(plan, LogicalPlan::RecursiveQuery(_) | LogicalPlan::Values(_)) {
-            return Ok(Transformed::no(plan));
+        match plan {
+            // DataFusion runs it whole, with its subqueries.
+            LogicalPlan::RecursiveQuery(_) => return Ok(Transformed::no(plan)),
+            LogicalPlan::Values(_) if has_subquery(&plan)? => {
+                return not_impl_err!("a subquery in these VALUES; write UNION ALL");
+            }
+            LogicalPlan::Aggregate(node) if node.aggr_expr.iter().any(belongs_to_outer_query) => {
+                return not_impl_err!(
+                    "an aggregate of only an outer query's columns; compute it in that query"
+                );
+            }
+            _ => {}
         }
         let plan = plan.map_children(|input| self.hide(input))?.data;
         if let LogicalPlan::Join(join) = &plan
@@ -145,6 +154,11 @@ impl<'a> Hider<'a> {
         };
         Ok(ScalarUDF::from(call).call(arguments))
     }
+}
+
+/// As `max(o.v)` in `SELECT (SELECT max(o.v)) FROM o`, which is of all rows of `o`.
+fn belongs_to_outer_query(call: &Expr) -> bool {
+    call.contains_outer() && !call.any_column_refs()
 }
 
 /// Arguments need their final types, and a union or a CASE has that only after coercion.

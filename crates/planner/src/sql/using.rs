@@ -4,7 +4,6 @@
 //! Here the merged column is computed and put first. DataFusion resolves a bare name to the first of the
 //! columns that a USING join lists, and `*` to the least, so a marker join lists them until binding is over.
 
-use std::collections::HashSet;
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -15,7 +14,8 @@ use datafusion::common::{
 };
 use datafusion::functions::core::coalesce;
 use datafusion::logical_expr::planner::{
-    PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
+    ExprPlanner, PlannedRelation, PlannerResult, RawBinaryExpr, RelationPlanner, RelationPlannerContext,
+    RelationPlanning,
 };
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder};
 use datafusion::sql::sqlparser::ast::{
@@ -24,6 +24,9 @@ use datafusion::sql::sqlparser::ast::{
 
 /// Starts the table name of a merged column. It sorts before any real one.
 const MERGED: &str = "\0";
+/// Operators that no statement can spell, between a bare name and the merged column that it may stand for.
+const OR_MERGED: &str = "or merged";
+const OR_MERGED_FURTHER_OUT: &str = "or merged further out";
 
 /// Puts brackets round each such join and all that comes before it, which is what [`Merger`] is offered.
 pub fn bracket(from: &mut TableWithJoins) {
@@ -46,9 +49,6 @@ pub fn qualify(select: &mut ast::Select) {
         let from = std::mem::take(&mut select.from);
         let _ = select.visit(&mut qualifier);
         select.from = from;
-        let mut left_bare = BareNames::default();
-        let _ = select.visit(&mut left_bare);
-        select.from.iter_mut().for_each(|item| left_bare.flag(item));
     }
 }
 
@@ -64,100 +64,36 @@ pub fn qualify_order(query: &mut ast::Query) {
         }
     }
     let _ = order.visit(&mut qualifier);
-    let mut left_bare = BareNames::default();
-    let _ = order.visit(&mut left_bare);
-    select.from.iter_mut().for_each(|item| left_bare.flag(item));
 }
 
-/// The names that [`Qualifier`] could not write out, since a subquery's own tables may have them.
 #[derive(Default)]
-struct BareNames {
-    names: HashSet<String>,
-    depth: usize,
-    /// A subquery in FROM that is not LATERAL cannot see the join.
-    is_blind: bool,
-}
-
-impl BareNames {
-    /// Gives those names a prefix in USING, so that [`Merger`] checks that no outer query would take them.
-    fn flag(&self, from: &mut TableWithJoins) {
-        let relations = from.joins.iter_mut().map(|join| &mut join.relation);
-        for relation in relations.chain([&mut from.relation]) {
-            if let TableFactor::NestedJoin { table_with_joins, .. } = relation {
-                self.flag(table_with_joins);
-            }
-        }
-        for join in &mut from.joins {
-            use JoinOperator::{FullOuter, Inner, Join, Left, LeftOuter, Right, RightOuter};
-            let (Join(on) | Inner(on) | Left(on) | LeftOuter(on) | Right(on) | RightOuter(on)
-            | FullOuter(on)) = &mut join.join_operator
-            else {
-                continue;
-            };
-            let ast::JoinConstraint::Using(names) = on else { continue };
-            for name in names {
-                if let [ast::ObjectNamePart::Identifier(column)] = &name.0[..]
-                    && self.names.contains(&folded(column))
-                {
-                    *name = vec![ast::Ident::with_quote('"', MERGED), column.clone()].into();
-                }
-            }
-        }
-    }
-}
-
-impl VisitorMut for BareNames {
-    type Break = ();
-
-    fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
-        self.is_blind |= self.depth == 0 && matches!(factor, TableFactor::Derived { lateral: false, .. });
-        ControlFlow::Continue(())
-    }
-
-    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
-        self.depth += 1;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
-        self.depth -= 1;
-        self.is_blind &= self.depth > 0;
-        ControlFlow::Continue(())
-    }
-
-    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
-        if let (ast::Expr::Identifier(name), false) = (&*expr, self.is_blind) {
-            self.names.insert(folded(name));
-        }
-        ControlFlow::Continue(())
-    }
-}
-
 struct Qualifier {
     /// Column and table. Of two with one name, the later has absorbed the earlier.
     merged: Vec<(String, String)>,
-    /// In a subquery the name may be another's.
+    /// Of subqueries, in which the name may be another's.
     depth: usize,
 }
 
 impl Qualifier {
-    /// Knows the merged columns of a FROM clause, and has written them out in its ON conditions.
+    /// Knows the merged columns of a FROM clause, and has written them out in its ON conditions and LATERALs.
     fn over(from: &mut [TableWithJoins]) -> Qualifier {
-        let mut qualifier = Qualifier { merged: Vec::new(), depth: 0 };
+        let mut all = Qualifier::default();
         for item in from {
             let mut own = Qualifier::within(&mut item.relation);
+            all.in_lateral(&mut item.relation);
             for join in &mut item.joins {
+                own.in_lateral(&mut join.relation);
+                all.in_lateral(&mut join.relation);
                 own.merged.extend(Qualifier::within(&mut join.relation).merged);
                 if let Some((_, ast::JoinConstraint::Using(names))) = merging(join) {
-                    let names = names.iter().filter_map(|name| name.0.last()?.as_ident());
-                    own.merged.extend(names.map(|name| (folded(name), table_name(join))));
+                    own.merged.extend(folded_names(names).map(|name| (name, table_name(join))));
                 } else if !own.merged.is_empty() {
                     let _ = join.join_operator.visit(&mut own);
                 }
             }
-            qualifier.merged.extend(own.merged);
+            all.merged.extend(own.merged);
         }
-        qualifier
+        all
     }
 
     fn within(relation: &mut TableFactor) -> Qualifier {
@@ -165,7 +101,13 @@ impl Qualifier {
             TableFactor::NestedJoin { table_with_joins, alias: None } => {
                 Qualifier::over(std::slice::from_mut(table_with_joins))
             }
-            _ => Qualifier::over(&mut []),
+            _ => Qualifier::default(),
+        }
+    }
+
+    fn in_lateral(&mut self, relation: &mut TableFactor) {
+        if matches!(relation, TableFactor::Derived { lateral: true, .. }) && !self.merged.is_empty() {
+            let _ = relation.visit(self);
         }
     }
 }
@@ -184,13 +126,51 @@ impl VisitorMut for Qualifier {
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
-        if let (ast::Expr::Identifier(name), 0) = (&*expr, self.depth)
+        if let ast::Expr::Identifier(name) = &*expr
             && let Some((_, table)) = self.merged.iter().rfind(|(column, _)| *column == folded(name))
         {
-            *expr = ast::Expr::CompoundIdentifier(vec![ast::Ident::with_quote('"', table), name.clone()]);
+            let merged =
+                ast::Expr::CompoundIdentifier(vec![ast::Ident::with_quote('"', table), name.clone()]);
+            let either = |operator: &str| {
+                let op = ast::BinaryOperator::Custom(operator.into());
+                let (left, right) = (Box::new(expr.clone()), Box::new(merged.clone()));
+                ast::Expr::Nested(Box::new(ast::Expr::BinaryOp { left, op, right }))
+            };
+            *expr = match self.depth {
+                0 => merged,
+                1 => either(OR_MERGED),
+                _ => either(OR_MERGED_FURTHER_OUT),
+            };
         }
         ControlFlow::Continue(())
     }
+}
+
+/// Chooses between a bare name in a subquery and the merged column. Only the binder knows the subquery's columns.
+impl ExprPlanner for Merger {
+    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let is_far = match &raw.op {
+            ast::BinaryOperator::Custom(operator) if operator == OR_MERGED => false,
+            ast::BinaryOperator::Custom(operator) if operator == OR_MERGED_FURTHER_OUT => true,
+            _ => return Ok(PlannerResult::Original(raw)),
+        };
+        Ok(PlannerResult::Planned(match &raw.left {
+            Expr::Column(own) if schema.has_column_with_unqualified_name(&own.name) => raw.left,
+            Expr::OuterReferenceColumn(_, nearer) if is_merged(nearer) => raw.left,
+            // The binder passes over the join, so this may be from either side of it.
+            Expr::OuterReferenceColumn(_, Column { name, .. }) if is_far => {
+                return not_impl_err!(
+                    "a bare \"{name}\" in a nested subquery, where both a USING join and another query around it \
+                     have one; write its table's name before it"
+                );
+            }
+            _ => raw.right,
+        }))
+    }
+}
+
+fn folded_names(names: &[ast::ObjectName]) -> impl Iterator<Item = String> {
+    names.iter().filter_map(|name| name.0.last()?.as_ident()).map(folded)
 }
 
 fn table_name(join: &ast::Join) -> String {
@@ -253,40 +233,32 @@ impl RelationPlanner for Merger {
         let (kind, constraint) = merging(&join).expect("the guard saw it");
         let left = context.plan(TableFactor::NestedJoin { table_with_joins: before, alias: None })?;
         let right = context.plan(join.relation.clone())?;
-        let mut names: Vec<String> = match constraint {
-            ast::JoinConstraint::Using(names) => names
-                .iter()
-                .filter_map(|name| name.0.last()?.as_ident())
-                .map(|name| context.normalize_ident(name.clone()))
-                .collect(),
-            _ => left.schema().fields().iter().map(|field| field.name().clone()).collect(),
+        let names = match constraint {
+            ast::JoinConstraint::Using(names) => folded_names(names).collect(),
+            _ => common_names(left.schema(), right.schema(), context)?,
         };
-        if matches!(constraint, ast::JoinConstraint::Natural) {
-            let mut seen = HashSet::new();
-            names.retain(|name| {
-                right.schema().has_column_with_unqualified_name(name) && seen.insert(name.clone())
-            });
-            // These names are not in the text, so `qualify` cannot have kept them from an outer query.
-            for name in &names {
-                if is_outer_column(name, context) {
-                    return not_impl_err!(
-                        "a NATURAL JOIN on \"{name}\", which an outer query also has; write USING"
-                    );
-                }
-            }
-        }
-        if let ast::JoinConstraint::Using(written) = constraint {
-            let mut flagged = written.iter().zip(&names).filter(|(written, _)| written.0.len() > 1);
-            if let Some((_, name)) = flagged.find(|(_, name)| is_outer_column(name, context)) {
-                return not_impl_err!(
-                    "a bare \"{name}\" in a subquery, where both a USING join and an outer query have one; \
-                     write its table's name before it"
-                );
-            }
-        }
         let plan = merge(kind, left, right, &names, &table_name(&join))?;
         Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(plan, alias))))
     }
+}
+
+/// Those of a NATURAL JOIN. They are not in the text, so [`qualify`] cannot have kept them from an outer query.
+fn common_names(
+    left: &DFSchema,
+    right: &DFSchema,
+    context: &mut dyn RelationPlannerContext,
+) -> Result<Vec<String>> {
+    let mut names: Vec<String> = Vec::new();
+    for name in left.fields().iter().map(|field| field.name()) {
+        if !right.has_column_with_unqualified_name(name) || names.contains(name) {
+            continue;
+        }
+        if is_outer_column(name, context) {
+            return not_impl_err!("a NATURAL JOIN on \"{name}\", which an outer query also has; write USING");
+        }
+        names.push(name.clone());
+    }
+    Ok(names)
 }
 
 /// Nothing is merged in a LATERAL join, so an outer query would take the bare name of a shared column.
@@ -294,8 +266,7 @@ fn check_lateral(relation: &TableFactor, context: &mut dyn RelationPlannerContex
     let TableFactor::NestedJoin { table_with_joins, .. } = relation else { return Ok(()) };
     match table_with_joins.joins.last().and_then(sharing) {
         Some((_, ast::JoinConstraint::Using(names))) => {
-            let mut names = names.iter().filter_map(|name| name.0.last()?.as_ident()).map(folded);
-            match names.find(|name| is_outer_column(name, context)) {
+            match folded_names(names).find(|name| is_outer_column(name, context)) {
                 Some(name) => {
                     not_impl_err!("JOIN LATERAL USING \"{name}\", which an outer query also has; write ON")
                 }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use arrow::datatypes::DataType;
-use berth_plan::{Cut, Fragment, Result, Split};
+use berth_plan::{Cut, Fragment, Layout, Result, Split};
 
 use super::document::{SplitSpec, refusal};
 use super::layout::{Leaf, hash_alike, positions};
@@ -79,7 +79,7 @@ fn by_rows(name: &str, inputs: &[Leaf]) -> Result<Wanted> {
 /// Pieces are defined by values, and those that the body reads may be the same in a whole bucket.
 fn varied_columns(scan: &Scan) -> Vec<usize> {
     let distinct = |position: &usize| scan.state.columns.get(*position).map_or(0, |stats| stats.distinct);
-    let is_key = |position: &usize| matches!(&scan.state.table.layout, berth_plan::Layout::Bucketed { key, .. } if key.contains(position));
+    let is_key = |position: &usize| matches!(&scan.state.table.layout, Layout::Bucketed { key, .. } if key.contains(position));
     let variety = |position: &usize| (!is_key(position), distinct(position));
     let most_varied = (0..scan.state.table.columns.len()).max_by_key(variety);
     let read = scan.columns.iter().map(|(_, position)| *position);

@@ -7,22 +7,24 @@ mod bucket_sets;
 mod columns;
 pub mod conditions;
 pub mod estimate;
+mod order;
 pub mod spread;
 
 use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
+use berth_engine::search::any_operator;
 use berth_plan::{BucketSet, ColumnRange, TableState};
 use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::common::{JoinType, Result};
 use datafusion::datasource::source_as_provider;
-use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Unnest};
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, TableScan, Unnest};
 
 pub use bucket_sets::{intersect, unite};
 pub use columns::{Col, ColSet, Columns, substitute};
 use estimate::Estimate;
+pub use order::{ignores_order, takes_rows_in_order};
 pub use spread::{Route, Space, Spread};
 
 use crate::JoinStrategy;
@@ -230,26 +232,9 @@ pub fn is_literal(plan: &LogicalPlan) -> bool {
 
 /// Whether it reads the previous round of a recursive query.
 pub fn recurses(plan: &LogicalPlan) -> Result<bool> {
-    let found = plan.apply_with_subqueries(|part| match part {
-        LogicalPlan::TableScan(scan)
-            if source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>()) =>
-        {
-            Ok(TreeNodeRecursion::Stop)
-        }
-        _ => Ok(TreeNodeRecursion::Continue),
-    })?;
-    Ok(found == TreeNodeRecursion::Stop)
-}
-
-/// Whether an aggregate call gives exactly the same value whatever the order of its rows.
-pub fn ignores_order(call: &Expr, gives_float: bool) -> bool {
-    let Expr::AggregateFunction(function) = call else { return false };
-    !call.is_volatile()
-        && match function.func.name() {
-            "count" | "min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" => true,
-            "sum" | "avg" => !gives_float,
-            _ => false,
-        }
+    let is_work_table =
+        |scan: &TableScan| source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>());
+    any_operator(plan, |part| Ok(matches!(part, LogicalPlan::TableScan(scan) if is_work_table(scan))))
 }
 
 impl Join {
@@ -353,12 +338,11 @@ impl Window {
 
     /// The calls, with the window's keys.
     pub fn whole_calls(&self) -> Vec<(Col, Expr)> {
-        let sort = |key: &SortKey| key.column.expr().sort(!key.options.descending, key.options.nulls_first);
         let mut calls = self.calls.clone();
         for (_, call) in &mut calls {
             if let Expr::WindowFunction(call) = call {
                 call.params.partition_by = self.partition.iter().map(|column| column.expr()).collect();
-                call.params.order_by = self.order.iter().map(sort).collect();
+                call.params.order_by = self.order.iter().map(SortKey::expr).collect();
             }
         }
         calls

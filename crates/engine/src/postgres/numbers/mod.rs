@@ -232,7 +232,7 @@ fn of_call(name: &str, arguments: &[Expr], parts: &[Number]) -> Option<Number> {
         "coalesce" | "nullif" | "greatest" | "least" => widest,
         "lag" | "lead" => parts.get(2).map_or(first, |default| first.max(*default)),
         _ if first == Other => return None,
-        "cast" | "abs" | "min" | "max" | "first_value" | "last_value" | "nth_value" => first,
+        "labelled" | "abs" | "min" | "max" | "first_value" | "last_value" | "nth_value" => first,
         "sum" if first == Integer => Bigint,
         "sum" if first == Bigint => Numeric,
         "sum" => first,
@@ -289,6 +289,15 @@ fn rewrite(mut expr: Expr, parts: &[Number], schema: &DFSchema) -> Result<Transf
             if call.name() == "round" && has_type(&call.args[0], DataType::is_floating) =>
         {
             expr = ROUND_AS_NUMERIC.call(std::mem::take(&mut call.args));
+        }
+        // These keep their argument's scale, which would show in text. Rounding again takes it off.
+        (Expr::ScalarFunction(call), _)
+            if ["ceil", "floor", "trunc"].contains(&call.name())
+                && has_type(&call.args[0], DataType::is_decimal)
+                && call.args[1..].iter().all(|places| places.as_literal().is_some()) =>
+        {
+            let places = call.args.get(1).cloned();
+            expr = round().call([expr].into_iter().chain(places).collect());
         }
         (Expr::Cast(to), [Number::Numeric])
             if to.field.data_type().is_integer() && !has_type(&to.expr, DataType::is_decimal) =>

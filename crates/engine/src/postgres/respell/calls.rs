@@ -7,9 +7,11 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use crate::postgres::distributions::{INTERPOLATE, MODE, PERCENTILE};
-use crate::postgres::syntax::{call, cast, folded, function, interval, plain_arguments, quoted, text, whole};
+use crate::postgres::syntax::{
+    binary, call, cast, folded, function, interval, joined, plain_arguments, quoted, text, whole,
+};
 use crate::postgres::templates::PARSE;
-use crate::postgres::{patterns, refusals, rows};
+use crate::postgres::{patterns, refusals};
 
 /// PostgreSQL's name for a function, and DataFusion's.
 const SYNONYMS: [(&str, &str); 6] = [
@@ -22,7 +24,7 @@ const SYNONYMS: [(&str, &str); 6] = [
 ];
 
 /// The functions that [`respelt_call`] writes in other terms. The arguments of the rest are not copied.
-const REWRITTEN: [&str; 18] = [
+const REWRITTEN: [&str; 17] = [
     "age",
     "array_agg",
     "array_length",
@@ -37,7 +39,6 @@ const REWRITTEN: [&str; 18] = [
     "mode",
     "percentile_cont",
     "percentile_disc",
-    "regexp_replace",
     "string_agg",
     "to_date",
     "to_timestamp",
@@ -82,12 +83,12 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
             )
         }
         ("div", [left, right], []) => {
-            let exact = rows::binary(
+            let exact = binary(
                 left.clone(),
                 BinaryOperator::Multiply,
                 Expr::value(Value::Number("1.".into(), false)),
             );
-            call("trunc", [rows::binary(exact, BinaryOperator::Divide, right.clone())])
+            call("trunc", [binary(exact, BinaryOperator::Divide, right.clone())])
         }
         ("encode", [bytes, form], []) if quoted(form) == Some("base64") => {
             call("encode", [bytes.clone(), text("base64pad")])
@@ -100,22 +101,18 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
         ("make_timestamp", [year, month, day, clock @ ..], []) if clock.len() == 3 => {
             let midnight = cast(call("make_date", [year, month, day].map(Expr::clone)), timestamp);
             clock.iter().zip(["1 hour", "1 minute", "1 second"]).fold(midnight, |sum, (count, unit)| {
-                rows::binary(
+                binary(
                     sum,
                     BinaryOperator::Plus,
-                    rows::binary(interval(unit), BinaryOperator::Multiply, count.clone()),
+                    binary(interval(unit), BinaryOperator::Multiply, count.clone()),
                 )
             })
         }
-        ("regexp_replace", [value, pattern, new, flags @ ..], []) if let Some(new) = quoted(new) => call(
-            "regexp_replace",
-            [&[value.clone(), pattern.clone(), text(patterns::replacement(new))], flags].concat(),
-        ),
         ("localtimestamp", [], []) => cast(call("now", []), timestamp),
         ("date", [value], []) => cast(value.clone(), DataType::Date),
         ("age", [since], []) => call("age", [call("current_date", []), since.clone()]),
         ("array_length", [_, _], []) => call("nullif", [Expr::Function(function), whole(0)]),
-        ("mod", [left, right], []) => rows::binary(left.clone(), BinaryOperator::Modulo, right.clone()),
+        ("mod", [left, right], []) => binary(left.clone(), BinaryOperator::Modulo, right.clone()),
         ("to_timestamp", [text, template], []) => call(PARSE.name, [text.clone(), template.clone()]),
         ("to_date", [text, template], []) => {
             cast(call(PARSE.name, [text.clone(), template.clone()]), DataType::Date)
@@ -151,7 +148,7 @@ fn sorted_set(aggregate: &Function, arguments: &[Expr]) -> Option<Expr> {
     }
     if !separator.is_empty() {
         let present = Expr::IsNotNull(Box::new(Expr::Nested(Box::new(value.clone()))));
-        set.filter = rows::joined(
+        set.filter = joined(
             set.filter.map(|filter| *filter).into_iter().chain([present]).collect(),
             &BinaryOperator::And,
         )
@@ -182,9 +179,9 @@ fn made_interval(arguments: &[FunctionArg]) -> Option<Expr> {
             FunctionArg::ExprNamed { .. } => return None,
         };
         let FunctionArgExpr::Expr(count) = count else { return None };
-        Some(rows::binary(interval(&format!("1 {unit}")), BinaryOperator::Multiply, count.clone()))
+        Some(binary(interval(&format!("1 {unit}")), BinaryOperator::Multiply, count.clone()))
     };
-    rows::joined(arguments.iter().enumerate().map(part).collect::<Option<_>>()?, &BinaryOperator::Plus)
+    joined(arguments.iter().enumerate().map(part).collect::<Option<_>>()?, &BinaryOperator::Plus)
 }
 
 /// Below a day, an hour that the clocks show twice would be ambiguous.

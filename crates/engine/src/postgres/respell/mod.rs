@@ -11,8 +11,9 @@ use datafusion::sql::sqlparser::ast::{
     ValueWithSpan, VisitMut, VisitorMut,
 };
 
+use super::casts::with_clock_in_units;
 use super::similar::TO_REGEX;
-use super::syntax::{call, cast, has_part, interval, is_name, quoted, text, whole};
+use super::syntax::{binary, call, cast, has_part, interval, is_name, quoted, text, whole};
 use super::{refusals, rows};
 
 /// Call this on every statement before planning it.
@@ -65,7 +66,7 @@ fn respelt(expr: Expr) -> Expr {
         Expr::Cast { .. } => respelt_cast(expr),
         Expr::Interval(interval) => {
             let value = quoted(&interval.value)
-                .and_then(in_units)
+                .and_then(with_clock_in_units)
                 .map_or(interval.value, |units| Box::new(text(units)));
             Expr::Interval(Interval { value, ..interval })
         }
@@ -81,13 +82,19 @@ fn respelt(expr: Expr) -> Expr {
         },
         // Between its brackets DataFusion does not see the columns of outer queries.
         Expr::Array(array) if has_part(&array, is_name) => call("make_array", array.elem),
+        Expr::BinaryOp { left, op: BinaryOperator::PGOverlap, right } => {
+            call("array_has_any", [*left, *right])
+        }
+        Expr::BinaryOp { left, op: BinaryOperator::PGStartsWith, right } => {
+            call("starts_with", [*left, *right])
+        }
         Expr::Function(function) => calls::respelt_call(function),
         other => rows::field_by_field(&other).unwrap_or(other),
     }
 }
 
-fn respelt_cast(mut expr: Expr) -> Expr {
-    let Expr::Cast { expr: value, data_type, .. } = &mut expr else { return expr };
+fn respelt_cast(expr: Expr) -> Expr {
+    let Expr::Cast { data_type, .. } = &expr else { return expr };
     match *data_type {
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
         | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. }))
@@ -101,26 +108,11 @@ fn respelt_cast(mut expr: Expr) -> Expr {
             } else {
                 ("millisecond", "500 microseconds")
             };
-            call("date_trunc", [text(unit), rows::binary(expr, BinaryOperator::Plus, interval(half))])
+            call("date_trunc", [text(unit), binary(expr, BinaryOperator::Plus, interval(half))])
         }
-        DataType::Interval { .. } if let Some(units) = quoted(value).and_then(in_units) => interval(&units),
+        DataType::Char(None) | DataType::Character(None) => call("left", [expr, whole(1)]),
         _ => expr,
     }
-}
-
-/// An interval that ends in `[-]hours:minutes[:seconds]`, which Arrow does not read.
-fn in_units(interval: &str) -> Option<String> {
-    let (amounts, clock) = interval.trim().rsplit_once(' ').unwrap_or(("", interval.trim()));
-    let (sign, clock) = clock.strip_prefix('-').map_or(("", clock), |clock| ("-", clock));
-    let parts: Vec<&str> = clock.split(':').collect();
-    // With a fraction, two parts would be minutes and seconds.
-    let is_plain = parts.len() == 3 || parts.len() == 2 && !clock.contains('.');
-    let has_units = amounts.chars().last().is_none_or(char::is_alphabetic);
-    let units = parts
-        .iter()
-        .zip(["hours", "minutes", "seconds"])
-        .map(|(count, unit)| format!(" {sign}{count} {unit}"));
-    (is_plain && has_units).then(|| format!("{amounts}{}", units.collect::<String>()).trim_start().into())
 }
 
 fn in_full(number: &str) -> Option<String> {

@@ -3,9 +3,9 @@
 use datafusion::sql::sqlparser::ast::BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
 use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, UnaryOperator, Value};
 
+use crate::postgres::array_text;
 use crate::postgres::patterns::LIKE_ESCAPE;
-use crate::postgres::syntax::{call, has_part, is_name, plain_arguments, quoted, text};
-use crate::postgres::{array_text, rows};
+use crate::postgres::syntax::{binary, call, has_part, is_name, joined, plain_arguments, quoted, text};
 
 /// Each element gets a copy of the value that it is compared with, which nesting would multiply.
 const COPIED_BYTES_MAX: usize = 16 << 10;
@@ -22,10 +22,8 @@ pub(super) fn comparison(test: Expr) -> Expr {
             return Expr::InList { expr: left.clone(), list, negated: is_all };
         }
         (Some(list), ..) if can_copy(left, &list) => {
-            let each =
-                list.into_iter().map(|element| rows::binary(*left.clone(), compare_op.clone(), element));
-            return rows::joined(each.collect(), if is_all { &And } else { &Or })
-                .expect("there is an element");
+            let each = list.into_iter().map(|element| binary(*left.clone(), compare_op.clone(), element));
+            return joined(each.collect(), if is_all { &And } else { &Or }).expect("there is an element");
         }
         _ => {}
     }
@@ -67,7 +65,7 @@ pub(super) fn like(mut test: Expr) -> Expr {
         }
         one
     };
-    rows::joined(patterns.into_iter().map(one).collect(), &Or).expect("there is a pattern")
+    joined(patterns.into_iter().map(one).collect(), &Or).expect("there is a pattern")
 }
 
 fn can_copy(value: &Expr, elements: &[Expr]) -> bool {

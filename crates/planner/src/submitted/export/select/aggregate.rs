@@ -110,8 +110,6 @@ fn in_phase(
             });
             return states.iter().cloned().zip(parts).map(|(name, part)| Ok((name, part?))).collect();
         }
-        // The sum of bigints is a numeric in SQL.
-        (Phase::Whole, "sum") => cast_sql(&writer.sql(call, input)?, kind)?,
         (Phase::Whole | Phase::Partial, _) => writer.sql(call, input)?,
         (Phase::Final, "avg") => {
             cast_sql(&format!("sum({}) / nullif(sum({}), 0)", state(0), state(1)), kind)?

@@ -46,10 +46,10 @@ impl<'a> Writer<'a> {
     pub fn name(&mut self, column: Col) -> String {
         if !self.names.contains_key(&column) {
             let label = self.columns.label(column).replace('#', "value");
-            let numbered =
+            let mut numbered =
                 (1..).map(|number| if number == 1 { label.clone() } else { format!("{label}_{number}") });
             let is_free = |name: &String| !self.names.values().any(|other| other.eq_ignore_ascii_case(name));
-            let name = { numbered }.find(is_free).expect("there is no end to numbers");
+            let name = numbered.find(is_free).expect("there is no end to numbers");
             self.names.insert(column, name);
         }
         self.names[&column].clone()
@@ -124,12 +124,13 @@ impl<'a> Writer<'a> {
     }
 
     pub fn sql(&mut self, expr: &Expr, scope: &Select) -> Result<String> {
-        // A date plus a number has become a date plus an interval, which in SQL is a timestamp.
-        let expr = expr.clone().transform_up(|part| match part {
-            Expr::BinaryExpr(_) if part.get_type(self.columns)? == DataType::Date32 => {
-                Ok(Transformed::yes(cast(part, DataType::Date32)))
-            }
-            _ => Ok(Transformed::no(part)),
+        let expr = expr.clone().transform_up(|part| {
+            let kind = part.get_type(self.columns)?;
+            Ok(if is_misread(&part, &kind) {
+                Transformed::yes(cast(part, kind))
+            } else {
+                Transformed::no(part)
+            })
         });
         Printer(&mut |column| scope.value(&self.name(column)).to_owned()).sql(&expr.map_err(error)?.data)
     }
@@ -192,8 +193,7 @@ impl<'a> Writer<'a> {
 
     fn sorted(&mut self, select: Select) -> Select {
         let mut select = if select.is_closed { self.nested(select) } else { select };
-        let key = |key: &SortKey| key.column.expr().sort(!key.options.descending, key.options.nulls_first);
-        let keys: Vec<_> = select.order.iter().map(key).collect();
+        let keys: Vec<_> = select.order.iter().map(SortKey::expr).collect();
         let order = Printer(&mut |column| select.value(&self.name(column)).to_owned()).order(&keys);
         select.tail = order.expect("a column can always be written");
         select
@@ -275,6 +275,20 @@ impl<'a> Writer<'a> {
             .collect();
         Ok(self.relation(&source, read))
     }
+}
+
+/// Whether, as SQL, it would be of another type than `kind`, or be divided and rounded as one.
+fn is_misread(expr: &Expr, kind: &DataType) -> bool {
+    let name = match expr {
+        // A date plus an interval is a timestamp.
+        Expr::BinaryExpr(_) => return *kind == DataType::Date32,
+        Expr::ScalarFunction(call) => call.name(),
+        Expr::AggregateFunction(call) => call.func.name(),
+        Expr::WindowFunction(call) => call.fun.name(),
+        _ => return false,
+    };
+    // These are numerics.
+    ["sum", "avg", "date_part"].contains(&name) && (kind.is_integer() || kind.is_floating())
 }
 
 impl Select {

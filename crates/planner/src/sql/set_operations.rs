@@ -1,0 +1,87 @@
+//! `INTERSECT` and `EXCEPT`, which DataFusion plans as semi and anti joins.
+
+use std::sync::Arc;
+
+use arrow::datatypes::DataType;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::common::{Column, JoinType, NullEquality, Result};
+use datafusion::functions_window::expr_fn::row_number;
+use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder, Projection, cast,
+};
+
+/// A join gives the types of its left side, where the result should have those that the sides have in common.
+pub fn widen(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let mut is_changed = false;
+    let widened = plan.transform_up_with_subqueries(|mut plan| {
+        if let LogicalPlan::Join(join) = &mut plan
+            && is_set_operation(join)
+            && let Some(values) = in_common_types(join)
+        {
+            let typed = |rows| Projection::try_new(values, rows).map(LogicalPlan::Projection).map(Arc::new);
+            join.left = match join.left.as_ref() {
+                LogicalPlan::Distinct(Distinct::All(rows)) => {
+                    Arc::new(LogicalPlan::Distinct(Distinct::All(typed(rows.clone())?)))
+                }
+                _ => typed(join.left.clone())?,
+            };
+            is_changed = true;
+        }
+        if is_changed { plan.recompute_schema().map(Transformed::yes) } else { Ok(Transformed::no(plan)) }
+    });
+    widened.data()
+}
+
+/// The columns of the left side. `None` if it has the right kind of value in each.
+fn in_common_types(join: &Join) -> Option<Vec<Expr>> {
+    let value = |((column, own), other): ((Column, &DataType), &DataType)| {
+        let wider = match (own, other) {
+            (DataType::Date32, DataType::Timestamp(..)) => Some(other.clone()),
+            _ if own.is_integer() && other.is_decimal() => binary_numeric_coercion(own, other),
+            _ if (own.is_integer() || own.is_decimal()) && other.is_floating() => Some(DataType::Float64),
+            _ => None,
+        };
+        match wider {
+            Some(kind) => cast(column.clone().into(), kind).alias_qualified(column.relation, column.name),
+            None => column.into(),
+        }
+    };
+    let [own, other] =
+        [&join.left, &join.right].map(|side| side.schema().fields().iter().map(|field| field.data_type()));
+    let values: Vec<Expr> = join.left.schema().columns().into_iter().zip(own).zip(other).map(value).collect();
+    values.iter().any(|value| matches!(value, Expr::Alias(_))).then_some(values)
+}
+
+/// A join keeps all copies of a row or none, which is wrong with `ALL`. Numbering the copies on each side,
+/// and joining on that number too, keeps the right count.
+pub fn count_copies(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let has_copies = |join: &Join| !matches!(*join.left, LogicalPlan::Distinct(Distinct::All(_)));
+    let rewritten = plan.transform_up_with_subqueries(|plan| match plan {
+        LogicalPlan::Join(join) if is_set_operation(&join) && has_copies(&join) => {
+            counted(join).map(Transformed::yes)
+        }
+        other => Ok(Transformed::no(other)),
+    });
+    rewritten.data()
+}
+
+/// Before the optimiser has run, only set operations let NULLs match.
+fn is_set_operation(join: &Join) -> bool {
+    join.null_equality == NullEquality::NullEqualsNull
+        && matches!(join.join_type, JoinType::LeftSemi | JoinType::LeftAnti)
+}
+
+fn counted(join: Join) -> Result<LogicalPlan> {
+    let numbered = |side: &LogicalPlan, name: &str| {
+        let mut keys = side.schema().columns();
+        let copy = row_number().partition_by(keys.iter().cloned().map(Expr::Column).collect()).build()?;
+        keys.push(Column::from_name(name));
+        Result::<_>::Ok((LogicalPlanBuilder::from(side.clone()).window([copy.alias(name)])?, keys))
+    };
+    let (left, left_keys) = numbered(&join.left, "__left_copy")?;
+    let (right, right_keys) = numbered(&join.right, "__right_copy")?;
+    left.join_detailed(right.build()?, join.join_type, (left_keys, right_keys), None, join.null_equality)?
+        .project(join.left.schema().columns().into_iter().map(Expr::Column))?
+        .build()
+}

@@ -1,0 +1,76 @@
+//! The order in which an operator's rows come, and the calls whose value depends on it.
+
+use std::rc::Rc;
+
+use datafusion::logical_expr::{Expr, SortExpr, WindowFrameUnits};
+
+use super::{ColSet, Node, Op, SortKey, Tree};
+
+impl SortKey {
+    pub fn expr(&self) -> SortExpr {
+        self.column.expr().sort(!self.options.descending, self.options.nulls_first)
+    }
+}
+
+impl Node {
+    /// Empty if its rows are not sorted, or it no longer has the columns that they are sorted by.
+    pub fn order(&self) -> Vec<SortKey> {
+        let order = match &self.op {
+            // An ordered aggregate cannot have a key twice.
+            Op::Sort { order, .. } => {
+                let mut seen = ColSet::new();
+                order.iter().copied().filter(|key| seen.insert(key.column)).collect()
+            }
+            Op::Filter(_) | Op::Compute(_) | Op::Limit { .. } => self.inputs[0].order(),
+            Op::Window(window) if window.partition.is_empty() => {
+                let below = self.inputs[0].order();
+                if window.order.is_empty() || window.order == below { below } else { vec![] }
+            }
+            _ => vec![],
+        };
+        if order.iter().all(|key| self.output.contains(&key.column)) { order } else { vec![] }
+    }
+
+    /// The same rows in any order.
+    pub fn unsorted(self: &Tree) -> Tree {
+        match self.op {
+            Op::Sort { fetch: None, .. } => {
+                self.inputs[0].clone().keep(&self.output.iter().copied().collect())
+            }
+            Op::Filter(_) | Op::Compute(_) => {
+                Rc::new(Node { inputs: vec![self.inputs[0].unsorted()], ..Node::clone(self) })
+            }
+            _ => self.clone(),
+        }
+    }
+}
+
+/// Whether an aggregate or window call has no ORDER BY, and gives what it would with that of its input.
+pub fn takes_rows_in_order(call: &Expr) -> bool {
+    match call {
+        Expr::Alias(alias) => takes_rows_in_order(&alias.expr),
+        Expr::AggregateFunction(call) => {
+            ["array_agg", "string_agg"].contains(&call.func.name())
+                && !call.params.distinct
+                && call.params.order_by.is_empty()
+        }
+        // An order would part rows that these take for peers.
+        Expr::WindowFunction(call) => {
+            !["rank", "dense_rank", "percent_rank", "cume_dist"].contains(&call.fun.name())
+                && call.params.window_frame.units == WindowFrameUnits::Rows
+                && call.params.order_by.is_empty()
+        }
+        _ => false,
+    }
+}
+
+/// Whether an aggregate call gives exactly the same value whatever the order of its rows.
+pub fn ignores_order(call: &Expr, gives_float: bool) -> bool {
+    let Expr::AggregateFunction(function) = call else { return false };
+    !call.is_volatile()
+        && match function.func.name() {
+            "count" | "min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" => true,
+            "sum" | "avg" => !gives_float,
+            _ => false,
+        }
+}
