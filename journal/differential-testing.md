@@ -60,6 +60,39 @@ comparisons to PostgreSQL 15, which can judge what DuckDB reads otherwise.
 | many rows | A correlated subquery filtered the product of its rows and all outer values | join on the filter |
 | parameters | A parameter in a key of `ROLLUP` failed | name the keys first |
 
+## Queries that we did not write, and layouts that we did
+
+The generator had gone quiet, so we looked four more ways, with PostgreSQL 15 as the judge of all but the third:
+
+| Way | How many | Wrong answers |
+|---|---|---|
+| Hand-written forms with alternatives, on five tables in four layouts, with random overrides, and again as exported plans | about 3,100 queries | most of those below |
+| The queries of PostgreSQL's own regression suite, on bucketed copies of its tables | about 3,500 | four of those below |
+| Skewed tables of up to 4 million rows, against DuckDB, for the plans that only statistics choose | 217 | none, and one query that never ended |
+| Random submitted plans: hash, `buckets_of` and broadcast between keys of mixed types, with splits | 1,362 answered | none |
+
+Again **none was caused by distribution**.
+
+| What was wrong | What we do |
+|---|---|
+| `SELECT * FROM (... ORDER BY x) t LIMIT 10` gave any ten rows, and `array_agg` or `row_number() OVER ()` over it any order | keep the sort where it can show |
+| `DISTINCT ON (1)` took the position for a constant, and gave one row | write it out |
+| `'{a,b}'::text[]` had one item. `array_remove` and `array_replace` changed the first match only, and gave NULL for a NULL | our own |
+| An array cast to text, or its timestamps in `array_to_string`, looked like Arrow's | print them ourselves |
+| `'2026-01-05 23:00-05'::date` was the 6th, an offset in a text column moved a plain timestamp, and `'90'::interval` was months | repair the text first |
+| `INTERSECT` and `EXCEPT` kept the left side's type, so a later division truncated | widen that side |
+| `(SELECT max(o.v))` was taken for the subquery's aggregate | refuse it |
+| `coalesce` drew a random value twice, `lag(x, NULL)` was `x`, and `::char` cut nothing | mend each |
+| An exported plan was read back otherwise: `\1` in `regexp_replace` was translated twice, and `sum(extract(...)::int) OVER () / 2` had a fraction | translate at run time; write the casts |
+
+The first is no breach of the standard, which is why DataFusion drops such a sort and our generator never asked. But it is what
+a BI tool makes of every sorted query. Keeping every inner sort would have gathered each such subquery to one worker, so
+we keep one only under the top, a LIMIT, or a call that takes rows as they come. An aggregate makes the order its own, and is then
+distributed like any other.
+
+The query that never ended was `count(*), count(DISTINCT text)` for 160,000 groups. It was stopped after 60 s, and a later run left about 87 GB of
+spill. Grouping by the groups and the text first takes 0.5 s, and for 20,000 groups 0.5 s where it took 4.9 (one run each, on a busy host).
+
 ## Guard the rules, or drop them?
 
 We could have removed DataFusion's optimiser and kept only its binder, or carried a patched copy. We measured neither.
