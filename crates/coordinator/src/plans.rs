@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use berth_catalog::Snapshot;
 use berth_engine::Body;
 use berth_plan::{Error, Graph, Partitioning, Result, Table};
@@ -38,9 +38,17 @@ pub struct Planned {
 }
 
 pub struct Plans {
-    cache: Cache<(Source, Options), Arc<Planned>, ByBytes>,
+    cache: Cache<Key, Arc<Planned>, ByBytes>,
     shapes: Arc<Shapes>,
     compute: Handle,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Key {
+    source: Source,
+    /// Values are equal whatever their time zones, and plans are not.
+    parameter_types: Vec<DataType>,
+    options: Options,
 }
 
 #[derive(Clone)]
@@ -82,11 +90,16 @@ impl Plans {
         options: &Options,
         snapshot: Arc<Snapshot>,
     ) -> Result<Arc<Planned>> {
-        let key = (source.clone(), Options { workers: snapshot.workers.len().max(1), ..options.clone() });
+        let parameter_types = match source {
+            Source::Sql { parameters, .. } => parameters.iter().map(|value| value.data_type()).collect(),
+            Source::Plan(_) => Vec::new(),
+        };
+        let options = Options { workers: snapshot.workers.len().max(1), ..options.clone() };
+        let key = Key { source: source.clone(), parameter_types, options };
         if let Some(planned) = self.cache.get(&key).filter(|planned| planned.is_still_good(&snapshot)) {
             return Ok(planned);
         }
-        let ((source, options), shapes) = (key.clone(), self.shapes.clone());
+        let (Key { source, options, .. }, shapes) = (key.clone(), self.shapes.clone());
         let planning =
             self.compute.spawn(async move { Planned::new(&source, &options, &snapshot, &shapes).await });
         let planned = Arc::new(AbortOnDropHandle::new(planning).await.map_err(Error::internal)??);
@@ -174,9 +187,9 @@ impl Planned {
     }
 }
 
-impl Weighter<(Source, Options), Arc<Planned>> for ByBytes {
-    fn weight(&self, (source, _): &(Source, Options), planned: &Arc<Planned>) -> u64 {
+impl Weighter<Key, Arc<Planned>> for ByBytes {
+    fn weight(&self, key: &Key, planned: &Arc<Planned>) -> u64 {
         let encoded: usize = planned.programs.iter().map(Bytes::len).sum();
-        source.text().len() as u64 + encoded as u64 * DECODED_OVER_ENCODED
+        key.source.text().len() as u64 + encoded as u64 * DECODED_OVER_ENCODED
     }
 }
