@@ -62,14 +62,15 @@ comparisons to PostgreSQL 15, which can judge what DuckDB reads otherwise.
 
 ## Queries that we did not write, and layouts that we did
 
-The generator had gone quiet, so we looked four more ways, with PostgreSQL 15 as the judge of all but the third:
+The generator had gone quiet, so we looked five more ways, with PostgreSQL 15 as the judge of all but the third:
 
 | Way | How many | Wrong answers |
 |---|---|---|
 | Hand-written forms with alternatives, on five tables in four layouts, with random overrides, and again as exported plans | about 3,100 queries | most of those below |
-| The queries of PostgreSQL's own regression suite, on bucketed copies of its tables | about 3,500 | four of those below |
+| The queries of PostgreSQL's own regression suite, on bucketed copies of its tables | about 3,900, many of them refused | several of those below, and oddities that we left, such as `var_pop` of one NaN |
 | Skewed tables of up to 4 million rows, against DuckDB, for the plans that only statistics choose | 217 | none, and one query that never ended |
 | Random submitted plans: hash, `buckets_of` and broadcast between keys of mixed types, with splits | 1,362 answered | none |
+| Each type of parameter in each of 60 places, as text and in binary | about 600 | the last one below |
 
 Again **none was caused by distribution**.
 
@@ -84,6 +85,7 @@ Again **none was caused by distribution**.
 | `(SELECT max(o.v))` was taken for the subquery's aggregate | refuse it |
 | `coalesce` drew a random value twice, `lag(x, NULL)` was `x`, and `::char` cut nothing | mend each |
 | An exported plan was read back otherwise: `\1` in `regexp_replace` was translated twice, and `sum(extract(...)::int) OVER () / 2` had a fraction | translate at run time; write the casts |
+| The plan cache took a `timestamp` parameter and a `timestamptz` of the same digits for one, since DataFusion's values are equal | the types are in the key |
 
 The first is no breach of the standard, which is why DataFusion drops such a sort and our generator never asked. But it is what
 a BI tool makes of every sorted query. Keeping every inner sort would have gathered each such subquery to one worker, so

@@ -152,6 +152,14 @@ def test_at_time_zone_as_postgresql_answers(db):
     assert {sql: db.execute(f"SELECT {sql}").fetchone()[0] for sql in expected} == expected
 
 
+def test_a_plan_for_a_timestamp_is_not_kept_for_the_same_time_with_a_zone(db):
+    noon = datetime(2026, 1, 1, 12)
+    in_tokyo = [
+        db.execute("SELECT %s AT TIME ZONE 'Asia/Tokyo'", [at]).fetchone()[0] for at in (noon, noon.replace(tzinfo=UTC))
+    ]
+    assert in_tokyo == [datetime(2026, 1, 1, 3, tzinfo=UTC), datetime(2026, 1, 1, 21)]
+
+
 @pytest.mark.parametrize(
     ("sql", "value", "expected"),
     [
@@ -161,6 +169,8 @@ def test_at_time_zone_as_postgresql_answers(db):
         ("SELECT max(round(n / 7.0, $1)) FROM {}", "2", Decimal("0.43")),
         ("SELECT max(substr('abc', $1)) FROM {}", 2, "bc"),
         ("SELECT count(*) FROM {} WHERE CAST(n AS TEXT) = ANY ($1)", ["1", "3"], 2),
+        ("SELECT count(*) FROM {} WHERE n * 0.50 = ANY ($1)", [Decimal("1.5"), Decimal(7)], 1),
+        ("SELECT max(TIMESTAMP '2026-01-01' + $1) FROM {}", "90", datetime(2026, 1, 1, 0, 1, 30)),
         ("SELECT count(*) FROM (SELECT grouping(n = $1) FROM {} GROUP BY ROLLUP (n = $1)) AS g", 2, 3),
     ],
 )

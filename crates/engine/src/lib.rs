@@ -30,6 +30,8 @@ pub use input::{InputExec, InputNode};
 pub use memory::{Memory, QueryMemory, Reservation};
 pub use only_row::only_row;
 pub use physical::physical;
-pub use postgres::{array_text, follow_numbers, print, respell, search, series_types, syntax, type_planner};
+pub use postgres::{
+    array_text, follow_numbers, print, readable, respell, search, series_types, syntax, type_planner,
+};
 pub use run::{Batches, Request, Units};
 pub use session::session;

@@ -87,3 +87,7 @@ SELECT array_agg(a) FROM (SELECT v AS a, v AS b, 1 AS c FROM sparse ORDER BY a D
 -- A subquery in ORDER BY refers to a column that is not selected.
 -- rows: [(2,), (3,), (1,)]
 SELECT v FROM sparse s ORDER BY (SELECT count(*) FROM orders o WHERE o.k = s.k) DESC, v LIMIT 3;
+
+-- The escapes in a bytea were taken for bytes.
+-- error: 0A000
+SELECT '\xdead'::bytea;

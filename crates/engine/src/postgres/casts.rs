@@ -58,6 +58,9 @@ pub(super) fn prepared(value: Expr, to: &DataType, schema: &DFSchema) -> Result<
         (DataType::Duration(_), DataType::Interval(_)) => {
             IN_DAYS.call(vec![value.cast_to(&DURATION, schema)?])
         }
+        (_, DataType::Binary) if has_backslash(&value) => {
+            return not_impl_err!("escapes in a bytea constant; use decode(..., 'hex')");
+        }
         (_, DataType::List(_)) if from.is_string() => array(&value)?,
         (_, DataType::Date32 | DataType::Timestamp(..) | DataType::Interval(_)) if from.is_string() => {
             match value.as_literal().and_then(ScalarValue::try_as_str) {
@@ -76,6 +79,10 @@ fn rounded(decimal: Expr, places: i8) -> Expr {
     round(vec![decimal, lit(i32::from(places))])
 }
 
+fn has_backslash(constant: &Expr) -> bool {
+    constant.as_literal().and_then(ScalarValue::try_as_str).flatten().is_some_and(|text| text.contains('\\'))
+}
+
 /// The items of `'{a,b}'`, all of which Arrow would take for one.
 fn array(text: &Expr) -> Result<Expr> {
     let items = match text.as_literal().and_then(ScalarValue::try_as_str) {
@@ -92,7 +99,8 @@ fn array(text: &Expr) -> Result<Expr> {
 }
 
 /// The text that Arrow reads as PostgreSQL would read `text`.
-fn readable<'a>(text: &'a str, kind: &DataType) -> Cow<'a, str> {
+pub fn readable<'a>(text: &'a str, kind: &DataType) -> Cow<'a, str> {
+    let text = text.trim_ascii();
     match kind {
         DataType::Timestamp(_, zone) => instant(text, zone.is_some()),
         DataType::Interval(_) => interval(text),
@@ -122,7 +130,7 @@ fn instant(text: &str, is_zoned: bool) -> Cow<'_, str> {
 
 /// Arrow takes a number alone for months, and cannot read `[-]hours:minutes[:seconds]` at the end.
 fn interval(text: &str) -> Cow<'_, str> {
-    if text.trim().parse::<f64>().is_ok() {
+    if text.parse::<f64>().is_ok() {
         return format!("{text} seconds").into();
     }
     with_clock_in_units(text).map_or(text.into(), Cow::from)

@@ -60,6 +60,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::Analyzer;
 
 pub(crate) use arithmetic::decimal::add_small;
+pub use casts::readable;
 pub(crate) use floats::with_one_nan;
 pub use functions::series_types;
 pub use numbers::follow_numbers;

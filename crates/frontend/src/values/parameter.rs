@@ -1,8 +1,9 @@
 //! A bound parameter's bytes to a value.
 
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
-use arrow::datatypes::{DataType, IntervalMonthDayNano};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalMonthDayNano, IntervalUnit};
 use berth_engine::array_text::{self, ITEMS_MAX};
+use berth_engine::readable;
 use berth_plan::{Code, Error, Result, UTC};
 use bytes::Buf;
 use datafusion::scalar::ScalarValue;
@@ -90,14 +91,8 @@ fn hex(text: &str) -> Option<Vec<u8>> {
     (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok()).collect()
 }
 
-/// Amounts with units, then perhaps `[-]hours:minutes:seconds`, which Arrow does not read.
 fn interval(text: &str) -> Option<IntervalMonthDayNano> {
-    let (amounts, clock) = text.trim().rsplit_once(' ').unwrap_or(("0 days", text));
-    let Some((hours, rest)) = clock.split_once(':') else { return parse_interval_month_day_nano(text).ok() };
-    let within_hour = text::time_of_day(&format!("0:{rest}")).ok()?;
-    let micros = i64::from(hours.trim_start_matches('-').parse::<u16>().ok()?) * 3_600_000_000 + within_hour;
-    let nanos = if hours.starts_with('-') { -micros * 1000 } else { micros * 1000 };
-    parse_interval_month_day_nano(amounts).ok()?.checked_add(IntervalMonthDayNano::new(0, 0, nanos))
+    parse_interval_month_day_nano(&readable(text, &DataType::Interval(IntervalUnit::MonthDayNano))).ok()
 }
 
 fn array(item: &Type, bytes: &[u8], form: Form) -> Result<ScalarValue> {
@@ -111,16 +106,24 @@ fn array(item: &Type, bytes: &[u8], form: Form) -> Result<ScalarValue> {
     })?;
     let values =
         items.iter().map(|bytes| parameter(item, bytes.as_deref(), form)).collect::<Result<Vec<_>>>()?;
-    let scales = values.iter().filter_map(|value| match value {
-        ScalarValue::Decimal128(Some(_), _, scale) => Some(*scale),
-        _ => None,
-    });
-    let data_type = match scales.max() {
-        Some(scale) => DataType::Decimal128(38, scale),
-        None => parameter(item, None, form)?.data_type(),
+    let data_type = match parameter(item, None, form)?.data_type() {
+        DataType::Decimal128(..) => narrowest_decimal(&values),
+        other => other,
     };
     let values: Result<Vec<_>, _> = values.iter().map(|value| value.cast_to(&data_type)).collect();
     Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values.map_err(berth_engine::error)?, &data_type)))
+}
+
+/// One with all 38 digits would have no type in common with a column of another scale.
+fn narrowest_decimal(values: &[ScalarValue]) -> DataType {
+    let widest = |(whole, places): (u8, i8), value: &ScalarValue| match *value {
+        ScalarValue::Decimal128(Some(_), digits, scale) => {
+            (whole.max(digits - scale as u8), places.max(scale))
+        }
+        _ => (whole, places),
+    };
+    let (whole, places) = values.iter().fold((1, 0), widest);
+    DataType::Decimal128((whole + places as u8).min(DECIMAL128_MAX_PRECISION), places)
 }
 
 fn binary_items(mut bytes: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {

@@ -79,11 +79,7 @@ pub fn in_from(factor: &mut TableFactor) {
 /// Only a SELECT can hold a subquery, or refer to the row of another query.
 pub fn values_as_union(query: &mut Query) {
     let SetExpr::Values(values) = query.body.as_ref() else { return };
-    let is_default = |part: &Expr| matches!(part, Expr::Identifier(name) if folded(name) == "default");
-    if values.rows.len() > UNION_ROWS_MAX
-        || !has_part(values, is_name) && !has_subquery(values)
-        || has_part(values, is_default)
-    {
+    if values.rows.len() > UNION_ROWS_MAX || !has_part(values, is_name) && !has_subquery(values) {
         return;
     }
     let item = |(expr, number): (&Expr, usize)| SelectItem::ExprWithAlias {
