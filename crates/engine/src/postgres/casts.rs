@@ -138,7 +138,8 @@ fn interval(text: &str) -> Cow<'_, str> {
 
 pub(super) fn with_clock_in_units(interval: &str) -> Option<String> {
     let (amounts, clock) = interval.trim().rsplit_once(' ').unwrap_or(("", interval.trim()));
-    let (sign, clock) = clock.strip_prefix('-').map_or(("", clock), |clock| ("-", clock));
+    let (sign, clock) =
+        clock.strip_prefix('-').map_or(("", clock.trim_start_matches('+')), |clock| ("-", clock));
     let parts: Vec<&str> = clock.split(':').collect();
     // With a fraction, two parts would be minutes and seconds.
     let is_plain = parts.len() == 3 || parts.len() == 2 && !clock.contains('.');
