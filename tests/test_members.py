@@ -2,6 +2,7 @@
 
 import collections
 import time
+from pathlib import Path
 
 import psycopg
 import pytest
@@ -23,6 +24,11 @@ def shares(cluster, table="orders"):
 
 def state_of(cluster, name):
     return cluster.sql("SELECT state FROM system.workers WHERE name = %s", [name])[0][0]
+
+
+def reconfigure(node, old, new):
+    config = Path(node.argv[-1])
+    config.write_text(config.read_text().replace(f'"{old}"', f'"{new}"'))
 
 
 def test_buckets_spread_to_new_workers_and_leave_drained_ones(start_cluster):
@@ -67,7 +73,7 @@ def test_a_worker_at_the_address_of_a_lost_one_does_not_vote_for_it(start_cluste
     lost, mover, third = cluster.workers
     lost.kill()
     mover.kill()
-    mover.argv += ["--listen", lost.host]
+    reconfigure(mover, mover.host, lost.host)
     mover.http = lost.http
     mover.start()
     cluster.sql("INSERT INTO notes VALUES (1)")
@@ -82,7 +88,7 @@ def test_a_lost_worker_is_replaced_though_a_new_one_has_its_address(start_cluste
     machine = cluster.node("w1")
     machine.kill()
     machine.wipe()
-    machine.argv += ["--name", "new"]
+    reconfigure(machine, "w1", "new")
     machine.start()
     wait_until(lambda: set(shares(cluster)) == {"w0", "w2", "new"}, "w1 to be replaced", timeout=30)
 
