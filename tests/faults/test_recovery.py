@@ -64,6 +64,28 @@ def test_an_outer_join_to_a_hot_key_outlives_the_holder_of_a_piece(start_cluster
         assert answer.result() == [(10_000, 8_001)]
 
 
+def test_a_lost_output_is_made_again_before_its_reader_starts(start_cluster):
+    cluster = start_cluster(flags=["--worker-set", "threads=1"])
+    abandon.create(cluster)
+    fill(cluster)
+    sql = f"""
+        SELECT k FROM (SELECT n % 7 AS k, count(*) AS c FROM numbers GROUP BY 1) groups
+        WHERE c < (SELECT count(*) FROM ({abandon.ENDLESS["hash"]}) endless)"""
+
+    def scans(condition):
+        return cluster.sql(f"SELECT fragment, worker FROM system.instances WHERE {condition} ORDER BY fragment")
+
+    with cluster.connect() as db, ThreadPoolExecutor() as pool:
+        db.execute("SET berth.inline_bytes = 0; SET berth.racing = off")
+        pool.submit(db.execute, sql)
+        try:
+            [(fragment, holder), *_] = wait_until(lambda: scans("state = 'done' AND rows = 7"), "a scan")
+            cluster.node(holder).kill()
+            wait_until(lambda: scans(f"fragment = '{fragment}' AND cause = 'retry'"), "the scan to be redone", 20)
+        finally:
+            db.cancel()
+
+
 def test_a_node_may_be_started_before_its_killed_process_has_let_go_of_its_ports(start_cluster):
     cluster = start_cluster(workers=3, flags=["--catalog", "etcd"])
     expected = fill(cluster)

@@ -1,6 +1,7 @@
 //! An output that cannot be read: which end is at fault, and what must be made again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use berth_plan::{AttemptId, FragmentId, Input, Result, WorkerId};
 use berth_protocol::query::Product;
@@ -65,6 +66,18 @@ impl Supervisor {
         Ok(())
     }
 
+    /// A reader that has yet to start would find such an output gone. By then its other readers may have worked for
+    /// long, and all of that is thrown away with it.
+    pub(super) fn lose_lapsed_outputs(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
+        let is_gone = |id: &AttemptId| {
+            let worker = self.attempts[*id].worker;
+            self.is_held_for(*id, |reader| matches!(reader, Phase::Waiting))
+                && cluster.is_silent(worker)
+                && cluster.may_have_lapsed(worker, Duration::ZERO)
+        };
+        self.attempts.ids().find(is_gone).map_or(Ok(()), |id| self.lose_output(id, cluster))
+    }
+
     /// Gives up the output, and with it all that is still needed on its worker or under a lapsed lease:
     /// finding those one by one would cost a wait and a rerun of the readers for each.
     pub(super) fn lose_output(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
@@ -95,20 +108,21 @@ impl Supervisor {
                 true => self.replace(id, cluster)?,
                 false => self.repeat(id, cluster)?,
             }
-            lost = suspects.iter().copied().find(|id| self.is_needed(*id));
+            let is_unfinished = |reader: &Phase| !matches!(reader, Phase::Complete(_));
+            lost = suspects.iter().copied().find(|id| self.is_held_for(*id, is_unfinished));
         }
         self.start_ready_stages(cluster)
     }
 
-    /// Whether it is a body's held output that a fragment has yet to read.
-    fn is_needed(&self, id: AttemptId) -> bool {
+    /// Whether it is a body's held output, and a fragment that reads it is in such a phase.
+    fn is_held_for(&self, id: AttemptId, is_such: impl Fn(&Phase) -> bool) -> bool {
         let attempt = &self.attempts[id];
         let reads_it =
             |input: &Input| matches!(input, Input::Exchange { from, .. } if *from == attempt.task.fragment);
         matches!(attempt.state, State::Done(Product { is_held: true, .. }))
             && attempt.task.role == Role::Body
             && self.graph.fragments.iter().zip(&self.stages).any(|(fragment, stage)| {
-                !matches!(stage.phase, Phase::Complete(_)) && fragment.program.inputs.iter().any(reads_it)
+                is_such(&stage.phase) && fragment.program.inputs.iter().any(reads_it)
             })
     }
 

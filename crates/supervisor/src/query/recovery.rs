@@ -57,6 +57,7 @@ impl Supervisor {
                 false => self.trouble.unplaced.push((id, due)),
             }
         }
+        self.lose_lapsed_outputs(cluster)?;
         self.start_ready_stages(cluster)?;
         if self.trouble.unplaced.iter().all(|(_, due)| *due <= self.now) {
             self.trouble.stuck.take_if(|stuck| stuck.last_seen < self.now);
