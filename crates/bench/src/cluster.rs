@@ -41,6 +41,8 @@ pub struct Node {
     url: Option<String>,
     #[serde(default)]
     pub argv: Vec<String>,
+    #[serde(default)]
+    pub data_dir: String,
 }
 
 #[derive(Default, Deserialize)]
@@ -77,6 +79,15 @@ impl Node {
     fn metered(role: Role, source: &str) -> Self {
         let pid = source.parse().ok();
         let http = pid.is_none().then(|| format!("http://{}", source.trim_start_matches("http://")));
-        Self { name: source.to_owned(), role, pid, http, host: None, url: None, argv: Vec::new() }
+        Self {
+            name: source.to_owned(),
+            role,
+            pid,
+            http,
+            host: None,
+            url: None,
+            argv: Vec::new(),
+            data_dir: String::new(),
+        }
     }
 }

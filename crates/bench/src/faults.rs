@@ -146,8 +146,12 @@ impl Drop for Injury<'_> {
 fn signal(node: &Node, signal: Signal) -> Result<()> {
     let pid = node.pid.and_then(Pid::from_raw).context("the node has no process id")?;
     let command = std::fs::read_to_string(format!("/proc/{}/cmdline", pid.as_raw_pid())).unwrap_or_default();
+    let arguments = || command.split_terminator('\0');
+    // A member of the catalog has become etcd, under other arguments.
+    let is_its_etcd =
+        arguments().any(|argument| argument.strip_prefix("--data-dir=") == Some(&node.data_dir));
     ensure!(
-        command.split_terminator('\0').eq(&node.argv),
+        arguments().eq(&node.argv) || is_its_etcd,
         "{} is not the process that cluster.json names: run `berth up` again",
         node.name
     );
