@@ -9,6 +9,7 @@ use std::time::Duration;
 use berth_catalog::Snapshot;
 use berth_plan::{CommitId, Error, ReplicaKey, Result, WorkerId};
 use berth_protocol::data::{Addressee, Stage, StagedSegment};
+use berth_transport::Peer;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -25,6 +26,8 @@ const SEND_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// The rest get this, and as long again as the majorities took. Fetching the whole commit later costs more.
 const GRACE: Duration = Duration::from_secs(3);
+/// One that has not even answered probes for this long gets none of that.
+const SILENCE_MAX: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Staging {
@@ -74,7 +77,7 @@ impl Staging {
             let is_out = |worker: &WorkerId| failures.contains_key(worker) || withheld.contains_key(worker);
             if short_bucket(&snapshot, &keys, |worker| !waiting.contains(worker)).is_none() {
                 let is_late = began.elapsed() > *carried_after.get_or_insert(began.elapsed()) * 2 + GRACE;
-                if is_late || waiting.iter().all(is_out) {
+                if is_late || waiting.iter().all(|worker| is_out(worker) || round.is_silent(*worker)) {
                     break;
                 }
             } else if let Some(key) = short_bucket(&snapshot, &keys, |worker| !is_out(worker)) {
@@ -128,6 +131,14 @@ fn map_of(snapshot: &Snapshot, key: ReplicaKey) -> &berth_plan::BucketMap {
 }
 
 impl Round<'_> {
+    fn peer(&self, worker: WorkerId) -> Peer {
+        self.context.network.peer(self.context.catalog.cached().workers[worker.index()].address)
+    }
+
+    fn is_silent(&self, worker: WorkerId) -> bool {
+        self.peer(worker).silence() >= SILENCE_MAX
+    }
+
     /// Ends once the worker has synced them all, which may be never.
     async fn deliver(&self, worker: WorkerId, segments: Vec<StagedSegment>) -> WorkerId {
         let to = Addressee { cluster: self.context.catalog.cached().cluster, worker };
@@ -149,8 +160,7 @@ impl Round<'_> {
 
     async fn send(&self, worker: WorkerId, message: Stage) {
         loop {
-            let address = self.context.catalog.cached().workers[worker.index()].address;
-            let reply = self.context.network.peer(address).call(&message, PATIENCE).await;
+            let reply = self.peer(worker).call(&message, PATIENCE).await;
             match reply.map_err(Error::from).flatten() {
                 Ok(()) => return drop(self.failures.lock().remove(&worker)),
                 Err(error) => drop(self.failures.lock().insert(worker, error)),
