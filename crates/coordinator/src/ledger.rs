@@ -240,7 +240,8 @@ impl Ledger {
             let Book { accounts, views, suspicion, .. } = &mut *book;
             let silences: Vec<Duration> = accounts.iter().map(|account| account.peer.silence()).collect();
             let alive = views.iter().zip(&silences).filter(|(view, _)| view.health != Health::Down);
-            let limit = suspicion.limit(elapsed, alive.map(|(view, silence)| (view.zone, *silence)));
+            suspicion.observe(elapsed, alive.map(|(view, silence)| (view.zone, *silence)));
+            let limit = suspicion.limit();
             for (index, silence) in silences.into_iter().enumerate() {
                 let cores = book.members[index].cores;
                 book.accounts[index].age(elapsed, cores);
@@ -276,8 +277,14 @@ impl Ledger {
         self.book.lock().accounts[worker.index()].peer.clone()
     }
 
+    /// Also one that refuses connections, and so never leaves a probe waiting.
     pub fn is_silent(&self, worker: WorkerId) -> bool {
-        self.book.lock().accounts[worker.index()].is_silent
+        let account = &self.book.lock().accounts[worker.index()];
+        account.is_silent || account.is_unreachable
+    }
+
+    pub fn silence_limit(&self) -> Duration {
+        self.book.lock().suspicion.limit()
     }
 
     pub fn count(&self, health: Health) -> usize {

@@ -21,8 +21,8 @@ pub struct Suspicion {
 }
 
 impl Suspicion {
-    /// Takes the silence of every worker that is not known to be down, and returns the limit.
-    pub fn limit(&mut self, elapsed: Duration, silences: impl Iterator<Item = (Zone, Duration)>) -> Duration {
+    /// Takes the silence of every worker that is not known to be down.
+    pub fn observe(&mut self, elapsed: Duration, silences: impl Iterator<Item = (Zone, Duration)>) {
         let mut zones: BTreeMap<Zone, Vec<Duration>> = BTreeMap::new();
         silences.for_each(|(zone, silence)| zones.entry(zone).or_default().push(silence));
         let common_in = |mut silences: Vec<Duration>| {
@@ -31,6 +31,9 @@ impl Suspicion {
         };
         let common = zones.into_values().map(common_in).min().unwrap_or_default();
         self.common = common.max(self.common.mul_f64(0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE))));
+    }
+
+    pub fn limit(&self) -> Duration {
         (LIMIT_MIN + TIMES_THE_COMMON * self.common).min(LIMIT_MAX)
     }
 }
@@ -42,7 +45,8 @@ mod tests {
     fn limit(suspicion: &mut Suspicion, elapsed_s: u64, is_silent: fn(u16) -> bool) -> u128 {
         let silence =
             |worker| (Zone(worker % 3), Duration::from_millis(if is_silent(worker) { 200 } else { 0 }));
-        suspicion.limit(Duration::from_secs(elapsed_s), (0..600).map(silence)).as_millis()
+        suspicion.observe(Duration::from_secs(elapsed_s), (0..600).map(silence));
+        suspicion.limit().as_millis()
     }
 
     #[test]

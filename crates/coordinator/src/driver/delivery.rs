@@ -18,7 +18,6 @@ use super::{Driver, PATIENCE_MAX, forward};
 
 /// A larger result is passed on as it is read, and losing its worker is then an error.
 const HELD_BACK_BYTES_MAX: usize = 16 << 20;
-const PATIENCE: Duration = Duration::from_secs(2);
 
 /// A result: the batches that have been read, and for a large one the rest.
 pub struct Rows {
@@ -87,7 +86,7 @@ impl Driver {
         let next = Some(Fetch { query: self.live.id, attempt, part: None, cursor: 0 });
         let mut pages = Pages {
             holder: self.workers.coordinator.ledger.peer(worker),
-            patience: self.patience(PATIENCE),
+            patience: self.fetch_patience(),
             next,
             schema,
             rows_left: sources.rows,

@@ -31,8 +31,6 @@ const TICK: Duration = Duration::from_millis(50);
 /// How long a worker may be silent before its attempt fails. It is raced long before, unless the budget for
 /// races is spent.
 const PATIENCE: Duration = Duration::from_millis(2500);
-/// How long a reader waits for a silent worker that holds its input.
-const FETCH_PATIENCE: Duration = Duration::from_millis(1200);
 /// Giving up on a worker can cost a query all that it has done, so it waits about as long as it has run.
 /// Where workers are silent only because they are starved, its retries then slow down instead of adding to that.
 const PATIENCE_MAX: Duration = Duration::from_secs(8);
@@ -127,7 +125,7 @@ impl Driver {
                 inline_bytes_max,
                 memory_bytes_max: self.workers.settings.query_memory_bytes,
                 urgency: self.permit.urgency(),
-                patience: self.patience(FETCH_PATIENCE),
+                patience: self.fetch_patience(),
             },
         };
         let reply = reservation.peer.call(&run, self.patience(PATIENCE));
@@ -143,6 +141,11 @@ impl Driver {
 
     fn patience(&self, least: Duration) -> Duration {
         self.admitted.elapsed().clamp(least, PATIENCE_MAX)
+    }
+
+    /// How long a reader waits for a silent worker that holds its input. Losing an output costs more than a race.
+    fn fetch_patience(&self) -> Duration {
+        self.patience(2 * self.workers.coordinator.ledger.silence_limit())
     }
 
     fn job(&mut self, task: &Task) -> Result<(Job, Vec<Feed>)> {
