@@ -66,7 +66,7 @@ The generator had gone quiet, so we looked five more ways, with PostgreSQL 15 as
 
 | Way | How many | Wrong answers |
 |---|---|---|
-| Hand-written forms with alternatives, on five tables in four layouts, with random overrides, and again as exported plans | about 3,100 queries | most of those below |
+| Hand-written forms with alternatives, on five tables in four layouts, with random overrides, and again as exported plans | about 3,300 queries | most of those below |
 | The queries of PostgreSQL's own regression suite, on bucketed copies of its tables | about 3,900, many of them refused | several of those below, and oddities that we left, such as `var_pop` of one NaN |
 | Skewed tables of up to 4 million rows, against DuckDB, for the plans that only statistics choose | 217 | none, and one query that never ended |
 | Random submitted plans: hash, `buckets_of` and broadcast between keys of mixed types, with splits | 1,362 answered | none |
@@ -82,6 +82,7 @@ Again **none was caused by distribution**.
 | An array cast to text, or its timestamps in `array_to_string`, looked like Arrow's | print them ourselves |
 | `'2026-01-05 23:00-05'::date` was the 6th, an offset in a text column moved a plain timestamp, and `'90'::interval` was months | repair the text first |
 | `INTERSECT` and `EXCEPT` kept the left side's type, so a later division truncated | widen that side |
+| `NOT IN` believed that a scalar subquery of a count could not be NULL, though it may have no row | believe no `NOT NULL` in such a statement |
 | `(SELECT max(o.v))` was taken for the subquery's aggregate | refuse it |
 | `coalesce` drew a random value twice, `lag(x, NULL)` was `x`, and `::char` cut nothing | mend each |
 | An exported plan was read back otherwise: `\1` in `regexp_replace` was translated twice, and `sum(extract(...)::int) OVER () / 2` had a fraction | translate at run time; write the casts |

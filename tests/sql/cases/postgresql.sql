@@ -91,3 +91,19 @@ SELECT v FROM sparse s ORDER BY (SELECT count(*) FROM orders o WHERE o.k = s.k) 
 -- The escapes in a bytea were taken for bytes.
 -- error: 0A000
 SELECT '\xdead'::bytea;
+
+-- A scalar subquery with no row was not taken for NULL, since its column could not be.
+SELECT v FROM sparse s WHERE {v NOT IN (SELECT (SELECT count(*) FROM orders o WHERE o.k = e.k GROUP BY k) FROM everywhere e)|
+(SELECT count(*) FROM orders o WHERE o.k = s.k GROUP BY k) NOT IN (SELECT 1000)};
+
+-- Sorted rows keep their order under a subquery's filter or value.
+-- rows: [(3, 3)]
+SELECT k, v FROM (SELECT k, v FROM sparse ORDER BY v DESC) AS x
+WHERE {k IN (SELECT k FROM lines)|EXISTS (SELECT 1 FROM lines l WHERE l.k = x.k) OR v = 1|0 < (SELECT count(*) FROM lines l WHERE l.k = x.k)} LIMIT 1;
+
+-- The first of a list over a sorted subquery.
+-- rows: [(5,)]
+SELECT (array_agg(v))[1] FROM (SELECT v FROM sparse ORDER BY v DESC) AS x;
+
+-- A recursive query reads a table, but none of its columns.
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r, sparse WHERE n < 3) SELECT n, count(*) FROM r GROUP BY n;

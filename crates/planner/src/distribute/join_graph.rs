@@ -135,14 +135,11 @@ impl Distributor<'_> {
                 graph.conditions.push(condition);
             }
         }
-        for (class, relation) in (0..classes.len())
-            .flat_map(|c| (0..graph.relations.len()).map(move |r| (c, r)))
-            .collect::<Vec<_>>()
-        {
-            let (class, relation) = (&mut classes[class], &mut graph.relations[relation]);
-            let own: Vec<Col> =
-                class.iter().copied().filter(|column| relation.output.contains(column)).collect();
-            if let [first, rest @ ..] = own.as_slice() {
+        for class in &mut classes {
+            for relation in &mut graph.relations {
+                let own: Vec<Col> =
+                    class.iter().copied().filter(|column| relation.output.contains(column)).collect();
+                let [first, rest @ ..] = own.as_slice() else { continue };
                 class.retain(|column| !rest.contains(column));
                 let equal = rest.iter().map(|other| first.expr().eq(other.expr())).collect();
                 *relation = prune::filter(relation.clone(), equal, self.columns);

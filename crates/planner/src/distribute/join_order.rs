@@ -86,7 +86,7 @@ impl<'a> Problem<'a> {
     /// A single row, as from a scalar subquery, may be joined to anything.
     fn is_linked(&self, a: &Order, b: &Order) -> bool {
         let is_scalar =
-            |side: &Order| side.rows <= 1.0 && !self.classes_between(side.set, !side.set).any(|_| true);
+            |side: &Order| side.rows <= 1.0 && self.classes_between(side.set, !side.set).next().is_none();
         self.classes_between(a.set, b.set).next().is_some()
             || self.conditions_between(a.set, b.set).next().is_some()
             || is_scalar(a)

@@ -11,7 +11,8 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinType, NullEquality, Result, internal_err, not_impl_err};
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
 use datafusion::logical_expr::{
-    self as logical, Expr, FetchType, GroupingSet, LogicalPlan, Operator, SkipType, SortExpr, binary_expr,
+    self as logical, Expr, FetchType, GroupingSet, LogicalPlan, LogicalPlanBuilder, Operator, SkipType,
+    SortExpr, binary_expr, lit,
 };
 
 use crate::prune;
@@ -241,9 +242,20 @@ impl Importer<'_> {
             .then(|| self.columns.add("matched", &arrow::datatypes::DataType::Boolean));
         let join = Join::new(join.join_type, mark, conditions, &left.tree, &right.tree);
         let columns = join.columns(&left.columns, &right.columns);
-        scope.tree = prune::join(join, [left.tree, right.tree], self.columns);
+        scope.tree = self.joined(join, left.tree, right.tree);
         self.filter(above, &mut scope)?;
         Ok(Relation { tree: scope.tree, columns })
+    }
+
+    /// A subquery that filters sorted rows has become a join, which must not lose their order. Only a sort that
+    /// something above sees is left by now, unless it has a limit.
+    fn joined(&self, join: Join, left: Tree, right: Tree) -> Tree {
+        let (order, unsorted) = (left.order(), left.unsorted());
+        if order.is_empty() || !unsorted.order().is_empty() || !join.gives_side(0) {
+            return prune::join(join, [left, right], self.columns);
+        }
+        let joined = prune::join(join, [unsorted, right], self.columns);
+        Node::new(Op::Sort { order, fetch: None, early: false }, vec![joined])
     }
 
     fn aggregate(&mut self, plan: &logical::Aggregate) -> Result<Relation> {
@@ -328,6 +340,11 @@ impl Importer<'_> {
         let cut = plan.clone().transform_down_with_subqueries(|part| {
             if std::mem::take(&mut is_root) || matches!(part, LogicalPlan::Subquery(_)) || recurses(&part)? {
                 return Ok(Transformed::no(part));
+            }
+            // Rows need a column to be counted by. The plan that has it is cut off next.
+            if part.schema().fields().is_empty() {
+                let counted = LogicalPlanBuilder::from(part).project([lit(true).alias("row")])?;
+                return counted.project(Vec::<Expr>::new())?.build().map(Transformed::yes);
             }
             let names = self.number(part.schema());
             let tree = self.renamed(&part, &names)?;

@@ -9,7 +9,6 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
 use super::decorrelate::{self, Decorrelated};
 use super::{Importer, Relation, Scope};
-use crate::prune;
 use crate::sql::{Lateral, SubqueryCall};
 use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
@@ -48,7 +47,7 @@ impl Importer<'_> {
         if let Some((call, arguments)) = SubqueryCall::of(test).filter(|(call, _)| call.is_exists) {
             let arguments =
                 arguments.iter().map(|argument| self.expr(argument, scope)).collect::<Result<Vec<_>>>()?;
-            let inner = self.witnesses(&call.plan, &arguments, scope)?;
+            let (inner, _) = self.rows(&call.plan, &arguments, scope)?;
             self.attach(scope, kind, None, inner);
         } else {
             let condition = self.expr(condition, scope)?;
@@ -64,11 +63,7 @@ impl Importer<'_> {
         };
         let arguments =
             arguments.iter().map(|argument| self.expr(argument, scope)).collect::<Result<Vec<_>>>()?;
-        let (Relation { tree, columns }, arguments) = self.inner(&call.plan, &arguments, scope)?;
-        let inner = match decorrelate::pull_up(&tree) {
-            Some(pulled) => pulled,
-            None => self.for_each_value(&tree, &arguments, scope)?,
-        };
+        let (inner, columns) = self.rows(&call.plan, &arguments, scope)?;
         self.attach(scope, lateral.kind, None, inner);
         Ok(columns)
     }
@@ -77,7 +72,7 @@ impl Importer<'_> {
     fn subquery(&mut self, expr: &Expr, scope: &mut Scope) -> Result<Option<Expr>> {
         Ok(Some(match (SubqueryCall::of(expr), expr) {
             (Some((call, arguments)), _) if call.is_exists => {
-                let inner = self.witnesses(&call.plan, arguments, scope)?;
+                let (inner, _) = self.rows(&call.plan, arguments, scope)?;
                 let mark = self.columns.add("matched", &DataType::Boolean);
                 self.attach(scope, JoinType::LeftMark, Some(mark), inner);
                 mark.expr()
@@ -91,17 +86,17 @@ impl Importer<'_> {
         }))
     }
 
-    /// The rows whose existence is asked about.
-    fn witnesses(
+    /// All the subquery's rows, ready to be joined to the scope, and its columns.
+    fn rows(
         &mut self,
         plan: &LogicalPlan,
         arguments: &[Expr],
         scope: &mut Scope,
-    ) -> Result<Decorrelated> {
-        let (Relation { tree, .. }, arguments) = self.inner(plan, arguments, scope)?;
+    ) -> Result<(Decorrelated, Vec<Col>)> {
+        let (Relation { tree, columns }, arguments) = self.inner(plan, arguments, scope)?;
         match decorrelate::pull_up(&tree) {
-            Some(pulled) => Ok(pulled),
-            None => self.for_each_value(&tree, &arguments, scope),
+            Some(pulled) => Ok((pulled, columns)),
+            None => Ok((self.for_each_value(&tree, &arguments, scope)?, columns)),
         }
     }
 
@@ -172,7 +167,7 @@ impl Importer<'_> {
 
     fn attach(&self, scope: &mut Scope, kind: JoinType, mark: Option<Col>, inner: Decorrelated) {
         let join = Join::new(kind, mark, inner.conditions, &scope.tree, &inner.tree);
-        scope.tree = prune::join(join, [scope.tree.clone(), inner.tree], self.columns);
+        scope.tree = self.joined(join, scope.tree.clone(), inner.tree);
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use berth_engine::search::any_expression;
+use berth_engine::search::{any_expression, any_operator};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison, SetQuantifier};
@@ -16,43 +16,56 @@ use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, lit, not_exists,
 };
 
+struct Input {
+    schema: DFSchema,
+    /// No value is believed to be NOT NULL.
+    all_nullable: bool,
+}
+
 pub fn spell_out_nulls(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let all_nullable = any_operator(&plan, |operator| any_expression(operator, hides_null))?;
     let rewritten = plan.transform_up_with_subqueries(|plan| {
         if !any_expression(&plan, |part| as_membership(part).is_some())? {
             return Ok(Transformed::no(plan));
         }
         let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
+        let input = Input { schema, all_nullable };
         let is_condition = matches!(plan, LogicalPlan::Filter(_));
         plan.map_expressions(|expr| {
             let name = names.save(&expr);
-            let expr = if is_condition { condition(expr, &schema)? } else { value(expr, &schema)? };
+            let expr = if is_condition { condition(expr, &input)? } else { value(expr, &input)? };
             Ok(Transformed::yes(name.restore(expr)))
         })
     });
     rewritten.data()
 }
 
+/// DataFusion takes a scalar subquery for NOT NULL if its column is, though it may have no row.
+fn hides_null(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarSubquery(value) if value.subquery.schema().fields().iter().any(|field| !field.is_nullable()))
+}
+
 /// For a place where NULL and false mean the same.
-fn condition(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+fn condition(expr: Expr, input: &Input) -> Result<Expr> {
     match (as_membership(&expr), expr) {
-        (Some(test), _) if test.negated => match is_known(&test, schema)? {
+        (Some(test), _) if test.negated => match is_known(&test, input)? {
             Some(known) => Ok(Expr::InSubquery(test).and(known)),
             None => Ok(Expr::InSubquery(test)),
         },
         (Some(test), _) => Ok(Expr::InSubquery(test)),
         (None, Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::And | Operator::Or), right })) => {
-            Ok(binary_expr(condition(*left, schema)?, op, condition(*right, schema)?))
+            Ok(binary_expr(condition(*left, input)?, op, condition(*right, input)?))
         }
-        (None, other) => value(other, schema),
+        (None, other) => value(other, input),
     }
 }
 
-fn value(expr: Expr, schema: &DFSchema) -> Result<Expr> {
+fn value(expr: Expr, input: &Input) -> Result<Expr> {
     let rewritten = expr.transform_up(|part| {
         let Some(test) = as_membership(&part).filter(|_| !matches!(part, Expr::Not(_))) else {
             return Ok(Transformed::no(part));
         };
-        let Some(known) = is_known(&test, schema)? else {
+        let Some(known) = is_known(&test, input)? else {
             return Ok(Transformed::yes(Expr::InSubquery(test)));
         };
         let negated = test.negated;
@@ -82,14 +95,16 @@ fn as_membership(expr: &Expr) -> Option<InSubquery> {
 }
 
 /// Whether finding no match means false. `None` if it always does.
-fn is_known(test: &InSubquery, schema: &DFSchema) -> Result<Option<Expr>> {
+fn is_known(test: &InSubquery, input: &Input) -> Result<Option<Expr>> {
     let members = &test.subquery.subquery;
     let mut known = Vec::new();
-    if let Some((table, field)) = members.schema().iter().next().filter(|(_, field)| field.is_nullable()) {
+    if let Some((table, field)) =
+        members.schema().iter().next().filter(|(_, field)| field.is_nullable() || input.all_nullable)
+    {
         let nulls = LogicalPlanBuilder::from(members.clone()).filter(Expr::from((table, field)).is_null())?;
         known.push(not_exists(Arc::new(nulls.build()?)));
     }
-    if test.expr.nullable(schema)? {
+    if input.all_nullable || test.expr.nullable(&input.schema)? {
         known.push(test.expr.clone().is_not_null().or(not_exists(members.clone())));
     }
     Ok(known.into_iter().reduce(Expr::and))

@@ -107,10 +107,8 @@ impl Spec {
 
 /// Finds a name as it is written, or else in another case, since SQL folds names and JSON does not.
 pub fn find<'a>(name: &str, among: impl Iterator<Item = &'a str> + Clone) -> Option<usize> {
-    let mut again = among.clone();
-    { among }
-        .position(|other| other == name)
-        .or_else(|| again.position(|other| other.eq_ignore_ascii_case(name)))
+    let position = |is_same: fn(&str, &str) -> bool| among.clone().position(|other| is_same(other, name));
+    position(str::eq).or_else(|| position(str::eq_ignore_ascii_case))
 }
 
 pub fn refusal(message: impl Into<String>) -> Error {

@@ -50,7 +50,8 @@ pub fn takes_rows_in_order(call: &Expr) -> bool {
     match call {
         Expr::Alias(alias) => takes_rows_in_order(&alias.expr),
         Expr::AggregateFunction(call) => {
-            ["array_agg", "string_agg"].contains(&call.func.name())
+            // DataFusion makes `nth_value` of `(array_agg(x))[1]`.
+            ["array_agg", "string_agg", "nth_value"].contains(&call.func.name())
                 && !call.params.distinct
                 && call.params.order_by.is_empty()
         }
