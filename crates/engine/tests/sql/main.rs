@@ -4,4 +4,5 @@ mod direct;
 mod harness;
 mod limits;
 mod meaning;
+mod random;
 mod round_trip;
