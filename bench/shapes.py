@@ -1,13 +1,15 @@
-"""CPU milliseconds for each of fifty dashboard queries over three other schemas, beside DuckDB's.
+"""CPU milliseconds for each of eighty dashboard queries over five other schemas, beside DuckDB's.
 
 Every answer is checked. The tables and queries are in shapes/. The nodes must be on this host."""
 
 import datetime
+import hashlib
 import random
 import re
 import sys
 import tempfile
 import time
+import uuid
 from pathlib import Path
 
 import lab
@@ -20,10 +22,11 @@ CLIENTS = 4
 COMMITS = 20
 
 
-def statements(kind: str):
+def statements(kind: str, schemas: str):
     """The name, options and text of each table or query."""
     for path in sorted(Path(__file__).with_suffix("").glob("*.sql")):
-        yield from re.findall(rf"^-- {kind} (\w+):? ?(.*?)\n(.*?);$", path.read_text(), re.M | re.S)
+        if re.search(schemas, path.stem):
+            yield from re.findall(rf"^-- {kind} (\w+):? ?(.*?)\n(.*?);$", path.read_text(), re.M | re.S)
 
 
 def with_parameters(sql: str, seed: int) -> str:
@@ -32,24 +35,34 @@ def with_parameters(sql: str, seed: int) -> str:
     ago = {"day": 0, "week": 7, "month": 30, "quarter": 91}
     dates = {name: f"DATE '{day - datetime.timedelta(days)}'" for name, days in ago.items()}
     ids = ", ".join(str(draw.randrange(5000)) for _ in range(20))
-    return sql.format(**dates, n=draw.randrange(40), id=draw.randrange(5000), ids=ids)
+    numbers = {"n": draw.randrange(40), "id": draw.randrange(5000), "ids": ids}
+    # By Zipf's law, as the rows are: the draws go evenly from the largest tenant to the smallest.
+    popular = lambda count: int(count ** (seed % DRAWS / DRAWS)) - 1
+    digest = lambda text: hashlib.md5(text.encode()).hexdigest()
+    texts = {
+        "merchant": "acct_" + digest(str(popular(5000)))[:16],
+        "title": f"com.studio.game{popular(400)}",
+        "payment": uuid.UUID(digest(f"x{numbers['id']}")),
+    }
+    return sql.format(**dates, **numbers, tenant=popular(5000), **{name: f"'{text}'" for name, text in texts.items()})
 
 
-def generate(scale: float):
+def generate(scale: float, schemas: str):
     db = reference.connect(threads=4)
     db.execute("SET TimeZone = 'UTC'")
     db.execute("CREATE MACRO pick(i, salt, n) AS (hash(hash(i) + salt::UBIGINT) % n::UBIGINT)::BIGINT")
+    db.execute("CREATE MACRO popular(i, salt, n) AS floor(pow(n, pick(i, salt, 1000000) / 1e6))::BIGINT - 1")
     db.execute(f"CREATE MACRO scaled(n) AS (n * {scale}::DOUBLE)::BIGINT")
     db.execute("CREATE MACRO to_char(day, template) AS strftime(day, '%Y-%m')")
-    for name, layout, rows in statements("table"):
+    for name, layout, rows in statements("table", schemas):
         order = re.search("sort_by = '(.*?)'", layout)
         db.execute(f"CREATE TABLE {name} AS FROM ({rows}) ORDER BY {order[1] if order else 1}")
     return db
 
 
-def load(running: lab.Cluster, db, buckets: int) -> None:
+def load(running: lab.Cluster, db, buckets: int, schemas: str) -> None:
     """The last rows of each table arrive in small commits, as they would have lately."""
-    for name, layout, _ in statements("table"):
+    for name, layout, _ in statements("table", schemas):
         kinds = {"DOUBLE": "DOUBLE PRECISION", "FLOAT": "REAL"}
         columns = ", ".join(f"{c[0]} {kinds.get(c[1], c[1])}" for c in db.sql(f"DESCRIBE {name}").fetchall())
         layout += f", buckets = {buckets}, replicas = 3" * ("bucket_by" in layout)
@@ -80,13 +93,14 @@ def main() -> None:
     parser = lab.arguments(__doc__)
     parser.add_argument("--scale", type=float, default=1, help="of the rows, and of 8,192 buckets")
     parser.add_argument("--seconds", type=float, default=1, help="for each query")
+    parser.add_argument("--schemas", default="", help="load only those whose name matches this pattern")
     options = parser.parse_args()
-    db, rows = generate(options.scale), []
+    db, rows = generate(options.scale, options.schemas), []
     with lab.cluster(options, workers=4, coordinators=1) as running:
-        load(running, db, round(8192 * options.scale))
+        load(running, db, round(8192 * options.scale), options.schemas)
         clients = lab.Clients(running, CLIENTS)
         db.execute("SET threads = 1")
-        for name, _, sql in statements("query"):
+        for name, _, sql in statements("query", options.schemas):
             if not re.search(options.only, name):
                 continue
             texts, began = [with_parameters(sql, seed) for seed in range(DRAWS)], time.process_time()
