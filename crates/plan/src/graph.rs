@@ -100,7 +100,7 @@ pub struct Scan {
     /// A worker is told the buckets of its own share, and so is spared this list.
     #[serde(skip)]
     pub buckets: BucketSet,
-    /// Rows outside any of these are skipped, NULLs too. Only text outside its range may slip through.
+    /// Rows outside any of these are skipped, NULLs too.
     pub ranges: Vec<ColumnRange>,
 }
 

@@ -11,6 +11,7 @@ mod link;
 mod share;
 mod sieve;
 mod table;
+mod text;
 
 pub use batch::batch_bytes;
 pub use bucket_map::BucketMap;
@@ -25,5 +26,6 @@ pub use ids::{
 };
 pub use link::{Link, SegmentId};
 pub use share::{Piece, Share, Unit};
-pub use sieve::{Cutoff, KeySet, Sieve, Test};
+pub use sieve::{Cutoff, KeySet, Sieve, Test, TextTest};
 pub use table::{BucketState, Column, ColumnStats, ColumnType, Layout, Table, TableState, UTC};
+pub use text::{fingerprint, text_hash, text_hashes};

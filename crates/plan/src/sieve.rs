@@ -1,12 +1,13 @@
 //! What an operator tells the scan below it about the rows that it can use.
 
+use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use arrow::array::Int64Array;
 
-use crate::{Bucket, hash};
+use crate::{Bucket, fingerprint, hash};
 
 /// About one key in this many that are not in a set gets through.
 const BITS_FOR_EACH_KEY: u64 = 32;
@@ -17,20 +18,28 @@ const LISTED_KEYS_MAX: usize = 2048;
 /// Rows whose value in `column` fails `test` are of no use, and an input may leave them out.
 #[derive(Debug, Clone)]
 pub struct Sieve {
-    /// A position in the input's batches. It holds whole numbers, days or microseconds.
+    /// A position in the input's batches. It holds whole numbers, days, microseconds or text.
     pub column: usize,
     pub test: Test,
 }
 
 #[derive(Debug, Clone)]
 pub enum Test {
-    /// The keys of a join or an IN list. NULL fails.
+    /// The keys of a join or an IN list, or for text their fingerprints. NULL fails.
     Among(Arc<KeySet>),
     /// What a join's comparison allows. NULL fails.
     Between(RangeInclusive<i64>),
     /// What can still get into a top N. NULL passes, and so does every value of another type.
     Cutoff(Arc<Cutoff>),
+    /// NULL fails.
+    Text(TextTest),
 }
+
+/// A condition on the bytes of a string.
+#[derive(Clone)]
+pub struct TextTest(Arc<OnBytes>);
+
+type OnBytes = dyn Fn(&[u8]) -> bool + Send + Sync;
 
 /// The values that can still get into a top N. They become fewer while the scan runs.
 #[derive(Debug)]
@@ -50,6 +59,23 @@ impl Sieve {
         found.sort_unstable();
         found.dedup();
         Some(found)
+    }
+}
+
+impl TextTest {
+    pub fn new(passes: impl Fn(&[u8]) -> bool + Send + Sync + 'static) -> TextTest {
+        TextTest(Arc::new(passes))
+    }
+
+    #[inline]
+    pub fn passes(&self, text: &[u8]) -> bool {
+        self.0(text)
+    }
+}
+
+impl fmt::Debug for TextTest {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("TextTest")
     }
 }
 
@@ -100,6 +126,10 @@ impl KeySet {
             set.words[word] |= 1 << bit;
         }
         Some(set)
+    }
+
+    pub fn of_texts(text_hashes: impl Iterator<Item = u64>) -> Option<KeySet> {
+        KeySet::of(&text_hashes.map(|hash| fingerprint(hash).into()).collect::<Vec<_>>())
     }
 
     pub fn least(&self) -> i64 {

@@ -45,6 +45,10 @@ impl Batches {
         }
     }
 
+    pub fn prefetch(&self, columns: &Columns, rows: &Rows) {
+        self.columns.iter().for_each(|&(column, _)| columns.get(column).prefetch(rows));
+    }
+
     pub fn push(&mut self, columns: &Columns, mut rows: Rows) {
         while rows.len() > 0 {
             if self.gathered_rows == 0 {

@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
-use arrow::array::MAX_INLINE_VIEW_LEN;
 use arrow::util::bit_util::get_bit;
 use berth_plan::{ColumnType, Piece, hash};
 
-use crate::decoded::{Decoded, Values, each_width, long_string, number};
+use crate::decoded::{Decoded, Values, each_width, number, string};
+use crate::select::pick;
 use crate::stored::cache::Columns;
 
 /// 2^32 over the golden ratio.
@@ -44,13 +44,7 @@ impl Dealer {
         let (first, span) = (self.first, self.span);
         for start in rows.clone().step_by(CHUNK_ROWS) {
             self.hash(columns, start..rows.end.min(start + CHUNK_ROWS));
-            for (row, hashes) in (start as u32..).step_by(64).zip(self.hashes.chunks(64)) {
-                let mut mine = mask(hashes, |hash| hash.wrapping_sub(first) <= span);
-                while mine != 0 {
-                    picked.push(row + mine.trailing_zeros());
-                    mine &= mine - 1;
-                }
-            }
+            pick(start, &self.hashes, |hash| hash.wrapping_sub(first) <= span, picked);
         }
     }
 
@@ -68,21 +62,9 @@ impl Dealer {
     }
 }
 
-/// A bit for each of up to 64 hashes.
-fn mask(hashes: &[u32], is_mine: impl Fn(u32) -> bool) -> u64 {
-    let mut bytes = [0u8; 64];
-    bytes.iter_mut().zip(hashes).for_each(|(byte, hash)| *byte = u8::from(is_mine(*hash)));
-    // The product has the low bits of eight bytes side by side in its top one.
-    let pack = |eight: &[u8; 8]| u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-    bytes.as_chunks().0.iter().rev().fold(0, |mask, eight| mask << 8 | pack(eight))
-}
-
 /// 32 bits of each value, which are the same however the cache holds it.
 fn words(column: &Decoded, kind: ColumnType, rows: Range<usize>, out: &mut Vec<u32>) {
-    let text = |view: u128, data| match view as u32 {
-        length @ ..=MAX_INLINE_VIEW_LEN => hash::bytes(&view.to_le_bytes()[4..4 + length as usize]) as u32,
-        _ => hash::bytes(long_string(view, data)) as u32,
-    };
+    let text = |view: &u128, data: &[u8]| hash::bytes(string(view, data)) as u32;
     match &column.values {
         Values::Numbers { base, offsets } => each_width!(offsets, offsets => {
             let values = offsets[rows.clone()].iter().map(|offset| number(*base, *offset));
@@ -93,11 +75,11 @@ fn words(column: &Decoded, kind: ColumnType, rows: Range<usize>, out: &mut Vec<u
             }
         }),
         Values::Wide(values) => out.extend(values[rows.clone()].iter().map(|value| *value as u32)),
-        Values::Text { codes: None, views, data } => {
-            out.extend(views[rows.clone()].iter().map(|view| text(*view, data)))
+        Values::Text { codes: None, views, data, .. } => {
+            out.extend(views[rows.clone()].iter().map(|view| text(view, data)))
         }
-        Values::Text { codes: Some(codes), views, data } => {
-            let each: Vec<u32> = views.iter().map(|view| text(*view, data)).collect();
+        Values::Text { codes: Some(codes), views, data, .. } => {
+            let each: Vec<u32> = views.iter().map(|view| text(view, data)).collect();
             out.extend(codes[rows.clone()].iter().map(|code| each[usize::from(*code)]))
         }
     }

@@ -1,14 +1,13 @@
 //! A column of a row group as the cache holds it: a few times smaller than Arrow, and as quick to copy from.
 
-use std::ops::Range;
-
 use arrow::array::{Array, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::*;
-use berth_plan::ColumnType;
+use berth_plan::{ColumnType, fingerprint, text_hash};
 use rustc_hash::FxHashMap;
 
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_rows};
+use crate::select::Rows;
 
 pub(crate) struct Decoded {
     pub values: Values,
@@ -26,8 +25,9 @@ pub(crate) enum Values {
     Numbers { base: i64, offsets: Offsets },
     /// Decimals that do not fit 64 bits.
     Wide(Box<[i128]>),
-    /// Arrow's views into `data`: one for each row, or with `codes` one for each distinct string.
-    Text { codes: Option<Box<[u8]>>, views: Box<[u128]>, data: Box<[u8]> },
+    /// Arrow's views into `data`: one for each row, or with `codes` one for each distinct string. Each view has
+    /// a fingerprint, so that a search for some strings reads a tenth of the memory.
+    Text { codes: Option<Box<[u8]>>, views: Box<[u128]>, fingerprints: Box<[u32]>, data: Box<[u8]> },
 }
 
 pub(crate) enum Offsets {
@@ -96,31 +96,65 @@ impl Decoded {
         let values = match &self.values {
             Values::Numbers { offsets, .. } => each_width!(offsets, slice => size_of_val(&**slice)),
             Values::Wide(values) => size_of_val(&**values),
-            Values::Text { codes, views, data } => {
-                codes.as_ref().map_or(0, |codes| codes.len()) + size_of_val(&**views) + data.len()
+            Values::Text { codes, views, fingerprints, data } => {
+                let each_string = size_of_val(&**views) + size_of_val(&**fingerprints) + data.len();
+                codes.as_ref().map_or(0, |codes| codes.len()) + each_string
             }
         };
         values + self.nulls.as_ref().map_or(0, |nulls| nulls.valid.len())
     }
 
-    pub fn prefetch(&self, rows: Range<usize>) {
+    pub fn prefetch(&self, rows: &Rows) {
         match &self.values {
-            Values::Numbers { offsets, .. } => each_width!(offsets, slice => prefetch(&slice[rows.clone()])),
-            Values::Wide(values) => prefetch(&values[rows.clone()]),
-            Values::Text { codes: None, views, data } => {
-                prefetch(&views[rows.clone()]);
+            Values::Text { codes: None, views, data, .. } => {
+                prefetch_rows(views, size_of::<u128>(), rows);
                 // Where their text would be if all strings were as long.
-                let [start, end] = [rows.start, rows.end].map(|row| data.len() * row / views.len());
-                prefetch(&data[start..end]);
+                prefetch_rows(data, data.len() / views.len(), rows);
+                self.prefetch_nulls(rows);
             }
-            Values::Text { codes: Some(codes), views, .. } => {
-                prefetch(&codes[rows.clone()]);
+            Values::Text { codes: Some(codes), views, data, .. } => {
+                prefetch_rows(codes, 1, rows);
                 prefetch(&**views);
+                prefetch(&**data);
+                self.prefetch_nulls(rows);
+            }
+            _ => self.prefetch_keys(rows),
+        }
+    }
+
+    /// Of text, only the fingerprints.
+    pub fn prefetch_keys(&self, rows: &Rows) {
+        match &self.values {
+            Values::Numbers { offsets, .. } => {
+                each_width!(offsets, slice => prefetch_rows(slice, size_of_val(&slice[0]), rows))
+            }
+            Values::Wide(values) => prefetch_rows(values, size_of::<i128>(), rows),
+            Values::Text { codes: None, fingerprints, .. } => {
+                prefetch_rows(fingerprints, size_of::<u32>(), rows)
+            }
+            Values::Text { codes: Some(codes), fingerprints, .. } => {
+                prefetch_rows(codes, 1, rows);
+                prefetch(&**fingerprints);
             }
         }
-        if let Some(nulls) = &self.nulls {
-            prefetch(&nulls.valid[rows.start / 8..rows.end.div_ceil(8)]);
+        self.prefetch_nulls(rows);
+    }
+
+    fn prefetch_nulls(&self, rows: &Rows) {
+        match (&self.nulls, rows) {
+            (None, _) => {}
+            (Some(nulls), Rows::Run(run)) => prefetch(&nulls.valid[run.start / 8..run.end.div_ceil(8)]),
+            (Some(nulls), Rows::Picked(picked)) => {
+                prefetch(&nulls.valid[picked.first().map_or(0, |row| *row as usize / 8)..][..1])
+            }
         }
+    }
+}
+
+pub(crate) fn string<'a>(view: &'a u128, data: &'a [u8]) -> &'a [u8] {
+    match *view as u32 {
+        length @ ..=MAX_INLINE_VIEW_LEN => &view.to_byte_slice()[4..][..length as usize],
+        _ => long_string(*view, data),
     }
 }
 
@@ -164,7 +198,13 @@ fn own_view(array: &StringViewArray, row: usize, data: &mut Vec<u8>) -> u128 {
 fn strings(array: &StringViewArray) -> Values {
     let mut data = Vec::new();
     let views = (0..array.len()).map(|row| own_view(array, row, &mut data)).collect();
-    Values::Text { codes: None, views, data: data.into() }
+    text(None, views, data)
+}
+
+fn text(codes: Option<Box<[u8]>>, views: Box<[u128]>, data: Vec<u8>) -> Values {
+    let fingerprints =
+        views.iter().map(|&view| fingerprint(text_hash(view, || long_string(view, &data)))).collect();
+    Values::Text { codes, views, fingerprints, data: data.into() }
 }
 
 /// Equal strings have equal views when they come from a Parquet dictionary, so no text is compared.
@@ -181,5 +221,5 @@ fn few_strings(array: &StringViewArray) -> Option<Values> {
             return None;
         }
     }
-    Some(Values::Text { codes: Some(codes.into()), views: views.into(), data: data.into() })
+    Some(text(Some(codes.into()), views.into(), data))
 }

@@ -80,7 +80,7 @@ impl Gather {
             (Gathered::I64(out), Values::Numbers { base, offsets }) => widen!(out, base, offsets),
             (Gathered::I128(out), Values::Numbers { base, offsets }) => widen!(out, base, offsets),
             (Gathered::I128(out), Values::Wide(values)) => widen(out, values, rows, |value| value),
-            (Gathered::Text { views: out, data: out_data }, Values::Text { codes, views, data }) => {
+            (Gathered::Text { views: out, data: out_data }, Values::Text { codes, views, data, .. }) => {
                 let start = out.len();
                 match codes {
                     Some(codes) => widen(out, codes, rows, |code| views[usize::from(code)]),

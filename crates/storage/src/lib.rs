@@ -5,6 +5,7 @@
 //! Everything here blocks, except [`Store::read`].
 
 mod batches;
+mod check;
 mod collect;
 mod compact;
 mod contents;
@@ -16,6 +17,7 @@ mod prefetch;
 mod reclaim;
 mod replica;
 mod scan;
+mod search;
 pub mod segment;
 mod select;
 mod store;

@@ -3,18 +3,19 @@
 //! A dashboard wants a few dozen rows of each bucket, so the time goes in waiting for memory. Row groups
 //! are therefore read a window at a time, in passes: each asks for what the next one will touch.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_plan::{Cutoff, KeySet, Piece, Result, Scan, Sieve, Test};
+use berth_plan::{ColumnType, Cutoff, Piece, Result, Scan, Sieve, Test};
 use smallvec::SmallVec;
 
 use crate::batches::Batches;
+use crate::check::{Check, Passes};
 use crate::deal::Dealer;
 use crate::prefetch::prefetch;
+use crate::search::guess;
 use crate::segment::Shape;
-use crate::select::{Rows, guess};
+use crate::select::{Rows, Selection};
 use crate::stored::cache::{Columns, Wanted};
 use crate::stored::{Group, Segment};
 use crate::zone::Zone;
@@ -25,9 +26,6 @@ const WINDOW_GROUPS: usize = 16;
 const WINDOW_BYTES: u64 = 3 << 20;
 /// The search looks this far to each side of its guess first.
 const GUESS_MARGIN_ROWS: usize = 33;
-
-/// A join's keys are tried on this many rows, and given up once they have kept over three in four.
-const TRIAL_ROWS: usize = 512;
 
 /// The rows of some buckets, in no order. After an error it yields nothing more.
 pub struct Scanner {
@@ -60,25 +58,18 @@ struct Filter {
     sorted_by: Option<usize>,
     /// That column, if the scan restricts it.
     search: Option<(usize, Zone)>,
-    /// The other columns that it restricts.
-    sifts: Vec<(usize, Zone)>,
-    /// From the least to the greatest of a join's keys.
+    /// The other columns that it restricts. A row group that lies outside any is skipped.
+    limits: Vec<(usize, Zone)>,
+    /// Likewise, from the least to the greatest of a join's keys.
     spans: Vec<(usize, Zone)>,
-    sieves: Vec<Trial>,
+    /// In the order in which they are made.
+    checks: Vec<Check>,
     /// If only a piece is wanted.
     dealer: Option<Dealer>,
     /// Of a top N by the column that segments are sorted by.
     cutoff: Option<(usize, Arc<Cutoff>)>,
-    /// The rows of a window that have passed, row group after row group.
-    picked: Vec<u32>,
-}
-
-/// A join's keys, and what they have been worth.
-struct Trial {
-    column: usize,
-    keys: Arc<KeySet>,
-    seen: usize,
-    kept: usize,
+    /// For the selections of a window.
+    picks: Vec<u32>,
 }
 
 type Window<'a> = SmallVec<[(&'a Arc<Segment>, usize); WINDOW_GROUPS]>;
@@ -87,9 +78,7 @@ type Window<'a> = SmallVec<[(&'a Arc<Segment>, usize); WINDOW_GROUPS]>;
 struct Visit<'a> {
     group: &'a Group,
     columns: Columns<'a>,
-    rows: Range<usize>,
-    /// Where in the filter's picked rows its own are, unless they are all of `rows`.
-    picked: Option<Range<usize>>,
+    rows: Selection,
 }
 
 impl Store {
@@ -126,7 +115,7 @@ impl Scanner {
     /// Leaves out the rows that `sieves` reject, as far as that pays.
     pub fn through(mut self, sieves: Vec<Sieve>) -> Scanner {
         if let Some((filter, batches)) = &mut self.reader {
-            sieves.into_iter().for_each(|sieve| filter.add(batches.column(sieve.column).0, sieve.test));
+            sieves.into_iter().for_each(|sieve| filter.add(batches.column(sieve.column), sieve.test));
         }
         self
     }
@@ -186,58 +175,60 @@ impl Position {
 
 impl Filter {
     fn new(shape: &Shape, scan: &Scan) -> Filter {
-        let mut sifts: Vec<(usize, Zone)> = Vec::new();
+        let sorted_by = shape.sort_by.first().copied();
+        let (mut limits, mut checks) = (Vec::<(usize, Zone)>::new(), Vec::new());
         for range in scan.ranges.iter().filter(|range| Zone::ranks(shape.kinds[range.column])) {
-            match sifts.iter_mut().find(|(column, _)| *column == range.column) {
+            match limits.iter_mut().find(|(column, _)| *column == range.column) {
                 Some((_, zone)) => *zone = zone.meet(Zone::around(range)),
-                None => sifts.push((range.column, Zone::around(range))),
+                None => limits.push((range.column, Zone::around(range))),
+            }
+            if shape.kinds[range.column] == ColumnType::Text {
+                checks.extend(Check::of_text(range));
+            } else if sorted_by != Some(range.column) {
+                checks.push(Check::required(range.column, Passes::Within(Zone::around(range))));
             }
         }
-        let wanted = Wanted::new(scan.columns.iter().copied().chain(sifts.iter().map(|(column, _)| *column)));
-        let sorted_by = shape.sort_by.first().copied();
-        let search = sifts.extract_if(.., |(column, _)| sorted_by == Some(*column)).next();
+        let wanted =
+            Wanted::new(scan.columns.iter().copied().chain(limits.iter().map(|(column, _)| *column)));
+        let search = limits.extract_if(.., |(column, _)| sorted_by == Some(*column)).next();
         Filter {
             wanted,
             sorted_by,
             search,
-            sifts,
+            limits,
             spans: Vec::new(),
-            sieves: Vec::new(),
+            checks,
             dealer: None,
             cutoff: None,
-            picked: Vec::new(),
+            picks: Vec::new(),
         }
     }
 
-    fn add(&mut self, column: usize, test: Test) {
+    fn add(&mut self, (column, kind): (usize, ColumnType), test: Test) {
         let is_sorted = self.sorted_by == Some(column);
-        let range = match &test {
-            Test::Among(keys) => keys.least()..=keys.greatest(),
-            Test::Between(range) => range.clone(),
-            Test::Cutoff(cutoff) => {
-                self.cutoff = is_sorted.then(|| (column, cutoff.clone()));
-                return;
-            }
+        let (range, passes) = match test {
+            Test::Cutoff(cutoff) => return self.cutoff = is_sorted.then_some((column, cutoff)),
+            Test::Text(test) => (None, Passes::Text(test)),
+            Test::Among(keys) if kind == ColumnType::Text => (None, Passes::Among(keys)),
+            Test::Among(keys) => (Some(keys.least()..=keys.greatest()), Passes::Among(keys)),
+            Test::Between(range) => (Some(range.clone()), Passes::Within(range.into())),
         };
-        let zone = Zone::from(range);
-        match &test {
-            _ if is_sorted => {
+        match (range.map(Zone::from), &passes) {
+            (None, _) => {}
+            (Some(zone), _) if is_sorted => {
                 self.search = Some((column, self.search.map_or(zone, |(_, before)| before.meet(zone))))
             }
-            Test::Among(_) => self.spans.push((column, zone)),
-            _ => self.sifts.push((column, zone)),
+            (Some(zone), Passes::Among(_)) => self.spans.push((column, zone)),
+            (Some(zone), _) => self.limits.push((column, zone)),
         }
-        if let Test::Among(keys) = test {
-            self.sieves.push(Trial { column, keys, seen: 0, kept: 0 });
-        }
+        self.checks.push(Check::sieve(column, passes));
     }
 
     fn read(&mut self, store: &Store, mut window: Window, batches: &mut Batches) -> Result<()> {
         for &(segment, index) in &window {
-            self.sifts.iter().for_each(|(column, _)| prefetch(&segment.groups[index].columns[*column].0));
+            self.limits.iter().for_each(|(column, _)| prefetch(&segment.groups[index].columns[*column].0));
         }
         window.retain(|(segment, index)| self.may_match(segment, &segment.groups[*index]));
-        self.picked.clear();
 
         let mut visits = SmallVec::<[Visit; WINDOW_GROUPS]>::new();
         let locked: SmallVec<[_; WINDOW_GROUPS]> = window
@@ -251,17 +242,13 @@ impl Filter {
                 None => cold.push((segment, index)),
             }
         }
-        visits.iter_mut().for_each(|visit| self.narrow(visit));
-        visits.iter_mut().for_each(|visit| self.pick(visit));
-        visits.into_iter().for_each(|visit| self.gather(visit, batches));
+        self.gather(&mut visits, batches);
+        drop(visits);
 
         // With no lock held, since decoding waits for other readers.
         for (segment, index) in cold {
             let read = store.cache.load(segment, index, &self.wanted.clone(), |columns| {
-                let mut visit = self.visit(&segment.groups[index], columns);
-                self.narrow(&mut visit);
-                self.pick(&mut visit);
-                self.gather(visit, batches);
+                self.gather(&mut [self.visit(&segment.groups[index], columns)], batches)
             });
             read.inspect_err(|error| store.quarantine(segment, error))?;
         }
@@ -271,85 +258,72 @@ impl Filter {
     fn may_match(&self, segment: &Segment, group: &Group) -> bool {
         let overlaps = |(column, zone): &(usize, Zone)| zone.overlaps(&group.columns[*column].0);
         self.search.is_none_or(|(_, zone)| zone.overlaps(&group.sort_zone))
-            && self.sifts.iter().all(overlaps)
+            && self.limits.iter().all(overlaps)
             // A whole segment seldom lies outside them, and looking would cost a cache miss.
             && (segment.groups.len() == 1 || self.spans.iter().all(overlaps))
     }
 
+    /// Its rows are a guess until they are narrowed.
     fn visit<'a>(&self, group: &'a Group, columns: Columns<'a>) -> Visit<'a> {
         let Some((column, zone)) = &self.search else {
-            return Visit { group, columns, rows: 0..group.rows, picked: None };
+            return Visit { group, columns, rows: Selection::of(0..group.rows) };
         };
         let rows = guess(group.rows, &group.sort_zone, zone);
         for end in [rows.start, rows.end] {
-            columns
-                .get(*column)
-                .prefetch(end.saturating_sub(GUESS_MARGIN_ROWS)..group.rows.min(end + GUESS_MARGIN_ROWS));
+            let around = end.saturating_sub(GUESS_MARGIN_ROWS)..group.rows.min(end + GUESS_MARGIN_ROWS);
+            columns.get(*column).prefetch(&Rows::Run(around));
         }
-        Visit { group, columns, rows, picked: None }
+        Visit { group, columns, rows: Selection::of(rows) }
     }
 
-    fn narrow(&self, visit: &mut Visit) {
+    fn gather(&mut self, visits: &mut [Visit], batches: &mut Batches) {
+        self.picks.clear();
+        self.checks.retain(Check::is_worthwhile);
+        self.checks.sort_by_key(Check::turn);
+        for visit in visits.iter_mut() {
+            self.narrow(visit);
+            self.prefetch(visit, 0, batches);
+        }
+        for turn in 0..self.checks.len() {
+            for visit in visits.iter_mut().filter(|visit| visit.rows.len() > 0) {
+                let check = &mut self.checks[turn];
+                let (values, zone) = (visit.columns.get(check.column), &visit.group.columns[check.column].0);
+                check.apply(values, zone, &mut visit.rows, &mut self.picks);
+                self.prefetch(visit, turn + 1, batches);
+            }
+        }
+        visits.iter().for_each(|visit| batches.push(&visit.columns, visit.rows.rows(&self.picks)));
+    }
+
+    /// What the check whose turn it is will read, or after the last one, what is copied.
+    fn prefetch(&self, visit: &Visit, turn: usize, batches: &Batches) {
+        let rows = visit.rows.rows(&self.picks);
+        match self.checks.get(turn) {
+            _ if rows.len() == 0 => {}
+            Some(check) => check.prefetch(visit.columns.get(check.column), &rows),
+            None => batches.prefetch(&visit.columns, &rows),
+        }
+    }
+
+    fn narrow(&mut self, Visit { group, columns, rows }: &mut Visit) {
+        let mut run = rows.run();
         if let Some((column, zone)) = &self.search {
-            visit.rows = visit.columns.get(*column).search(visit.group.rows, zone, visit.rows.clone());
+            run = columns.get(*column).search(group.rows, zone, run);
         }
         if let Some((column, cutoff)) = &self.cutoff
-            && let (Some(range), values) = (cutoff.range(), visit.columns.get(*column))
+            && let (Some(range), values) = (cutoff.range(), columns.get(*column))
             && values.nulls.is_none()
         {
             let zone = Zone::from(range);
-            let within = values.search(
-                visit.group.rows,
-                &zone,
-                guess(visit.group.rows, &visit.group.sort_zone, &zone),
-            );
-            let start = visit.rows.start.max(within.start);
-            visit.rows = start..visit.rows.end.min(within.end).max(start);
+            let within = values.search(group.rows, &zone, guess(group.rows, &group.sort_zone, &zone));
+            let start = run.start.max(within.start);
+            run = start..run.end.min(within.end).max(start);
         }
-        let prefetch = |column| visit.columns.get(column).prefetch(visit.rows.clone());
-        match self.sifts.is_empty() && self.sieves.is_empty() {
-            _ if visit.rows.is_empty() => {}
-            true => self.wanted.columns().for_each(prefetch),
-            false => {
-                let sieved = self.sieves.iter().map(|trial| trial.column);
-                self.sifts.iter().map(|(column, _)| *column).chain(sieved).for_each(prefetch)
+        *rows = match &mut self.dealer {
+            Some(dealer) => {
+                Selection::picked(run.clone(), &mut self.picks, |picks| dealer.pick(columns, run, picks))
             }
-        }
-    }
-
-    fn pick(&mut self, visit: &mut Visit) {
-        let start = self.picked.len();
-        match &mut self.dealer {
-            Some(dealer) => dealer.pick(&visit.columns, visit.rows.clone(), &mut self.picked),
-            None if self.sifts.is_empty() && self.sieves.is_empty() => return,
-            None => self.picked.extend(visit.rows.start as u32..visit.rows.end as u32),
-        }
-        let mut picked = &mut self.picked[start..];
-        for (column, zone) in &self.sifts {
-            let values = visit.columns.get(*column);
-            let kept = match zone.covers(&visit.group.columns[*column].0) {
-                true => values.without_nulls(picked),
-                false => values.sift(zone, picked),
-            };
-            picked = &mut picked[..kept];
-        }
-        for trial in &mut self.sieves {
-            let kept = visit.columns.get(trial.column).sieve(&trial.keys, picked);
-            (trial.seen, trial.kept) = (trial.seen + picked.len(), trial.kept + kept);
-            picked = &mut picked[..kept];
-        }
-        if let (Some(&first), Some(&last)) = (picked.first(), picked.last()) {
-            self.wanted
-                .columns()
-                .for_each(|column| visit.columns.get(column).prefetch(first as usize..last as usize + 1));
-        }
-        let end = start + picked.len();
-        visit.picked = (picked.len() < visit.rows.len()).then_some(start..end);
-        self.picked.truncate(end);
-        self.sieves.retain(|trial| trial.seen < TRIAL_ROWS || trial.kept * 4 <= trial.seen * 3);
-    }
-
-    fn gather(&self, Visit { columns, rows, picked, .. }: Visit, batches: &mut Batches) {
-        batches.push(&columns, picked.map_or(Rows::Run(rows), |picked| Rows::Picked(&self.picked[picked])));
+            None => Selection::of(run),
+        };
     }
 }

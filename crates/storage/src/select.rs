@@ -1,19 +1,18 @@
-//! Finds the rows of a cached column that may lie in a range.
+//! The rows of a row group that a scan still wants.
 
 use std::ops::Range;
-
-use arrow::array::MAX_INLINE_VIEW_LEN;
-use arrow::util::bit_util::get_bit;
-use berth_plan::KeySet;
-
-use crate::decoded::{Decoded, Values, each_width, long_string, number};
-use crate::zone::Zone;
 
 /// Some rows of a row group.
 #[derive(Clone)]
 pub(crate) enum Rows<'a> {
     Run(Range<usize>),
     Picked(&'a [u32]),
+}
+
+/// A run of rows, or some of them. Those are listed in `picks`, which the row groups of a window share.
+pub(crate) struct Selection {
+    run: Range<usize>,
+    picked: Option<Range<usize>>,
 }
 
 impl<'a> Rows<'a> {
@@ -34,125 +33,77 @@ impl<'a> Rows<'a> {
     }
 }
 
-/// Where `wanted` would be among `rows` sorted values that are spread evenly over `zone`.
-pub(crate) fn guess(rows: usize, zone: &Zone, wanted: &Zone) -> Range<usize> {
-    // In 64 bits, which convert quickly. A wider zone gives a bad guess, and no wrong row.
-    let from_least =
-        |rank: i128| rank.max(zone.least).min(zone.greatest).wrapping_sub(zone.least) as i64 as f64;
-    let rows_each = rows as f64 / (from_least(zone.greatest) + 1.0);
-    let start = ((from_least(wanted.least) * rows_each) as usize).min(rows);
-    start..(((from_least(wanted.greatest) + 1.0) * rows_each) as usize).clamp(start, rows)
-}
+impl Selection {
+    pub fn of(run: Range<usize>) -> Selection {
+        Selection { run, picked: None }
+    }
 
-/// Compiles `$body` for each layout, with an item for each row, and the bounds of `$wanted` on `$key(item)`.
-macro_rules! with_keys {
-    ($column:expr, $wanted:expr, |$items:ident, $key:ident, $bounds:ident| $body:expr) => {
-        match &$column.values {
-            Values::Numbers { base, offsets } => each_width!(offsets, $items => {
-                let ($key, $bounds) = (|offset| as_u64(offset), offsets_of($wanted, *base));
-                $body
-            }),
-            Values::Wide($items) => {
-                let ($key, $bounds) = (|value: i128| value, ($wanted.least, $wanted.greatest));
-                $body
-            }
-            Values::Text { codes: None, views: $items, data } => {
-                let ($key, $bounds) = (|view| rank(view, data), ($wanted.least, $wanted.greatest));
-                $body
-            }
-            Values::Text { codes: Some($items), views, data } => {
-                let ($key, $bounds) = (|code: u8| rank(views[usize::from(code)], data), ($wanted.least, $wanted.greatest));
-                $body
-            }
+    /// Of the rows that `pick` appends to `picks`, in order, out of `run`.
+    pub fn picked(run: Range<usize>, picks: &mut Vec<u32>, pick: impl FnOnce(&mut Vec<u32>)) -> Selection {
+        let start = picks.len();
+        pick(picks);
+        if picks.len() - start == run.len() {
+            picks.truncate(start);
+            return Selection::of(run);
         }
-    };
-}
-
-impl Decoded {
-    /// The rows that may lie in `wanted`, of `rows` that are sorted with NULLs last. Starting from a guess
-    /// touches a cache line or two, where halving would touch ten.
-    pub fn search(&self, rows: usize, wanted: &Zone, guess: Range<usize>) -> Range<usize> {
-        let rows = rows - self.nulls.as_ref().map_or(0, |nulls| nulls.count);
-        with_keys!(self, wanted, |items, key, bounds| {
-            let start = gallop(&items[..rows], guess.start, |&item| key(item) < bounds.0);
-            start..gallop(&items[..rows], guess.end, |&item| key(item) <= bounds.1).max(start)
-        })
+        Selection { run, picked: Some(start..picks.len()) }
     }
 
-    /// Moves to the front those of `picked` that lie in `wanted`, or for text, that may, and counts them.
-    pub fn sift(&self, wanted: &Zone, picked: &mut [u32]) -> usize {
-        let kept = match &self.values {
-            Values::Text { codes: Some(codes), views, data } if views.len() < picked.len() => {
-                let mut passes = [false; 256];
-                for (passes, view) in passes.iter_mut().zip(views) {
-                    *passes = (wanted.least..=wanted.greatest).contains(&rank(*view, data));
-                }
-                keep(picked, |row| passes[usize::from(codes[row])])
-            }
-            _ => with_keys!(self, wanted, |items, key, bounds| {
-                let items = &items[..];
-                keep(picked, move |row| (bounds.0 <= key(items[row])) & (key(items[row]) <= bounds.1))
-            }),
-        };
-        self.without_nulls(&mut picked[..kept])
+    /// All its rows lie in this.
+    pub fn run(&self) -> Range<usize> {
+        self.run.clone()
     }
 
-    /// Likewise for those that may be among `keys`.
-    pub fn sieve(&self, keys: &KeySet, picked: &mut [u32]) -> usize {
-        let Values::Numbers { base, offsets } = &self.values else { return picked.len() };
-        let (base, may_hold) = (*base, keys.tester());
-        let kept = each_width!(offsets, offsets => {
-            let offsets = &offsets[..];
-            keep(picked, move |row| may_hold(number(base, offsets[row])))
+    pub fn len(&self) -> usize {
+        self.picked.as_ref().unwrap_or(&self.run).len()
+    }
+
+    pub fn rows<'a>(&self, picks: &'a [u32]) -> Rows<'a> {
+        self.picked.clone().map_or(Rows::Run(self.run.clone()), |picked| Rows::Picked(&picks[picked]))
+    }
+
+    /// Keeps the rows whose item passes.
+    #[inline(always)]
+    pub fn keep<T>(&mut self, picks: &mut Vec<u32>, items: &[T], passes: impl Fn(&T) -> bool) {
+        if self.picked.is_some() {
+            return self.keep_rows(picks, |row| passes(&items[row]));
+        }
+        let run = self.run.clone();
+        *self = Selection::picked(run.clone(), picks, |picks| pick(run.start, &items[run], passes, picks));
+    }
+
+    #[inline(always)]
+    pub fn keep_rows(&mut self, picks: &mut Vec<u32>, passes: impl Fn(usize) -> bool) {
+        let own = self.picked.get_or_insert_with(|| {
+            picks.extend(self.run.start as u32..self.run.end as u32);
+            picks.len() - self.run.len()..picks.len()
         });
-        self.without_nulls(&mut picked[..kept])
-    }
-
-    pub fn without_nulls(&self, picked: &mut [u32]) -> usize {
-        self.nulls.as_ref().map_or(picked.len(), |nulls| keep(picked, |row| get_bit(&nulls.valid, row)))
-    }
-}
-
-/// Without a branch, which would be mispredicted.
-#[inline(always)]
-fn keep(picked: &mut [u32], passes: impl Fn(usize) -> bool) -> usize {
-    let mut kept = 0usize;
-    for index in 0..picked.len() {
-        let row = picked[index];
-        picked[kept] = row;
-        kept = kept.wrapping_add(usize::from(passes(row as usize)));
-    }
-    kept
-}
-
-fn as_u64(offset: impl Into<u64>) -> u64 {
-    offset.into()
-}
-
-fn offsets_of(wanted: &Zone, base: i64) -> (u64, u64) {
-    let (least, greatest) =
-        (wanted.least.saturating_sub(base.into()), wanted.greatest.saturating_sub(base.into()));
-    if greatest < 0 || least > u64::MAX.into() {
-        return (1, 0);
-    }
-    (least.max(0) as u64, greatest.min(u64::MAX.into()) as u64)
-}
-
-fn rank(view: u128, data: &[u8]) -> i128 {
-    match view as u32 {
-        ..=MAX_INLINE_VIEW_LEN => Zone::rank(&(view >> 32).to_le_bytes()),
-        _ => Zone::rank(long_string(view, data)),
-    }
-}
-
-/// The same as `partition_point`, in steps that double from `guess` outward.
-fn gallop<T>(sorted: &[T], guess: usize, is_before: impl Fn(&T) -> bool) -> usize {
-    let mut reach = 32;
-    loop {
-        let (low, high) = (guess.min(sorted.len()).saturating_sub(reach), (guess + reach).min(sorted.len()));
-        if (low == 0 || is_before(&sorted[low - 1])) && sorted.get(high).is_none_or(|item| !is_before(item)) {
-            return low + sorted[low..high].partition_point(is_before);
+        // Without a branch, which would be mispredicted.
+        let (picked, mut kept) = (&mut picks[own.clone()], 0usize);
+        for index in 0..picked.len() {
+            let row = picked[index];
+            picked[kept] = row;
+            kept = kept.wrapping_add(usize::from(passes(row as usize)));
         }
-        reach *= 4;
+        own.end = own.start + kept;
+        self.picked.take_if(|_| kept == self.run.len());
+    }
+}
+
+/// Appends the rows of the `items` that pass, of which the first is row `first`. They are tested 64 at a
+/// time, which for narrow ones takes a few instructions.
+#[inline(always)]
+pub(crate) fn pick<T>(first: usize, items: &[T], passes: impl Fn(&T) -> bool, picks: &mut Vec<u32>) {
+    for (row, items) in (first as u32..).step_by(64).zip(items.chunks(64)) {
+        let mut bytes = [0u8; 64];
+        bytes.iter_mut().zip(items).for_each(|(byte, item)| *byte = u8::from(passes(item)));
+        // The product has the low bits of eight bytes side by side in its top one.
+        let pack = |eight: &[u8; 8]| u64::from_le_bytes(*eight).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+        let mut mask = bytes.as_chunks().0.iter().rev().fold(0, |mask, eight| mask << 8 | pack(eight));
+        picks.extend((0..mask.count_ones()).map(|_| {
+            let lowest = mask.trailing_zeros();
+            mask &= mask.wrapping_sub(1);
+            row.wrapping_add(lowest)
+        }));
     }
 }

@@ -1,7 +1,7 @@
 //! The least and greatest value of a column in a row group, for skipping it unread: an entry of what is
 //! usually called a zone map. It has nothing to do with the zones that workers are in.
 
-use std::ops::{Bound, RangeInclusive};
+use std::ops::{Bound, Not, RangeInclusive};
 
 use arrow::array::{Array, AsArray};
 use arrow::compute::{max, max_boolean, max_string_view, min, min_boolean, min_string_view};
@@ -83,10 +83,16 @@ impl Zone {
         Zone { least: self.least.max(other.least), greatest: self.greatest.min(other.greatest) }
     }
 
+    /// The least and the greatest offset from `base` that lie in it, unless none that fits `T` does.
+    pub fn offsets_from<T: TryFrom<i128> + Default + Not<Output = T>>(&self, base: i64) -> Option<(T, T)> {
+        let [least, greatest] = [self.least, self.greatest].map(|end| end.saturating_sub(base.into()));
+        let least = T::try_from(least.max(0)).ok().filter(|_| greatest >= 0)?;
+        Some((least, T::try_from(greatest).unwrap_or(!T::default())))
+    }
+
     pub fn rank(text: &[u8]) -> i128 {
-        let mut prefix = [0; 16];
-        let length = text.len().min(16);
-        prefix[..length].copy_from_slice(&text[..length]);
+        let padded = || std::array::from_fn(|at| text.get(at).copied().unwrap_or(0));
+        let prefix = text.first_chunk().copied().unwrap_or_else(padded);
         (u128::from_be_bytes(prefix) ^ (1 << 127)) as i128
     }
 }

@@ -193,16 +193,18 @@ fn random_range(fixture: &Fixture, random: &mut SmallRng) -> Option<ColumnRange>
 fn random_sieve(fixture: &Fixture, columns: &[usize], column: usize, random: &mut SmallRng) -> Option<Sieve> {
     use ColumnType::*;
     let kind = fixture.table.columns[columns[column]].kind;
-    if !matches!(kind, SmallInt | Integer | BigInt | Date | Timestamp | TimestampTz) || random.random() {
+    if !matches!(kind, SmallInt | Integer | BigInt | Date | Timestamp | TimestampTz | Text) || random.random()
+    {
         return None;
     }
+    if kind == Text && random.random() {
+        return Some(Sieve { column, test: Test::Text(TextTest::new(|text| text.len() % 3 == 0)) });
+    }
     let share = random.random_range(0.0..1.0);
-    let keys = fixture.rows.iter().filter_map(|row| match row[columns[column]] {
-        Some(Value::Number(key)) if random.random_bool(share * share) => Some(key as i64),
-        _ => None,
-    });
+    let values = fixture.rows.iter().filter_map(|row| row[columns[column]].as_ref());
+    let keys = values.filter(|_| random.random_bool(share * share)).map(key);
     let keys = KeySet::of(&keys.collect::<Vec<_>>())?;
-    if random.random() {
+    if kind == Text || random.random() {
         return Some(Sieve { column, test: Test::Among(keys.into()) });
     }
     if random.random() {
@@ -213,9 +215,19 @@ fn random_sieve(fixture: &Fixture, columns: &[usize], column: usize, random: &mu
     Some(Sieve { column, test: Test::Cutoff(cutoff.into()) })
 }
 
+fn key(value: &Value) -> i64 {
+    match value {
+        Value::Number(number) => *number as i64,
+        Value::Text(text) => {
+            fingerprint(text_hashes(&StringViewArray::from_iter_values([text])).next().unwrap()).into()
+        }
+    }
+}
+
 fn passes(value: &Option<Value>, test: &Test) -> bool {
     match (value, test) {
-        (Some(Value::Number(key)), Test::Among(keys)) => keys.tester()(*key as i64),
+        (Some(value), Test::Among(keys)) => keys.tester()(key(value)),
+        (Some(Value::Text(text)), Test::Text(test)) => test.passes(text.as_bytes()),
         (Some(Value::Number(key)), Test::Cutoff(cutoff)) => {
             cutoff.range().is_none_or(|range| range.contains(&(*key as i64)))
         }
@@ -248,11 +260,8 @@ fn check(seed: u64, most_rows: usize) {
             let rows: Vec<&Row> = rows.filter(|row| sieves.iter().all(|sieve| passes(row, sieve))).collect();
             comparable([batch(table, &rows).project(&columns).unwrap()].into_iter())
         };
-        let is_exact = |range: &&ColumnRange| table.columns[range.column].kind != ColumnType::Text;
-        let (least, most) = (
-            select(&ranges.iter().collect::<Vec<_>>(), &sieves),
-            select(&ranges.iter().filter(is_exact).collect::<Vec<_>>(), &[]),
-        );
+        let all = ranges.iter().collect::<Vec<_>>();
+        let (least, most) = (select(&all, &sieves), select(&all, &[]));
 
         let scan = scan_of(table, columns.clone(), ranges);
         let batches =

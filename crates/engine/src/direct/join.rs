@@ -169,8 +169,10 @@ impl Join {
         let mut sieves = self.sieves_for(RIGHT, &sieves);
         for (key, values) in right.keys.iter().zip(&table.keys.columns).filter(|_| needs_match) {
             if let Some(column) = column_of(key, right.input.schema())
-                && !right.input.schema().field(column).data_type().is_string()
-                && let Some(keys) = KeySet::of(values)
+                && let Some(keys) = match right.input.schema().field(column).data_type().is_string() {
+                    true => KeySet::of_texts(values.iter().map(|hash| *hash as u64)),
+                    false => KeySet::of(values),
+                }
                 && reservation.try_grow(keys.bytes()).is_ok()
             {
                 sieves.push(Sieve { column, test: Test::Among(Arc::new(keys)) });

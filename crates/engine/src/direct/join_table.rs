@@ -9,7 +9,7 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{
     DataType, Date32Type, Int16Type, Int32Type, Int64Type, TimeUnit, TimestampMicrosecondType,
 };
-use datafusion::common::hash_utils::{RandomState, create_hashes};
+use berth_plan::text_hashes;
 
 use crate::pace::pause;
 
@@ -88,11 +88,7 @@ pub(super) fn widen(key: &ArrayRef) -> ScalarBuffer<i64> {
         DataType::Int32 => key.as_primitive::<Int32Type>().values().iter().map(|n| i64::from(*n)).collect(),
         DataType::Date32 => key.as_primitive::<Date32Type>().values().iter().map(|n| i64::from(*n)).collect(),
         DataType::Int64 => key.as_primitive::<Int64Type>().values().clone(),
-        DataType::Utf8View => {
-            let mut hashes = vec![0; key.len()];
-            create_hashes([key], &RandomState::with_seed(0), &mut hashes).expect("text can be hashed");
-            hashes.into_iter().map(|hash| hash as i64).collect()
-        }
+        DataType::Utf8View => text_hashes(key.as_string_view()).map(|hash| hash as i64).collect(),
         _ => key.as_primitive::<TimestampMicrosecondType>().values().clone(),
     }
 }

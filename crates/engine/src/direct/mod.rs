@@ -10,10 +10,12 @@ mod groups;
 mod join;
 mod join_table;
 mod key_table;
+mod like;
 mod parts;
 mod repeats;
 mod rowwise;
 mod shortcuts;
+mod sieves;
 mod sort;
 mod window;
 

@@ -6,11 +6,9 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Schema, SchemaRef};
-use berth_plan::{KeySet, Sieve, Test};
+use berth_plan::Sieve;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::error::Result;
-use datafusion::physical_expr::expressions::{InListExpr, Literal};
-use datafusion::physical_expr::split_conjunction;
 use datafusion_proto::protobuf::{
     FilterExecNode, GlobalLimitExecNode, PhysicalExtensionNode, ProjectionExecNode,
 };
@@ -18,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     Expr, Flow, Run, Running, Step, batch, column_of, decode, decode_all, evaluate, evaluate_all, pass_down,
-    whole_number,
+    sieves,
 };
 use crate::error::wrap;
 use crate::input::adopt;
@@ -38,7 +36,6 @@ struct Reading {
 struct Filter {
     input: Arc<dyn Step>,
     condition: Expr,
-    /// For its IN lists, which a scan can test before it copies a row.
     sieves: Vec<Sieve>,
     kept: Vec<usize>,
     schema: SchemaRef,
@@ -103,16 +100,8 @@ pub(super) fn filter(node: &FilterExecNode, input: Arc<dyn Step>) -> Option<Arc<
     let condition = decode(node.expr.as_ref()?, input.schema()).filter(|_| node.fetch.is_none())?;
     let kept: Vec<usize> = node.projection.iter().map(|column| *column as usize).collect();
     let schema = Arc::new(input.schema().project(&kept).ok()?);
-    let sieves =
-        split_conjunction(&condition).into_iter().filter_map(|part| listed(part, input.schema())).collect();
+    let sieves = sieves::of(&codec::decode_expr(node.expr.as_ref()?, input.schema()).ok()?, input.schema());
     Some(Arc::new(Filter { input, condition, sieves, kept, schema }))
-}
-
-fn listed(condition: &Expr, schema: &Schema) -> Option<Sieve> {
-    let list = condition.downcast_ref::<InListExpr>().filter(|list| !list.negated())?;
-    let column = column_of(list.expr(), schema)?;
-    let keys = list.list().iter().map(|item| whole_number(item.downcast_ref::<Literal>()?.value()));
-    Some(Sieve { column, test: Test::Among(Arc::new(KeySet::of(&keys.collect::<Option<Vec<_>>>()?)?)) })
 }
 
 impl Filter {

@@ -10,10 +10,11 @@ use datafusion::common::cast::as_boolean_array;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::{ColumnarValue, Operator};
-use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, LikeExpr, Literal};
+use datafusion::physical_expr::expressions::{BinaryExpr, CaseExpr, CastExpr, LikeExpr};
 use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::scalar::ScalarValue;
 
+use super::like::Words;
 use super::repeats::Repeats;
 use super::{Expr, evaluate};
 use crate::postgres::add_small;
@@ -51,7 +52,7 @@ pub(super) fn with_shortcuts(expr: Expr, schema: &Schema) -> Result<Expr> {
             _ if can_pick(&expr) => Transformed::yes(shortcut(expr, Way::Pick)),
             _ if can_widen(&expr, schema) => Transformed::yes(shortcut(expr, Way::Widen)),
             _ if adds_decimals(&expr, schema) => Transformed::yes(shortcut(expr, Way::AddSmall)),
-            _ if expr.downcast_ref().and_then(words).is_some() => {
+            _ if expr.downcast_ref().and_then(Words::of).is_some_and(|words| words.would_need_regex()) => {
                 Transformed::yes(shortcut(expr, Way::FindWords))
             }
             _ => Transformed::no(expr),
@@ -147,38 +148,16 @@ fn add(sum: &BinaryExpr, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
     })
 }
 
-/// What a pattern has before, between and after its `%` signs, if that is all, and Arrow has no quick way.
-fn words(like: &LikeExpr) -> Option<Vec<String>> {
-    let pattern = like.pattern().downcast_ref::<Literal>()?.value().try_as_str()??;
-    let pattern =
-        if like.case_insensitive() && pattern.is_ascii() { &pattern.to_ascii_lowercase() } else { pattern };
-    let words: Vec<String> = pattern.split('%').map(String::from).collect();
-    let needs_regex = like.case_insensitive() || words.iter().filter(|word| !word.is_empty()).count() > 1;
-    (needs_regex && words.len() > 1 && pattern.is_ascii() && !pattern.contains(['_', '\\'])).then_some(words)
-}
-
 fn find_words(like: &LikeExpr, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
-    let (texts, words) = (evaluate(like.expr(), rows)?, words(like).unwrap_or_default());
-    let (Some(texts), [first, between @ .., last]) = (texts.as_string_view_opt(), &words[..]) else {
-        return Ok(None);
-    };
-    if like.case_insensitive() && !texts.is_ascii() {
-        return Ok(None);
-    }
-    let mut lowered = String::new();
-    let matches = |text: &str| {
-        if like.case_insensitive() {
-            lowered.replace_range(.., text);
-            lowered.make_ascii_lowercase();
-        }
-        let text = if like.case_insensitive() { &lowered } else { text };
-        let middle = text.strip_prefix(first).and_then(|rest| rest.strip_suffix(last));
-        let found = middle.and_then(|middle| {
-            between.iter().try_fold(middle, |rest, word| Some(rest.split_once(word.as_str())?.1))
-        });
-        found.is_some() != like.negated()
-    };
-    Ok(Some(Arc::new(BooleanArray::from_unary(texts, matches))))
+    let texts = evaluate(like.expr(), rows)?;
+    let (Some(texts), Some(words)) = (texts.as_string_view_opt(), Words::of(like)) else { return Ok(None) };
+    let mut is_known = true;
+    let truths = BooleanArray::from_unary(texts, |text| {
+        let truth = words.is_true_of(text.as_bytes());
+        is_known &= truth.is_some();
+        truth == Some(true)
+    });
+    Ok(is_known.then(|| Arc::new(truths) as _))
 }
 
 impl PhysicalExpr for Shortcut {

@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{
-    ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray,
+    Array, ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, RecordBatch, RecordBatchOptions,
+    StringViewArray,
 };
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::{DataType, Int64Type};
@@ -13,7 +14,7 @@ use berth_engine::{
     Batches, Body, InputExec, InputNode, Memory, Request, RunContext, encode, error, physical, session,
     unordered,
 };
-use berth_plan::{Code, Result, Sieve, Test};
+use berth_plan::{Code, Result, Sieve, Test, fingerprint, text_hashes};
 use datafusion::catalog::MemTable;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::config::Dialect;
@@ -145,6 +146,13 @@ fn sieved(rows: RecordBatch, sieve: &Sieve) -> RecordBatch {
     let keys =
         || cast(rows.column(sieve.column), &DataType::Int64).unwrap().as_primitive::<Int64Type>().clone();
     let passes = match &sieve.test {
+        Test::Among(set) if let Some(texts) = rows.column(sieve.column).as_string_view_opt() => {
+            let passes = text_hashes(texts).map(|hash| set.tester()(fingerprint(hash).into()));
+            BooleanArray::new(passes.collect(), texts.nulls().cloned())
+        }
+        Test::Text(test) => BooleanArray::from_unary(rows.column(sieve.column).as_string_view(), |text| {
+            test.passes(text.as_bytes())
+        }),
         Test::Among(set) => BooleanArray::from_unary(&keys(), set.tester()),
         Test::Between(range) => BooleanArray::from_unary(&keys(), |key| range.contains(&key)),
         Test::Cutoff(cutoff) => {

@@ -67,11 +67,10 @@ impl Finder<'_> {
         self.compared(subject, op, value)
     }
 
-    /// Whether `condition` is true for exactly the values in its range, which storage can test exactly.
+    /// Whether `condition` is true for exactly the values in its range.
     fn is_exact(&self, condition: &Expr) -> bool {
         let Some((subject, op, value)) = with_constant(condition) else { return false };
-        self.kind != ColumnType::Text
-            && self.compared(subject, op, value).is_some()
+        self.compared(subject, op, value).is_some()
             && (op != Operator::Eq || stored(value, self.kind).is_some_and(|(_, is_exact)| is_exact))
     }
 

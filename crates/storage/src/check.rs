@@ -1,0 +1,144 @@
+//! What a scan asks of one column's values, which it tests in the cache before it copies a row.
+
+use std::ops::Bound::{self, Included};
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use arrow::array::StringViewArray;
+use arrow::util::bit_util::get_bit;
+use berth_plan::{ColumnRange, KeySet, TextTest, Value};
+
+use crate::decoded::{Decoded, Values, each_width, number, string};
+use crate::select::{Rows, Selection};
+use crate::zone::Zone;
+
+/// A sieve is tried on this many rows, and given up once it has kept over three in four.
+const TRIAL_ROWS: usize = 512;
+
+pub(crate) struct Check {
+    pub column: usize,
+    passes: Passes,
+    /// Nothing after the scan tests the same.
+    is_required: bool,
+    seen: usize,
+    kept: usize,
+}
+
+/// NULL never does.
+pub(crate) enum Passes {
+    Within(Zone),
+    Among(Arc<KeySet>),
+    Text(TextTest),
+}
+
+impl Check {
+    pub fn required(column: usize, passes: Passes) -> Check {
+        Check { column, passes, is_required: true, seen: 0, kept: 0 }
+    }
+
+    pub fn sieve(column: usize, passes: Passes) -> Check {
+        Check { is_required: false, ..Check::required(column, passes) }
+    }
+
+    /// For a range of text. If that is one string, its fingerprint spares reading nearly all others.
+    pub fn of_text(range: &ColumnRange) -> impl Iterator<Item = Check> + use<> {
+        let text = |bound: &Bound<Value>| {
+            bound.clone().map(|value| match value {
+                Value::Text(text) => text,
+                Value::Number(_) => unreachable!("a range has its column's type"),
+            })
+        };
+        let (sieve, test) = match (text(&range.low), text(&range.high)) {
+            (Included(low), Included(high)) if low == high => (
+                KeySet::of_texts(berth_plan::text_hashes(&StringViewArray::from_iter_values([low]))),
+                TextTest::new(move |text| text == high.as_bytes()),
+            ),
+            bounds => {
+                let bounds = (bounds.0.map(String::into_bytes), bounds.1.map(String::into_bytes));
+                let contains = move |text: &[u8]| {
+                    let (low, high) =
+                        (bounds.0.as_ref().map(Vec::as_slice), bounds.1.as_ref().map(Vec::as_slice));
+                    RangeBounds::<[u8]>::contains(&(low, high), text)
+                };
+                (None, TextTest::new(contains))
+            }
+        };
+        let sieve = sieve.map(|keys| Check::sieve(range.column, Passes::Among(Arc::new(keys))));
+        sieve.into_iter().chain([Check::required(range.column, Passes::Text(test))])
+    }
+
+    pub fn is_worthwhile(&self) -> bool {
+        self.is_required || self.seen < TRIAL_ROWS || self.kept * 4 <= self.seen * 3
+    }
+
+    /// Those that read whole strings come last, and otherwise those that have kept the fewest rows first.
+    pub fn turn(&self) -> (bool, usize) {
+        (matches!(self.passes, Passes::Text(_)), self.kept * 16 / self.seen.max(1))
+    }
+
+    pub fn prefetch(&self, column: &Decoded, rows: &Rows) {
+        match self.passes {
+            Passes::Among(_) => column.prefetch_keys(rows),
+            _ => column.prefetch(rows),
+        }
+    }
+
+    /// `zone` is that of `column`.
+    pub fn apply(&mut self, column: &Decoded, zone: &Zone, rows: &mut Selection, picks: &mut Vec<u32>) {
+        self.seen += rows.len();
+        match (&self.passes, &column.values) {
+            (Passes::Within(wanted), _) if wanted.covers(zone) => {}
+            (Passes::Within(wanted), Values::Numbers { base, offsets }) => each_width!(offsets, offsets => {
+                let (least, greatest) = wanted.offsets_from(*base).unwrap_or((1, 0));
+                rows.keep(picks, offsets, move |offset| (least <= *offset) & (*offset <= greatest))
+            }),
+            (Passes::Within(wanted), Values::Wide(values)) => {
+                rows.keep(picks, values, |value| (wanted.least..=wanted.greatest).contains(value))
+            }
+            (Passes::Among(keys), Values::Numbers { base, offsets }) => each_width!(offsets, offsets => {
+                let (base, may_hold) = (*base, keys.tester());
+                rows.keep(picks, offsets, move |offset| may_hold(number(base, *offset)))
+            }),
+            (Passes::Among(keys), Values::Text { codes, fingerprints, .. })
+                if keys.least() == keys.greatest() =>
+            {
+                let only = keys.least() as u32;
+                keep_text(rows, picks, codes.as_deref(), fingerprints, move |each| *each == only)
+            }
+            (Passes::Among(keys), Values::Text { codes, fingerprints, .. }) => {
+                let may_hold = keys.tester();
+                keep_text(rows, picks, codes.as_deref(), fingerprints, move |each| may_hold(i64::from(*each)))
+            }
+            (Passes::Text(test), Values::Text { codes, views, data, .. }) => {
+                keep_text(rows, picks, codes.as_deref(), views, |view| test.passes(string(view, data)))
+            }
+            _ => unreachable!("a check is made for its column's type"),
+        }
+        if let Some(nulls) = &column.nulls {
+            rows.keep_rows(picks, |row| get_bit(&nulls.valid, row));
+        }
+        self.kept += rows.len();
+    }
+}
+
+/// There is one of `items` for each row, or with `codes` for each distinct string.
+#[inline(always)]
+fn keep_text<T>(
+    rows: &mut Selection,
+    picks: &mut Vec<u32>,
+    codes: Option<&[u8]>,
+    items: &[T],
+    passes: impl Fn(&T) -> bool,
+) {
+    match codes {
+        None => rows.keep(picks, items, passes),
+        Some(codes) if rows.len() <= items.len() => {
+            rows.keep(picks, codes, |code| passes(&items[usize::from(*code)]))
+        }
+        Some(codes) => {
+            let mut passing = [false; 256];
+            passing.iter_mut().zip(items).for_each(|(passing, item)| *passing = passes(item));
+            rows.keep(picks, codes, |code| passing[usize::from(*code)])
+        }
+    }
+}
