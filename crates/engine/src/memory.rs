@@ -11,6 +11,9 @@ use datafusion::execution::disk_manager::DiskManagerMode;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnv;
 
+/// Sorts and aggregates may spill into half of the disk that is free at the start, and at least this much.
+const SPILL_BYTES_MIN: u64 = 1 << 30;
+
 /// What all the queries of one process may hold together, and where they spill.
 #[derive(Debug, Clone)]
 pub struct Memory {
@@ -59,6 +62,12 @@ impl Memory {
             }
         }
         let runtime = crate::session::runtime(DiskManagerMode::Directories(vec![spill_dir.clone()]))
+            .map_err(|cause| unusable(&cause))?;
+        let disk = rustix::fs::statvfs(&spill_dir).map_err(|cause| unusable(&cause))?;
+        let spill_bytes_max = (disk.f_bavail * disk.f_frsize / 2).max(SPILL_BYTES_MIN);
+        runtime
+            .disk_manager
+            .set_max_temp_directory_size(spill_bytes_max)
             .map_err(|cause| unusable(&cause))?;
         Ok(Memory { budget: Arc::new(Budget::new(worker_limit_bytes)), runtime: Arc::new(runtime) })
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::filter_record_batch;
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::datatypes::SchemaRef;
 use berth_plan::Sieve;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -17,11 +17,10 @@ use datafusion_proto::protobuf::physical_expr_node::ExprType;
 use datafusion_proto::protobuf::{self, AggregateExecNode};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::distinct::DistinctCounts;
 use super::groups::Groups;
 use super::{
-    BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, decode, decode_all, evaluate, evaluate_all,
-    hand_over, parts, pass_down,
+    BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, decode, decode_all, distinct, evaluate,
+    evaluate_all, hand_over, parts, pass_down,
 };
 use crate::codec;
 use crate::pace::pause;
@@ -94,8 +93,12 @@ fn calls(node: &AggregateExecNode, raw: &SchemaRef, merges: bool) -> Option<Vec<
             return None;
         }
         let values = decode_all(&call.expr, raw)?;
-        let builder = AggregateExprBuilder::new(codec::aggregate(function)?, values.clone());
-        let function = builder.schema(raw.clone()).alias(name).with_distinct(call.distinct).build().ok()?;
+        let build = |function| {
+            let builder = AggregateExprBuilder::new(function, values.clone());
+            builder.schema(raw.clone()).alias(name).with_distinct(call.distinct).build().ok()
+        };
+        let function = build(codec::aggregate(function)?)?;
+        let function = distinct::in_place_of(&function).map_or(Some(function), build)?;
         let (arguments, filter) = if merges {
             let first = next_state;
             next_state += function.state_fields().ok()?.len();
@@ -255,13 +258,6 @@ impl Call {
         let function = self.function.clone();
         if function.groups_accumulator_supported() {
             return function.create_groups_accumulator();
-        }
-        if function.fun().name() == "count"
-            && function.expressions().len() == 1
-            && let DataType::List(item) = function.state_fields()?[0].data_type()
-            && (item.data_type().is_primitive() || item.data_type().is_string())
-        {
-            return Ok(Box::new(DistinctCounts::new(item.clone())));
         }
         Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())))
     }

@@ -248,6 +248,9 @@ async fn groups_that_do_not_fit_are_spilled_and_a_join_fails() {
         let query = compare(&sql, &[size], memory_bytes).await;
         assert_eq!(query.given.load(Relaxed), 2_000_000, "it starts again once");
     }
+    let sets = "SELECT k % 100000, count(DISTINCT s || k) AS n, count(DISTINCT v) AS m FROM t GROUP BY 1";
+    let sql = format!("SELECT count(*), sum(n), max(n), sum(m) FROM ({sets}) g");
+    assert_eq!(compare(&sql, &[size], 2 * memory_bytes).await.given.load(Relaxed), 2_000_000);
     let mut query = Query::plan("SELECT count(*) FROM t a JOIN t b USING (k, v)").await.unwrap();
     query.tables = vec![rows(size[0], size[2], 0); 2];
     let (context, _dir) = limited(memory_bytes);
