@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, Schema, UInt32Type};
 use berth_plan::{Error, Output, Result, Unit, hash};
 
@@ -55,14 +56,23 @@ pub(crate) fn take(batch: &RecordBatch, rows: Vec<u32>) -> Result<RecordBatch> {
 
 /// A view keeps alive, and would send, every string of the batches that it was taken from.
 pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
-    let compact = |column: &ArrayRef| -> ArrayRef {
-        match column.data_type() {
-            DataType::Utf8View => Arc::new(column.as_string_view().gc()),
-            DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
-            _ => column.clone(),
+    assemble(batch.schema(), batch.columns().iter().map(compact_column).collect(), batch.num_rows())
+}
+
+fn compact_column(column: &ArrayRef) -> ArrayRef {
+    match column.data_type() {
+        DataType::Utf8View => Arc::new(column.as_string_view().gc()),
+        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+        // Such as the values that a `count(DISTINCT ...)` has seen.
+        DataType::List(item) => {
+            let lists = column.as_list::<i32>();
+            let (first, last) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
+            let values = compact_column(&lists.values().slice(first, last - first));
+            let offsets = OffsetBuffer::from_lengths(lists.offsets().lengths());
+            Arc::new(ListArray::new(item.clone(), offsets, values, lists.nulls().cloned()))
         }
-    };
-    assemble(batch.schema(), batch.columns().iter().map(compact).collect(), batch.num_rows())
+        _ => column.clone(),
+    }
 }
 
 /// What [`compact`] would let go of, if nothing else refers to it.

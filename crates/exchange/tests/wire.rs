@@ -69,6 +69,16 @@ fn other_types_come_back_too() {
 }
 
 #[test]
+fn a_few_lists_go_without_the_text_of_the_others() {
+    let mut lists = ListBuilder::new(StringViewBuilder::new());
+    (0..1000).for_each(|n| lists.append_option((n % 3 > 0).then(|| [Some(format!("{n:100}")), None])));
+    let sent = batch(vec![Arc::new(lists.finish())]).slice(500, 5);
+    let bytes = encode(&sent).unwrap();
+    assert!(bytes.len() < 2000, "{}", bytes.len());
+    assert_eq!(decode(bytes).unwrap(), sent);
+}
+
+#[test]
 fn rows_without_columns_keep_their_count() {
     let sent = batch(vec![Arc::new(Int32Array::from(vec![1, 2, 3]))]).project(&[]).unwrap();
     assert_eq!(decode(encode(&sent).unwrap()).unwrap().num_rows(), 3);
