@@ -1,11 +1,12 @@
 //! Charges a query for the rows that a window holds, which DataFusion does not.
 //!
 //! A window puts out one row for each that it reads, so it holds those that went in and have not come out.
+//! One that streams also keeps all the text that it has read, since joining views together lets go of none.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{AsArray, RecordBatch};
 use berth_plan::batch_bytes;
 use datafusion::common::internal_datafusion_err;
 use datafusion::error::Result;
@@ -28,6 +29,8 @@ struct Held {
     /// Rows and bytes of each batch, oldest first.
     batches: VecDeque<(usize, usize)>,
     reservation: MemoryReservation,
+    /// For the text that its last output kept alive, beyond that of `batches`.
+    kept_alive: MemoryReservation,
 }
 
 fn run_window(
@@ -36,11 +39,13 @@ fn run_window(
     context: Arc<TaskContext>,
 ) -> Result<SendableRecordBatchStream> {
     let reservation = MemoryConsumer::new("window").register(context.memory_pool());
-    let held = Arc::new(Mutex::new(Held { batches: VecDeque::new(), reservation }));
+    let held = Arc::new(Mutex::new(Held {
+        batches: VecDeque::new(),
+        kept_alive: reservation.new_empty(),
+        reservation,
+    }));
     let context = task(context.session_config().clone().with_extension(held.clone()), context.runtime_env());
-    let output = window
-        .execute(partition, context)?
-        .map(move |batch| batch.inspect(|batch| held.lock().release(batch.num_rows())));
+    let output = window.execute(partition, context)?.map(move |batch| held.lock().give(batch?));
     Ok(Box::pin(RecordBatchStreamAdapter::new(window.schema(), output)))
 }
 
@@ -61,6 +66,15 @@ impl Held {
         self.reservation.try_grow(bytes)?;
         self.batches.push_back((batch.num_rows(), bytes));
         Ok(batch)
+    }
+
+    fn give(&mut self, output: RecordBatch) -> Result<RecordBatch> {
+        self.release(output.num_rows());
+        let texts = output.columns().iter().filter_map(|column| column.as_string_view_opt());
+        let buffers = texts.flat_map(|texts| texts.data_buffers().iter());
+        let bytes: HashMap<_, _> = buffers.map(|buffer| (buffer.data_ptr(), buffer.capacity())).collect();
+        self.kept_alive.try_resize(bytes.values().sum::<usize>().saturating_sub(self.reservation.size()))?;
+        Ok(output)
     }
 
     fn release(&mut self, mut rows: usize) {
