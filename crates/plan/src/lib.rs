@@ -28,4 +28,4 @@ pub use link::{Link, SegmentId};
 pub use share::{Piece, Share, Unit};
 pub use sieve::{Cutoff, KeySet, Sieve, Test, TextTest};
 pub use table::{BucketState, Column, ColumnStats, ColumnType, Layout, Table, TableState, UTC};
-pub use text::{fingerprint, text_hash, text_hashes};
+pub use text::{fingerprint, same_bytes, text_hash, text_hashes};

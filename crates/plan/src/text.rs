@@ -1,4 +1,5 @@
-//! A quick hash of text, for joins and for sieves. Unlike the bucket hash it never leaves its process.
+//! Quick ways to hash and compare text, for joins and for sieves. Unlike the bucket hash, this one never
+//! leaves its process.
 
 use arrow::array::{MAX_INLINE_VIEW_LEN, StringViewArray};
 
@@ -36,6 +37,17 @@ pub fn fingerprint(text_hash: u64) -> u32 {
     (text_hash >> 32) as u32 ^ text_hash as u32
 }
 
+/// As `==`, which for short strings spends most of its time in calling the C library.
+#[inline]
+pub fn same_bytes(a: &[u8], b: &[u8]) -> bool {
+    let (Some(a_end), Some(b_end)) = (a.last_chunk::<8>(), b.last_chunk::<8>()) else {
+        return a.len() == b.len() && a.iter().zip(b).all(|(a, b)| a == b);
+    };
+    a.len() == b.len()
+        && a_end == b_end
+        && a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0).all(|(a, b)| a == b)
+}
+
 #[inline]
 fn absorb(hash: u64, words: u128) -> u64 {
     let product = u128::from(words as u64 ^ SALTS[0]) * u128::from((words >> 64) as u64 ^ hash ^ SALTS[1]);
@@ -52,6 +64,8 @@ mod tests {
     fn every_byte_of_every_length_counts() {
         let with = |length: usize, at: usize| "a".repeat(at) + "b" + &"a".repeat(length - at - 1);
         let texts = (1..70).flat_map(|length| (0..length).map(move |at| with(length, at)));
+        let same = |a: &String| texts.clone().filter(|b| same_bytes(a.as_bytes(), b.as_bytes())).count();
+        assert!(texts.clone().step_by(7).all(|text| same(&text) == 1));
         let texts = StringViewArray::from_iter_values(texts);
         assert_eq!(text_hashes(&texts).map(fingerprint).collect::<BTreeSet<_>>().len(), texts.views().len());
     }

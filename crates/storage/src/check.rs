@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use arrow::array::StringViewArray;
 use arrow::util::bit_util::get_bit;
-use berth_plan::{ColumnRange, KeySet, TextTest, Value};
+use berth_plan::{ColumnRange, KeySet, TextTest, Value, same_bytes, text_hashes};
 
 use crate::decoded::{Decoded, Values, each_width, number, string};
 use crate::select::{Rows, Selection};
@@ -50,8 +50,8 @@ impl Check {
         };
         let (sieve, test) = match (text(&range.low), text(&range.high)) {
             (Included(low), Included(high)) if low == high => (
-                KeySet::of_texts(berth_plan::text_hashes(&StringViewArray::from_iter_values([low]))),
-                TextTest::new(move |text| text == high.as_bytes()),
+                KeySet::of_texts(text_hashes(&StringViewArray::from_iter_values([low]))),
+                TextTest::new(move |text| same_bytes(text, high.as_bytes())),
             ),
             bounds => {
                 let bounds = (bounds.0.map(String::into_bytes), bounds.1.map(String::into_bytes));
@@ -90,20 +90,20 @@ impl Check {
             (Passes::Within(wanted), _) if wanted.covers(zone) => {}
             (Passes::Within(wanted), Values::Numbers { base, offsets }) => each_width!(offsets, offsets => {
                 let (least, greatest) = wanted.offsets_from(*base).unwrap_or((1, 0));
-                rows.keep(picks, offsets, move |offset| (least <= *offset) & (*offset <= greatest))
+                rows.keep_compared(picks, offsets, move |offset| (least <= *offset) & (*offset <= greatest))
             }),
             (Passes::Within(wanted), Values::Wide(values)) => {
-                rows.keep(picks, values, |value| (wanted.least..=wanted.greatest).contains(value))
+                rows.keep(picks, |row| (wanted.least..=wanted.greatest).contains(&values[row]))
             }
             (Passes::Among(keys), Values::Numbers { base, offsets }) => each_width!(offsets, offsets => {
-                let (base, may_hold) = (*base, keys.tester());
-                rows.keep(picks, offsets, move |offset| may_hold(number(base, *offset)))
+                let (base, offsets, may_hold) = (*base, &offsets[..], keys.tester());
+                rows.keep(picks, move |row| may_hold(number(base, offsets[row])))
             }),
-            (Passes::Among(keys), Values::Text { codes, fingerprints, .. })
+            (Passes::Among(keys), Values::Text { codes: None, fingerprints, .. })
                 if keys.least() == keys.greatest() =>
             {
                 let only = keys.least() as u32;
-                keep_text(rows, picks, codes.as_deref(), fingerprints, move |each| *each == only)
+                rows.keep_compared(picks, fingerprints, move |each| *each == only)
             }
             (Passes::Among(keys), Values::Text { codes, fingerprints, .. }) => {
                 let may_hold = keys.tester();
@@ -115,7 +115,7 @@ impl Check {
             _ => unreachable!("a check is made for its column's type"),
         }
         if let Some(nulls) = &column.nulls {
-            rows.keep_rows(picks, |row| get_bit(&nulls.valid, row));
+            rows.keep(picks, |row| get_bit(&nulls.valid, row));
         }
         self.kept += rows.len();
     }
@@ -131,14 +131,14 @@ fn keep_text<T>(
     passes: impl Fn(&T) -> bool,
 ) {
     match codes {
-        None => rows.keep(picks, items, passes),
+        None => rows.keep(picks, move |row| passes(&items[row])),
         Some(codes) if rows.len() <= items.len() => {
-            rows.keep(picks, codes, |code| passes(&items[usize::from(*code)]))
+            rows.keep(picks, move |row| passes(&items[usize::from(codes[row])]))
         }
         Some(codes) => {
             let mut passing = [false; 256];
             passing.iter_mut().zip(items).for_each(|(passing, item)| *passing = passes(item));
-            rows.keep(picks, codes, |code| passing[usize::from(*code)])
+            rows.keep(picks, |row| passing[usize::from(codes[row])])
         }
     }
 }

@@ -14,6 +14,8 @@ use berth_plan::ColumnType;
 use crate::decoded::{Decoded, Values, each_width, long_string, moved, number};
 use crate::select::Rows;
 
+const FEW_STRINGS: usize = 16;
+
 pub(crate) struct Gather {
     kind: ColumnType,
     values: Gathered,
@@ -83,6 +85,13 @@ impl Gather {
             (Gathered::Text { views: out, data: out_data }, Values::Text { codes, views, data, .. }) => {
                 let start = out.len();
                 match codes {
+                    // A few strings are copied once, whether these rows have them all or not.
+                    Some(codes) if !data.is_empty() && views.len() <= FEW_STRINGS.min(rows.len() / 2) => {
+                        let mut few = [0; FEW_STRINGS];
+                        few[..views.len()].copy_from_slice(views);
+                        copy_strings(&mut few[..views.len()], data, out_data);
+                        return widen(out, codes, rows, |code| few[usize::from(code) % FEW_STRINGS]);
+                    }
                     Some(codes) => widen(out, codes, rows, |code| views[usize::from(code)]),
                     None => widen(out, views, rows, |view| view),
                 }

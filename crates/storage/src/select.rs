@@ -62,18 +62,19 @@ impl Selection {
         self.picked.clone().map_or(Rows::Run(self.run.clone()), |picked| Rows::Picked(&picks[picked]))
     }
 
-    /// Keeps the rows whose item passes.
+    /// As [`Self::keep`], for a comparison that a processor can make of several `items` at once.
     #[inline(always)]
-    pub fn keep<T>(&mut self, picks: &mut Vec<u32>, items: &[T], passes: impl Fn(&T) -> bool) {
+    pub fn keep_compared<T>(&mut self, picks: &mut Vec<u32>, items: &[T], passes: impl Fn(&T) -> bool) {
         if self.picked.is_some() {
-            return self.keep_rows(picks, |row| passes(&items[row]));
+            return self.keep(picks, |row| passes(&items[row]));
         }
         let run = self.run.clone();
         *self = Selection::picked(run.clone(), picks, |picks| pick(run.start, &items[run], passes, picks));
     }
 
+    /// Keeps the rows that pass.
     #[inline(always)]
-    pub fn keep_rows(&mut self, picks: &mut Vec<u32>, passes: impl Fn(usize) -> bool) {
+    pub fn keep(&mut self, picks: &mut Vec<u32>, passes: impl Fn(usize) -> bool) {
         let own = self.picked.get_or_insert_with(|| {
             picks.extend(self.run.start as u32..self.run.end as u32);
             picks.len() - self.run.len()..picks.len()

@@ -146,8 +146,8 @@ impl Shape {
             None => Shape { has_null_bit: self.has_null_bit || key.null_count() > 0, ..self },
             Some(strings) if strings.data_buffers().is_empty() => self,
             Some(strings) => {
-                let longest =
-                    strings.lengths().filter(|length| *length <= PACKED_BYTES_MAX).max().unwrap_or(0);
+                let packed = |length: u32| length * u32::from(length <= PACKED_BYTES_MAX);
+                let longest = strings.lengths().map(packed).fold(0, u32::max);
                 Shape { bits: self.bits.max((4 + longest as usize).div_ceil(8) * 64), ..self }
             }
         }
@@ -243,7 +243,7 @@ impl Column {
     fn pack_text(&mut self, key: &ArrayRef, words: &mut [u64], width: usize) -> Result<()> {
         let (strings, place) = (key.as_string_view(), self.value_at / 64..(self.value_at + self.bits) / 64);
         let mut numbers = Vec::new();
-        if !strings.data_buffers().is_empty() && strings.lengths().any(|length| length > PACKED_BYTES_MAX) {
+        if !strings.data_buffers().is_empty() && strings.lengths().fold(0, u32::max) > PACKED_BYTES_MAX {
             let long_strings = match &mut self.long_strings {
                 Some(known) => known,
                 none => none.insert(any(&[Arc::new(Field::new("", DataType::Utf8View, true))])?),

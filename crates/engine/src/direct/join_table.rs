@@ -9,7 +9,7 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::{
     DataType, Date32Type, Int16Type, Int32Type, Int64Type, TimeUnit, TimestampMicrosecondType,
 };
-use berth_plan::text_hashes;
+use berth_plan::{same_bytes, text_hashes};
 
 use crate::pace::pause;
 
@@ -93,10 +93,11 @@ pub(super) fn widen(key: &ArrayRef) -> ScalarBuffer<i64> {
     }
 }
 
+#[inline]
 fn same_text(a: &StringViewArray, a_row: usize, b: &StringViewArray, b_row: usize) -> bool {
     match a.views()[a_row] {
         view if view as u32 <= MAX_INLINE_VIEW_LEN => view == b.views()[b_row],
-        _ => a.value(a_row) == b.value(b_row),
+        _ => same_bytes(a.value(a_row).as_bytes(), b.value(b_row).as_bytes()),
     }
 }
 

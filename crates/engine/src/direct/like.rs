@@ -1,5 +1,6 @@
 //! LIKE for patterns that are only words and `%` signs, where Arrow would compile a regex for every batch.
 
+use berth_plan::same_bytes;
 use datafusion::physical_expr::expressions::{LikeExpr, Literal};
 use memchr::memmem::Finder;
 
@@ -42,13 +43,11 @@ impl Words {
     }
 
     fn are_in(&self, text: &[u8]) -> bool {
-        // Not `starts_with`: comparing with an empty word, whose address is not real, stalls some processors.
         let Some((start, rest)) = text.split_at_checked(self.first.len()) else { return false };
         let Some(middle) = rest.len().checked_sub(self.last.len()) else { return false };
-        let same = |a: &[u8], b: &[u8]| a.iter().zip(b).all(|(a, b)| a == b);
         let after = |rest: &'_ [u8], word: &Finder| word.find(rest).map(|at| at + word.needle().len());
-        same(start, &self.first)
-            && same(&rest[middle..], &self.last)
+        same_bytes(start, &self.first)
+            && same_bytes(&rest[middle..], &self.last)
             && self
                 .between
                 .iter()

@@ -2,7 +2,7 @@
 
 use arrow::array::StringViewArray;
 use arrow::datatypes::{DataType, Schema};
-use berth_plan::{KeySet, Sieve, Test, TextTest, text_hashes};
+use berth_plan::{KeySet, Sieve, Test, TextTest, same_bytes, text_hashes};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, InListExpr, LikeExpr, Literal};
 use datafusion::physical_expr::split_conjunction;
@@ -54,7 +54,7 @@ fn on_text(condition: &Expr, schema: &Schema) -> Option<Sieve> {
     } else {
         let differs = condition.downcast_ref::<BinaryExpr>().filter(|it| *it.op() == Operator::NotEq)?;
         let other = constant(differs.right())?.try_as_str()??.to_owned();
-        (differs.left(), TextTest::new(move |text| text != other.as_bytes()))
+        (differs.left(), TextTest::new(move |text| !same_bytes(text, other.as_bytes())))
     };
     let column = column_of(subject, schema)?;
     (*schema.field(column).data_type() == DataType::Utf8View)

@@ -51,10 +51,10 @@ const PARTS: &[(&str, &str)] = &[
     ("pairs", "INNER; INNER; LEFT; RIGHT; FULL"),
     ("alone", "SEMI; ANTI"),
     ("on", "{equal}; {equal}; {equal} AND {equal}; {equal} AND a.v < b.v; {equal} AND a.k >= b.k"),
-    ("equal", "a.k = b.k; a.v = b.v; a.s = b.s; a.k = b.v; a.s IS NOT DISTINCT FROM b.s"),
+    ("equal", "a.k = b.k; a.v = b.v; a.s = b.s; a.k = b.v; (a.s IS NOT DISTINCT FROM b.s)"),
     ("way", "ASC; DESC; NULLS FIRST; DESC NULLS LAST"),
     ("few", "0; 1; 3; 20"),
-    ("rank", "rank(); dense_rank(); row_number(); lag(v); lead(k, 2); lag(v) IGNORE NULLS; count(v)"),
+    ("rank", "rank(); dense_rank(); row_number(); lag(v); lead(k, 2); count(v)"),
     ("whole", "count(*); max(v); count(DISTINCT k); sum(k) FILTER (WHERE {test})"),
 ];
 
@@ -120,7 +120,7 @@ async fn any_tree_of_operators_gives_the_rows_of_datafusion() {
     for seed in 0..CASES {
         let mut dice = Dice(seed << 32);
         let sql = format!("{} {UNORDERED}", dice.query(seed as usize % 3));
-        let Ok(mut query) = Query::plan(&sql).await else { continue };
+        let mut query = Query::plan(&sql).await.unwrap_or_else(|cause| panic!("{cause}\n{sql}"));
         direct += u64::from(query.body.is_direct());
         query.tables = (0..8).map(|_| dice.rows()).collect();
         if sql.matches(" JOIN ").count() > 1 {
