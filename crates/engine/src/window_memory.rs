@@ -1,18 +1,20 @@
 //! Charges a query for the rows that a window holds, which DataFusion does not.
 //!
 //! A window puts out one row for each that it reads, so it holds those that went in and have not come out.
-//! One that streams also keeps all the text that it has read, since joining views together lets go of none.
+//! One that streams also keeps text that it is done with, since joining views together lets go of none: all that of
+//! its present partition, and all that its output refers to.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{AsArray, RecordBatch, StringViewArray};
 use berth_plan::batch_bytes;
 use datafusion::common::internal_datafusion_err;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::windows::BoundedWindowAggExec;
 use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary};
 use futures::StreamExt;
 use parking_lot::Mutex;
@@ -29,7 +31,9 @@ struct Held {
     /// Rows and bytes of each batch, oldest first.
     batches: VecDeque<(usize, usize)>,
     reservation: MemoryReservation,
-    /// For the text that its last output kept alive, beyond that of `batches`.
+    /// All the text that it has read, if it has only one partition.
+    text_bytes: Option<usize>,
+    /// For the text that it keeps alive, beyond that of `batches`.
     kept_alive: MemoryReservation,
 }
 
@@ -39,7 +43,9 @@ fn run_window(
     context: Arc<TaskContext>,
 ) -> Result<SendableRecordBatchStream> {
     let reservation = MemoryConsumer::new("window").register(context.memory_pool());
+    let calls = window.downcast_ref().map(BoundedWindowAggExec::window_expr);
     let held = Arc::new(Mutex::new(Held {
+        text_bytes: calls.is_some_and(|calls| calls[0].partition_by().is_empty()).then_some(0),
         batches: VecDeque::new(),
         kept_alive: reservation.new_empty(),
         reservation,
@@ -60,20 +66,27 @@ fn run_input(
     Ok(Box::pin(RecordBatchStreamAdapter::new(input.schema(), batches)))
 }
 
+fn texts(batch: &RecordBatch) -> impl Iterator<Item = &StringViewArray> {
+    batch.columns().iter().filter_map(|column| column.as_string_view_opt())
+}
+
 impl Held {
     fn charge(&mut self, batch: RecordBatch) -> Result<RecordBatch> {
         let bytes = batch_bytes(&batch);
         self.reservation.try_grow(bytes)?;
+        if let Some(read) = &mut self.text_bytes {
+            *read += texts(&batch).map(StringViewArray::total_buffer_bytes_used).sum::<usize>();
+        }
         self.batches.push_back((batch.num_rows(), bytes));
         Ok(batch)
     }
 
     fn give(&mut self, output: RecordBatch) -> Result<RecordBatch> {
         self.release(output.num_rows());
-        let texts = output.columns().iter().filter_map(|column| column.as_string_view_opt());
-        let buffers = texts.flat_map(|texts| texts.data_buffers().iter());
-        let bytes: HashMap<_, _> = buffers.map(|buffer| (buffer.data_ptr(), buffer.capacity())).collect();
-        self.kept_alive.try_resize(bytes.values().sum::<usize>().saturating_sub(self.reservation.size()))?;
+        let buffers = texts(&output).flat_map(|texts| texts.data_buffers().iter());
+        let sizes: HashMap<_, _> = buffers.map(|buffer| (buffer.data_ptr(), buffer.capacity())).collect();
+        let bytes = sizes.values().sum::<usize>().max(self.text_bytes.unwrap_or(0));
+        self.kept_alive.try_resize(bytes.saturating_sub(self.reservation.size()))?;
         Ok(output)
     }
 

@@ -47,6 +47,7 @@ async fn sorts_and_aggregates_spill() {
 
 #[tokio::test]
 async fn what_cannot_spill_fails() {
+    let texts = "(SELECT value, substr(lpad(value::text, 100)::text, 2) AS s FROM range(400000)) texts";
     for sql in [
         "SELECT count(*) FROM range(4000000) a JOIN range(4000000) b USING (value)",
         "SELECT repeat(s, 2000000000) FROM t",
@@ -56,8 +57,8 @@ async fn what_cannot_spill_fails() {
         "SELECT cardinality(array_agg(value)) FROM range(4000000)",
         "SELECT max(n) FROM (SELECT value + count(*) OVER () AS n FROM range(4000000)) w",
         "SELECT max(n) FROM (SELECT lead(value, 3999999) OVER (ORDER BY value) AS n FROM range(4000000)) w",
-        "SELECT max(n), max(s) FROM (SELECT s, lag(value) OVER () AS n FROM
-            (SELECT value, lpad(value::text, 100)::text AS s FROM range(400000)) texts) w",
+        &format!("SELECT max(n), max(s) FROM (SELECT s, lag(value) OVER () AS n FROM {texts}) w"),
+        &format!("SELECT max(n), max(s) FROM (SELECT s, lead(value) OVER () AS n FROM {texts}) w"),
         "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r, t) SELECT count(*) FROM r",
     ] {
         let (context, _dir) = limited(16 * MIB);
