@@ -2,8 +2,6 @@
 
 /// 2^64 over the golden ratio.
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
-/// Digits of pi, so that a word of zeros does not zero a product.
-const SALT: u64 = 0xc0ac_29b7_c97c_50dd;
 const SLOTS_MIN: usize = 512;
 /// A table up to this size is kept three quarters empty and grows fourfold. A larger one spares memory.
 const SMALL_SLOTS_MAX: usize = 1 << 18;
@@ -111,14 +109,12 @@ fn differ(a: &[u64], b: &[u64]) -> bool {
     a.iter().zip(b).fold(0, |bits, (a, b)| bits | (a ^ b)) != 0
 }
 
-/// Folding each product's halves lets every bit of a word reach the low bits. One product does for two words.
+/// Folding each product's halves lets every bit of a word reach the low bits.
 #[inline(always)]
 fn hash(key: &[u64]) -> usize {
-    let fold = |a: u64, b: u64| {
-        let product = u128::from(a) * u128::from(b);
+    let fold = |hash: u64, word: &u64| {
+        let product = u128::from(hash ^ word) * u128::from(SPREAD);
         product as u64 ^ (product >> 64) as u64
     };
-    let (pairs, last) = key.as_chunks();
-    let hash = pairs.iter().fold(0, |hash, [a, b]| fold(hash ^ a ^ SALT, b ^ SPREAD));
-    last.iter().fold(hash, |hash, word| fold(hash ^ word, SPREAD)) as usize
+    key.iter().fold(0, fold) as usize
 }
