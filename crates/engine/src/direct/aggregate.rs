@@ -20,7 +20,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use super::groups::Groups;
 use super::{
     BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, decode, decode_all, distinct, evaluate,
-    evaluate_all, hand_over, parts, pass_down,
+    evaluate_all, hand_over, parts, pass_down, renamed,
 };
 use crate::codec;
 use crate::pace::pause;
@@ -53,8 +53,9 @@ enum Arguments {
 
 struct Grouping {
     aggregate: Arc<Aggregate>,
-    /// For reading the input again.
-    start: (Run, Vec<Sieve>),
+    /// These two are for reading the input again.
+    run: Run,
+    sieves: Vec<Sieve>,
     /// `None` once it has ended.
     input: Option<Flow>,
     /// Finished groups that have yet to be given.
@@ -137,7 +138,8 @@ impl Step for Aggregate {
             true => stream::once(self.over_all(input, reservation)).boxed(),
             false => Grouping {
                 aggregate: self,
-                start: (run.clone(), sieves),
+                run: run.clone(),
+                sieves,
                 input: Some(input),
                 ready: None,
                 reservation: Some(reservation),
@@ -196,9 +198,7 @@ impl Running for Grouping {
             self.ready = self.group().await?;
         }
         if let Some(spilling) = &mut self.spilling {
-            let named =
-                |rows: RecordBatch| batch(&self.aggregate.schema, rows.columns().to_vec(), rows.num_rows());
-            return spilling.try_next().await?.map(named).transpose();
+            return spilling.try_next().await?.map(|rows| renamed(&self.aggregate.schema, rows)).transpose();
         }
         let Some(ready) = self.ready.take() else { return Ok(None) };
         if ready.num_rows() <= BATCH_ROWS {
@@ -235,7 +235,7 @@ impl Grouping {
                 break;
             } else if !fits {
                 self.reservation = None;
-                self.spilling = Some(self.aggregate.spilling(&self.start.0, self.start.1.clone())?);
+                self.spilling = Some(self.aggregate.spilling(&self.run, self.sieves.clone())?);
                 return Ok(None);
             }
             let Some(next) = input.try_next().await? else { break };

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array};
+use arrow::buffer::ScalarBuffer;
 use arrow::compute::{concat_batches, take};
 use arrow::datatypes::SchemaRef;
 use berth_plan::{KeySet, Sieve, Test, batch_bytes};
@@ -167,18 +168,8 @@ impl Join {
         let table = JoinTable::build(left.keys_of(&rows)?).await;
 
         let mut sieves = self.sieves_for(RIGHT, &sieves);
-        for (key, values) in right.keys.iter().zip(&table.keys.columns).filter(|_| needs_match) {
-            if let Some(column) = column_of(key, right.input.schema())
-                && let Some(keys) = match right.input.schema().field(column).data_type().is_string() {
-                    true => KeySet::of_texts(values.iter().map(|hash| *hash as u64)),
-                    false => KeySet::of(values),
-                }
-                && reservation.try_grow(keys.bytes()).is_ok()
-            {
-                sieves.push(Sieve { column, test: Test::Among(Arc::new(keys)) });
-            }
-        }
         if needs_match {
+            sieves.extend(right.among(&table.keys, &reservation));
             sieves.extend(self.bounds(&rows));
         }
         let (left, right) =
@@ -269,6 +260,21 @@ async fn hold(
 }
 
 impl Side {
+    /// For those of its keys that are plain columns, as far as there is memory: they must be among the `held`.
+    fn among(&self, held: &Keys, reservation: &MemoryReservation) -> Vec<Sieve> {
+        let schema = self.input.schema();
+        let sieve = |(key, values): (&Expr, &ScalarBuffer<i64>)| {
+            let column = column_of(key, schema)?;
+            let keys = match schema.field(column).data_type().is_string() {
+                true => KeySet::of_texts(values.iter().map(|hash| *hash as u64))?,
+                false => KeySet::of(values)?,
+            };
+            reservation.try_grow(keys.bytes()).ok()?;
+            Some(Sieve { column, test: Test::Among(Arc::new(keys)) })
+        };
+        self.keys.iter().zip(&held.columns).filter_map(sieve).collect()
+    }
+
     fn keys_of(&self, rows: &RecordBatch) -> Result<Keys> {
         let keys = if rows.num_rows() == 0 { Vec::new() } else { evaluate_all(&self.keys, rows)? };
         Ok(Keys::of(&keys))

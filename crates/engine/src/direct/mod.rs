@@ -174,6 +174,12 @@ fn batch(schema: &SchemaRef, columns: Vec<ArrayRef>, rows: usize) -> Result<Reco
     Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
 }
 
+/// The same columns, under the names of `schema`.
+fn renamed(schema: &SchemaRef, rows: RecordBatch) -> Result<RecordBatch> {
+    let (_, columns, count) = rows.into_parts();
+    batch(schema, columns, count)
+}
+
 /// For rows that are to be held.
 fn compacted(schema: &SchemaRef, rows: &RecordBatch) -> Result<RecordBatch> {
     batch(schema, rows.columns().iter().map(without_slack).collect(), rows.num_rows())

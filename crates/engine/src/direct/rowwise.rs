@@ -16,7 +16,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
     Expr, Flow, Run, Running, Step, batch, column_of, decode, decode_all, evaluate, evaluate_all, pass_down,
-    sieves,
+    renamed, sieves,
 };
 use crate::error::wrap;
 use crate::input::adopt;
@@ -176,8 +176,7 @@ impl Step for Union {
     fn start(self: Arc<Self>, run: &Run, sieves: Vec<Sieve>) -> Flow {
         let run = run.clone();
         let rows = stream::iter(self.arms.clone()).flat_map(move |arm| arm.start(&run, sieves.clone()));
-        let named = move |rows: RecordBatch| batch(&self.schema, rows.columns().to_vec(), rows.num_rows());
-        rows.map(move |rows| named(rows?)).boxed()
+        rows.map(move |rows| renamed(&self.schema, rows?)).boxed()
     }
 }
 

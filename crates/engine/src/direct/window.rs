@@ -27,7 +27,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::groups::{Groups, rows_by_group};
 use super::{
-    BATCH_ROWS, Expr, Flow, Run, Step, batch, compacted, decode_all, evaluate, evaluate_all, hand_over, parts,
+    BATCH_ROWS, Expr, Flow, Run, Step, batch, compacted, decode_all, evaluate, evaluate_all, hand_over,
+    parts, renamed,
 };
 use crate::codec;
 use crate::pace::pause;
@@ -211,8 +212,7 @@ impl Window {
                 false => Arc::new(WindowAggExec::try_new(calls, input, false)?),
             })
         };
-        let named = move |rows: RecordBatch| batch(&schema, rows.columns().to_vec(), rows.num_rows());
-        Ok(hand_over(&self.input, rows, run, window)?.map(move |rows| named(rows?)).boxed())
+        Ok(hand_over(&self.input, rows, run, window)?.map(move |rows| renamed(&schema, rows?)).boxed())
     }
 }
 

@@ -138,7 +138,13 @@ async fn a_top_n_and_a_list_spare_their_input_the_rows_that_they_cannot_use() {
             compare_direct(&sql, &[SIZES, &[[50_000, 0, 20], [50_000, 0, 90_000]]].concat()).await;
         }
     }
-    for sql in ["SELECT k FROM t ORDER BY k LIMIT 5", "SELECT k FROM t WHERE k IN (1, 5, 9, 70, -2)"] {
+    for sql in [
+        "SELECT k FROM t ORDER BY k LIMIT 5",
+        "SELECT k FROM t WHERE k IN (1, 5, 9, 70, -2)",
+        "SELECT k FROM t WHERE k IN (1, 5)",
+        "SELECT k FROM t WHERE s IN ('just twelve1', 'none')",
+        "SELECT k FROM t WHERE s LIKE '%view%5'",
+    ] {
         assert!(compare(sql, &[[100_000, 0, 1000]], 1 << 30).await.given.load(Relaxed) < 25_000, "{sql}");
     }
 }
@@ -202,6 +208,8 @@ async fn a_join_spares_its_other_side_the_rows_that_cannot_match() {
     let sql = "SELECT * FROM t a JOIN (SELECT k, count(*) FROM t GROUP BY k) g ON a.k = g.k WHERE a.v = 0";
     let query = compare(sql, &[[10, 10_000, 100]], 1 << 30).await;
     assert!(query.given.load(Relaxed) < 2000);
+    let sql = "SELECT * FROM (SELECT max(s) AS s FROM t) a JOIN t b ON a.s = b.s";
+    assert!(compare(sql, &[[300, 10_000, 100]], 1 << 30).await.given.load(Relaxed) < 2500);
     let sql = "SELECT * FROM (SELECT max(k) AS k, min(v) AS v FROM t) a JOIN t b ON a.v = b.v AND b.k > a.k";
     let query = compare(sql, &[[300, 10_000, 100]], 1 << 30).await;
     assert!(query.given.load(Relaxed) < 1000);
