@@ -6,9 +6,9 @@ use std::sync::Arc;
 use berth_replication::Replicas;
 use berth_transport::Network;
 
+use crate::bodies::Bodies;
 use crate::cpu::Cpu;
 use crate::metrics::Metrics;
-use crate::programs::Programs;
 
 pub struct Resources {
     /// The worker's, for errors.
@@ -16,7 +16,7 @@ pub struct Resources {
     pub network: Network,
     pub replicas: Arc<Replicas>,
     pub cpu: Arc<Cpu>,
-    pub programs: Programs,
+    pub bodies: Bodies,
     pub spill_directory: Arc<Path>,
     pub metrics: Metrics,
     /// Whether the process has grown well past its limits, by what the kernel says.

@@ -17,12 +17,12 @@ use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
 use crate::attempt::{Attempt, Finished, Kept};
+use crate::bodies::Bodies;
 use crate::cpu::Cpu;
 use crate::fetch;
 use crate::holdings::{Held, Holdings, Tenancy};
 use crate::listing::{Entry, Kind, Listing};
 use crate::metrics::Metrics;
-use crate::programs::Programs;
 use crate::resources::Resources;
 
 /// Admission keeps the count far below this.
@@ -121,9 +121,9 @@ impl Worker {
         });
         gauge(&mut registry, "berth_slowdown", "Busy time over CPU time", move || meter.slowdown().into());
 
-        let (programs, spill_directory) = (Programs::new(), spill_directory.into());
+        let (bodies, spill_directory) = (Bodies::new(), spill_directory.into());
         let resources =
-            Resources { name, network, replicas, cpu, programs, spill_directory, metrics, is_overgrown };
+            Resources { name, network, replicas, cpu, bodies, spill_directory, metrics, is_overgrown };
         Ok(Worker {
             resources: Arc::new(resources),
             listing,

@@ -11,7 +11,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use super::{Attempt, Ready, input_bytes};
-use crate::programs::Prepared;
+use crate::bodies::Prepared;
 
 /// A body reads this much at once before it knows how many rows its scans leave out.
 const FIRST_PART_BYTES: u64 = 8 << 20;

@@ -18,10 +18,10 @@ use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
 
 use self::division::Outlook;
+use crate::bodies::Prepared;
 use crate::cpu::Account;
 use crate::fetch;
 use crate::listing::Listed;
-use crate::programs::Prepared;
 use crate::resources::Resources;
 
 /// Beyond this a lane's hash table gains nothing, and misses the processor's caches more.
@@ -66,7 +66,7 @@ enum Ready {
 impl Attempt {
     pub async fn finish(self: Arc<Self>) -> Result<Finished, Failure> {
         let (buffer, received, lanes) = match &self.run.job {
-            Job::Body(program) => self.run_body(self.worker.programs.prepare(program)?).await?,
+            Job::Body(program) => self.run_body(Arc::new(self.worker.bodies.prepare(program)?)).await?,
             Job::Relay { partitioned } => {
                 let buffer = self.collect(&self.run.feeds[0], partitioned.then_some(&Cut::Repeat)).await?;
                 let received = vec![buffer.rows()];
