@@ -30,6 +30,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 ## Data and commits
 
 - [Replicas on disk](replicas-on-disk.md): a format in which a lost or damaged write makes a version unreadable, and never wrong.
+- [Wide commits](wide-commits.md): dashboards that read the newest rows, while every bucket gets some each second.
 - [Scans](scans.md): the cache, and reading a few rows from each of thousands of buckets.
 - [The catalog's log](catalog-log.md): one compare-and-swap for every change, and what a linearizable read costs.
 - [Competing commits](competing-commits.md): a queue for commits to the same buckets, so that a slow writer is not starved.

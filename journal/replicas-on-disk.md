@@ -26,7 +26,7 @@ delay every query that follows a commit.
 of its sources'. Repair asks a peer for the chain, and fetches only the ids that it lacks. So a worker that was away
 while its peers compacted copies the small merged segments, and not the bucket.
 
-**Compaction** folds all links up to the floor into one. It merges a segment only with smaller ones that add a third
+**Compaction** folds all links up to the floor into one, and [those up to the head](wide-commits.md) too. It merges a segment only with smaller ones that add a third
 to it, so a trickle does not rewrite a large segment again and again. A merge holds 32 MB at most.
 
 ## Encodings
@@ -62,7 +62,7 @@ them into its cache after 3.2 s of CPU. Compacting a load of 51 million rows too
 
 ## Limits
 
-- Compaction waits for the floor, and then competes with the queries that follow a load.
+- Compaction competes with the queries that follow a load.
 - Large segments are never merged with each other, so their ranges overlap if the rows did not arrive in order.
 - Every assignment lists all of a worker's replicas, and upkeep walks them all.
 - A worker that holds a replicated table as a guest fetches each commit when a query first needs it.

@@ -56,3 +56,16 @@ million rows, DataFusion's operators take 22 ns for each input row of `daily_vol
 
 Before they streamed, a cached body that had only run directly held 5 to 8 kB for most freight fragments, and 14 kB at most. Once it had
 needed DataFusion's operators, it held 11 to 31 kB. The encoded body is 250 to 600 bytes.
+
+## A new text for every query
+
+Workers kept decoded programs by their whole encoding, and the freight traffic repeats its texts. A dashboard that counts back from the present moment
+does not. With a different constant in every query, 225 workers on 12 cores answered 597 queries a second where they had answered 965.
+Each worker that a query reached decoded its body again.
+
+But a condition that a scan enforces is not in the body at all. So workers now keep bodies, and parse the rest of the program every time. The host was too noisy to time
+this, so we compared profiles: DataFusion's share of all CPU on the workers' query threads went from 7.5% to 2.4%, where with repeated texts it is 1.8%.
+A constant that stays in a filter, as with `<>`, still makes a new body.
+
+What remains is planning, at 2.4 ms a query and 14% of all CPU. No part of it stands out. Reusing a plan for other constants would avoid it, but the
+optimiser folds and compares constants, so a plan is only known to be right for its own. We left that, since more coordinators can be added.

@@ -10,7 +10,7 @@ use crate::{CommitId, Head};
 pub struct Link {
     pub head: Head,
     pub parent: Head,
-    /// How many commits `head` has. A compacted link spans many.
+    /// How many commits `head` has. A link that compaction made spans many.
     pub height: u64,
     /// The last of them.
     pub commit: CommitId,

@@ -32,11 +32,7 @@ impl Current {
         self.votes().map(|(key, vote)| (key, vote.head)).filter(|(_, head)| *head != Head::EMPTY).collect()
     }
 
-    pub fn floors(&self) -> Vec<(ReplicaKey, Head)> {
-        self.votes().map(|(key, vote)| (key, vote.floor)).filter(|(_, floor)| *floor != Head::EMPTY).collect()
-    }
-
-    fn votes(&self) -> impl Iterator<Item = (ReplicaKey, Vote)> {
+    pub fn votes(&self) -> impl Iterator<Item = (ReplicaKey, Vote)> {
         self.assignment.tables.iter().flat_map(|assigned| {
             assigned.replicas.iter().map(|replica| {
                 let key = ReplicaKey { table: assigned.table.id, bucket: replica.bucket };

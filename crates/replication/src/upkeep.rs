@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use berth_plan::{Head, ReplicaKey, Result};
-use berth_storage::{ScrubCursor, Store};
+use berth_storage::{ScrubCursor, Store, Vote};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use crate::Replicas;
@@ -44,16 +44,16 @@ impl Replicas {
 
     /// Says whether there may be more to merge.
     async fn tidy(&self, current: Current) -> Result<bool> {
-        let floors = current.floors();
-        let merged = self.in_jobs(&floors, Store::compact).await;
+        let votes: Vec<_> = current.votes().filter(|(_, vote)| vote.head != Head::EMPTY).collect();
+        let merged = self.in_jobs(&votes, Store::compact).await;
         // Even if compaction failed: on a full disk, this is what makes room.
         let reclaimed = self.on_disk(move |store| {
             store.collect(&current, current.confirmed_at);
             store.reclaim()
         });
         let reclaimed = reclaimed.await?;
-        self.in_jobs(&floors, |store, floors| {
-            store.warm(floors);
+        self.in_jobs(&votes, |store, votes| {
+            store.warm(votes);
             Ok(())
         })
         .await?;
@@ -62,12 +62,12 @@ impl Replicas {
 
     async fn in_jobs<T: Send + 'static>(
         &self,
-        heads: &[(ReplicaKey, Head)],
-        work: impl Fn(&Store, &[(ReplicaKey, Head)]) -> Result<T> + Copy + Send + Sync + 'static,
+        votes: &[(ReplicaKey, Vote)],
+        work: impl Fn(&Store, &[(ReplicaKey, Vote)]) -> Result<T> + Copy + Send + Sync + 'static,
     ) -> Result<Vec<T>> {
-        let chunks: Vec<_> = heads.chunks(KEYS_PER_JOB).map(<[_]>::to_vec).collect();
+        let chunks: Vec<_> = votes.chunks(KEYS_PER_JOB).map(<[_]>::to_vec).collect();
         let jobs = stream::iter(chunks)
-            .map(|heads| async move { self.on_disk(move |store| work(store, &heads)).await? });
+            .map(|votes| async move { self.on_disk(move |store| work(store, &votes)).await? });
         jobs.buffer_unordered((self.config.cores / 2).clamp(1, JOBS_MAX) as usize).try_collect().await
     }
 

@@ -9,7 +9,7 @@ use std::time::Instant;
 use arrow::array::*;
 use berth_plan::SegmentId;
 use berth_plan::*;
-use berth_storage::{Arrival, Store, segment};
+use berth_storage::{Arrival, Store, Vote, segment};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -99,8 +99,8 @@ fn load(store: &Store, table: &Table, buckets: u32, rows_each: usize, flushes: u
     let links: Vec<_> = (0..buckets).map(|bucket| (key(bucket), Head::EMPTY, flushes)).collect();
     assert_eq!(store.link(commit, Vec::new(), &links).unwrap(), []);
     let head = Head::EMPTY.then(commit);
-    let floors: Vec<_> = (0..buckets).map(|bucket| (key(bucket), head)).collect();
-    time("compact", buckets, 1, |_| usize::from(store.compact(&floors).unwrap()));
+    let votes: Vec<_> = (0..buckets).map(|bucket| (key(bucket), Vote { head, floor: head })).collect();
+    time("compact", buckets, 1, |_| usize::from(store.compact(&votes).unwrap()));
     store.reclaim().unwrap();
     head
 }
@@ -135,10 +135,12 @@ fn main() {
     };
     time("read", buckets, 101, |_| store.read(table.id, &heads).unwrap().len());
     scan("cold: 30 days, 4 columns", 1, &[DAY, 3, 5, 6], 30, &[]);
-    let floors: Vec<_> =
-        heads.iter().map(|&(bucket, head)| (ReplicaKey { table: table.id, bucket }, head)).collect();
+    let votes: Vec<_> = heads
+        .iter()
+        .map(|&(bucket, head)| (ReplicaKey { table: table.id, bucket }, Vote { head, floor: head }))
+        .collect();
     time("warm the other 5 columns", buckets, 1, |_| {
-        store.warm(&floors);
+        store.warm(&votes);
         0
     });
     scan("30 days, no column", 101, &[], 30, &[]);

@@ -12,6 +12,8 @@ use crate::store::CHANGES_PER_LOCK;
 
 /// How long fetched segments wait for their link.
 const PULL_GRACE: Duration = Duration::from_secs(600);
+/// A guest has no floor. If a query does read further back than this, it fetches that head again.
+const GUEST_LINKS: usize = 32;
 
 /// What the cluster asked of this worker at one version. It may be old: whatever has happened since must
 /// come out as a commit that may still win, a table that is not dropped, or a copy that is in use.
@@ -68,7 +70,7 @@ impl Replica {
             }
             None if self.is_abandoned(key, intent, now) => return false,
             None if self.pulled_at.is_some_and(|at| now < at + PULL_GRACE) => return true,
-            None => {}
+            None => self.drop_old_links(),
         }
         self.drop_loose_segments(intent);
         !self.entries.is_empty() || !self.segments.is_empty()
@@ -89,13 +91,30 @@ impl Replica {
             return;
         }
         let chain: FxHashSet<Head> = self.chain(head).map(|entry| entry.link.head).collect();
+        // Those that a shortcut passes over may still be read. They go when the floor reaches them.
+        let lowest = self.chain(head).last().map_or(0, |entry| entry.link.height);
         // A compacted link is committed, so one that is not on the chain is from after the intent.
-        let keep =
-            |link: &Link| chain.contains(&link.head) || link.compacted || intent.may_still_win(link.commit);
+        let keep = |link: &Link| {
+            chain.contains(&link.head)
+                || link.height < lowest
+                || link.compacted
+                || intent.may_still_win(link.commit)
+        };
         let before = self.entries.len();
         self.entries.retain(|entry| keep(&entry.link));
         if self.entries.len() < before {
             self.prove();
+        }
+    }
+
+    /// Those below a shortcut that has enough above it.
+    fn drop_old_links(&mut self) {
+        let mut older = self.entries.iter().rev().skip(GUEST_LINKS);
+        if let Some(shortcut) =
+            older.find(|entry| entry.link.parent == Head::EMPTY && entry.contents.is_some())
+        {
+            let height = shortcut.link.height;
+            self.entries.retain(|entry| entry.link.height >= height);
         }
     }
 

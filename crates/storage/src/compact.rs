@@ -1,4 +1,7 @@
-//! Folds the links up to the floor into one, and merges its small segments.
+//! Replaces a chain of links by one link from the empty head, and merges its small segments.
+//!
+//! The head gets such a link, its *shortcut*, at once, since that is what dashboards read. The links below stay
+//! for the queries that read older versions. They go when the floor gets its own, which is marked as compacted.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,15 +11,14 @@ use berth_plan::{Error, Head, Link, ReplicaKey, Result, SegmentId};
 
 use crate::stored::Segment;
 use crate::stored::cache::Wanted;
-use crate::{Arrival, Store};
+use crate::{Arrival, Store, Vote};
 
 /// The most that one merge holds, as Arrow. A segment of half this size is never rewritten.
 const MERGE_BYTES_MAX: u64 = 32 << 20;
 /// A segment is rewritten only with others that add a third to it, so a row is rewritten O(log n) times.
 const GROWTH: u64 = 3;
-/// With fewer rows than this in all, segments wait until there are `TINY_SEGMENTS_MIN` of them.
-const TINY_ROWS: u64 = 64;
-const TINY_SEGMENTS_MIN: usize = 4;
+/// Up to here a segment is always rewritten: that costs less than every scan's visit to one more.
+const TINY_BYTES: u64 = 4 << 10;
 /// Merged segments are written together, once there are this many bytes of them.
 const FRAME_BYTES: usize = 4 << 20;
 
@@ -28,13 +30,23 @@ struct Fold {
     sources: Vec<SegmentId>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Reach {
+    Floor,
+    Head,
+}
+
 impl Store {
-    /// Compacts each replica up to its floor, by one merge at most, and says whether it merged any. Nothing
-    /// is synced: the links that it replaces stay on disk until [`Store::reclaim`] has synced their successor.
-    pub fn compact(&self, floors: &[(ReplicaKey, Head)]) -> Result<bool> {
+    /// Compacts each replica, by one merge at most, and says whether it merged any.
+    /// Nothing is synced: the links that it replaces stay on disk until [`Store::reclaim`] has synced their successor.
+    pub fn compact(&self, votes: &[(ReplicaKey, Vote)]) -> Result<bool> {
+        Ok(self.fold_all(votes, Reach::Floor)? | self.fold_all(votes, Reach::Head)?)
+    }
+
+    fn fold_all(&self, votes: &[(ReplicaKey, Vote)], reach: Reach) -> Result<bool> {
         let (mut folds, mut bytes, mut merged_any) = (Vec::new(), 0, false);
-        for &(key, floor) in floors {
-            let Some(fold) = self.fold(key, floor) else { continue };
+        for &(key, vote) in votes {
+            let Some(fold) = self.fold(key, vote, reach) else { continue };
             merged_any |= fold.merged.is_some();
             bytes += fold.merged.as_ref().map_or(0, |merged| merged.bytes.len());
             folds.push(fold);
@@ -47,15 +59,24 @@ impl Store {
         Ok(merged_any)
     }
 
-    fn fold(&self, key: ReplicaKey, floor: Head) -> Option<Fold> {
+    fn fold(&self, key: ReplicaKey, vote: Vote, reach: Reach) -> Option<Fold> {
         let replicas = self.replicas.read();
-        let entry = replicas.get(&key)?.entry(floor)?;
-        if entry.link.parent == Head::EMPTY && entry.link.segments.len() < 2 {
+        let replica = replicas.get(&key)?;
+        let head = if reach == Reach::Floor { vote.floor } else { vote.head };
+        let entry = replica.entry(head)?;
+        let is_due = match reach {
+            Reach::Floor => replica.entries[0].link.height < entry.link.height,
+            Reach::Head => entry.link.parent != Head::EMPTY,
+        };
+        // A load takes several merges. The later ones wait for the floor, which frees the sources of each.
+        let is_at_rest = reach == Reach::Floor && vote.floor == vote.head;
+        if !(is_due || is_at_rest && entry.link.segments.len() > 1) {
             return None;
         }
         let mut kept: Vec<_> = entry.contents.as_ref()?.segments().cloned().collect();
-        let sources = take_mergeable(&mut kept);
-        if sources.is_empty() && entry.link.parent == Head::EMPTY {
+        // Merging at a floor that the head has left would be for nobody.
+        let sources = if head == vote.head { take_mergeable(&mut kept) } else { Vec::new() };
+        if !is_due && sources.is_empty() {
             return None;
         }
         let (height, commit) = (entry.link.height, entry.link.commit);
@@ -72,7 +93,8 @@ impl Store {
             segments.push(id);
             merged = Some(Arrival { key, id, commit, bytes });
         }
-        let link = Link { head: floor, parent: Head::EMPTY, height, commit, compacted: true, segments };
+        let link =
+            Link { head, parent: Head::EMPTY, height, commit, compacted: reach == Reach::Floor, segments };
         Some(Fold { key, link, merged, sources: sources.iter().map(|source| source.label.id).collect() })
     }
 
@@ -114,9 +136,9 @@ impl Store {
 
     /// Decodes these heads ahead of use while half of the cache is free, so that a replica which takes over
     /// from a failed one is not cold.
-    pub fn warm(&self, heads: &[(ReplicaKey, Head)]) {
+    pub fn warm(&self, votes: &[(ReplicaKey, Vote)]) {
         let has_room = || self.cache.used_bytes.load(Relaxed) < self.cache.capacity_bytes / 2;
-        for &(key, head) in heads.iter().take_while(|_| has_room()) {
+        for &(key, Vote { head, .. }) in votes.iter().take_while(|_| has_room()) {
             let Some(contents) = self.replicas.read().get(&key).and_then(|replica| replica.contents(head))
             else {
                 continue;
@@ -137,16 +159,12 @@ impl Store {
 /// Removes the smallest segments, if they are worth merging.
 fn take_mergeable(segments: &mut Vec<Arc<Segment>>) -> Vec<Arc<Segment>> {
     segments.sort_by_key(|segment| (segment.arrow_bytes, segment.label.id));
-    let (mut count, mut bytes, mut rows) = (0, 0, 0);
+    let (mut count, mut bytes) = (0, 0);
     for (index, segment) in segments.iter().enumerate() {
         if segment.arrow_bytes > MERGE_BYTES_MAX / 2 || bytes + segment.arrow_bytes > MERGE_BYTES_MAX {
             break;
         }
-        rows += segment.rows;
-        if index > 0
-            && segment.arrow_bytes <= GROWTH * bytes
-            && (rows >= TINY_ROWS || index + 1 >= TINY_SEGMENTS_MIN)
-        {
+        if index > 0 && segment.arrow_bytes <= TINY_BYTES.max(GROWTH * bytes) {
             count = index + 1;
         }
         bytes += segment.arrow_bytes;

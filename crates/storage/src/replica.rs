@@ -77,18 +77,17 @@ impl Replica {
             None => self.entries.partition_point(|old| old.link.height <= entry.link.height),
             Some(position) => {
                 let old = &self.entries[position];
-                if old.contents.is_some() && !(complete && entry.link.compacted) {
+                let is_shortcut = entry.link.parent == Head::EMPTY && old.link.parent != Head::EMPTY;
+                if old.contents.is_some() && !(complete && (entry.link.compacted || is_shortcut)) {
                     return;
                 }
                 self.entries.remove(position);
                 position
             }
         };
-        let is_plain_append = position == self.entries.len() && !entry.link.compacted;
+        let is_compacted = entry.link.compacted;
         self.entries.insert(position, entry);
-        if !is_plain_append {
-            self.prove();
-        }
+        if is_compacted { self.prove() } else { self.prove_from(position + 1) }
     }
 
     /// Works out afresh which heads are readable, and drops the links that compaction has replaced.
@@ -98,7 +97,12 @@ impl Replica {
         if let Some((head, height)) = base.map(|entry| (entry.link.head, entry.link.height)) {
             self.entries.retain(|entry| entry.link.height > height || entry.link.head == head);
         }
-        for mut entry in std::mem::take(&mut self.entries) {
+        self.prove_from(0);
+    }
+
+    /// A head depends only on those below it.
+    fn prove_from(&mut self, position: usize) {
+        for mut entry in self.entries.split_off(position) {
             entry.contents = self.contents_of(&entry.link);
             self.entries.push(entry);
         }

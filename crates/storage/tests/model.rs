@@ -197,9 +197,9 @@ impl World {
     }
 
     fn tidy(store: &Store, catalog: &Catalog) {
-        let floors: Vec<_> =
-            catalog.votes.iter().enumerate().map(|(bucket, vote)| (key(bucket), vote.floor)).collect();
-        store.compact(&floors).unwrap();
+        let votes: Vec<_> =
+            catalog.votes.iter().enumerate().map(|(bucket, vote)| (key(bucket), *vote)).collect();
+        store.compact(&votes).unwrap();
         store.collect(catalog, Instant::now());
         if let Err(error) = store.reclaim() {
             assert!(error.message.contains("damaged"), "{error}");
@@ -351,6 +351,33 @@ fn a_pack_that_a_power_cut_left_empty_is_deleted() {
     let mut world = World::new(3405962202054713424);
     (0..200).for_each(|_| world.step(true));
     world.settle();
+}
+
+#[test]
+fn a_floor_that_stays_leaves_every_head_readable_and_the_newest_in_few_segments() {
+    let mut world = World::new(0);
+    let holder = world.peer.0.clone();
+    for sequence in 0..200 {
+        let (commit, row) = (CommitId { writer: WriterId(1), sequence }, sequence as i64);
+        let (parent, ..) = *world.history[0].last().unwrap();
+        let arrival =
+            Arrival { key: key(0), id: SegmentId::staged(commit, 0), commit, bytes: encode(&[row]) };
+        holder.link(commit, vec![arrival], &[(key(0), parent, 1)]).unwrap();
+        world.history[0].push((parent.then(commit), (0..=row).collect(), false));
+        world.next_sequence += 1;
+        if sequence % 2 == 1 {
+            World::tidy(&holder, &world.catalog());
+        }
+        world.pull(0);
+        World::tidy(&world.store, &Catalog { votes: Vec::new(), ..world.catalog() });
+    }
+    for (head, rows, _) in &world.history[0] {
+        assert!(values(&holder, 0, *head).as_ref() == Some(rows));
+    }
+    let (newest, rows, _) = world.history[0].last().unwrap();
+    assert_eq!(holder.chain(key(0), *newest).unwrap().iter().flat_map(|link| &link.segments).count(), 1);
+    assert!(values(&world.store, 0, *newest).as_ref() == Some(rows));
+    assert!(world.store.usage().segments < 40, "a guest keeps {:?}", world.store.usage());
 }
 
 #[test]

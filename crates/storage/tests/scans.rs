@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
 use berth_plan::SegmentId;
 use berth_plan::*;
-use berth_storage::{Arrival, Store, segment};
+use berth_storage::{Arrival, Store, Vote, segment};
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -167,7 +167,8 @@ fn fill(store: &Store, random: &mut SmallRng, most_rows: usize) -> Fixture {
         assert_eq!(store.link(COMMIT, Vec::new(), &[(key, Head::EMPTY, count)]).unwrap(), []);
         heads.push((bucket, Head::EMPTY.then(COMMIT)));
         if random.random() {
-            store.compact(&[(key, Head::EMPTY.then(COMMIT))]).unwrap();
+            let head = Head::EMPTY.then(COMMIT);
+            store.compact(&[(key, Vote { head, floor: head })]).unwrap();
         }
     }
     Fixture { table, rows, spreads, heads }
