@@ -63,8 +63,9 @@ Workers kept decoded programs by their whole encoding, and the freight traffic r
 does not. With a different constant in every query, 225 workers on 12 cores answered 597 queries a second where they had answered 965.
 Each worker that a query reached decoded its body again.
 
-But a condition that a scan enforces is not in the body at all. So workers now keep bodies, and parse the rest of the program every time. The host was too noisy to time
-this, so we compared profiles: DataFusion's share of all CPU on the workers' query threads went from 7.5% to 2.4%, where with repeated texts it is 1.8%.
+But a condition that a scan enforces, such as a range of dates, is not in the body at all. So workers now keep bodies, and parse the rest of the program every time.
+With such a constant, new texts had 75% of the rate of repeated ones before, and 59% and 92% in two runs after: the host was too noisy to tell. Profiles were clearer.
+DataFusion's code on the workers had been 7.5% of all CPU in the first experiment, and was now 2.4%, where with repeated texts it is 1.8%.
 A constant that stays in a filter, as with `<>`, still makes a new body.
 
 What remains is planning, at 2.4 ms a query and 14% of all CPU. No part of it stands out. Reusing a plan for other constants would avoid it, but the

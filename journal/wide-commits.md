@@ -4,7 +4,7 @@
 
 The freight workload commits 100 rows a second, dated so that no dashboard reads them. A real feed writes to nearly every bucket each
 time, and its dashboards look at just those rows. We had never measured that. With 10,000 such rows a second beside the freight traffic
-(225 workers on 12 cores, 3,072 buckets), queries fell from 564 to 395 a second. Then we left one large result unread for a minute.
+(225 workers on 12 cores, 3,072 buckets), queries fell from 564 to 395 a second. Then we read one large result slowly, for a minute.
 
 Unless it says otherwise, each figure here is one run on a busy host, where the same run varies by a tenth or more.
 
@@ -26,7 +26,7 @@ Larger segments stay Parquet, which has dictionaries for text and packs numbers 
 ## One slow query slowed all the others
 
 Compaction stopped at the floor, which the oldest running query holds back. Until that ends, every commit adds a segment to each bucket, and every scan visits
-them all. With the unread result, the 480 queries a second were 327 after a minute, and still falling. Even with no slow query the floor trails by
+them all. With the slow reader, the 480 queries a second were 327 after a minute, and still falling. Even with no slow query the floor trails by
 about six seconds.
 
 We weighed three ways out, and built the last:
