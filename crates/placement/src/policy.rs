@@ -61,8 +61,6 @@ setting!(
         Auto = "auto",
         Widest = "widest",
         Narrowest = "narrowest",
-        /// As `Auto`, but in one zone every four workers copy each other's buckets, and one of them reads all.
-        Crews = "crews",
     }
 );
 

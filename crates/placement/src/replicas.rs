@@ -101,17 +101,7 @@ impl Solver<'_> {
         let seat = |worker| {
             (inside(worker) && problem.health(worker) == Health::Up).then(|| self.tally.seat(worker))
         };
-        let mut seats: Vec<Option<Seat>> = problem.everyone().map(seat).collect();
-        let members: Vec<WorkerId> = problem.everyone().filter(|worker| inside(*worker)).collect();
-        let each_us = problem.total_cost_us() / members.len() as f32;
-        if problem.policy.width == Width::Crews && each_us < PAYBACK * problem.fixed_cost_us {
-            for crew in members.chunks(4) {
-                let up: Vec<_> = crew.iter().filter(|worker| seats[worker.index()].is_some()).collect();
-                let rested = up.iter().map(|worker| (**worker, problem.workers[worker.index()].lately_us()));
-                let reader = self.tally.best(rested, each_us, 0);
-                up.into_iter().for_each(|worker| seats[worker.index()] = reader);
-            }
-        }
+        let seats: Vec<Option<Seat>> = problem.everyone().map(seat).collect();
         let ordinary_us = self.knife.spares_us().min(self.notable_us);
         let mut open = Vec::new();
         for (position, work) in problem.work.iter().enumerate() {

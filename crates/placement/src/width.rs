@@ -76,7 +76,7 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
     let saved_us = pool.run_us(cost_us) - all.run_us(cost_us);
     let price_us = problem.fixed_cost_us * (PAYBACK + SERIAL_PART * (all.workers - pool.workers) as f32);
     let narrow = match (problem.policy.choice, problem.policy.width) {
-        (Choice::Ledger, Width::Auto | Width::Crews) => saved_us <= price_us + all.wait_us(),
+        (Choice::Ledger, Width::Auto) => saved_us <= price_us + all.wait_us(),
         (Choice::Ledger, Width::Narrowest) => true,
         _ => false,
     };
@@ -94,9 +94,7 @@ pub fn instances(problem: &Problem, pool: Pool, cost_us: f32) -> usize {
     // Past this, dispatching one more takes longer than it saves.
     let fastest = (alone_us / (SERIAL_PART * problem.fixed_cost_us)).sqrt();
     match problem.policy.width {
-        Width::Auto | Width::Crews => {
-            ((alone_us / least_run_us).min(fastest).ceil() as usize).clamp(1, pool.workers)
-        }
+        Width::Auto => ((alone_us / least_run_us).min(fastest).ceil() as usize).clamp(1, pool.workers),
         Width::Widest => pool.workers,
         Width::Narrowest => 1,
     }
