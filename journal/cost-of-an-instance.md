@@ -65,8 +65,20 @@ Rounds had gained 6 to 15% on 150 workers with one coordinator, and we took that
 is not. There one connection carries up to 180 messages a second. With 600 workers and three coordinators it carries 20, so a round
 seldom finds two.
 
-## What would be next
+## Fewer instances
 
-Fewer instances. A table of 8,192 buckets x 3 on 600 workers cannot be read by fewer than 200 of them, however small it is. Four times the
-copies would make that 50, at the price of four times the cache, and of each commit reaching them all. It would pay only while a worker's
-part of a query is under a millisecond, so we have not built it.
+A table of 8,192 buckets x 3 on 600 workers cannot be read by fewer than 200 of them, however small it is. With more copies it can. So we tried **crews** (1106a4b, removed in 2ab9528):
+a few workers of a zone keep guest copies of each other's buckets, and a light fragment goes to the least loaded of each crew. We expected a third more queries.
+
+225 workers on 12 cores, 3,072 buckets at scale 0.375, under the freight traffic. The runs took turns on one cluster, for 15 s each, with the size of a crew as a switch.
+
+| Crew | Instances a query | Queries a second | Workers' CPU ms a query | `network` p95 | Workers' memory (PSS) |
+|---|---|---|---|---|---|
+| none | 42 | 603, 612, 580 | 15.7, 15.7, 16.9 | 0.46, 0.44, 0.45 s | 6.5 GB |
+| 2 | 22 | 688 | 13.8 | 0.39 s | |
+| 4 | 13 | 702, 708 | 13.4, 13.2 | 0.41, 0.34 s | 11.6 GB |
+| 8 | 9 | 789 | 12.6 | 0.32 s | 15.7 GB |
+
+Crews of four gave about a sixth more, for 80% more memory and three times the disk. An instance that is left out saves only about 0.1 ms, once its guests have fetched each commit:
+most of what we had called its fixed cost is for each *bucket*, and stays. And the copies must first be made. The first run with crews of four had 414 queries a second, and
+the first with crews of eight had 33, with a p95 of **9.6 s**. Spreading that out, and keeping it from tables that are large or much written, would take a controller of its own. That is too much for the gain.
