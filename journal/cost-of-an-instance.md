@@ -79,6 +79,6 @@ a few workers of a zone keep guest copies of each other's buckets, and a light f
 | 4 | 13 | 702, 708 | 13.4, 13.2 | 0.41, 0.34 s | 11.6 GB |
 | 8 | 9 | 789 | 12.6 | 0.32 s | 15.7 GB |
 
-Crews of four gave about a sixth more, for 80% more memory and three times the disk. An instance that is left out saves only about 0.1 ms, once its guests have fetched each commit:
-most of what we had called its fixed cost is for each *bucket*, and stays. And the copies must first be made. The first run with crews of four had 414 queries a second, and
+Crews of four gave about a sixth more, for 80% more memory and three times the disk. An instance that is left out saves only about 0.1 ms, once its guests have fetched each commit.
+So much of what we had called its fixed cost seems to be for each *bucket*, and stays. And the copies must first be made. The first run with crews of four had 414 queries a second, and
 the first with crews of eight had 33, with a p95 of **9.6 s**. Spreading that out, and keeping it from tables that are large or much written, would take a controller of its own. That is too much for the gain.
