@@ -21,7 +21,7 @@ Only the last was built. The others fail on paper.
   wrapped in a check that fails with a private error once the 2 ms turn is over, and the stream above the join swallows
   that error, yields, and polls again. The first check after a pause always passes, so every turn gets further.
 
-DataFusion does not promise that a join can be polled after an error. The test in `engine/src/pace.rs` pauses at every
+DataFusion does not promise that a join can be polled after an error. The test in `engine/src/yielding.rs` pauses at every
 step, for eight kinds of join, and compares the rows with those of an undisturbed run. Run it when DataFusion is upgraded.
 
 That test found something else. A right join put out its rows in another order after decoding, because a decoded series

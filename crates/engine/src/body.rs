@@ -11,8 +11,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::direct::{self, Flow, Step};
 use crate::operators::Operators;
-use crate::pace::{Turn, paced};
 use crate::run::{Batches, Request, Run, Units};
+use crate::yielding::{Turn, yielding};
 use crate::{QueryMemory, codec, error};
 
 #[derive(Debug, Clone)]
@@ -57,7 +57,7 @@ impl Body {
         let run = Run { open: Arc::new(open), units: units.map(Arc::new), runtime: context.memory.runtime() };
         let output = contain(|| match &self.0 {
             Kind::Direct(step) => Ok(step.clone().start(&run, Vec::new())),
-            Kind::Operators(operators) => Ok(paced(operators.start(run)?).boxed()),
+            Kind::Operators(operators) => Ok(yielding(operators.start(run)?).boxed()),
         })?;
         Ok(supervised(output, context.cancel.clone()))
     }

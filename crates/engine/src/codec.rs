@@ -25,10 +25,10 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use crate::concat::ConcatExec;
-use crate::pace::pace;
 use crate::session::SESSION;
 use crate::window_memory::metered;
 use crate::wrapper::{Execute, WrapperExec};
+use crate::yielding::with_yields;
 use crate::{InputExec, deep_plans, error};
 
 /// Where functions are looked up by name.
@@ -97,7 +97,7 @@ pub(crate) fn aggregate(name: &str) -> Option<Arc<AggregateUDF>> {
     FUNCTIONS.aggregate_functions().get(name).cloned()
 }
 
-/// Fits each operator for running in one paced task. It is done as they are decoded, because changing a
+/// Fits each operator for running in one task that yields. It is done as they are decoded, because changing a
 /// finished plan would compute the properties of every operator again.
 enum Decoder {
     /// DataFusion's operators alone.
@@ -134,10 +134,10 @@ impl PhysicalProtoConverterExtension for Decoder {
             }
             Empty(_) | PlaceholderRow(_) => decode(),
             HashJoin(_) | NestedLoopJoin(_) | CrossJoin(_) | SortMergeJoin(_) | Unnest(_) | Aggregate(_)
-            | Sort(_) | MemoryScan(_) | GenerateSeries(_) => pace(decode()?),
-            Window(_) => pace(metered(decode()?)?),
+            | Sort(_) | MemoryScan(_) | GenerateSeries(_) => with_yields(decode()?),
+            Window(_) => with_yields(metered(decode()?)?),
             Extension(_) => {
-                decode().and_then(|plan| if plan.is::<InputExec>() { Ok(plan) } else { pace(plan) })
+                decode().and_then(|plan| if plan.is::<InputExec>() { Ok(plan) } else { with_yields(plan) })
             }
             Cooperative(_) => Ok(decode()?.children()[0].clone()),
             Merge(merge) => {

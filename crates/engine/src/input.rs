@@ -23,10 +23,10 @@ use parking_lot::Mutex;
 
 use crate::concat::one_stream;
 use crate::error::wrap;
-use crate::pace::paced;
 use crate::postgres::with_one_nan;
 use crate::run::Run;
 use crate::session::{CONFIG, task};
+use crate::yielding::yielding;
 use crate::{Batches, Request};
 
 /// The logical leaf for `Program.inputs[index]`. `rows` is an estimate, which orders the sides of joins.
@@ -135,7 +135,7 @@ impl ExecutionPlan for InputExec {
         let schema = self.schema();
         let batches = Inputs::of(&context)?.open_leaf(self.index).map_err(wrap)?;
         let named = batches.map(move |batch| batch.and_then(|batch| adopt(batch, &schema)).map_err(wrap));
-        Ok(paced(Box::pin(RecordBatchStreamAdapter::new(self.schema(), named))))
+        Ok(yielding(Box::pin(RecordBatchStreamAdapter::new(self.schema(), named))))
     }
 
     // Never exact, or `count(*)` would be answered from it.

@@ -14,13 +14,13 @@ mod memory;
 mod one_partition;
 mod only_row;
 mod operators;
-mod pace;
 mod physical;
 mod postgres;
 mod run;
 mod session;
 mod window_memory;
 mod wrapper;
+mod yielding;
 
 pub use body::{Body, RunContext};
 pub use codec::encode;

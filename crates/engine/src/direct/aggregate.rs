@@ -23,7 +23,7 @@ use super::{
     evaluate_all, hand_over, parts, pass_down, renamed,
 };
 use crate::codec;
-use crate::pace::pause;
+use crate::yielding::pause;
 
 /// A partial aggregate that has this many groups, and has merged few rows, gives them and starts afresh. It
 /// would only miss the processor's caches more.

@@ -23,7 +23,7 @@ use super::{
     BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, compacted, decode, evaluate, evaluate_all,
     parts, pass_down,
 };
-use crate::pace::pause;
+use crate::yielding::pause;
 
 const LEFT: usize = 0;
 const RIGHT: usize = 1;

@@ -11,7 +11,7 @@ use arrow::datatypes::{
 };
 use berth_plan::{same_bytes, text_hashes};
 
-use crate::pace::pause;
+use crate::yielding::pause;
 
 /// 2^64 over the golden ratio. Being odd, it takes no two numbers to the same one.
 const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;

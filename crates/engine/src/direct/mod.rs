@@ -37,8 +37,8 @@ use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
 use crate::input::execute;
-use crate::pace::pace;
 use crate::run::Run;
+use crate::yielding::with_yields;
 use crate::{InputExec, codec, error};
 
 const BATCH_ROWS: usize = 8192;
@@ -110,7 +110,7 @@ fn hand_over(
     run: &Run,
     over: impl FnOnce(Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>>,
 ) -> Result<Flow> {
-    let plan = pace(over(Arc::new(InputExec::new(0, input.schema().clone(), None)))?)?;
+    let plan = with_yields(over(Arc::new(InputExec::new(0, input.schema().clone(), None)))?)?;
     let rows = Mutex::new(Some(rows.map_err(error).boxed()));
     let open = Arc::new(move |_| rows.lock().take().expect("a leaf opens its input once"));
     let output = execute(&*plan, Run { open, units: None, runtime: run.runtime.clone() }, Vec::new())?;

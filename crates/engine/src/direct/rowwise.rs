@@ -20,7 +20,7 @@ use super::{
 };
 use crate::error::wrap;
 use crate::input::adopt;
-use crate::pace::pause;
+use crate::yielding::pause;
 use crate::{Batches, Request, codec};
 
 struct Input {

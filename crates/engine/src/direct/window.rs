@@ -31,8 +31,8 @@ use super::{
     parts, renamed,
 };
 use crate::codec;
-use crate::pace::pause;
 use crate::window_memory::metered;
+use crate::yielding::pause;
 
 const ROWS_MAX: usize = 256 << 10;
 /// A partition is sorted, and given to a function of DataFusion's, without a pause.

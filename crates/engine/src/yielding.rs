@@ -68,9 +68,9 @@ pub(crate) async fn pause() {
 }
 
 /// Makes `operator` yield before any batch that is asked for after the turn, and in the middle of a join.
-pub(crate) fn pace(operator: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+pub(crate) fn with_yields(operator: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     Ok(WrapperExec::over(with_checkpoint(operator)?, |operator, partition, context| {
-        Ok(paced(operator.execute(partition, context)?))
+        Ok(yielding(operator.execute(partition, context)?))
     }))
 }
 
@@ -96,7 +96,7 @@ fn with_checkpoint(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan
     Ok(plan)
 }
 
-/// None for a join that puts out every pair that it looks at, and so is paced by its output.
+/// None for a join that puts out every pair that it looks at, and so yields as it does.
 fn checkpoint(filter: Option<&JoinFilter>, kind: &JoinType) -> Option<JoinFilter> {
     let (condition, columns, schema) = match (filter, kind) {
         (Some(filter), _) => {
@@ -108,18 +108,18 @@ fn checkpoint(filter: Option<&JoinFilter>, kind: &JoinType) -> Option<JoinFilter
     Some(JoinFilter::new(Arc::new(Checkpoint([condition])), columns, schema))
 }
 
-pub(crate) fn paced(batches: SendableRecordBatchStream) -> SendableRecordBatchStream {
-    Box::pin(Paced { batches, may_yield: false, paused: false })
+pub(crate) fn yielding(batches: SendableRecordBatchStream) -> SendableRecordBatchStream {
+    Box::pin(Yielding { batches, may_yield: false, paused: false })
 }
 
-struct Paced {
+struct Yielding {
     batches: SendableRecordBatchStream,
     /// At most once for each batch, so that every turn gets something done.
     may_yield: bool,
     paused: bool,
 }
 
-impl Stream for Paced {
+impl Stream for Yielding {
     type Item = Result<RecordBatch>;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
@@ -139,7 +139,7 @@ impl Stream for Paced {
     }
 }
 
-impl RecordBatchStream for Paced {
+impl RecordBatchStream for Yielding {
     fn schema(&self) -> SchemaRef {
         self.batches.schema()
     }
