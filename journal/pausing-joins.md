@@ -31,4 +31,4 @@ no longer says that it is sorted. A plan could have relied on that order, so a s
 
 600 polls each of five joins of 3 million rows with 3 million that give nothing, on a host with a load average over 200:
 the median poll took 2.0 to 2.1 ms, and cancelling freed the run in 5 to 19 ms. The longest polls were 44 to 251 ms.
-Building the hash table is not paced, and grows with the build side. Nor is a window over one very large partition.
+Building the hash table does not yield, and grows with the build side. Nor does a window over one very large partition.
