@@ -91,7 +91,8 @@ Again **none was caused by distribution**.
 The first is no breach of the standard, which is why DataFusion drops such a sort and our generator never asked. But it is what
 a BI tool makes of every sorted query. Keeping every inner sort would have gathered each such subquery to one worker, so
 we keep one only under the top, a LIMIT, or a call that takes rows as they come. An aggregate makes the order its own, and is then
-distributed like any other.
+distributed like any other. Our first version still lost the order under `IN (SELECT ...)` and in `(array_agg(x))[1]`, which the
+next batch of queries showed.
 
 The query that never ended was `count(*), count(DISTINCT text)` for 160,000 groups. It was stopped after 60 s, and a later run left about 87 GB of
 spill. Grouping by the groups and the text first takes 0.5 s, and for 20,000 groups 0.5 s where it took 4.9 (one run each, on a busy host).
@@ -113,17 +114,18 @@ With its optimiser off it agreed with us. A mismatch is now checked that way too
 
 ## Where it stands
 
-At e20999a, on 5 workers, with seeds that no fix was made with the help of:
+At ffa9b14, on 5 workers, with seeds that no fix was made with the help of:
 
-| | Seeds 7000 to 7099 | Seeds 8000 to 8009, `--large` |
+| | Seeds 11000 to 11079 | Seeds 12000 to 12004, `--large` |
 |---|---|---|
-| Equal to DuckDB's answer | 9,940 | 953 |
+| Equal to DuckDB's answer | 7,937 | 472 |
+| Equal once DuckDB's optimiser was off | 1 | 0 |
 | **Different, or an unexpected error** | **0** | **0** |
-| Refused with 0A000 | 6 | 0 |
-| Not compared: DuckDB overflowed, or took over 2 s | 51 | 35 |
-| A cast overflowed on a row that DuckDB had left out first | 3 | 0 |
-| Out of the 8 or 32 MB that it was given | | 7 |
-| Stopped after 20 s, on a busy host | | 5 |
+| Refused with 0A000 | 4 | 0 |
+| Not compared: DuckDB overflowed, or took too long | 54 | 25 |
+| A cast overflowed on a row that DuckDB had left out first | 4 | 0 |
+| Out of the 8 or 32 MB that it was given | | 1 |
+| Stopped after 20 s, on a busy host | | 2 |
 
 At the same commit, all 22 TPC-H queries (on 1, 4 and 12 workers) and all 99 TPC-DS queries (on 4) gave DuckDB's rows, in
 its order, at SF 1 with 8,192 buckets x 3.
