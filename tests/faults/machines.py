@@ -6,13 +6,16 @@ import itertools
 import os
 import shutil
 import subprocess
+import tempfile
 
 ROOMY = "4g"
+IMAGES = "/var/tmp"
 
 
 def _run(*command, text=None):
     done = subprocess.run(list(map(str, command)), input=text, capture_output=True, text=True)
     assert done.returncode == 0, f"{command}: {done.stderr}"
+    return done.stdout
 
 
 _tables = itertools.count()
@@ -58,6 +61,53 @@ def full_disk(folder):
     finally:
         os.close(ballast)
         _run("mount", "-o", f"remount,size={ROOMY}", folder)
+
+
+def can_make_flaky_disks():
+    """Of the file systems that could hold the image, only ext4 refuses writes to an immutable file that is open."""
+    return os.path.exists("/dev/loop-control") and _run("findmnt", "-no", "FSTYPE", "-T", IMAGES).strip() == "ext4"
+
+
+@contextlib.contextmanager
+def flaky_disk(folder):
+    """Puts a folder on a block device of its own. Yields a context in which that device fails every write."""
+
+    @contextlib.contextmanager
+    def outage():
+        _run("chattr", "+i", image.name)
+        try:
+            yield
+        finally:
+            _run("chattr", "-i", image.name)
+
+    folder.mkdir(parents=True)
+    with tempfile.NamedTemporaryFile(dir=IMAGES) as image:
+        # A journal would make the file system read-only at its first error.
+        _run("mkfs.ext4", "-q", "-O", "^has_journal", "-e", "continue", image.name, "64M")
+        _run("mount", "-o", "loop", image.name, folder)
+        try:
+            yield outage
+        finally:
+            _run("umount", "--lazy", folder)
+
+
+def _open_files(folder):
+    for path in filter(os.path.isfile, folder.rglob("*")):
+        with path.open("rb") as file:
+            yield file.fileno()
+
+
+def spend_errors(folder):
+    """A failed write is reported to one sync, and to no process that opens the file later."""
+    for file in _open_files(folder):
+        with contextlib.suppress(OSError):
+            os.fdatasync(file)
+
+
+def evict(folder):
+    """Drops the files' clean pages from the kernel's cache, as time or a reboot would."""
+    for file in _open_files(folder):
+        os.posix_fadvise(file, 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def empty(folder):

@@ -2,16 +2,20 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
-use berth_plan::{Code, Error, Result};
-use parking_lot::Mutex;
+use berth_plan::{Code, Result};
 use redb::{Database, ReadableTable, TableDefinition};
+use rustix::fs::{Advice, fadvise};
+use tokio::sync::Mutex;
 
 use super::{Reply, Store, Transaction, Write, seal, unseal};
 
 const TABLE: TableDefinition<&str, &[u8]> = TableDefinition::new("catalog");
 const CACHE_BYTES: usize = 16 << 20;
+/// For a disk that hangs.
+const WAIT_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) struct Embedded {
     path: PathBuf,
@@ -28,15 +32,18 @@ impl Embedded {
 #[async_trait]
 impl Store for Embedded {
     async fn transact(&self, transaction: Transaction) -> Result<Reply> {
-        let (path, database) = (self.path.clone(), self.database.clone());
-        let work = move || {
-            let mut slot = database.lock();
-            let database = slot.take().map_or_else(|| open(&path), Ok)?;
-            let reply = run(&database, &transaction)?;
-            *slot = Some(database);
-            Ok(reply)
-        };
-        tokio::task::spawn_blocking(work).await.map_err(Error::internal)?.map_err(|error: redb::Error| {
+        let outcome = tokio::time::timeout(WAIT_MAX, async {
+            let (path, mut slot) = (self.path.clone(), self.database.clone().lock_owned().await);
+            let work = move || {
+                let database = slot.take().map_or_else(|| open(&path), Ok)?;
+                let reply = run(&database, &transaction)?;
+                *slot = Some(database);
+                Ok(reply)
+            };
+            tokio::task::spawn_blocking(work).await.map_err(std::io::Error::from)?
+        });
+        let outcome = outcome.await.unwrap_or_else(|late| Err(std::io::Error::from(late).into()));
+        outcome.map_err(|error: redb::Error| {
             let advice = match error {
                 redb::Error::DatabaseAlreadyOpen => "several coordinators need etcd",
                 _ => "check its disk",
@@ -58,6 +65,11 @@ impl Store for Embedded {
 fn open(path: &Path) -> Result<Database, redb::Error> {
     let dir = path.parent().expect("the file is in a directory");
     std::fs::create_dir_all(dir)?;
+    // After a failed sync the kernel keeps pages that it will never write. Recovery must see only the disk.
+    if let Ok(file) = std::fs::File::open(path) {
+        file.sync_data()?;
+        fadvise(&file, 0, None, Advice::DontNeed).map_err(std::io::Error::from)?;
+    }
     let database = Database::builder().set_cache_size(CACHE_BYTES).create(path)?;
     // A new file, in what may be a new directory, must itself survive a loss of power.
     for dir in dir.canonicalize()?.ancestors().take(2) {

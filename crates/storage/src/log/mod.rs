@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
+use rustix::fs::{Advice, fadvise};
 
 use self::frame::Manifest;
 
@@ -101,6 +102,8 @@ impl Log {
             let file = File::open(&path)?;
             // A killed process leaves pages that can be read, and would still be lost with the power.
             let tainted = file.sync_data().is_err();
+            // So does a sync that failed before, and no later one writes them. Only the disk may be believed.
+            fadvise(&file, 0, None, Advice::DontNeed)?;
             let length = file.metadata()?.len();
             let pack = Pack::new(number, file, length);
             pack.tainted.store(tainted, SeqCst);
