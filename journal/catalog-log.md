@@ -78,3 +78,17 @@ The cost, for `INSERT`s of one row, with the telling switched on and off in turn
 | 4 | 8.7 and 6.1 ms | 28.6 and 17.1 ms |
 | 12 | 9.0 and 6.1 ms | 6.9 and 5.8 ms |
 | 100 | 9.6 and 6.3 ms | 10.6 and 5.9 ms |
+
+## An embedded catalog that is empty
+
+It cannot tell itself from a new cluster. Our first mend (`d54e05f`) turned "no such table" into `58000` at three places, and missed
+listings and exported plans. Two single rules were weighed, by reading:
+
+| Option | Why not, or why |
+|---|---|
+| Treat it like a restarted catalog, which waits for its workers | One condition less, but a new coordinator would be unhealthy until a worker came, and whoever starts workers only after `/healthz` would wait for ever |
+| **`Catalog::latest` refuses while no worker has joined** | Every statement that depends on which tables exist reads through it. Logins, `/healthz` and `system.workers` do not |
+
+Having a worker is no proof either: one that lost its disk together with the catalog joins without a doubt, and the others were then turned
+away as strays. So a worker that holds another cluster's data now stops any catalog that has never had a table. Until the first of them
+checks in, such a catalog still passes for new.

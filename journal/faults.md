@@ -117,6 +117,42 @@ member from voting: one stop for each damaged or full disk is now allowed, and t
 waited for workers before it restarted an etcd member that a full disk had stopped, which cut seeds 4 and 7 short. It took a member for dead in the
 moment that its wrapper became etcd, and counted an idle connection's loss as a failure with no fault.
 
+## Reading for ways to lose a commit
+
+The schedules only find what they inflict. So the commit path was read once more, by someone who had written none of it, for faults that they lack.
+Each of these was first shown on real processes, and is now a test.
+
+- **A disk that failed for a moment destroyed an embedded catalog.** After a failed sync Linux keeps the pages, marked as written. redb's recovery read them, found all
+  well, and built on them. Thirty outages of 50 ms, on a loop device, and a remount gave "All roots are corrupted". Three outages had done no harm.
+- **A worker that restarted after a failed sync voted with such pages,** so a commit was confirmed from one disk. Both now drop a file's cached pages
+  before they read it. The price is that a restarted worker reads from its disk what the kernel still had.
+- **A hung disk under an embedded catalog hung a commit,** for the 15 minutes that we let it. A transaction now has 10 s. We met this by accident, and no test keeps it.
+- **One worker voted twice.** Calls named only the cluster, so a worker that took over a lost one's address answered for both. A commit was confirmed with
+  one worker of three running, and the lost one was never replaced. Such calls now name their worker.
+- **Rows that were never committed passed for a confirmed commit's.** An embedded catalog that went back to just before a writer registered lacks no confirmed
+  change, so it serves, and it gave out the same commit id again. Sequence numbers now start at random.
+- **`ROLLBACK` dropped another session's rows.** Undoing `CREATE TABLE AS`, and committing `DROP TABLE`, went by name, whoever had made or filled that table since.
+  And a `CREATE` that was refused had already dropped the table that it was to replace.
+
+## The slowest request in a fault
+
+15 workers and three coordinators, on 18 cores at a load average of 50 to 110. Each coordinator had clients for a shuffle join, the same join with every output held on
+workers, commits of 40 rows, and loads of 2.6 MB. Each fault lasted 4 s. The figures are the slowest request of any fault of that kind, leaving out a failed coordinator's own clients. None failed.
+
+| Fault | Join | Join, held | Commit | Load |
+|---|---|---|---|---|
+| none | 0.13 s | 0.22 s | 0.15 s | 0.18 s |
+| a worker is paused or cut off, before (6 faults) | 0.33 s | **2.14 s** | 0.16 s | **3.27 s** |
+| the same, now (8 faults) | 0.68 s | 1.54 s | 0.12 s | 1.17 s |
+| a coordinator is killed, paused or cut off | 0.20 s | 0.29 s | 0.14 s | 0.20 s |
+| an etcd follower is | 0.15 s | 0.21 s | 0.10 s | 0.13 s |
+| the etcd leader is | 1.23 s | 1.29 s | 1.26 s | 1.30 s |
+
+Every load gave a silent replica 3 s of grace, although the coordinator had known of its silence for long. And a reader waited a fixed 1.2 s for a holder, or 2 s for a result's. It now
+waits twice the silence after which work is raced, which is 0.6 s in a calm cluster and up to 4 s in a starved one. A held join that met the fault typically took 1.0 s, where it had taken 1.45.
+That has not been run on 600 workers. A killed worker cost nothing that showed, but for one held join in each build, of 2.1 and 1.5 s, which we did not trace.
+The leader's second is etcd's election, which we left alone.
+
 ## A second reader on the changes to the tests
 
 Someone who had written none of them asked of each whether it is as strict as a right test would be.

@@ -115,9 +115,8 @@ in which three queries were told that their tables did not exist (`42P01`). With
 succeeded and dropped nothing. `CREATE TABLE` got `58000`, so no row could be written or lost. Earlier runs missed it by chance,
 so the schedule now starts that coordinator while no worker is awake. That step, run alone, gave 525 such errors.
 
-`d54e05f` mends it: with the same seed and that harder step, there was no `42P01`. **What remains** is stated in
-[Guarantees](../docs/guarantees.md#commits): until a worker checks in, an emptied catalog still looks like a new cluster and lists
-no tables, while any statement that names one fails with `58000`. The check does not ask for that listing.
+`d54e05f` mends it: with the same seed and that harder step, there was no `42P01`. That build still listed no tables
+meanwhile, which the check does not ask for. [One rule](catalog-log.md#an-embedded-catalog-that-is-empty) now covers both.
 
 **The check itself was wrong twice,** in rehearsal. Each time it was mended, with its verdict left as it was, and the change reviewed.
 

@@ -32,8 +32,11 @@ Seeds 123749 and 126818 then failed that check. We did not change it, and traced
 
 - **126818 was the system's fault.** Its only worker ran at a tenth of its speed. After 30 s one broken connection failed the read of the result, and
   everything on that worker was made again. A holder that still answers is now asked twice.
-- **123749 passes since placement changed, which is luck.** Two fragments read one output. The first takes 40 s, and by then the output's holder has been lost. A second
-  run may give other rows, so the first reader must run again too. That is the price of exactness, and another such seed can fail the check, as can one whose only worker is slow.
+- **123749 was the system's fault too,** though it passed by luck once placement changed, and we first called it the price of exactness. Two fragments read
+  one output, whose holder was lost at 1.8 s. The first reader already had its rows, and ran for 45 s. Only then did the second find the output gone,
+  and since a second run may give other rows, the first had to run again. An output that a waiting fragment needs is now given up as soon as its holder is silent
+  and its lease has lapsed. Put into the build where the seed failed (`87a8024`), that moves the redo from 47 s to 5 s, and the seed passes.
+  A holder that restarts within a lease's term is still found only by its reader.
 
 Our first guess about 123749 was that a race had complained of an output which the raced attempt had read long before, and so cost the whole stage. It had not, but that could
 happen, and such a complaint now only calls off the race. Over seeds 100,000 to 129,999, each row with the changes above it:
