@@ -5,7 +5,8 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    DECIMAL128_MAX_PRECISION, DataType, FieldRef, Float64Type, Int64Type, IntervalMonthDayNanoType, TimeUnit,
+    DECIMAL128_MAX_PRECISION, DataType, FieldRef, Float64Type, Int32Type, Int64Type,
+    IntervalMonthDayNanoType, TimeUnit,
 };
 use berth_plan::Code;
 use datafusion::common::{plan_datafusion_err, plan_err};
@@ -43,6 +44,8 @@ enum Check {
     Separates,
     /// The result may need a digit more than the argument has, as that of `ceil(9.5)` does.
     Carries,
+    /// The first argument is a year, of which -1 comes just before 1.
+    Dates,
 }
 
 /// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
@@ -58,6 +61,7 @@ pub(super) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "array_to_string" => Check::Joins,
         "concat" | "||" | "array_concat" => Check::Concatenates,
         "ceil" | "floor" => Check::Carries,
+        "make_date" => Check::Dates,
         "concat_ws" => Check::Separates,
         "range" | "generate_series" => Check::Counts,
         _ => return function,
@@ -116,6 +120,7 @@ impl ScalarUDFImpl for Checked {
             ("lpad" | "rpad", [_, ColumnarValue::Scalar(ScalarValue::Int64(Some(length))), ..]) => {
                 *length = (*length).max(0);
             }
+            ("make_date", [years, ..]) => *years = with_year_zero(&years.to_array(call.number_rows)?)?.into(),
             ("regexp_replace", [_, _, new, ..]) => *new = patterns::replacements(new)?,
             _ => {}
         }
@@ -124,12 +129,23 @@ impl ScalarUDFImpl for Checked {
             let result = self.0.invoke_with_args(call)?.into_array(rows)?;
             return Ok(ColumnarValue::Array(floats::check(result, &operands, self.name(), false)?));
         }
-        if self.1 != Check::Carries && is_too_large(self.1, &call.args, call.number_rows)? {
+        if !matches!(self.1, Check::Carries | Check::Dates)
+            && is_too_large(self.1, &call.args, call.number_rows)?
+        {
             let message = format!("the result of {} is too large to hold in memory", self.name());
             return Err(wrap(Code::OutOfMemory.error(message)));
         }
         self.0.invoke_with_args(call)
     }
+}
+
+/// DataFusion counts years as astronomers do.
+fn with_year_zero(years: &ArrayRef) -> Result<ArrayRef> {
+    let counted = years.as_primitive::<Int32Type>().try_unary::<_, Int32Type, _>(|year| match year {
+        0 => Err(wrap(Code::InvalidData.error("there is no year 0"))),
+        _ => Ok(year + i32::from(year < 0)),
+    });
+    Ok(Arc::new(counted?))
 }
 
 /// Those that DataFusion's `generate_series` takes. A series of dates is one of timestamps, as in PostgreSQL.

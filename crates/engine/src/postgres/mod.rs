@@ -32,6 +32,7 @@ mod optimiser;
 mod patterns;
 pub mod print;
 mod quoted;
+mod quotient;
 mod refusals;
 mod respell;
 mod rows;
@@ -92,6 +93,7 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     patterns::LIKE_ESCAPE,
     print::AS_TEXT,
     print::ITEMS_AS_TEXT,
+    quotient::DIV,
     similar::TO_REGEX,
     subscripts::SUBSCRIPT,
     templates::PARSE,

@@ -24,13 +24,12 @@ const SYNONYMS: [(&str, &str); 6] = [
 ];
 
 /// The functions that [`respelt_call`] writes in other terms. The arguments of the rest are not copied.
-const REWRITTEN: [&str; 17] = [
+const REWRITTEN: [&str; 16] = [
     "age",
     "array_agg",
     "array_length",
     "date",
     "date_trunc",
-    "div",
     "encode",
     "format",
     "localtimestamp",
@@ -81,14 +80,6 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
                 "timezone",
                 [zone.clone(), call("date_trunc", [unit.clone(), call("timezone", [zone.clone(), instant])])],
             )
-        }
-        ("div", [left, right], []) => {
-            let exact = binary(
-                left.clone(),
-                BinaryOperator::Multiply,
-                Expr::value(Value::Number("1.".into(), false)),
-            );
-            call("trunc", [binary(exact, BinaryOperator::Divide, right.clone())])
         }
         ("encode", [bytes, form], []) if quoted(form) == Some("base64") => {
             call("encode", [bytes.clone(), text("base64pad")])

@@ -7,8 +7,8 @@ use std::ops::ControlFlow;
 
 use arrow::datatypes::DECIMAL128_MAX_PRECISION;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CharacterLength, DataType, Expr, Interval, Query, Select, Statement, Value,
-    ValueWithSpan, VisitMut, VisitorMut,
+    BinaryOperator, CharacterLength, DataType, DateTimeField, Expr, Interval, Query, Select, Statement,
+    Value, ValueWithSpan, VisitMut, VisitorMut,
 };
 
 use super::casts::with_clock_in_units;
@@ -66,7 +66,7 @@ fn respelt(expr: Expr) -> Expr {
         Expr::Cast { .. } => respelt_cast(expr),
         Expr::Interval(interval) => {
             let value = quoted(&interval.value)
-                .and_then(with_clock_in_units)
+                .and_then(|value| whole_units(value, &interval).or_else(|| with_clock_in_units(value)))
                 .map_or(interval.value, |units| Box::new(text(units)));
             Expr::Interval(Interval { value, ..interval })
         }
@@ -113,6 +113,13 @@ fn respelt_cast(expr: Expr) -> Expr {
         DataType::Char(None) | DataType::Character(None) => call("left", [expr, whole(1)]),
         _ => expr,
     }
+}
+
+/// `INTERVAL '1.5' DAY` is one day: the field says how precise it is, too.
+fn whole_units(value: &str, interval: &Interval) -> Option<String> {
+    interval.leading_field.as_ref().filter(|field| **field != DateTimeField::Second)?;
+    let count: f64 = value.trim().parse().ok()?;
+    (count.fract() != 0.0).then(|| (count as i64).to_string())
 }
 
 fn in_full(number: &str) -> Option<String> {
