@@ -75,19 +75,27 @@ impl Selection {
     /// Keeps the rows that pass.
     #[inline(always)]
     pub fn keep(&mut self, picks: &mut Vec<u32>, passes: impl Fn(usize) -> bool) {
-        let own = self.picked.get_or_insert_with(|| {
-            picks.extend(self.run.start as u32..self.run.end as u32);
-            picks.len() - self.run.len()..picks.len()
-        });
-        // Without a branch, which would be mispredicted.
-        let (picked, mut kept) = (&mut picks[own.clone()], 0usize);
-        for index in 0..picked.len() {
-            let row = picked[index];
-            picked[kept] = row;
-            kept = kept.wrapping_add(usize::from(passes(row as usize)));
+        // Each row is written, and counted only if it passes: a branch would be mispredicted.
+        let mut kept = 0usize;
+        if let Some(own) = &mut self.picked {
+            let picked = &mut picks[own.clone()];
+            for index in 0..picked.len() {
+                let row = picked[index];
+                picked[kept] = row;
+                kept = kept.wrapping_add(usize::from(passes(row as usize)));
+            }
+            own.end = own.start + kept;
+            return;
         }
-        own.end = own.start + kept;
-        self.picked.take_if(|_| kept == self.run.len());
+        let (run, start) = (self.run.clone(), picks.len());
+        picks.resize(start + run.len(), 0);
+        let picked = &mut picks[start..];
+        for row in run.clone() {
+            picked[kept] = row as u32;
+            kept = kept.wrapping_add(usize::from(passes(row)));
+        }
+        self.picked = (kept < run.len()).then_some(start..start + kept);
+        picks.truncate(self.picked.as_ref().map_or(start, |own| own.end));
     }
 }
 
