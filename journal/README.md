@@ -24,6 +24,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Running a body](running-a-body.md): what it costs to start a fragment's operators, when they have only a few thousand rows.
 - [Our own operators](own-operators.md): joins that stay in the cache, and pass their keys down to the scan.
 - [Other schemas](other-schemas.md): fifty dashboards that the operators had not been fitted to, and what was slow.
+- [Text keys](text-keys.md): fingerprints in the cache, for tenants' names and UUIDs, and a schema that was held out.
 - [The cost of an instance](cost-of-an-instance.md): cache misses in 600 processes, and how to measure a gain of 5% on a noisy host.
 - [Pausing joins](pausing-joins.md): making a join give up its thread, so that it can be cancelled.
 

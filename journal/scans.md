@@ -35,7 +35,7 @@ heads takes 0.2 to 0.3 ms.
 **Ranges on other columns** are applied row by row, before anything is copied. Beside 0.53 us for all 49 rows, keeping
 one row in 300 takes 0.48 us, one in 6 takes 0.60, and nine in ten 0.84. We had hoped that it would make the scan
 itself cheaper. It does not, but it costs at most 6 ns a row, and the plan's filter then sees only the rows that are
-left. Ranges of numbers are exact, so the plan keeps a filter only for text, which is compared by its first 16 bytes.
+left. Ranges are exact, [now for text too](text-keys.md), so the plan keeps no filter for them.
 
 **Copying a run's long strings at once** (5261b5e), instead of one by one, did nothing for 49 rows (1.2 to 1.4 us
 either way), which wait for memory. For 990 rows it took 8.2 us instead of 12.1, so it stays.
