@@ -37,6 +37,7 @@ commit or a leak.
 | 600 | 11 | **500** | **131,328** | 10,856 | 0 of 31,657 | all held; of `0d21249` |
 | 12 | 41 | 154 | 134,657 | 3,739 | | all held; of `5dc315b`, with only storms and faults of etcd |
 | 12 | 5 | 184 | 215,319 | 5,422 | 0 of 49,471 | all held; of `37cacf7`, in which all five planted bugs were also caught again |
+| 12 | 61 | 122 | 143,874 | 3,521 | 0 of 27,878 | all held; with the mends [found by reading](#reading-for-ways-to-lose-a-commit) |
 | 600 | 12 | 300 | 146,531 | 8,673 | 0 of 44,869 | all held; of `d54e05f` |
 
 The runs that were cut short took no census, and did not look for leaks. The last five on 600 workers had 8,192 buckets. Two of them found
@@ -61,6 +62,10 @@ same path. It now finds the busy workers beforehand (`926f730`), and reported 0.
 before, while the host's load rose and fell severalfold. A fourth run under such noise gave 26% at twice the peak and 108% at ten
 times, which says that the host was being measured. With the cluster scheduled ahead of all else on the host, the peak was 20.2 a
 second, and it gave **104% at twice that load and 98% at ten times.** That is one run. With [pacing](queueing.md), one run on an idle host gave 99% and 93%, and one of `d54e05f` 88% and 84%, of a peak of 55 a second; its largest worker had 609 MiB resident, now with all of its code.
+
+One more run on idle cores, of 13 s, gave 76%, so we take the loss for real. The workers were never idle. An answer cost them 130 ms of CPU at ten times the load, 97 ms with 16 waiting
+clients, and 146 ms with 8. So "the peak" is the best of figures that differ by half, and we did not find out why they do. Races are a small part: side by side on a busy host, an answer
+under overload cost 126 ms with them and 119 ms without.
 
 | Planted bug | What the checker said, in 24 or so faults |
 |---|---|

@@ -48,6 +48,10 @@ happen, and such a complaint now only calls off the race. Over seeds 100,000 to 
 | a lapsed output is [made again in place](starved-workers.md#traced-at-a-smaller-size) | 0 | 9,353 | 1,388,900 |
 | a race's complaint blames nobody | 0 | 9,121 | 1,356,803 |
 
+With 123749 mended, 296,300 of the seeds from 200,000 to 499,999 were run, and none failed. The others were in batches of 100 that
+passed our limit on memory. In the one such seed that we looked at, 600 workers raced every share and had begun 24,000 attempts. The model gives each its own
+copy of its inputs. One run without a limit reached 21 GB, so set one (`ulimit -v`) for a long run.
+
 10,000 seeds (200 with 600 workers) run 84,000 queries under 32,000 faults, in about half a minute on ten
 threads. Of the 31,832 answers given with one fault, 4 took over 3 s.
 
