@@ -53,6 +53,11 @@ Later phases also have more rows to read.
 We meant the shortcut for emergencies, and guessed that merging twice would cost more than it saved at other times. But a small merge is cheap once it is packed, and sooner was better at
 every step. So the head is now the usual place to merge. 16 KiB may be a little quicker, but rewrites four times as much.
 
+**What we missed, and a second reader saw.** Replicas used to merge at the same floors, and so made the same segments. Now each merged at whatever head it had heard of, and
+their segments drifted apart. No answer changed, but a worker that missed one commit would have fetched all that had ever trickled into its buckets. The merges are now
+worked out commit by commit from the segments' sizes (`merging.rs`), and only the outcome is written. Replicas can still differ if commits come while a load is being merged.
+One that is refilled gets the head alone, so if all three are replaced in turn, a query that began before fails with `58000`.
+
 **What it costs.** While the floor stays, each round's merged segment is kept with the version that it belongs to: up to a few kB for each replica every two seconds.
 Upkeep still walks all those links, which is why the last column rises. A guest has no floor, and would have kept its shortcuts for ever; it now keeps about 32 links.
 

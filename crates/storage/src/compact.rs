@@ -9,24 +9,21 @@ use std::sync::atomic::Ordering::Relaxed;
 use arrow::array::{Array, ArrayRef};
 use berth_plan::{Error, Head, Link, ReplicaKey, Result, SegmentId};
 
+use crate::merging::Lots;
 use crate::stored::Segment;
 use crate::stored::cache::Wanted;
 use crate::{Arrival, Store, Vote};
 
-/// The most that one merge holds, as Arrow. A segment of half this size is never rewritten.
-const MERGE_BYTES_MAX: u64 = 32 << 20;
-/// A segment is rewritten only with others that add a third to it, so a row is rewritten O(log n) times.
-const GROWTH: u64 = 3;
-/// Up to here a segment is always rewritten: that costs less than every scan's visit to one more.
-const TINY_BYTES: u64 = 4 << 10;
+/// For one replica at a time.
+const MERGES_MAX: usize = 4;
 /// Merged segments are written together, once there are this many bytes of them.
 const FRAME_BYTES: usize = 4 << 20;
 
-/// One replica's new link, and the merged segment that it lists in place of `sources`.
+/// One replica's new link, and the merged segments that it lists in place of `sources`.
 struct Fold {
     key: ReplicaKey,
     link: Link,
-    merged: Option<Arrival>,
+    merged: Vec<Arrival>,
     sources: Vec<SegmentId>,
 }
 
@@ -37,18 +34,19 @@ enum Reach {
 }
 
 impl Store {
-    /// Compacts each replica, by one merge at most, and says whether it merged any.
+    /// Compacts each replica, by a few merges at most, and says whether it merged any.
     /// Nothing is synced: the links that it replaces stay on disk until [`Store::reclaim`] has synced their successor.
     pub fn compact(&self, votes: &[(ReplicaKey, Vote)]) -> Result<bool> {
-        Ok(self.fold_all(votes, Reach::Floor)? | self.fold_all(votes, Reach::Head)?)
+        // The head first, while its links still tell which commit each segment came with.
+        Ok(self.fold_all(votes, Reach::Head)? | self.fold_all(votes, Reach::Floor)?)
     }
 
     fn fold_all(&self, votes: &[(ReplicaKey, Vote)], reach: Reach) -> Result<bool> {
         let (mut folds, mut bytes, mut merged_any) = (Vec::new(), 0, false);
         for &(key, vote) in votes {
             let Some(fold) = self.fold(key, vote, reach) else { continue };
-            merged_any |= fold.merged.is_some();
-            bytes += fold.merged.as_ref().map_or(0, |merged| merged.bytes.len());
+            merged_any |= !fold.merged.is_empty();
+            bytes += fold.merged.iter().map(|merged| merged.bytes.len()).sum::<usize>();
             folds.push(fold);
             if bytes >= FRAME_BYTES {
                 self.install(std::mem::take(&mut folds))?;
@@ -63,7 +61,7 @@ impl Store {
         let replicas = self.replicas.read();
         let replica = replicas.get(&key)?;
         let head = if reach == Reach::Floor { vote.floor } else { vote.head };
-        let entry = replica.entry(head)?;
+        let entry = replica.entry(head).filter(|entry| entry.contents.is_some())?;
         let is_due = match reach {
             Reach::Floor => replica.entries[0].link.height < entry.link.height,
             Reach::Head => entry.link.parent != Head::EMPTY,
@@ -73,29 +71,44 @@ impl Store {
         if !(is_due || is_at_rest && entry.link.segments.len() > 1) {
             return None;
         }
-        let mut kept: Vec<_> = entry.contents.as_ref()?.segments().cloned().collect();
-        // Merging at a floor that the head has left would be for nobody.
-        let sources = if head == vote.head { take_mergeable(&mut kept) } else { Vec::new() };
-        if !is_due && sources.is_empty() {
+        let mut lots = Lots::default();
+        for below in replica.chain(head).collect::<Vec<_>>().into_iter().rev() {
+            lots.add(below.link.segments.iter().map(|id| replica.segments[id].clone()));
+            // Merging at a floor that the head has left would be for nobody.
+            if head == vote.head {
+                lots.join_smallest();
+            }
+        }
+        if !is_due && lots.iter().all(|lot| lot.len() == 1) {
             return None;
         }
-        let (height, commit) = (entry.link.height, entry.link.commit);
+        let compacted = reach == Reach::Floor;
+        let Link { height, commit, .. } = entry.link;
         drop(replicas);
+        self.merge_lots(
+            key,
+            Link { head, parent: Head::EMPTY, height, commit, compacted, segments: Vec::new() },
+            &lots,
+        )
+    }
 
-        let mut segments: Vec<_> = kept.iter().map(|segment| segment.label.id).collect();
-        let mut merged = None;
-        if !sources.is_empty() {
-            let bytes = self
-                .merge(&sources)
-                .inspect_err(|error| tracing::warn!(%error, "cannot compact {key}"))
-                .ok()?;
-            let id = SegmentId::merged(sources.iter().map(|source| source.label.id));
-            segments.push(id);
-            merged = Some(Arrival { key, id, commit, bytes });
+    /// Lists them in `link`.
+    fn merge_lots(&self, key: ReplicaKey, link: Link, lots: &Lots) -> Option<Fold> {
+        let mut fold = Fold { key, link, merged: Vec::new(), sources: Vec::new() };
+        for lot in lots.iter() {
+            let ids = || lot.iter().map(|segment| segment.label.id);
+            if lot.len() == 1 || fold.merged.len() == MERGES_MAX {
+                fold.link.segments.extend(ids());
+                continue;
+            }
+            let bytes =
+                self.merge(lot).inspect_err(|error| tracing::warn!(%error, "cannot compact {key}")).ok()?;
+            let id = SegmentId::merged(ids());
+            fold.link.segments.push(id);
+            fold.merged.push(Arrival { key, id, commit: fold.link.commit, bytes });
+            fold.sources.extend(ids());
         }
-        let link =
-            Link { head, parent: Head::EMPTY, height, commit, compacted: reach == Reach::Floor, segments };
-        Some(Fold { key, link, merged, sources: sources.iter().map(|source| source.label.id).collect() })
+        Some(fold)
     }
 
     fn merge(&self, sources: &[Arc<Segment>]) -> Result<bytes::Bytes> {
@@ -118,7 +131,7 @@ impl Store {
     }
 
     fn install(&self, folds: Vec<Fold>) -> Result<()> {
-        let segments = folds.iter().filter_map(|fold| fold.merged.clone()).collect();
+        let segments = folds.iter().flat_map(|fold| fold.merged.clone()).collect();
         self.add(segments, folds.iter().map(|fold| (fold.key, fold.link.clone())).collect())?;
         // The sources are committed, so they need not wait for a fence that a long load may be holding back.
         let _tail = self.log.tail();
@@ -154,20 +167,4 @@ impl Store {
             }
         }
     }
-}
-
-/// Removes the smallest segments, if they are worth merging.
-fn take_mergeable(segments: &mut Vec<Arc<Segment>>) -> Vec<Arc<Segment>> {
-    segments.sort_by_key(|segment| (segment.arrow_bytes, segment.label.id));
-    let (mut count, mut bytes) = (0, 0);
-    for (index, segment) in segments.iter().enumerate() {
-        if segment.arrow_bytes > MERGE_BYTES_MAX / 2 || bytes + segment.arrow_bytes > MERGE_BYTES_MAX {
-            break;
-        }
-        if index > 0 && segment.arrow_bytes <= TINY_BYTES.max(GROWTH * bytes) {
-            count = index + 1;
-        }
-        bytes += segment.arrow_bytes;
-    }
-    segments.drain(..count).collect()
 }

@@ -13,6 +13,7 @@ mod deal;
 mod decoded;
 mod gather;
 mod log;
+mod merging;
 mod prefetch;
 mod reclaim;
 mod replica;

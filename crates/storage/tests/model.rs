@@ -1,6 +1,6 @@
 //! A store under commits, crashes, damage and upkeep, against a model of what each head holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -378,6 +378,35 @@ fn a_floor_that_stays_leaves_every_head_readable_and_the_newest_in_few_segments(
     assert_eq!(holder.chain(key(0), *newest).unwrap().iter().flat_map(|link| &link.segments).count(), 1);
     assert!(values(&world.store, 0, *newest).as_ref() == Some(rows));
     assert!(world.store.usage().segments < 40, "a guest keeps {:?}", world.store.usage());
+}
+
+#[test]
+fn replicas_that_compact_at_different_moments_have_the_same_segments() {
+    let mut world = World::new(0);
+    let stores = [world.store.clone(), world.peer.0.clone()];
+    for sequence in 0..600 {
+        let commit = CommitId { writer: WriterId(1), sequence };
+        let (parent, ..) = *world.history[0].last().unwrap();
+        let (head, bytes) = (parent.then(commit), encode(&vec![0; world.random.random_range(1..300)]));
+        world.history[0].push((head, Vec::new(), false));
+        let behind_floor = world.history[0].len().saturating_sub(6);
+        world.history[0].drain(..behind_floor);
+        world.next_sequence += 1;
+        let is_compared = sequence % 50 == 49;
+        for store in &stores {
+            let arrival =
+                Arrival { key: key(0), id: SegmentId::staged(commit, 0), commit, bytes: bytes.clone() };
+            store.link(commit, vec![arrival], &[(key(0), parent, 1)]).unwrap();
+            if is_compared || world.random.random_bool(0.3) {
+                World::tidy(store, &world.catalog());
+            }
+        }
+        if is_compared {
+            let [ours, theirs] =
+                stores.each_ref().map(|store| store.chain(key(0), head).unwrap().remove(0).segments);
+            assert_eq!(BTreeSet::from_iter(ours), BTreeSet::from_iter(theirs), "after {sequence}");
+        }
+    }
 }
 
 #[test]
