@@ -109,3 +109,14 @@ with the long window. We kept 30 ms.
 - Lookups queue with everything else. On 4 workers their median went from 17 to 80 ms.
   Both classes have the same target, so we served the slower. Part of that gain exists only because a waiting client sends nothing meanwhile.
   With scheduled arrivals at under half of the capacity, the window changed nothing (84 against 85 ms).
+
+## A flood of a query that has never run
+
+`test_overload.py` failed once on a busy host: a worker with 512 MiB for queries reached 900, against a bound of 768. With eight of those clusters on 12 cores
+it happened in one round of two, and a few queries failed with `53200`. There were two causes.
+
+- The low estimate, which is meant to decide who goes first, also decided how many run at once. So admission let in at least four times the work that it should. It now counts the best estimate.
+- A worker puts back whatever has used CPU time. In a flood that means every attempt begins before any ends, and each holds its groups, a scan's window and a part of its output.
+  With more than eight begun for each thread, a worker now takes them in the order in which they were due.
+
+With both, six clusters beside two of the old build peaked at 247 to 321 MiB against 841 to 884. Their slowest query took 9 to 12 s against 54 to 56. We did not measure the two changes apart.

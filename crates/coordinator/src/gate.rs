@@ -98,7 +98,10 @@ struct Waiter {
 /// What a query is expected to ask of the workers.
 #[derive(Debug, Clone, Copy)]
 pub struct Weight {
-    pub cost_us: u64,
+    /// A low estimate, which decides who goes first.
+    pub least_us: u64,
+    /// The best one, which decides how many run at once.
+    pub likely_us: u64,
     /// Whether it reads any table.
     pub scans: bool,
 }
@@ -143,18 +146,18 @@ impl Gate {
         let (tell, verdict) = oneshot::channel();
         let permit = {
             let (mut state, now) = (self.state.lock(), self.began.elapsed());
-            let Weight { cost_us, scans } = weight;
-            let class = state.class_of(cost_us);
-            let claim = Claim { class, cost_us, group: group.unwrap_or(groups.len()) };
+            let Weight { least_us, likely_us, scans } = weight;
+            let class = state.class_of(least_us);
+            let claim = Claim { class, cost_us: likely_us, group: group.unwrap_or(groups.len()) };
             let crowd = state.crowd();
-            let due = now + state.slack.allot(cost_us, crowd);
+            let due = now + state.slack.allot(least_us, crowd);
             state.waiters.insert(ticket, Waiter { since: now, claim, verdict: tell });
             let paced = match (scans, class) {
                 // Such as the rows of an INSERT, which workers hardly notice.
                 (false, _) => vec![ticket],
                 // Nobody waits behind work that runs in the background.
                 (true, Class::Heavy) => state.pacer.arrive(now, ticket, due, 0),
-                (true, _) => state.pacer.arrive(now, ticket, due, cost_us),
+                (true, _) => state.pacer.arrive(now, ticket, due, least_us),
             };
             state.admit(paced);
             Permit { gate: self.clone(), ticket, class, due }

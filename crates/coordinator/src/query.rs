@@ -133,20 +133,21 @@ impl Coordinator {
             Ok((planned, snapshot))
         };
         let (mut planned, mut snapshot): (Arc<Planned>, _) = self.with_fresh_names(plan).await?;
-        let sizes = planned.sizes(&snapshot, planned.costs.least_ns_per_row());
-        let cost_us = berth_supervisor::estimate_us(
-            &planned.graph,
-            &sizes,
-            FIXED_COST_US.into(),
-            snapshot.workers.len(),
-        );
+        let estimate_us = |ns_per_row| {
+            let (sizes, workers) = (planned.sizes(&snapshot, ns_per_row), snapshot.workers.len());
+            berth_supervisor::estimate_us(&planned.graph, &sizes, FIXED_COST_US.into(), workers)
+        };
+        let weight = Weight {
+            least_us: estimate_us(planned.costs.least_ns_per_row()),
+            likely_us: estimate_us(planned.costs.ns_per_row()),
+            scans: planned.graph.fragments.iter().any(|fragment| fragment.program.scans().next().is_some()),
+        };
         let planned_us = live.elapsed_us();
         {
             let mut record = live.record();
             (record.state, record.planned_us) = (QueryState::Queued, planned_us);
         }
-        let scans = planned.graph.fragments.iter().any(|fragment| fragment.program.scans().next().is_some());
-        let permit = self.gate.enter(live.id.sequence, user, Weight { cost_us, scans }).await;
+        let permit = self.gate.enter(live.id.sequence, user, weight).await;
         live.record().queued_us = live.elapsed_us() - planned_us;
         let permit = permit?;
         live.record().state = QueryState::Running;

@@ -25,6 +25,8 @@ use crate::slowdown::Meter;
 const FOREGROUND_US_FOR_EACH_THREAD: u64 = 150_000;
 /// However early it was due, a query gets one part in so many of the cores while others wait.
 const DUE_LATER_BY: u64 = 30;
+/// Work that has begun holds memory. With more of it than this, finishing some comes before sharing the cores.
+const BEGUN_FOR_EACH_THREAD: usize = 8;
 /// Below the I/O thread, and below a coordinator or etcd on the same host, whose waits hold up everyone.
 const FOREGROUND_NICENESS: i32 = 3;
 /// About a fifth of a core that it has to share with the foreground.
@@ -35,6 +37,8 @@ pub struct Cpu {
     began: Instant,
     runtime: Handle,
     last_job: AtomicU64,
+    /// Each job that has had a turn holds a reference, until it ends.
+    begun: Arc<()>,
     foreground: OnceLock<Arc<RunQueue>>,
     background: OnceLock<Arc<RunQueue>>,
     meter: Arc<Mutex<Meter>>,
@@ -63,6 +67,7 @@ impl Cpu {
             began: Instant::now(),
             runtime: Handle::current(),
             last_job: AtomicU64::new(0),
+            begun: Arc::default(),
             foreground: OnceLock::new(),
             background: OnceLock::new(),
             meter: Arc::new(Mutex::new(Meter::new(threads))),
@@ -96,7 +101,7 @@ impl Cpu {
         work: impl Future<Output = T> + Send + 'static,
     ) -> Job<T> {
         let number = self.last_job.fetch_add(1, Relaxed);
-        let (cpu, work) = (self.clone(), metered(self.meter.clone(), account.clone(), work));
+        let (cpu, work) = (self.clone(), self.clone().metered(account.clone(), work));
         let (first_turn, task) = async_task::spawn(work, move |turn| cpu.enqueue(&account, number, turn));
         first_turn.schedule();
         Job { cpu: self.clone(), number, task: Some(task) }
@@ -109,7 +114,24 @@ impl Cpu {
             false => self.foreground(),
         };
         self.meter.lock().turn_waits();
-        queue.push(Place { due_us: account.due_us + (used_us * DUE_LATER_BY) as i64, job }, turn);
+        let is_crowded = Arc::strong_count(&self.begun) > BEGUN_FOR_EACH_THREAD * self.threads;
+        let later_us = if is_crowded { 0 } else { used_us * DUE_LATER_BY };
+        queue.push(Place { due_us: account.due_us + later_us as i64, job }, turn);
+    }
+
+    async fn metered<F: Future>(self: Arc<Self>, account: Arc<Account>, work: F) -> Result<F::Output> {
+        let _begun = self.begun.clone();
+        let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
+        let ended = std::future::poll_fn(|context| {
+            let before = thread_cpu_time();
+            let poll = work.as_mut().poll(context);
+            let used = thread_cpu_time() - before;
+            account.own_us.fetch_add(used.as_micros() as u64, Relaxed);
+            account.query_us.fetch_add(used.as_micros() as u64, Relaxed);
+            self.meter.lock().got(used);
+            poll
+        });
+        ended.await.map_err(Error::from_panic)
     }
 
     /// A stopped job is freed in its next turn, which must not wait behind work that goes on.
@@ -128,20 +150,6 @@ impl Cpu {
         let meter = self.meter.clone();
         RunQueue::start(name, self.threads, niceness, &self.runtime, move || meter.lock().turn_ended())
     }
-}
-
-async fn metered<F: Future>(meter: Arc<Mutex<Meter>>, account: Arc<Account>, work: F) -> Result<F::Output> {
-    let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
-    let ended = std::future::poll_fn(|context| {
-        let before = thread_cpu_time();
-        let poll = work.as_mut().poll(context);
-        let used = thread_cpu_time() - before;
-        account.own_us.fetch_add(used.as_micros() as u64, Relaxed);
-        account.query_us.fetch_add(used.as_micros() as u64, Relaxed);
-        meter.lock().got(used);
-        poll
-    });
-    ended.await.map_err(Error::from_panic)
 }
 
 impl Account {
@@ -195,6 +203,25 @@ mod tests {
         drop(release);
         futures::future::try_join_all(jobs).await.unwrap();
         assert_eq!(*order.lock(), ["old", "old but greedy", "young"]);
+    }
+
+    #[tokio::test]
+    async fn a_flood_of_jobs_does_not_all_begin_before_any_ends() {
+        let (cpu, begun) = (Cpu::new(1), Arc::new(()));
+        let (release, _occupier) = occupy(&cpu);
+        let job = |_| {
+            let (account, begun) = (account(&cpu, 0, 0), Arc::downgrade(&begun));
+            cpu.spawn(account.clone(), async move {
+                let held = begun.upgrade().unwrap();
+                account.query_us.store(100_000, Relaxed);
+                tokio::task::yield_now().await;
+                Arc::strong_count(&held)
+            })
+        };
+        let jobs: Vec<_> = (0..100).map(job).collect();
+        drop(release);
+        let at_once = futures::future::try_join_all(jobs).await.unwrap().into_iter().max().unwrap();
+        assert!(at_once <= BEGUN_FOR_EACH_THREAD + 1, "{at_once}");
     }
 
     #[tokio::test]
