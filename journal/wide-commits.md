@@ -56,7 +56,9 @@ every step. So the head is now the usual place to merge. 16 KiB may be a little 
 **What we missed, and a second reader saw.** Replicas used to merge at the same floors, and so made the same segments. Now each merged at whatever head it had heard of, and
 their segments drifted apart. No answer changed, but a worker that missed one commit would have fetched all that had ever trickled into its buckets. The merges are now
 worked out commit by commit from the segments' sizes (`merging.rs`), and only the outcome is written. Replicas can still differ if commits come while a load is being merged.
-One that is refilled gets the head alone, so if all three are replaced in turn, a query that began before fails with `58000`.
+
+The same reader saw that a refilled replica now got the head alone, and we meant to live with it. Then [the check from outside](outside-check.md) wiped four workers in turn under a query of 40 s,
+which failed with `58000` where the build before had answered. A holder now fetches every link from the floor on, and only a guest takes the head alone.
 
 **What it costs.** While the floor stays, each round's merged segment is kept with the version that it belongs to: up to a few kB for each replica every two seconds.
 Upkeep still walks all those links, which is why the last column rises. A guest has no floor, and would have kept its shortcuts for ever; it now keeps about 32 links.

@@ -24,7 +24,7 @@ pub use ids::{
     AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, QueryId, ReplicaKey,
     TableId, Version, WorkerId, WriterId, Zone,
 };
-pub use link::{Link, SegmentId};
+pub use link::{Depth, Link, SegmentId};
 pub use share::{Piece, Share, Unit};
 pub use sieve::{Cutoff, KeySet, Sieve, Test, TextTest};
 pub use table::{BucketState, Column, ColumnStats, ColumnType, Layout, Table, TableState, UTC};

@@ -19,6 +19,15 @@ pub struct Link {
     pub segments: Vec<SegmentId>,
 }
 
+/// How much of a bucket's history to copy.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Depth {
+    /// The links that prove one head, which is enough for a guest.
+    Head,
+    /// Those of every older head too. A holder needs them, or queries could not outlive its peers.
+    Floor,
+}
+
 impl Head {
     /// The head after `commit` is added to this one.
     pub fn then(self, commit: CommitId) -> Head {

@@ -1,6 +1,6 @@
 //! Commits, from a coordinator to workers, and repair, between workers.
 
-use berth_plan::{ClusterId, CommitId, Head, ReplicaKey, Result, SegmentId, WorkerId};
+use berth_plan::{ClusterId, CommitId, Depth, Head, ReplicaKey, Result, SegmentId, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +72,7 @@ call!(22, Bulk, CatchUp => Result<Vec<ReplicaKey>>);
 pub struct Describe {
     pub cluster: ClusterId,
     pub heads: Vec<(ReplicaKey, Head)>,
+    pub depth: Depth,
 }
 call!(23, Bulk, Describe => Result<Vec<Option<Vec<berth_plan::Link>>>>);
 

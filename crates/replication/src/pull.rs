@@ -6,10 +6,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use berth_plan::{ClusterId, Code, CommitId, Head, Link, ReplicaKey, Result, SegmentId};
+use berth_plan::{ClusterId, Code, CommitId, Depth, Head, Link, ReplicaKey, Result, SegmentId};
 use berth_protocol::data::{Describe, FetchSegments};
 use berth_protocol::members::Locate;
-use berth_storage::Arrival;
+use berth_storage::{Arrival, Intent};
 use berth_transport::{Call, Router};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -19,6 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::Replicas;
+use crate::assignment::Current;
 
 /// A page holds this much, and one more segment.
 const PAGE_BYTES: usize = 4 << 20;
@@ -75,8 +76,8 @@ struct Pull {
 impl Replicas {
     pub(crate) fn route_pulls(self: &Arc<Self>, router: &mut Router) {
         let this = self.clone();
-        router.on(move |Describe { cluster, heads }| {
-            let chains = || heads.iter().map(|&(key, head)| this.store.chain(key, head)).collect();
+        router.on(move |Describe { cluster, heads, depth }| {
+            let chains = || heads.iter().map(|&(key, head)| this.store.chain(key, head, depth)).collect();
             std::future::ready(this.check_cluster(cluster).map(|()| chains()))
         });
         let this = self.clone();
@@ -204,9 +205,15 @@ impl Pull {
             return Ok(false);
         };
         let asks = self.replicas.locate(coordinator, lacking.keys().copied().collect()).await?;
+        let is_guest = |current: &Current| lacking.keys().all(|key| current.vote(*key).is_none());
+        let depth = if self.replicas.current.borrow().as_ref().is_some_and(is_guest) {
+            Depth::Head
+        } else {
+            Depth::Floor
+        };
         let ask = |(peer, keys): (_, Vec<_>)| {
             let heads = keys.into_iter().map(|key| (key, lacking[&key])).collect();
-            let describe = Describe { cluster, heads };
+            let describe = Describe { cluster, heads, depth };
             async move { (peer, self.replicas.call(peer, &describe).await, describe.heads) }
         };
         let mut replies: FuturesUnordered<_> = asks.into_iter().map(ask).collect();
@@ -224,7 +231,7 @@ impl Pull {
                 continue;
             }
             may_get_more = true;
-            match self.copy(cluster, peer, offers).await {
+            match self.copy(cluster, peer, offers, depth).await {
                 Err(error) if error.code == Code::DiskFull => return Err(error),
                 Err(error) => tracing::debug!(%error, %peer, "cannot fetch from a peer"),
                 Ok(()) => {}
@@ -239,10 +246,11 @@ impl Pull {
         cluster: ClusterId,
         peer: SocketAddr,
         offers: Vec<(ReplicaKey, Vec<Link>)>,
+        depth: Depth,
     ) -> Result<()> {
         let (mut links, mut missing) = (Vec::new(), Vec::<(ReplicaKey, CommitId, SegmentId)>::new());
         for (key, chain) in offers {
-            let (new_links, new_segments) = self.replicas.store.shortfall(key, chain);
+            let (new_links, new_segments) = self.replicas.store.shortfall(key, chain, depth);
             links.extend(new_links.into_iter().map(|link| (key, link)));
             missing.extend(new_segments.into_iter().map(|(commit, id)| (key, commit, id)));
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use berth_plan::{Bucket, Code, CommitId, Error, Head, Link, ReplicaKey, Result, SegmentId, TableId};
+use berth_plan::{Bucket, Code, CommitId, Depth, Error, Head, Link, ReplicaKey, Result, SegmentId, TableId};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,7 +16,7 @@ use crate::Contents;
 use crate::log::frame::{self, Label, Manifest};
 use crate::log::{Log, Place, Tail};
 use crate::prefetch::prefetch;
-use crate::replica::Replica;
+use crate::replica::{Entry, Replica};
 use crate::segment::{Shape, Summary};
 use crate::stored::Segment;
 use crate::stored::cache::Cache;
@@ -27,7 +27,7 @@ const READ_TOGETHER: usize = 32;
 pub(crate) const CHANGES_PER_LOCK: usize = 256;
 /// Enough for most summaries, so that one read finds them.
 const SUMMARY_BYTES_GUESS: usize = 1024;
-/// A replica that is never compacted takes a peer's compacted chain once its own is this much longer.
+/// A guest, which never compacts, takes a peer's compacted chain once its own is this much longer.
 const CHAIN_SLACK: usize = 32;
 
 /// An index in memory of every replica, over the log on disk that holds them.
@@ -291,11 +291,18 @@ impl Store {
         Ok(())
     }
 
-    /// The links that prove `head`, newest first, for a peer.
-    pub fn chain(&self, key: ReplicaKey, head: Head) -> Option<Vec<Link>> {
+    /// The links up to `head`, newest first, for a peer.
+    pub fn chain(&self, key: ReplicaKey, head: Head, depth: Depth) -> Option<Vec<Link>> {
         let replicas = self.replicas.read();
         let replica = replicas.get(&key).filter(|replica| replica.holds(head))?;
-        Some(replica.chain(head).map(|entry| entry.link.clone()).collect())
+        let link = |entry: &Entry| entry.link.clone();
+        Some(match depth {
+            Depth::Head => replica.chain(head).map(link).collect(),
+            Depth::Floor => {
+                let older = replica.entries.iter().rev().skip_while(|entry| entry.link.head != head);
+                older.filter(|entry| entry.contents.is_some()).map(link).collect()
+            }
+        })
     }
 
     /// Of a peer's [`Store::chain`], the links to adopt, oldest first, and the segments to fetch for them.
@@ -303,17 +310,21 @@ impl Store {
         &self,
         key: ReplicaKey,
         mut chain: Vec<Link>,
+        depth: Depth,
     ) -> (Vec<Link>, Vec<(CommitId, SegmentId)>) {
         let (replicas, absent) = (self.replicas.read(), Replica::default());
         let replica = replicas.get(&key).unwrap_or(&absent);
-        if let Some(shared) = chain.iter().position(|link| replica.holds(link.head))
+        if depth == Depth::Floor {
+            chain.retain(|link| !replica.holds(link.head));
+        } else if let Some(shared) = chain.iter().position(|link| replica.holds(link.head))
             && replica.chain(chain[shared].head).count() <= chain.len() + CHAIN_SLACK
         {
             chain.truncate(shared);
         }
         chain.reverse();
         let listed = chain.iter().flat_map(|link| link.segments.iter().map(|&id| (link.commit, id)));
-        let missing = listed.filter(|&(_, id)| replica.segment(id).is_none()).collect();
+        let mut seen = FxHashSet::default();
+        let missing = listed.filter(|&(_, id)| replica.segment(id).is_none() && seen.insert(id)).collect();
         (chain, missing)
     }
 

@@ -206,13 +206,13 @@ impl World {
         }
     }
 
-    fn pull(&mut self, bucket: usize) {
+    fn pull(&mut self, bucket: usize, depth: Depth) {
         let head = self.history[bucket].last().unwrap().0;
         if self.store.lacking([(key(bucket), head)]).is_empty() {
             return;
         }
         let (links, missing) =
-            self.store.shortfall(key(bucket), self.peer.0.chain(key(bucket), head).unwrap());
+            self.store.shortfall(key(bucket), self.peer.0.chain(key(bucket), head, depth).unwrap(), depth);
         let fetch = |(commit, id)| Arrival {
             key: key(bucket),
             id,
@@ -279,11 +279,11 @@ impl World {
                 }
             }
             15 => World::tidy(&self.peer.0, &self.catalog()),
-            16 => self.pull(bucket),
+            16 => self.pull(bucket, Depth::Floor),
             17 if self.random.random() => self.restart(),
             17 => {
                 // A pull is not synced, so it leaves something to tear.
-                self.pull(bucket);
+                self.pull(bucket, Depth::Floor);
                 self.lose_power();
             }
             18 if may_damage => self.damage(),
@@ -306,7 +306,7 @@ impl World {
         self.pending.clear();
         self.history.iter_mut().for_each(|history| drop(history.drain(..history.len() - 1)));
         assert_eq!(self.store.scrub(ScrubCursor::default(), u64::MAX), None);
-        (0..BUCKETS).for_each(|bucket| self.pull(bucket));
+        (0..BUCKETS).for_each(|bucket| self.pull(bucket, Depth::Floor));
         (0..3).for_each(|_| World::tidy(&self.store, &self.catalog()));
         let mut rows = 0;
         for bucket in 0..BUCKETS {
@@ -368,16 +368,26 @@ fn a_floor_that_stays_leaves_every_head_readable_and_the_newest_in_few_segments(
         if sequence % 2 == 1 {
             World::tidy(&holder, &world.catalog());
         }
-        world.pull(0);
+        world.pull(0, Depth::Head);
         World::tidy(&world.store, &Catalog { votes: Vec::new(), ..world.catalog() });
     }
     for (head, rows, _) in &world.history[0] {
         assert!(values(&holder, 0, *head).as_ref() == Some(rows));
     }
     let (newest, rows, _) = world.history[0].last().unwrap();
-    assert_eq!(holder.chain(key(0), *newest).unwrap().iter().flat_map(|link| &link.segments).count(), 1);
+    assert_eq!(
+        holder.chain(key(0), *newest, Depth::Head).unwrap().iter().flat_map(|link| &link.segments).count(),
+        1
+    );
     assert!(values(&world.store, 0, *newest).as_ref() == Some(rows));
     assert!(world.store.usage().segments < 40, "a guest keeps {:?}", world.store.usage());
+
+    let empty = tempfile::tempdir().unwrap();
+    world.store = Store::open(empty.path(), 0).unwrap();
+    world.pull(0, Depth::Floor);
+    for (head, rows, _) in &world.history[0] {
+        assert!(values(&world.store, 0, *head).as_ref() == Some(rows), "a refilled holder lacks {head}");
+    }
 }
 
 #[test]
@@ -402,8 +412,9 @@ fn replicas_that_compact_at_different_moments_have_the_same_segments() {
             }
         }
         if is_compared {
-            let [ours, theirs] =
-                stores.each_ref().map(|store| store.chain(key(0), head).unwrap().remove(0).segments);
+            let [ours, theirs] = stores
+                .each_ref()
+                .map(|store| store.chain(key(0), head, Depth::Head).unwrap().remove(0).segments);
             assert_eq!(BTreeSet::from_iter(ours), BTreeSet::from_iter(theirs), "after {sequence}");
         }
     }
