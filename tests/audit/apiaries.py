@@ -3,6 +3,7 @@
 import random
 
 YARD = "bucket_by = 'apiary', buckets = 48, colocate_with = 'yard'"
+MEADOW = "bucket_by = 'scale', buckets = 192, colocate_with = 'meadow'"
 TABLES = {
     "batches": ("batch BIGINT, word BIGINT, flag BIGINT", "buckets = 8"),
     "hives": ("apiary BIGINT, hive BIGINT, batch BIGINT, breed TEXT", YARD),
@@ -15,6 +16,12 @@ TABLES = {
         "buckets = 13",
     ),
     "leases": ("apiary BIGINT, lease TEXT, first_hive BIGINT, last_hive BIGINT", YARD),
+    "weighings": (
+        "scale TEXT, batch BIGINT, remark TEXT, grams INTEGER, price DECIMAL(20,3), day DATE, dry BOOLEAN",
+        MEADOW + ", sort_by = 'remark'",
+    ),
+    "alarms": ("scale TEXT, batch BIGINT, remark TEXT, level SMALLINT", MEADOW),
+    "forecasts": ("batch BIGINT, remark TEXT, sky TEXT", "replicated = true"),
 }
 # Written once. Of apiary 1's leases, some cover many of its hives, some one and some none.
 LEASES = [
@@ -25,6 +32,13 @@ LEASES = [
 NOTES = [None, None, "", " ", "clear", "o'clock", "tab\tand\\", "蜂蜜🐝", "twelve bytes", "thirteen byte", "é" * 300]
 BREEDS = ["black", "italian", "buckfast", "carniolan"]
 FLAGS_PER_WORD = 60
+# Alike up to, at and beyond the lengths at which text tends to be stored otherwise.
+REMARKS = [
+    *NOTES[1:-1],
+    *["swar", "swarm", "Swarm", "swarm ", "swarming bee", "swarming bees", "swarming beet", "50% full", "50_ full"],
+    *(f"swarming bees on the lid of hive {n}" for n in ["1", "10", "2", "å"]),
+]
+SURVEY_EVERY = 12
 
 
 def rows_of(batch):
@@ -54,6 +68,24 @@ def rows_of(batch):
         "sales": sales,
         "keepers": [(batch, f"k{batch % 7}")],
         "samples": [sample(draw, *hive[1:3]) for hive in hives for _ in range(draw.randrange(3))],
+    } | (survey(draw, batch) if batch % SURVEY_EVERY == 0 else {})
+
+
+def survey(draw, batch):
+    """About once a second, a few rows for nearly every bucket."""
+
+    def scale():
+        return draw.choice([None, "", *(f"{kind}{draw.randrange(900)}" for kind in ["s", "scale in row no. "] * 20)])
+
+    def reading():
+        price = f"{draw.choice(['', '-'])}{draw.randrange(1, 10 ** draw.choice([1, 5, 17]))}.{draw.randrange(1000):03}"
+        values = draw.randrange(-9, 2 ** draw.choice([3, 8, 16, 31])), price, f"2026-12-{draw.randint(10, 31)}"
+        return (value if draw.random() < 0.9 else None for value in [*values, draw.choice(["true", "false"])])
+
+    return {
+        "weighings": [(scale(), batch, draw.choice(REMARKS), *reading()) for _ in range(500)],
+        "alarms": [(scale(), batch, draw.choice(REMARKS), draw.randrange(-3, 300)) for _ in range(150)],
+        "forecasts": [(batch, remark, draw.choice(NOTES)) for remark in draw.sample(REMARKS, 5)],
     }
 
 

@@ -13,10 +13,12 @@ from urllib.parse import urlsplit
 import psycopg
 
 from apiaries import LEASES, TABLES, rows_of
-from questions import LISTING, STATEMENTS
+from questions import LATE, LISTING, LONG_LISTING, STATEMENTS, late
+from remaking import Remaker
 
 TIMEOUT_S = 20
 LONGEST_WAIT_S = 60  # admission's 20 s, the timeout, and a coordinator that is paused for a while
+SLOW_TIMEOUT_S = 280
 FORCED = [
     [],
     [],
@@ -84,6 +86,7 @@ class Clients:
         self.stop = threading.Event()
         self.threads = []
         self.turns = []
+        self.remaker = Remaker(record, add)
 
     def start(self, writers, readers):
         with connect(self.urls[0]) as db:
@@ -92,6 +95,7 @@ class Clients:
             add(db, "leases", LEASES, by_copy=False)
         self.turns = [threading.Lock() for _ in range(writers)]
         steps = [functools.partial(self.write_in_turn, turn) for turn in self.turns] + [self.read] * readers
+        steps += [self.read_late, self.read_slowly, self.remaker.change, self.remaker.read, self.read_remade_late]
         for n, step in enumerate(steps):
             draw = random.Random(f"{self.seed}/{n}")
             self.threads.append(threading.Thread(target=self.sessions, args=(step, draw), daemon=True))
@@ -100,20 +104,21 @@ class Clients:
     @contextlib.contextmanager
     def writers_held(self):
         with contextlib.ExitStack() as held:
-            for turn in self.turns:
+            for turn in [*self.turns, self.remaker.turn]:
                 held.enter_context(turn)
             yield
 
     def finish(self):
         """Stops the load, and asks every question of every coordinator once more."""
         self.stop.set()
-        deadline = time.time() + LONGEST_WAIT_S
+        deadline = time.time() + SLOW_TIMEOUT_S
         for thread in self.threads:
             thread.join(max(0, deadline - time.time()))
         for url in self.urls:
             with connect(url) as db:
                 for name in STATEMENTS:
                     self.ask(db, name, final=True)
+                self.remaker.ask(db)
 
     def sessions(self, step, draw):
         while not self.stop.is_set():
@@ -148,10 +153,37 @@ class Clients:
         db.execute(f"SET berth.query_memory = '{memory}'")
         return self.ask(db, name, memory=memory) and db.execute("RESET berth.query_memory")
 
-    def ask(self, db, name, **fields):
+    def read_late(self, db, draw):
+        name = draw.choice(LATE)
+        db.execute(f"SET statement_timeout = '{SLOW_TIMEOUT_S}s'")
+        self.ask(db, f"{name}/late", late(name, draw.uniform(25, 50)), timeout_s=SLOW_TIMEOUT_S)
+
+    def read_remade_late(self, db, draw):
+        db.execute(f"SET statement_timeout = '{SLOW_TIMEOUT_S}s'")
+        self.remaker.ask(db, after_s=draw.uniform(5, 25), timeout_s=SLOW_TIMEOUT_S)
+        self.stop.wait(5)
+
+    def read_slowly(self, db, draw):
+        db.execute(f"SET statement_timeout = '{SLOW_TIMEOUT_S}s'")
+        event = self.record.begin("query", name="unforecast/cursor", host=db.info.host, timeout_s=SLOW_TIMEOUT_S)
+        try:
+            db.execute(f"BEGIN; DECLARE slow CURSOR FOR {LONG_LISTING}")
+            self.record.note(id=event, in_transaction=True)
+            rows = []
+            for _ in range(draw.randint(6, 12)):
+                rows += db.execute("FETCH 200 FROM slow").fetchall()
+                self.stop.wait(5)
+            while more := db.execute("FETCH 5000 FROM slow").fetchall():
+                rows += [row[:4] for row in more]
+            db.execute("COMMIT")
+            self.record.end(event, rows=added_up(rows))
+        except psycopg.Error as error:
+            self.record.failed(event, error)
+
+    def ask(self, db, name, sql=None, **fields):
         event = self.record.begin("query", name=name, host=db.info.host, login=getattr(db, "login", None), **fields)
         try:
-            rows = db.execute(STATEMENTS[name]).fetchall()
+            rows = db.execute(sql or STATEMENTS[name]).fetchall()
             self.record.end(event, rows=added_up(rows) if name == LISTING else rows)
         except psycopg.Error as error:
             self.record.failed(event, error)
@@ -191,7 +223,7 @@ def roll_back(db):
 
 def added_up(rows):
     counts, totals = Counter(), Counter()
-    for part, label, n, total in rows:
+    for part, label, n, total, *_ in rows:
         counts[part, label] += n
         totals[part, label] += total
     return [(*key, n, totals[key]) for key, n in counts.items()]

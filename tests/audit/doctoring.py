@@ -6,7 +6,7 @@ from reference import answers_of
 
 
 def last_answer(record, name="every table/sql"):
-    return [query for query in record["query"] if "rows" in query and query["name"] == name][-1]
+    return [query for query in record["query"] if "rows" in query and query["name"].endswith(name)][-1]
 
 
 def take_out(query, batch, parts=None):
@@ -66,11 +66,33 @@ def fail_during(how, role):
     return falsify
 
 
+def see(choose):
+    """The last look at the remade table sees something else."""
+
+    def falsify(record):
+        looks = [look for look in record["look"] if isinstance(look.get("saw"), list) and look["saw"]]
+        looks[-1]["saw"] = choose(looks[0]["saw"], looks[-1]["saw"])
+
+    return falsify
+
+
+def read_a_newer_row(name):
+    def falsify(record):
+        next(row for row in last_answer(record, name)["rows"] if row[0] == "answer")[2] += 1
+
+    return falsify
+
+
 def look_up(**outcome):
     return lambda record: record["lookup"].append({"sql": "a lookup", "count": 4, **outcome})
 
 
 DOCTORED = [
+    (see(lambda dropped, _: dropped), verdict.remade_table),
+    (see(lambda dropped, present: dropped + present), verdict.remade_table),
+    (see(lambda *_: "absent"), verdict.remade_table),
+    (read_a_newer_row("/cursor"), verdict.exact_rows_of_one_version),
+    (read_a_newer_row("/late"), verdict.exact_rows_of_one_version),
     (repeat_a_row, verdict.exact_rows_of_one_version),
     (tear_a_commit, verdict.exact_rows_of_one_version),
     (pad_a_lease_twice, verdict.exact_rows_of_one_version),

@@ -182,6 +182,15 @@ class Host:
         self.nodes.append(self.listed("worker")[-1])
         return self.nodes[-1]
 
+    def upgrade(self, binary):
+        """Stops the cluster, and starts another build on its disks."""
+        with self.noted("upgrade", self.nodes):
+            for program, command in [(self.nodes[0]["argv"][0], "down"), (binary, "up")]:
+                subprocess.run([program, command, "--dir", self.folder], check=True)
+            for node, restarted in zip(self.nodes, self.listed("coordinator", "catalog", "worker")):
+                node.update(restarted)
+            assert all(os.path.samefile(f"/proc/{node['pid']}/exe", binary) for node in self.all("worker"))
+
     def retire(self, node):
         self.end(node)
         shutil.rmtree(node["data_dir"])

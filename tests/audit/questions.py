@@ -44,7 +44,29 @@ TWINS = "samples a JOIN samples b ON a.batch = b.batch AND a.water = b.water AND
 SAMPLED = "samples a FULL JOIN sales s ON s.jar = a.jar"
 TESTED = "g.flower IN (SELECT flower FROM harvests WHERE grams < 200 AND batch = g.batch)"
 LEASED = "harvests g ON g.apiary = l.apiary AND g.hive BETWEEN l.first_hive AND l.last_hive"
+WEIGHED = "scale batch remark grams price day dry"
+ALARMED = "weighings w JOIN alarms a ON a.scale = w.scale AND a.batch = w.batch"
+FORECAST = "forecasts f ON f.remark = w.remark AND f.batch = w.batch"
+ALIKE = "SELECT 1 FROM alarms a WHERE a.remark = w.remark AND a.batch = w.batch AND a.level > 280"
+TEXT_FILTERS = {
+    "equal": "remark = 'swarming bees' OR remark = 'swarming bee' OR remark = ''",
+    "unequal": "remark <> 'swarming bees on the lid of hive 1' AND remark NOT IN ('swarm', ' ')",
+    "range": "remark > 'swarm' AND remark <= 'swarming bees on the lid of hive 10'",
+    "list": "remark IN ('Swarm', 'swar', 'thirteen byte', '蜂蜜🐝', 'swarming bees on the lid of hive å', 'none')",
+    "prefix": "remark LIKE 'swarming bee_%' AND scale NOT LIKE 'scale%7'",
+    "infix": "remark LIKE '%lid%1%' OR remark LIKE '%蜜_' OR remark IS NULL",
+    "keys": "scale IN ('s7', 's70', '', 'scale in row no. 7', 'scale in row no. 899')",
+}
 QUESTIONS = {
+    **{f"text {name}": question("remark", "grams", f"weighings WHERE {where}") for name, where in TEXT_FILTERS.items()},
+    "every weighing": digest(WEIGHED, "weighings"),
+    "co-located text": question("w.remark || a.remark", "w.grams % 1000 * a.level", f"{ALARMED} WHERE a.remark >= 's'"),
+    "replicated text": question("f.sky", "w.grams", f"weighings w JOIN {FORECAST} WHERE f.sky <> 'clear'"),
+    "unforecast": question("w.remark", "w.grams", f"weighings w LEFT JOIN {FORECAST} WHERE f.batch IS NULL"),
+    "text semi join": question("remark", "grams", f"weighings w WHERE EXISTS ({ALIKE})"),
+    "text extremes": digest(
+        "lo hi n", "(SELECT min(scale) lo, max(remark) hi, count(DISTINCT remark) n FROM alarms GROUP BY batch) e"
+    ),
     "one apiary": question("flower", "grams", "harvests WHERE apiary = 1 AND grams BETWEEN 700 AND 3100"),
     "no apiary": question("breed", "hive", "hives WHERE apiary IS NULL"),
     "co-located": question("h.breed", "g.grams", GATHERED),
@@ -80,6 +102,9 @@ QUESTIONS = {
             ("sales", "hive * coalesce(apiary, 3) + cents * length(jar)"),
             ("keepers", "batch * length(keeper)"),
             ("samples", "hive * coalesce(length(note), 9)"),
+            ("weighings", "grams % 1000 + length(scale)"),
+            ("alarms", "level * length(remark)"),
+            ("forecasts", "length(remark) + length(sky)"),
         ]
     ),
 }
@@ -104,6 +129,10 @@ def plan(partial, *feeding, **options):
         {"id": "merged", "sql": merged, "output": "gather"},
         {"id": "answer", "sql": "SELECT * FROM fragment.merged", "output": "result"},
     ]
+    return submit(*fragments)
+
+
+def submit(*fragments):
     return "SUBMIT '" + json.dumps({"fragments": fragments}).replace("'", "''") + "'"
 
 
@@ -144,6 +173,31 @@ STATEMENTS = {f"{name}/sql": in_sql(name) for name in QUESTIONS} | {
         sent("harvests", {"hash": ["hive"]}),
     ),
 }
+
+
+def pause(seconds):
+    """Fragments that run in turn and keep a core busy for about so long. A fault sets back only one of them."""
+    busy = "SELECT count(*) AS n FROM generate_series(1, 100000) g(i) WHERE md5(repeat(CAST(i AS TEXT), 1000)) = ''"
+    names = [*(f"pause{n}" for n in range(round(seconds / 1.5))), "pause"]
+    bodies = [busy, *(f"{busy} AND {WAITED.replace('pause', name)}" for name in names)]
+    return [{"id": name, "sql": sql, "output": "broadcast"} for name, sql in zip(names, bodies)]
+
+
+WAITED = "(SELECT max(n) FROM fragment.pause) = 0"
+
+
+def late(name, seconds):
+    """The version is read at once, and the weighings only after many more commits."""
+    sql = QUESTIONS[name].replace("FROM weighings", f"FROM (SELECT * FROM weighings WHERE {WAITED})")
+    return plan(sql.replace(")) m ", ") w) m "), *pause(seconds))
+
+
+LATE = ["every weighing", "replicated text", "co-located text"]
+# For a cursor. The last column makes it too large to be sent ahead, and the client adds up the others.
+LONG_LISTING = (
+    f"SELECT 'answer', w.remark, 1, coalesce(w.grams, 0), repeat(md5(coalesce(w.scale, '')), 8) FROM weighings w"
+    f" LEFT JOIN {FORECAST} WHERE f.batch IS NULL UNION ALL SELECT *, '' FROM ({VERSION}) v"
+)
 
 
 def version_of(rows):

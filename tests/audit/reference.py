@@ -24,6 +24,7 @@ def database():
     db = sqlite3.connect(":memory:")
     db.create_function("md5", 1, lambda text: hashlib.md5(text.encode()).hexdigest())
     db.create_function("ascii", 1, ord)
+    db.execute("PRAGMA case_sensitive_like = ON")
     for table, (columns, _) in TABLES.items():
         db.execute(f"CREATE TABLE {table} ({re.sub('DECIMAL[(0-9,]+[)]|DATE|TIMESTAMP|BOOLEAN', 'TEXT', columns)})")
     insert(db, "leases", LEASES)

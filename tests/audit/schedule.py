@@ -13,6 +13,7 @@ from freeing import left_running, probe, stop_reading
 from host import ends_within, metric, start
 
 SETTLE_S = 150  # replace-after's minute, and the copying
+REPLICATED = ("keepers", "forecasts", "combs")  # the last only at times
 DRAIN_TIMEOUT_S = {"worker": 20, "coordinator": 60}
 
 
@@ -33,6 +34,24 @@ def run(host, clients, rounds):
             host.hold("damage", host.pick(role))
     change_workers(host)
     host.hold("kill", host.nodes)
+
+
+def storm(host, _clients, rounds):
+    """Workers fail in quick turn under the slow readers, and come back with disks that are seconds or minutes old."""
+    for _ in range(rounds):
+        host.keep_old_disks(host.all("worker"))
+        for how in host.draw.sample(["kill", "pause", "cut off", "empty disk", "old disk", "damage"] * 2, 12):
+            caught_up(host)
+            host.hold(how, host.pick("worker"))
+            host.keep_old_disks(host.pick("worker"))
+        for how, zone in zip(["kill", "empty disk", "old disk"], host.zones()):
+            caught_up(host)
+            host.hold(how, zone, zone=True)
+        caught_up(host)
+        with host.fault("kill", host.all("worker")):
+            pass
+        time.sleep(20)
+        host.hold("kill", host.nodes)
 
 
 def one_at_a_time(host):
@@ -70,14 +89,18 @@ def stop_beside_a_long_query(host):
                     stopped.enter_context(host.killed([node], "SIGTERM"))
 
 
+def caught_up(host):
+    deadline = time.time() + SETTLE_S
+    while any(metric(worker, "berth_replicas_lagging") for worker in host.all("worker")):
+        if time.time() > deadline:
+            return host.record.begin("mishap", what=f"replicas lagged for over {SETTLE_S} s")
+        time.sleep(0.1)
+
+
 def wipe_in_turn(host):
     """Every worker loses its disk, as soon as the documents allow it."""
     for node in host.all("worker"):
-        deadline = time.time() + SETTLE_S
-        while any(metric(worker, "berth_replicas_lagging") for worker in host.all("worker")):
-            if time.time() > deadline:
-                return host.record.begin("mishap", what=f"replicas lagged for over {SETTLE_S} s")
-            time.sleep(0.1)
+        caught_up(host)
         with host.fault("empty disk", [node]):
             pass
 
@@ -213,5 +236,5 @@ def change_workers(host):
     with host.noted("lost for good", [lost]), ThreadPoolExecutor() as meanwhile:
         host.retire(lost)
         unread = meanwhile.submit(stop_reading, host, addresses(host))
-        wait_for(host, "replacing", f"SELECT count(*) = 0 {replicas_of(lost)} AND table_name <> 'keepers'")
+        wait_for(host, "replacing", f"SELECT count(*) = 0 {replicas_of(lost)} AND table_name NOT IN {REPLICATED}")
         unread.result()

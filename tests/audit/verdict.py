@@ -8,10 +8,13 @@ from collections import Counter, defaultdict
 from clients import LONGEST_WAIT_S, TIMEOUT_S
 from questions import TOP, version_of
 from reference import Reference
+from remaking import ABSENT
 
 DOCUMENTED = {"query": {"53000", "57014", "57P01", "58000", "lost"}}
 DOCUMENTED["commit"] = DOCUMENTED["query"] | {"40003"}
+DOCUMENTED |= {"look": DOCUMENTED["query"], "change": DOCUMENTED["commit"]}
 FREED_WITHIN_S = 10
+COORDINATOR_DRAIN_S = 60
 PLANNED = {"SIGTERM", "add", "drain"}
 
 
@@ -95,9 +98,26 @@ def nothing_uncommitted(record):
             yield f"query {query['id']} has the batches {list(batches_in(extra))[:9]}"
 
 
+def remade_table(record):
+    """A look shows what the last confirmed change left, or a later one that had begun and was not refused."""
+    changes = [{"after": ABSENT, "began": 0, "ended": 0}]
+    changes += [change for change in record["change"] if change.get("error") in (None, "40003", "lost")]
+    done = [n for n, change in enumerate(changes) if "ended" in change and "error" not in change]
+    for look in record["look"]:
+        if "saw" in look:
+            first = done[bisect.bisect_left(done, look["began"], key=lambda n: changes[n]["ended"]) - 1]
+            last = bisect.bisect_left(changes, look["ended"], key=lambda change: change["began"])
+            if look["saw"] not in (possible := [change["after"] for change in changes[first:last]]):
+                yield f"look {look['id']} saw {look['saw']}, and none of {possible[:3]}"
+
+
+def statements(record):
+    return [event for kind in DOCUMENTED for event in record[kind]]
+
+
 def documented_errors(record):
-    for event in record["query"] + record["commit"]:
-        early = event.get("error") == "57014" and event["ended"] - event["began"] < TIMEOUT_S
+    for event in statements(record):
+        early = event.get("error") == "57014" and event["ended"] - event["began"] < event.get("timeout_s", TIMEOUT_S)
         if failed(event) and (early or event["error"] not in DOCUMENTED[event["kind"]]):
             yield f"{event['kind']} {event['id']}: {event['error']} {event['message']}"
     for commit in record["commit"]:
@@ -106,9 +126,10 @@ def documented_errors(record):
 
 
 def no_endless_wait(record):
-    for event in record["query"] + record["commit"] + record["login"]:
-        if event.get("ended", float("inf")) - event["began"] > LONGEST_WAIT_S:
-            yield f"{event['kind']} {event['id']} waited over {LONGEST_WAIT_S} s"
+    for event in statements(record) + record["login"]:
+        limit_s = LONGEST_WAIT_S - TIMEOUT_S + event.get("timeout_s", TIMEOUT_S)
+        if event.get("ended", float("inf")) - event["began"] > limit_s:
+            yield f"{event['kind']} {event['id']} waited over {limit_s} s"
 
 
 def freed(record):
@@ -159,7 +180,7 @@ def under_single_faults(record, kind):
 
 def availability(record):
     """One in a thousand may fail, of those that met a failed worker."""
-    for kind in ["query", "commit", "login"]:
+    for kind in [*DOCUMENTED, "login"]:
         events = list(under_single_faults(record, kind))
         allowed = sum("worker" in roles for _, roles in events) / 1000
         failures = [(e, roles) for e, roles in events if failed(e) and (e["error"], roles) != ("40003", {"catalog"})]
@@ -169,12 +190,14 @@ def availability(record):
 
 
 def planned_changes(record):
-    """They fail nothing, but that a stopping coordinator turns away what has not begun."""
-    for kind in ["query", "commit"]:
+    """They fail nothing, but that a stopping coordinator turns away what has not begun, and ends what outlasts it."""
+    for kind in DOCUMENTED:
         for event, met in faults_met(record, kind):
             if met and failed(event) and all(fault["how"] in PLANNED for fault in met):
                 stopping = any(["coordinator", event["host"]] in fault["nodes"] for fault in met)
-                if not stopping or event["error"] != "57P01" or event.get("in_transaction"):
+                turned_away = event["error"] == "57P01" and not event.get("in_transaction")
+                outlasted = "timeout_s" in event and event["ended"] > met[-1]["began"] + COORDINATOR_DRAIN_S
+                if not (stopping and (turned_away or outlasted)):
                     yield f"{kind} {event['id']}, during {met[0]['how']}: {event['error']} {event['message']}"
 
 
@@ -195,6 +218,7 @@ PROMISES = [
     one_order,
     freshness,
     nothing_uncommitted,
+    remade_table,
     documented_errors,
     no_endless_wait,
     freed,
@@ -208,12 +232,16 @@ PROMISES = [
 
 
 def figures(record):
-    for kind in ["query", "commit"]:
+    for kind in filter(record.get, DOCUMENTED):
         outcomes = Counter(event.get("error") or event.get("outcome", "answered") for event in record[kind])
         times = sorted(event["ended"] - event["began"] for event in record[kind] if "ended" in event)
         yield f"{kind}: {dict(outcomes)}, p95 {times[len(times) * 95 // 100]:.2f} s, longest {times[-1]:.1f} s"
         single = [failed(event) for event, roles in under_single_faults(record, kind) if roles]
         yield f"  {sum(single)} failed of {len(single)} that met the fault of one node or zone"
+    for how in ["late", "cursor"]:
+        slow = [query for query in record["query"] if query["name"].endswith(how)]
+        times = sorted(round(query["ended"] - query["began"]) for query in slow if "rows" in query)
+        yield f"{how}: answered after {times} s, and {dict(Counter(q['error'] for q in slow if 'error' in q))}"
     yield f"lookups beside a lost bucket: {dict(Counter(e.get('error', 'answered') for e in record['lookup']))}"
     yield f"versions seen: {len({version for _, version in answers(record)})}, faults: {len(record['fault'])}"
     yield from (f"freed after {e['how']}: {max(e['seconds']):.1f} s" for e in record["freeing"] if "seconds" in e)
