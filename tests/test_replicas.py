@@ -2,6 +2,7 @@
 
 import random
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -143,3 +144,38 @@ def test_compaction_keeps_segments_few_and_a_dropped_table_leaves_nothing(trickl
     trickle.check()
     trickle.cluster.sql("DROP TABLE t")
     wait_until(lambda: not any(map(packs, workers)), "the packs to be deleted")
+
+
+def after_a_wait(steps):
+    """A plan that counts the rows at once, and again after so many fragments that only keep a core busy."""
+    busy = "SELECT count(*) AS n FROM generate_series(1, 40000) g(i) WHERE md5(repeat(CAST(i AS TEXT), 1000)) = ''"
+    after = "(SELECT max(n) FROM fragment.wait{}) = 0".format
+    both = "SELECT (SELECT sum(n) FROM fragment.early) AS early, (SELECT sum(n) FROM fragment.late) AS late"
+    fragments = [
+        ("wait0", busy, "broadcast"),
+        *((f"wait{step + 1}", f"{busy} AND {after(step)}", "broadcast") for step in range(steps)),
+        ("early", "SELECT count(note) AS n FROM t", "gather"),
+        ("late", f"SELECT count(note) AS n FROM t WHERE {after(steps)}", "gather"),
+        ("both", both, "result"),
+    ]
+    return {"fragments": [dict(zip(["id", "sql", "output"], fragment)) for fragment in fragments]}
+
+
+def test_a_query_outlives_the_disks_of_all_holders_lost_in_turn(trickle):
+    def merges(worker):
+        return worker.metric("berth_segment_merges_total")
+
+    cluster = trickle.cluster
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(cluster.submit, after_a_wait(45), "--format", "csv")
+        wait_until(lambda: any(worker.instances() for worker in cluster.workers), "the query to start")
+        for worker, before in [(worker, merges(worker)) for worker in cluster.workers]:
+            wait_until(lambda: merges(worker) > before + BUCKETS, "compaction")
+        for worker in cluster.workers:
+            worker.kill()
+            worker.wipe()
+            worker.start()
+            wait_until(lambda: not any(w.metric("berth_replicas_lagging") for w in cluster.workers), "the repair")
+        assert not answer.done() or answer.exception(), "the query ended too soon to show anything"
+        early, late = answer.result().stdout.splitlines()[-1].split(",")
+    assert LOADED <= int(early) == int(late) < trickle.confirmed

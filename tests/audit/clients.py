@@ -170,8 +170,9 @@ class Clients:
             db.execute(f"BEGIN; DECLARE slow CURSOR FOR {LONG_LISTING}")
             self.record.note(id=event, in_transaction=True)
             rows = []
-            for _ in range(draw.randint(6, 12)):
+            for _ in range(draw.randint(6, 15)):
                 rows += db.execute("FETCH 200 FROM slow").fetchall()
+                self.record.note(id=event, fetched=len(rows))
                 self.stop.wait(5)
             while more := db.execute("FETCH 5000 FROM slow").fetchall():
                 rows += [row[:4] for row in more]

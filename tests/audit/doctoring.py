@@ -57,9 +57,9 @@ def fork_the_order(record):
     last_answer(record)["rows"] = [["version", "9999", 1, 1 << FLAGS_PER_WORD - 1]]
 
 
-def fail_during(how, role):
+def fail_during(how, role, name="every table/sql"):
     def falsify(record):
-        query = last_answer(record)
+        query = last_answer(record, name)
         query.update(error="58000", message="")
         record["fault"].append({"how": how, "nodes": [[role, "another"]], "began": query["began"]})
 
@@ -110,6 +110,7 @@ DOCTORED = [
     (lambda record: record["freeing"].append({"how": "cancel", "seconds": [0, 10.1]}), verdict.freed),
     (lambda record: last_answer(record).pop("rows"), verdict.recovered),
     (fail_during("kill", "catalog"), verdict.availability),
+    (fail_during("empty disk", "worker", "/late"), verdict.old_versions_stay_readable),
     (fail_during("drain", "worker"), verdict.planned_changes),
     (look_up(needs_lost=False, error="58000"), verdict.lost_buckets),
     (look_up(needs_lost=True, rows=[[0]]), verdict.lost_buckets),

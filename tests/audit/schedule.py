@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import random
 import shutil
 import signal
 import time
@@ -28,7 +29,11 @@ def run(host, clients, rounds):
             with_embedded_catalog(host, clients)
         several_workers(host)
     stop_beside_a_long_query(host)
-    wipe_in_turn(host)
+    with ThreadPoolExecutor() as meanwhile, connect(host.urls[0]) as db:
+        late = meanwhile.submit(clients.read_late, db, random.Random(host.draw.random()))
+        time.sleep(3)
+        wipe_in_turn(host)
+        late.result()
     for role in ["worker", "catalog"]:
         if host.all(role):
             host.hold("damage", host.pick(role))

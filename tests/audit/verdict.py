@@ -189,11 +189,24 @@ def availability(record):
                 yield f"{kind} {event['id']} of {len(events)}, with {sorted(roles)} failed: {event['message']}"
 
 
+def old_versions_stay_readable(record):
+    """Slow queries are too few to count among the thousands, so none may fail under single faults."""
+    for kind in ["query", "look"]:
+        for event, _ in under_single_faults(record, kind):
+            if "timeout_s" in event and failed(event) and not lost_its_rest(event):
+                yield f"{kind} {event['id']}: {event['error']} {event['message']}"
+
+
+def lost_its_rest(event):
+    """A result that is partly sent ends with the worker that holds the rest."""
+    return event.get("fetched") and event.get("error") == "58000" and "the rest of the result" in event["message"]
+
+
 def planned_changes(record):
     """They fail nothing, but that a stopping coordinator turns away what has not begun, and ends what outlasts it."""
     for kind in DOCUMENTED:
         for event, met in faults_met(record, kind):
-            if met and failed(event) and all(fault["how"] in PLANNED for fault in met):
+            if met and failed(event) and all(fault["how"] in PLANNED for fault in met) and not lost_its_rest(event):
                 stopping = any(["coordinator", event["host"]] in fault["nodes"] for fault in met)
                 turned_away = event["error"] == "57P01" and not event.get("in_transaction")
                 outlasted = "timeout_s" in event and event["ended"] > met[-1]["began"] + COORDINATOR_DRAIN_S
@@ -225,6 +238,7 @@ PROMISES = [
     within_limits,
     recovered,
     availability,
+    old_versions_stay_readable,
     planned_changes,
     lost_buckets,
     no_mishap,
