@@ -54,6 +54,17 @@ impl Members {
     fn signal(&self, member: usize, signal: &str) {
         let pid = self.processes[member].id().to_string();
         assert!(Command::new("kill").args([signal, &pid]).status().unwrap().success());
+        // A signal takes effect later, and until then the member may still answer.
+        let is_stopped = |thread: std::fs::DirEntry| {
+            std::fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| stat.contains(") T "))
+        };
+        let began = std::time::Instant::now();
+        while signal == "-STOP"
+            && !std::fs::read_dir(format!("/proc/{pid}/task")).unwrap().flatten().all(is_stopped)
+        {
+            assert!(began.elapsed() < Duration::from_secs(30), "member {member} did not stop");
+            std::thread::sleep(Duration::from_millis(1));
+        }
     }
 }
 
