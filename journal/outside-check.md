@@ -2,13 +2,14 @@
 
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
-one etcd member while another returns came from elsewhere. **It found no wrong or stale row and no lost commit, and
-[one breach](#what-was-found), since mended:** an emptied embedded catalog said at first that the tables did not exist.
-Repeated once on the mended build, `d54e05f`, it found none.
+one etcd member while another returns came from elsewhere. **It has found no wrong or stale row and no lost commit, and
+[four breaches](#what-was-found),** each a needless error. Two are mended, and one became a stated limit. The fourth is open on
+`0a97576`, the last build checked: a cursor that is fetched from in small pieces is cancelled after a minute.
 
 ```sh
 berth up --dir /dev/shm/audit --workers 6 --coordinators 3 --worker-set threads=2 --coordinator-set threads=4
-python3 tests/audit host record.jsonl /dev/shm/audit --seed 1    # as root: twelve minutes, then the verdict
+python3 tests/audit host record.jsonl /dev/shm/audit --seed 1    # as root: a quarter of an hour, then the verdict
+python3 tests/audit host record.jsonl DIR --storm --upgrade-to NEW  # where an older build made DIR
 python3 tests/audit doctor record.jsonl                          # falsifies the record, and expects objections
 python3 tests/audit record record.jsonl URL...                   # on real machines, until SIGTERM; then `check`
 ```
@@ -18,53 +19,66 @@ With one coordinator, `host` attacks the embedded catalog in place of etcd.
 ## How it knows the right answer
 
 A commit adds one batch to six tables about beehives, by `INSERT` and `COPY`: two co-located, three bucketed otherwise
-and one replicated, with a large bucket and NULL keys. One in twenty is rolled back. Readers send 34 statements. The 27 in
-SQL have outer, semi, anti and mark joins, text and decimal keys, an outer join whose null-extended side has one hot key,
+and one replicated, with a large bucket and NULL keys. One in twenty is rolled back. About once a second a commit also adds
+500 rows to a table of 192 buckets with a text key, 150 to a co-located one and five to a replicated one. Readers send 47 statements. The 40 in
+SQL have filters and joins on text around the lengths of 4 and 12 bytes, outer, semi, anti and mark joins, text and decimal keys, an outer join whose null-extended side has one hot key,
 `UNION ALL`, `EXCEPT`, aggregates, window frames, top N and a long listing. Seven submitted plans use every kind of output
 and of `split`, and shuffle text, wide decimals, dates and NULLs. Most sessions force `berth.*` settings. Nothing is retried.
 
+Two more readers hold an old version meanwhile. One fetches 200 rows from a cursor every 5 s, for 30 to 75 s. The other submits a plan that
+reads the version at once and the wide tables only after a chain of busy fragments, some 20 to 60 s later. Another client drops a
+table and makes it again every few seconds, in one of four shapes, while two read it, one of them late.
+
 Each statement also returns the set of batches that it saw. Batches never join with each other, so the right answer follows
-from the sum of each batch's own, which SQLite gives. The checker objects to all of 20 doctored records, such as a repeated
-row, a torn commit, a lost one, an old answer, a slow worker, a failure during a drain and an answer without its lost bucket.
+from the sum of each batch's own, which SQLite gives. The checker objects to all of 26 doctored records, such as a repeated
+row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow worker, a failure during a drain and an answer without its lost bucket.
 
 ## The promises
 
-The figures add up the six [runs](#the-runs) on `d54e05f`.
+The figures add up the eight [runs](#the-runs) on `0a97576`.
 
 | Promise | Seen |
 |---|---|
-| The exact rows of one version or an error, also when shares are redone, cut, raced or relayed, and for plans | 114,288 answers, all exact, and in order where one was asked for |
-| No `berth.*` setting changes an answer | 90,486 of those were under forced settings |
+| The exact rows of one version or an error, also when shares are redone, cut, raced or relayed, and for plans | 177,632 answers, all exact, and in order where one was asked for |
+| A query keeps its version while commits and repairs go on | 67 late plans, of up to 89 s, and 32 cursors were exact. No late plan failed under single faults |
+| A table that is dropped and made again shows one state, and no old one | 39,681 looks at 1,703 tables of one name |
+| An upgrade is a stop and a start | Two runs began with a minute on `d54e05f`, and went on with its disks |
+| No `berth.*` setting changes an answer | 140,435 of those were under forced settings |
 | No older than any commit confirmed or answer given before, on any coordinator | None stale |
 | A transaction is visible whole, at one place in one order | Each version seen holds all smaller ones |
-| A confirmed commit is never lost | None of 31,348 |
-| After any error but `40003` or a lost connection, nothing was committed | None of 2,140 that failed and 1,657 rolled back appeared |
+| A confirmed commit is never lost | None of 51,141, of which 4,237 wrote to nearly every bucket |
+| After any error but `40003` or a lost connection, nothing was committed | None of 2,037 that failed and 2,651 rolled back appeared |
 | A replica or etcd member with an old or empty disk does not answer or vote early | With only it and a laggard awake: `58000`, nothing stale |
 | Beside a quorum, an etcd member whose witness was rolled back too, or whose database is damaged, does no harm | No statement failed, none was stale |
 | A damaged replica does not answer | With bits flipped in every file of a worker, no statement failed or was wrong |
 | A worker is healthy only once it has fetched what it lacks | It answered alone when its two peers were killed at that moment |
 | A disk may be discarded when `berth_replicas_lagging` is zero everywhere | Every worker was wiped in turn, and nothing was lost |
-| An old copy of an embedded catalog refuses to serve, even if it lacks one commit | 3,635 statements got `58000`. With the true file back, nothing was lost |
-| An empty one refuses any statement that names a table | 6,038 got `58000`, and none `42P01` |
-| With all replicas of a bucket gone, queries that need it get `58000`, and the others are answered | 66 and 20 lookups, each as `system.replicas` foretold, in 8 s at most |
-| With one worker failed, 99.9% succeed. One zone of three may be down | 0 failed of 44,253 queries and 14,362 transactions that met a worker's or a zone's fault, or a change of workers |
-| Losing a coordinator costs only its connections, and losing an etcd member, the leader too, no query | 0 failed of 20,258 queries and 6,725 transactions |
-| Adding and draining workers, and SIGTERM, fail nothing. A coordinator ends connections with `57P01`, between transactions | 28 such errors, and no other |
+| An old copy of an embedded catalog refuses to serve, even if it lacks one commit | Statements got `58000`. With the true file back, nothing was lost |
+| An empty one refuses any statement that names a table | All got `58000`, and none `42P01` |
+| With all replicas of a bucket gone, queries that need it get `58000`, and the others are answered | 43 and 43 lookups, each as `system.replicas` foretold |
+| With one worker failed, 99.9% succeed. One zone of three may be down | Of 73,975 queries and 22,186 transactions that met a worker's or a zone's fault, or a change of workers, two failed: cursors, by the open breach |
+| Losing a coordinator costs only its connections, and losing an etcd member, the leader too, no query | Of 32,027 queries and 10,521 transactions, three failed: cursors again |
+| Adding and draining workers, and SIGTERM, fail nothing. A coordinator ends connections with `57P01`, between transactions | 52 such errors, upgrades included, and no other |
 | A long query holds up SIGTERM for 20 s on a worker, and 60 s on a coordinator | 20.0 and 60.0 s |
 | A worker that stays away is replaced | With no failure |
-| Only the documented errors, and no node ends by itself | No other. `40003` came up once |
-| A query that passes its own memory limit spills or fails with `53200` | Limited to 256 kB, 1 MB or 4 MB: 4,318 exact answers, and 867 such errors |
-| Under overload, an answer or `53000`, and never an endless wait | Refused for a full queue, and for the wait; no query took over 2.6 s. The longest of any run was a transaction of 27 s, whose coordinator was cut off for 14 |
+| Only the documented errors, and no node ends by itself | No other but the cursors' `57014`. `40003` came up once |
+| A query that passes its own memory limit spills or fails with `53200` | Limited to 256 kB, 1 MB or 4 MB: 6,790 exact answers, and 1,321 such errors |
+| Under overload, an answer or `53000`, and never an endless wait | Refused for a full queue, and for the wait. The longest transaction of any run took 19 s |
 | A cancel, disconnect or timeout frees every instance and buffer in 10 s | 0.2 s at most, by `/v1/instances` |
-| So does a killed, paused or cut-off coordinator | 4.5 s at most |
+| So does a killed, paused or cut-off coordinator | 4.6 s at most |
 | A client that stops reading holds its result for a minute | Freed after 63 s |
+| Reading a little starts that minute again | **Broken:** 12 cursors were cancelled |
+
+Tried once, without faults, by a script that is not kept: an export loads back to the same rows, in 4,096 buckets; so does a restored copy of the
+files; a worker of another build is refused; six kinds of bad plan are refused by their fragment's name; a commit into a table that was
+made again meanwhile fails whole; a cursor outlives its table's `DROP`; `CREATE TABLE AS` shows no rows before its commit; HTTP answers.
 
 **Not checked:**
 
 - A worker's own memory limit, freed reservations, and tables larger than memory.
-- Full disks, the scrub, backups, vouching for lost etcd members, resource groups, and the order in which queries are admitted.
+- Full disks, failed syncs, the bound on spills, the scrub, vouching for lost etcd members, resource groups, and the order in which queries are admitted.
 - p95 under 3 s at scale, herding, skew, fan-out and placement: these tables stay under a million rows, on eight workers at most.
-- The rest of `sql.md`, `CREATE` and `DROP` under faults, refusals of plans, Substrait, other clients, roles, the console,
+- The rest of `sql.md`, Substrait, other clients, roles, the console,
   the tutorial and the README's figures.
 
 ## The runs
@@ -72,6 +86,8 @@ The figures add up the six [runs](#the-runs) on `d54e05f`.
 **One host,** busy with other work, follows [`schedule.py`](../tests/audit/schedule.py): each fault on one node, then on
 zones and on several nodes, then disks are wiped in turn and damaged, a worker is added, one drained and one lost for good, and last all are killed. Cut-off
 nodes stay within the clients' reach. The old embedded catalog first meets only the zone that missed its last commit too.
+**A storm** is twelve faults of single workers in quick turn, with disks that are seconds old, then three of zones, then all
+workers and all nodes are killed. The one with an embedded catalog had caches of 8 MiB.
 **Overload** lasts 30 s: 100 readers with `running-max=2`, `waiting-max=4` and `wait-max=1s` for a full queue, and 200
 with `running-max=1`, `wait-max=300ms` and `latency-goal=20ms` for a long wait.
 
@@ -85,6 +101,14 @@ and never tear a 4 KiB block. The faults, and the timing of freeing on machines,
 
 | Build | Run | Seed | Faults | Answers | Commits | `58000` | `53000` | Lost connections | Breaches |
 |---|---|---|---|---|---|---|---|---|---|
+| `0a97576` | One host, etcd, 6 workers | 111 | 79 | 48,830 | 16,486 | 152 | 0 | 21 | **5** |
+| `0a97576` | One host, embedded, 4 workers | 112 | 45 | 25,251 | 8,054 | 11,790 | 0 | 118 | **2** |
+| `0a97576` | Upgrade and two storms, etcd | 117 | 71 | 28,719 | 7,414 | 1 | 0 | 29 | **1** |
+| `0a97576` | Upgrade and a storm, embedded | 118 | 36 | 14,612 | 3,970 | 0 | 0 | 17 | **1** |
+| `0a97576` | Twelve machines, etcd | 113 | 24 | 28,144 | 6,270 | 19 | 0 | 94 | **1** |
+| `0a97576` | Twelve machines, embedded | 114 | 24 | 30,309 | 8,927 | 9 | 0 | 80 | **2** |
+| `0a97576` | Overload, full queue | 115 | | 1,231 | 15 | 0 | 36,108 | 0 | 0 |
+| `0a97576` | Overload, long wait | 116 | | 536 | 5 | 0 | 14,297 | 0 | 0 |
 | `d54e05f` | One host, etcd, 6 workers | 91 | 79 | 33,042 | 11,639 | 112 | 0 | 10 | 0 |
 | `d54e05f` | One host, embedded, 4 workers | 92 | 45 | 18,796 | 7,198 | 9,702 | 0 | 79 | 0 |
 | `d54e05f` | Twelve machines, etcd | 93 | 24 | 28,818 | 6,067 | 20 | 0 | 48 | 0 |
@@ -101,14 +125,24 @@ and never tear a 4 KiB block. The faults, and the timing of freeing on machines,
 | `0d21249` | Eight runs, two on machines | 51-62 | 254 | 172,491 | 45,858 | 12,640 | 30,739 | 291 | 0 |
 | `591462d` | Six runs on one host | 31-36 | 180 | 116,523 | 28,521 | 18,818 | 22,541 | 184 | 0 |
 
-On `d54e05f` the runs on one host were held to eight cores (`taskset -c 24-31`), two at a time, while a fault run of 600 workers
-loaded the same host. Overload, on four workers, answered far fewer queries than on `1b83fc1`. That crowding may be why, but it was
-not measured apart. The machines' schedule was rebuilt from the earlier run's list of faults, with the same kinds, nodes and times.
+The twelve breaches on `0a97576` are all the cursor's. The runs on one host shared it with each other and with other work, so the
+counts say nothing of speed. The builds before it met no wide commits, slow readers or remade tables.
 
 The builds before `1b83fc1` met a smaller check, of 21 statements and fewer kinds of fault. It passed over failed logins and clients
 that died, and checked no order of rows.
 
 ## What was found
+
+**A cursor that is read slowly is cancelled as if it were not read.** With a `FETCH` of 20 or 200 rows every 5 s from a large result,
+it ends after 60 s in `57014`, "the client read none of the result". No fault is needed. It is open on `0a97576`.
+
+**On `505b3f9` and just before it, a long query failed although only one worker was ever down.** A repaired replica held only the newest head. Once a bucket's
+holders had lost their disks in turn, or two had and the third was killed, none could give the query's version: `58000`. `d54e05f`, from before
+compaction moved to the head, answered. `0a97576` mends it. The case is kept in `test_replicas.py`, and as a step of the schedule. Failures of
+slow queries are now counted apart, since the one in a thousand that may fail had hidden these.
+
+**A cursor over a large result ends in `58000` when the one worker that holds it is killed or stopped.** The documents did not
+except that from their 99.9%. They now do, and the check passes over that error once rows have been fetched.
 
 **On `1b83fc1`, an emptied embedded catalog took itself for a new cluster until a worker checked in.** In the run that took under 0.1 s,
 in which three queries were told that their tables did not exist (`42P01`). With all workers paused it lasted: `DROP TABLE IF EXISTS`
@@ -125,7 +159,10 @@ meanwhile, which the check does not ask for. [One rule](catalog-log.md#an-embedd
 - A transaction seemed to get `57P01` in its middle. psycopg follows `ROLLBACK` with `DEALLOCATE ALL`, and that was what had been
   turned away: 232 of 720 sessions saw it over 60 stops, and none without that statement, or with `COMMIT`.
 
-Short of a breach:
+On the machines, the check also objected that the endless query sent to a paused coordinator had no recorded end. The script that sent it had left
+before the query, which the woken coordinator ran again, could end. The workers had let go of it in 4.5 s.
+
+Short of a breach, on earlier builds:
 
 - **This check missed a bug.** On `591462d` the harness saw etcd lose its quorum for good, when one member failed while
   another was rejoining. Eight tries here at such a moment all recovered, so a pass says little about windows that narrow.

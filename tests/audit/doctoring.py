@@ -57,9 +57,9 @@ def fork_the_order(record):
     last_answer(record)["rows"] = [["version", "9999", 1, 1 << FLAGS_PER_WORD - 1]]
 
 
-def fail_during(how, role, name="every table/sql"):
+def fail_during(how, role):
     def falsify(record):
-        query = last_answer(record, name)
+        query = last_answer(record)
         query.update(error="58000", message="")
         record["fault"].append({"how": how, "nodes": [[role, "another"]], "began": query["began"]})
 
@@ -81,6 +81,11 @@ def read_a_newer_row(name):
         next(row for row in last_answer(record, name)["rows"] if row[0] == "answer")[2] += 1
 
     return falsify
+
+
+def fail_a_late_plan(record):
+    queries = (query for query, _ in verdict.under_single_faults(record, "query"))
+    next(query for query in queries if query["name"].endswith("/late")).update(error="58000", message="")
 
 
 def look_up(**outcome):
@@ -110,7 +115,7 @@ DOCTORED = [
     (lambda record: record["freeing"].append({"how": "cancel", "seconds": [0, 10.1]}), verdict.freed),
     (lambda record: last_answer(record).pop("rows"), verdict.recovered),
     (fail_during("kill", "catalog"), verdict.availability),
-    (fail_during("empty disk", "worker", "/late"), verdict.old_versions_stay_readable),
+    (fail_a_late_plan, verdict.old_versions_stay_readable),
     (fail_during("drain", "worker"), verdict.planned_changes),
     (look_up(needs_lost=False, error="58000"), verdict.lost_buckets),
     (look_up(needs_lost=True, rows=[[0]]), verdict.lost_buckets),
