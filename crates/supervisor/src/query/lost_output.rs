@@ -39,7 +39,8 @@ impl Supervisor {
             *about == holder
                 && (self.attempts[*other].worker != here || self.attempts[reader].parent == Some(*other))
         };
-        if here == holder || cluster.is_silent(holder) || self.trouble.complaints.iter().any(is_witness) {
+        let is_suspect = cluster.is_silent(holder) || self.may_have_lapsed(source, cluster);
+        if here == holder || is_suspect || self.trouble.complaints.iter().any(is_witness) {
             self.lose_output(source, cluster)?;
             // Unless its whole stage has started again.
             return if self.attempts[reader].state == State::Running {
@@ -97,8 +98,8 @@ impl Supervisor {
         }
         self.trouble.shunned.push(holder);
         let is_suspect = |id: &AttemptId| {
-            let Attempt { worker, started, .. } = self.attempts[*id];
-            self.is_accepted(*id) && (worker == holder || cluster.may_have_lapsed(worker, self.now - started))
+            self.is_accepted(*id)
+                && (self.attempts[*id].worker == holder || self.may_have_lapsed(*id, cluster))
         };
         let suspects = self.attempts.ids().filter(is_suspect).collect::<Vec<_>>();
         let mut lost = Some(id);
@@ -112,6 +113,11 @@ impl Supervisor {
             lost = suspects.iter().copied().find(|id| self.is_held_for(*id, is_unfinished));
         }
         self.start_ready_stages(cluster)
+    }
+
+    pub(super) fn may_have_lapsed(&self, id: AttemptId, cluster: &dyn Cluster) -> bool {
+        let Attempt { worker, started, .. } = self.attempts[id];
+        cluster.may_have_lapsed(worker, self.now - started)
     }
 
     /// Whether it is a body's held output, and a fragment that reads it is in such a phase.

@@ -86,7 +86,10 @@ impl Supervisor {
             }
             Failure::Worker(error) => {
                 self.trouble.last_error = Some(error);
-                self.replace(id, cluster)
+                match self.may_have_lapsed(id, cluster) {
+                    true => self.repeat(id, cluster),
+                    false => self.replace(id, cluster),
+                }
             }
             Failure::Source(source) => self.blame(id, source, cluster),
         }
