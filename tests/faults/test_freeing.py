@@ -1,6 +1,7 @@
 """Whatever ends a query, the workers let go of it."""
 
 import contextlib
+import time
 
 import psycopg
 import pytest
@@ -42,3 +43,12 @@ def test_a_client_that_stops_reading_pins_nothing_for_ever(cluster):
         wait_until(lambda: not abandon.holdings(cluster.workers), "it to be freed", STALL_MAX_S + 3 * FREED_WITHIN_S)
         with pytest.raises(psycopg.OperationalError):
             sum(1 for _ in rows)
+
+
+def test_a_cursor_that_is_read_a_little_at_a_time_lives_on(cluster):
+    with cluster.connect() as db, db.transaction():
+        db.execute("DECLARE c CURSOR FOR SELECT n, repeat(md5(n::TEXT), 8) FROM generate_series(1, 300000) t(n)")
+        for _ in range(14):
+            db.execute("FETCH 20 FROM c")
+            time.sleep(STALL_MAX_S / 12)
+        assert db.execute("MOVE ALL IN c").statusmessage == f"MOVE {300000 - 14 * 20}"

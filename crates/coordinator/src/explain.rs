@@ -172,5 +172,11 @@ pub fn answer(lines: Vec<String>, version: Version) -> Answer {
     let schema = Arc::new(Schema::new(vec![Field::new("QUERY PLAN", DataType::Utf8, false)]));
     let batch = RecordBatch::try_new(schema.clone(), vec![Arc::new(StringArray::from(lines))])
         .expect("one text column");
-    Answer { schema, batches: stream::iter([Ok(batch)]).boxed(), insert_into: None, version }
+    Answer {
+        schema,
+        batches: stream::iter([Ok(batch)]).boxed(),
+        reading: Default::default(),
+        insert_into: None,
+        version,
+    }
 }

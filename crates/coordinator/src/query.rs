@@ -10,8 +10,8 @@ use berth_plan::{Code, Error, Result};
 use berth_planner::Description;
 use berth_protocol::coordinators::QueryState;
 use futures::{StreamExt, stream};
-use tokio::sync::mpsc;
-use tokio::time::Instant;
+use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -69,12 +69,16 @@ impl Coordinator {
             }
             let batches = stream::iter(first).map(Ok).boxed();
             let (schema, insert_into) = (planned.schema.clone(), planned.insert_into.clone());
-            let answer = Answer { schema, batches, insert_into, version: snapshot.version };
+            let answer =
+                Answer { schema, batches, reading: Arc::default(), insert_into, version: snapshot.version };
             Ok((answer, rest.map(|pages| (pages, admitted))))
         };
         match bounds.enforce(answering).await {
             Ok((answer, Some((pages, admitted)))) => Ok(Answer {
-                batches: answer.batches.chain(pass_on(pages, admitted, bounds)).boxed(),
+                batches: answer
+                    .batches
+                    .chain(pass_on(pages, admitted, bounds, answer.reading.clone()))
+                    .boxed(),
                 ..answer
             }),
             whole => {
@@ -176,16 +180,20 @@ impl Coordinator {
 }
 
 /// A task of its own reads the pages, so that the bounds hold even if the client stops reading.
-fn pass_on(mut pages: Pages, admitted: Admitted, bounds: Bounds) -> Batches {
+fn pass_on(mut pages: Pages, admitted: Admitted, bounds: Bounds, client: Arc<Notify>) -> Batches {
     let (batches, mut received) = mpsc::channel::<RecordBatch>(1);
     let reading = AbortOnDropHandle::new(tokio::spawn(async move {
         let live = admitted.driver.live.clone();
         let passing = async {
             while let Some(batch) = pages.next().await? {
                 live.record().totals.rows += batch.num_rows() as u64;
-                if batches.send_timeout(batch, UNREAD_MAX).await.is_err() {
-                    return Err(Code::Cancelled
-                        .error(format!("the client read none of the result for {UNREAD_MAX:?}")));
+                let stopped = async { while timeout(UNREAD_MAX, client.notified()).await.is_ok() {} };
+                tokio::select! {
+                    Ok(()) = batches.send(batch) => {}
+                    () = stopped => {
+                        let message = format!("the client read none of the result for {UNREAD_MAX:?}");
+                        return Err(Code::Cancelled.error(message));
+                    }
                 }
             }
             Ok(())

@@ -6,6 +6,7 @@ use arrow::datatypes::SchemaRef;
 use berth_engine::Batches;
 use berth_plan::{Table, Version};
 use datafusion::common::ScalarValue;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
 use crate::Settings;
@@ -49,6 +50,8 @@ pub enum Mode {
 pub struct Answer {
     pub schema: SchemaRef,
     pub batches: Batches,
+    /// Notify it when the client takes rows of a batch that it has been given, or it will seem to have stopped reading.
+    pub reading: Arc<Notify>,
     /// The table that the statement wants these rows in. Inserting them is the caller's job.
     pub insert_into: Option<Arc<Table>>,
     pub version: Version,

@@ -1,21 +1,26 @@
 //! A result that can be taken in pieces. It holds one batch, and dropping it frees its query.
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
+use berth_coordinator::Answer;
 use berth_engine::Batches;
 use berth_plan::Result;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Notify;
 
 pub struct Rows {
     pub schema: SchemaRef,
     /// None once they have ended.
     batches: Option<Batches>,
     rest: Option<RecordBatch>,
+    reading: Option<Arc<Notify>>,
 }
 
 impl Rows {
     pub fn new(schema: SchemaRef, batches: Batches) -> Rows {
-        Rows { schema, batches: Some(batches), rest: None }
+        Rows { schema, batches: Some(batches), rest: None, reading: None }
     }
 
     pub fn of(batch: RecordBatch) -> Rows {
@@ -24,6 +29,7 @@ impl Rows {
 
     /// At least one row and at most `most`, or None at the end. Nothing is lost if the future is dropped.
     pub async fn next(&mut self, most: u64) -> Result<Option<RecordBatch>> {
+        self.reading.iter().for_each(|reading| reading.notify_waiters());
         loop {
             if let Some(batch) = self.rest.take().filter(|batch| batch.num_rows() > 0) {
                 let len = most.min(batch.num_rows() as u64) as usize;
@@ -39,5 +45,11 @@ impl Rows {
                 self.batches = None;
             }
         }
+    }
+}
+
+impl From<Answer> for Rows {
+    fn from(answer: Answer) -> Rows {
+        Rows { reading: Some(answer.reading), ..Rows::new(answer.schema, answer.batches) }
     }
 }

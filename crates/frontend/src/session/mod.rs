@@ -228,7 +228,7 @@ impl Session {
             return Err(Code::Unsupported
                 .error("WITH before INSERT is not supported: put it after INSERT INTO table"));
         }
-        Ok(Rows::new(answer.schema, answer.batches))
+        Ok(answer.into())
     }
 
     async fn answer(
