@@ -99,7 +99,7 @@ under overload cost 126 ms with them and 119 ms without.
   passed that check, at 275 to 317 MiB of 336, always set by six queries at once. So we recorded the stack of every live allocation at the moment of a worker's peak. Of 140 to 217 MiB
   in use, 113 to 153 were batches that scans had read ahead: 20 MB for each scan of each paused lane. A window is now 3 MiB of the columns that are read. The same
   queries' peak of anonymous memory went from 152 to 231 MiB, to 97 to 137. The rest of the resident size is the program's code, of which the kernel mapped 100 to 140 MiB.
-- **A lapse of leases cost five times the attempts that it needed,** and on two cores its test failed in 9 runs of 12. Each reader whose lease had lapsed was divided over about 31 workers
+- **A lapse of leases cost several times the attempts that it needed,** and on two cores its test failed in 9 runs of 12. Each reader whose lease had lapsed was divided over about 31 workers
   before anyone noticed that its inputs were gone too. It is now repeated where it was, and a holder's lapsed lease counts as a witness: 33 to 45 retries, against 66 to 257.
 - **A spill that filled the disk was an internal error**, since DataFusion wraps the cause twice. We met it by running four of those tests at once. It is now `53100`.
 - **Work that could be divided failed with 53200.** Lanes are sized at 12 bytes a value. A lane that runs short before
