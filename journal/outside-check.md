@@ -3,8 +3,8 @@
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **It has found no wrong or stale row and no lost commit, and
-[four breaches](#what-was-found),** each a needless error. Two are mended, and one became a stated limit. The fourth is open on
-`0a97576`, the last build checked: a cursor that is fetched from in small pieces is cancelled after a minute.
+[four breaches](#what-was-found),** each a needless error. Three are mended, and one became a stated limit.
+On `adf1532`, the last build checked, [a repeat](#the-repeat-on-adf1532) found none.
 
 ```sh
 berth up --dir /dev/shm/audit --workers 6 --coordinators 3 --worker-set threads=2 --coordinator-set threads=4
@@ -35,7 +35,7 @@ row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow wo
 
 ## The promises
 
-The figures add up the eight [runs](#the-runs) on `0a97576`.
+The figures add up the eight [runs](#the-runs) on `0a97576`. Those of `adf1532` [follow](#the-repeat-on-adf1532).
 
 | Promise | Seen |
 |---|---|
@@ -56,7 +56,7 @@ The figures add up the eight [runs](#the-runs) on `0a97576`.
 | An old copy of an embedded catalog refuses to serve, even if it lacks one commit | Statements got `58000`. With the true file back, nothing was lost |
 | An empty one refuses any statement that names a table | All got `58000`, and none `42P01` |
 | With all replicas of a bucket gone, queries that need it get `58000`, and the others are answered | 43 and 43 lookups, each as `system.replicas` foretold |
-| With one worker failed, 99.9% succeed. One zone of three may be down | Of 73,975 queries and 22,186 transactions that met a worker's or a zone's fault, or a change of workers, two failed: cursors, by the open breach |
+| With one worker failed, 99.9% succeed. One zone of three may be down | Of 73,975 queries and 22,186 transactions that met a worker's or a zone's fault, or a change of workers, two failed: cursors, by the breach since mended |
 | Losing a coordinator costs only its connections, and losing an etcd member, the leader too, no query | Of 32,027 queries and 10,521 transactions, three failed: cursors again |
 | Adding and draining workers, and SIGTERM, fail nothing. A coordinator ends connections with `57P01`, between transactions | 52 such errors, upgrades included, and no other |
 | A long query holds up SIGTERM for 20 s on a worker, and 60 s on a coordinator | 20.0 and 60.0 s |
@@ -67,7 +67,7 @@ The figures add up the eight [runs](#the-runs) on `0a97576`.
 | A cancel, disconnect or timeout frees every instance and buffer in 10 s | 0.2 s at most, by `/v1/instances` |
 | So does a killed, paused or cut-off coordinator | 4.6 s at most |
 | A client that stops reading holds its result for a minute | Freed after 63 s |
-| Reading a little starts that minute again | **Broken:** 12 cursors were cancelled |
+| Reading a little starts that minute again | **Broken then:** 12 cursors were cancelled. Mended in `adf1532` |
 
 Tried once, without faults, by a script that is not kept: an export loads back to the same rows, in 4,096 buckets; so does a restored copy of the
 files; a worker of another build is refused; six kinds of bad plan are refused by their fragment's name; a commit into a table that was
@@ -101,6 +101,14 @@ and never tear a 4 KiB block. The faults, and the timing of freeing on machines,
 
 | Build | Run | Seed | Faults | Answers | Commits | `58000` | `53000` | Lost connections | Breaches |
 |---|---|---|---|---|---|---|---|---|---|
+| `adf1532` | One host, etcd, 6 workers | 111 | 79 | 45,770 | 15,108 | 156 | 0 | 17 | 0 |
+| `adf1532` | One host, embedded, 4 workers | 112 | 45 | 22,473 | 7,049 | 11,406 | 0 | 116 | 0 |
+| `adf1532` | Upgrade and two storms, etcd | 117 | 71 | 24,442 | 5,969 | 2 | 0 | 29 | 0 |
+| `adf1532` | Upgrade and a storm, embedded | 118 | 36 | 14,703 | 4,176 | 1 | 0 | 16 | 0 |
+| `adf1532` | Twelve machines, etcd | 113 | 24 | 33,649 | 6,075 | 2 | 0 | 83 | 0 |
+| `adf1532` | Twelve machines, embedded | 114 | 24 | 33,708 | 7,796 | 0 | 0 | 94 | 0 |
+| `adf1532` | Overload, full queue | 115 | | 1,862 | 12 | 0 | 30,734 | 0 | 0 |
+| `adf1532` | Overload, long wait | 116 | | 282 | 5 | 0 | 14,148 | 0 | 0 |
 | `0a97576` | One host, etcd, 6 workers | 111 | 79 | 48,830 | 16,486 | 152 | 0 | 21 | **5** |
 | `0a97576` | One host, embedded, 4 workers | 112 | 45 | 25,251 | 8,054 | 11,790 | 0 | 118 | **2** |
 | `0a97576` | Upgrade and two storms, etcd | 117 | 71 | 28,719 | 7,414 | 1 | 0 | 29 | **1** |
@@ -131,10 +139,27 @@ counts say nothing of speed. The builds before it met no wide commits, slow read
 The builds before `1b83fc1` met a smaller check, of 21 statements and fewer kinds of fault. It passed over failed logins and clients
 that died, and checked no order of rows.
 
+## The repeat on `adf1532`
+
+That build counts a small `FETCH` as reading, and changes how work is redone after leases lapse. All eight runs were made again, once each,
+with the same seeds and the check unchanged. **None had a breach.**
+
+- 176,889 answers were exact and none stale, and none of 46,190 confirmed commits was lost. So too with 38,011 looks at remade tables.
+- 75 late plans and 33 cursors were exact. Seven of those cursors lasted over a minute, and no reader got `57014`.
+- Of 76,662 queries and 21,729 transactions that met a worker's or a zone's fault, two failed. Both were cursors that lost the worker
+  with the rest of their result, which is the stated limit.
+- A lost coordinator's query was freed in 4.5 s at most, and an unread result after 63 s. The things tried once, without faults, held again.
+
+**What differed, or was not repeated.** The runs on one host all ran side by side, but for the two of overload, which took turns beside the rest.
+The machines' 24 faults were scheduled anew from the description above, over nine minutes, so their order and timing are not those of the
+earlier runs. They include the six power cuts of all servers. Freeing on machines was timed for a coordinator that was paused and one that lost power, and not for one cut off.
+The doctored records were not tried again, and what was [not checked](#the-promises) before is still not.
+
 ## What was found
 
-**A cursor that is read slowly is cancelled as if it were not read.** With a `FETCH` of 20 or 200 rows every 5 s from a large result,
-it ends after 60 s in `57014`, "the client read none of the result". No fault is needed. It is open on `0a97576`.
+**A cursor that was read slowly was cancelled as if it were not read.** With a `FETCH` of 20 or 200 rows every 5 s from a large result,
+it ended after 60 s in `57014`, "the client read none of the result". No fault was needed. That was on `0a97576`.
+`adf1532` mends it: after 75 s of fetching 20 rows at a time, the cursor gave all its 300,000.
 
 **On `505b3f9` and just before it, a long query failed although only one worker was ever down.** A repaired replica held only the newest head. Once a bucket's
 holders had lost their disks in turn, or two had and the third was killed, none could give the query's version: `58000`. `d54e05f`, from before
