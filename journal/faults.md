@@ -101,6 +101,8 @@ under overload cost 126 ms with them and 119 ms without.
   queries' peak of anonymous memory went from 152 to 231 MiB, to 97 to 137. The rest of the resident size is the program's code, of which the kernel mapped 100 to 140 MiB.
 - **A lapse of leases cost several times the attempts that it needed,** and on two cores its test failed in 9 runs of 12. Each reader whose lease had lapsed was divided over about 31 workers
   before anyone noticed that its inputs were gone too. It is now repeated where it was, and a holder's lapsed lease counts as a witness: 33 to 45 retries, against 66 to 257.
+- **One query spilled about 87 GB** for a table of 4 million rows: a distinct count of text over 160,000 groups. Its likely cause, a set for each group, is mended (5f27a5d), but we did not run
+  that query again. Sorts and aggregates may now also spill only into half of the disk that was free at the start, so that commits keep room. The half is a guess, and the bound has no test.
 - **A spill that filled the disk was an internal error**, since DataFusion wraps the cause twice. We met it by running four of those tests at once. It is now `53100`.
 - **Work that could be divided failed with 53200.** Lanes are sized at 12 bytes a value. A lane that runs short before
   its first row is now halved, and at the last run alone, since a neighbour or a race could hold the memory.
