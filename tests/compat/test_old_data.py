@@ -1,0 +1,53 @@
+"""Every build opens the data folders that earlier builds left. `archives.py` made them."""
+
+import json
+import tarfile
+
+import psycopg
+import pytest
+
+from archives import HERE, rows_of
+from cluster import Cluster, wait_until
+
+
+def check(cluster, recorded):
+    with cluster.connect() as db:
+        for table, rows in recorded.items():
+            assert rows_of(db, f"SELECT * FROM {table}") == sorted(rows), table
+        # These read one bucket or a few row groups, so keys must hash and summaries must mean as they did.
+        for table, key in [("wide", n) for n in range(9995, 10_005)] + [("names", f"name {n}") for n in range(1, 11)]:
+            expected = [row for row in recorded[table] if row[0] == str(key)]
+            assert expected and rows_of(db, f"SELECT * FROM {table} WHERE id = {key!r}") == expected
+        for day in ["1999-12-02", "2000-03-10"]:
+            expected = [row for row in recorded["wide"] if row[10] == day]
+            assert expected and rows_of(db, f"SELECT * FROM wide WHERE day = DATE '{day}'") == expected
+        with pytest.raises(psycopg.errors.UndefinedTable):
+            db.execute("SELECT * FROM dropped")
+
+
+@pytest.mark.parametrize("archive", sorted(HERE.glob("*.tar.xz")), ids=lambda path: path.name.removesuffix(".tar.xz"))
+def test_old_data_is_read_added_to_compacted_and_read_again(archive, tmp_path):
+    with tarfile.open(archive) as files:
+        files.extractall(tmp_path)
+    recorded = json.loads((tmp_path / "rows.json").read_text())
+    with Cluster(tmp_path, workers=3, flags=["--restored"]) as cluster:
+        check(cluster, recorded)
+
+        cluster.sql("CREATE TABLE later (id BIGINT) WITH (bucket_by = 'id', buckets = 2, colocate_with = 'pair')")
+        cluster.sql("INSERT INTO later VALUES (7)")
+        recorded["later"] = [["7"]]
+        cluster.sql("INSERT INTO ports VALUES (4, 'Cork')")
+        recorded["ports"].append(["4", "Cork"])
+        for n in range(-20, 0):
+            cluster.sql(f"BEGIN; INSERT INTO wide (id) VALUES ({n}); INSERT INTO ticks VALUES ({n}, 'new'); COMMIT")
+            recorded["wide"].append([str(n), *["None"] * 12])
+            recorded["ticks"].append([str(n), "new"])
+        check(cluster, recorded)
+        for worker in cluster.workers:
+            wait_until(lambda: worker.metric("berth_links") == worker.metric("berth_replicas"), "compaction")
+            assert worker.metric("berth_segments_damaged_total") == 0
+
+        cluster.down()
+        cluster.up()
+        check(cluster, recorded)
+    assert not cluster.panics()
