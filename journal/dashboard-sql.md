@@ -35,7 +35,7 @@ any other interval is turned into one to be compared. One type would have needed
 [Kinds of numbers](kinds-of-numbers.md) tells how `round` and division were mended later. `docs/sql.md` lists the
 differences that we know of.
 
-The answers are now a test (`tests/sql/expressions.tsv`). The cases that we wrote for the mending found one more of the
+The answers are now a test (`tests/slt/expressions.slt`). The cases that we wrote for the mending found one more of the
 wrong answers above, the named window, so this way of looking is not used up.
 
 ## Foolish plans
