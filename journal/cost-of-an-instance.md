@@ -32,6 +32,7 @@ These, and the trials below but for the compiler's, were made while each worker 
 - **A fixed address** (`crates/berth/build.rs`). Rust calls other crates through a table, and a position-independent program has its own relocated
   copy of that and of every vtable: 5 MiB in each worker, and cold. At a fixed address all workers share one copy, which stays in the caches.
   The price is that the program's own code is not at a random address. Heap, stacks and libraries still are.
+  [It was taken out again](client-memory.md#address-randomisation).
 - **Huge pages for the code** (`huge_code.rs`), once a worker has run 200 instances. The 140 MB are in memory once for the host, but count
   in every worker's RSS, so add up PSS. **For the heap** they cost about 8 MB a worker, and gave 3 to 5% of the gain.
 - **[Packed rows](exchanges.md#packed-rows)** spare a small output Arrow IPC's metadata.

@@ -5,9 +5,6 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 fn main() -> io::Result<()> {
-    // At a fixed address, the tables that every call goes through need no relocating. Processes then share
-    // them, and find them in the processor's caches. See journal/cost-of-an-instance.md.
-    println!("cargo::rustc-link-arg-bins=-no-pie");
     // Code can be mapped with huge pages only if it is aligned to them.
     println!("cargo::rustc-link-arg-bins=-Wl,-z,max-page-size={}", 2 << 20);
     name_build()
