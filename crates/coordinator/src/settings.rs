@@ -119,6 +119,11 @@ impl Settings {
         ALL.iter().map(|setting| setting.name)
     }
 
+    /// An override can make a query cost forty times as much, so only admins may set one.
+    pub fn is_override(name: &str) -> bool {
+        name != "berth.query_memory" && name.starts_with("berth.")
+    }
+
     /// False if the name is none of ours.
     pub fn set(&mut self, name: &str, value: &str) -> Result<bool> {
         let outcome = match ALL.iter().find(|setting| setting.name == name) {

@@ -82,6 +82,7 @@ pub struct Settings {
     pub query: berth_coordinator::Settings,
     changed: BTreeMap<&'static str, String>,
     idle_timeout: Duration,
+    is_admin: bool,
     /// For the queries of a session that has set no timeout.
     coordinators_timeout: Duration,
 }
@@ -101,10 +102,17 @@ pub fn spelling(name: &str) -> &str {
 impl Settings {
     pub fn new(login: &Login, coordinators_timeout: Duration) -> Settings {
         let mut changed = BTreeMap::from([("session_authorization", login.name.to_string())]);
-        if login.role == Role::Admin {
+        let is_admin = login.role == Role::Admin;
+        if is_admin {
             changed.insert("is_superuser", "on".to_owned());
         }
-        Settings { query: Default::default(), changed, idle_timeout: IDLE_MAX, coordinators_timeout }
+        Settings {
+            query: Default::default(),
+            changed,
+            idle_timeout: IDLE_MAX,
+            is_admin,
+            coordinators_timeout,
+        }
     }
 
     pub fn get(&self, name: &str) -> Result<String> {
@@ -126,6 +134,9 @@ impl Settings {
     }
 
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        if berth_coordinator::Settings::is_override(name) && !self.is_admin {
+            return Err(Code::Forbidden.error(format!("permission denied: only an admin may set {name}")));
+        }
         if self.query.set(name, value)? {
             return Ok(());
         }
