@@ -3,9 +3,9 @@
 use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
-use berth_plan::{Code, Result};
+use berth_plan::{Code, Error, Result};
 use datafusion::error::DataFusionError;
 use datafusion::execution::disk_manager::DiskManagerMode;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
@@ -47,6 +47,8 @@ struct Pool {
     worker: Arc<Budget>,
     /// Sorts and aggregates that are running.
     spillers: AtomicUsize,
+    /// The last refusal came from the node's limit, while the query was within its own.
+    is_crowded_out: AtomicBool,
 }
 
 impl Memory {
@@ -81,6 +83,7 @@ impl Memory {
             query: Budget::new(query_limit_bytes),
             worker: self.budget.clone(),
             spillers: AtomicUsize::new(0),
+            is_crowded_out: AtomicBool::new(false),
         });
         let runtime = Arc::new(RuntimeEnv { memory_pool: pool.clone(), ..RuntimeEnv::clone(&self.runtime) });
         QueryMemory { pool, runtime }
@@ -94,6 +97,14 @@ impl QueryMemory {
 
     pub fn used_bytes(&self) -> usize {
         self.pool.reserved()
+    }
+
+    /// A query that ran out of memory only because other queries had it is not at fault: the node is busy.
+    pub fn busy_if_crowded_out(&self, error: Error) -> Error {
+        match error.code == Code::OutOfMemory && self.pool.is_crowded_out.swap(false, Relaxed) {
+            true => Code::Busy.error(error.message),
+            false => error,
+        }
     }
 
     pub(crate) fn runtime(&self) -> Arc<RuntimeEnv> {
@@ -146,10 +157,12 @@ impl Budget {
 impl Pool {
     fn take(&self, bytes: usize) -> Result<(), String> {
         if !self.query.take(bytes) {
+            self.is_crowded_out.store(false, Relaxed);
             return Err(self.over_limit());
         }
         if !self.worker.take(bytes) {
             self.query.used_bytes.fetch_sub(bytes, Relaxed);
+            self.is_crowded_out.store(true, Relaxed);
             return Err(format!(
                 "this query and others have used up a node's {}: try again when fewer are running",
                 self.worker.limit()

@@ -19,6 +19,8 @@ pub struct Resources {
     pub bodies: Bodies,
     pub spill_directory: Arc<Path>,
     pub metrics: Metrics,
+    /// Lanes that wait for other queries to give memory back take turns by this.
+    pub memory_queue: tokio::sync::Mutex<()>,
     /// Whether the process has grown well past its limits, by what the kernel says.
     pub is_overgrown: fn() -> bool,
 }

@@ -122,8 +122,17 @@ impl Worker {
         gauge(&mut registry, "berth_slowdown", "Busy time over CPU time", move || meter.slowdown().into());
 
         let (bodies, spill_directory) = (Bodies::new(), spill_directory.into());
-        let resources =
-            Resources { name, network, replicas, cpu, bodies, spill_directory, metrics, is_overgrown };
+        let resources = Resources {
+            name,
+            network,
+            replicas,
+            cpu,
+            bodies,
+            spill_directory,
+            metrics,
+            memory_queue: Default::default(),
+            is_overgrown,
+        };
         Ok(Worker {
             resources: Arc::new(resources),
             listing,

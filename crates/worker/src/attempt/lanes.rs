@@ -3,18 +3,25 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
+use std::time::{Duration, Instant};
 
 use berth_engine::{Batches, Request, RunContext, Units};
 use berth_exchange::{Buffer, Builder, Selection};
 use berth_plan::{Bucket, Code, Cut, Error, Input, Result, Scan, Share, Sieve, batch_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
 
 use super::{Attempt, Ready, input_bytes};
 use crate::bodies::Prepared;
 
 /// A body reads this much at once before it knows how many rows its scans leave out.
 const FIRST_PART_BYTES: u64 = 8 << 20;
+/// How long a lane waits for other queries to give memory back, before its query is refused as busy.
+const MEMORY_WAIT_MAX: Duration = Duration::from_secs(20);
+/// The lane at the head of the queue may run for long, so the others try again this often.
+const MEMORY_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+const MEMORY_RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 /// What an attempt's lanes share.
 struct Lanes {
@@ -106,9 +113,27 @@ impl Lanes {
                 pending.extend([Share::of(share.whole.split_off(units / 2)), share]);
                 continue;
             }
-            let _alone = self.attempt.room.write().await;
-            if let Ran::ShortOfMemory(error) = self.run_once(&share, is_everything).await? {
+            self.run_alone(&share, is_everything).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs a lane with none of the query's others beside it. If other queries have the memory that it needs,
+    /// it queues for that: lanes that all tried again at once would only take it from each other.
+    async fn run_alone(self: &Arc<Self>, share: &Share, is_everything: bool) -> Result<()> {
+        let _alone = self.attempt.room.write().await;
+        let (began, mut first_in_queue) = (Instant::now(), None);
+        while let Ran::ShortOfMemory(error) = self.run_once(share, is_everything).await? {
+            let error = self.attempt.memory.busy_if_crowded_out(error);
+            if error.code != Code::Busy || began.elapsed() > MEMORY_WAIT_MAX {
                 return Err(error);
+            }
+            match first_in_queue {
+                None => {
+                    first_in_queue =
+                        timeout(MEMORY_QUEUE_TIMEOUT, self.attempt.worker.memory_queue.lock()).await.ok()
+                }
+                Some(_) => sleep(MEMORY_RETRY_PAUSE.max(began.elapsed() / 8)).await,
             }
         }
         Ok(())
