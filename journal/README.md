@@ -43,6 +43,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [The allocator](allocator.md): fitting 600 workers on a host, and giving memory back.
 - [TLS between nodes](node-tls.md): what it costs to have it on by default.
 - [Client protocols](client-protocols.md): our own loop over PostgreSQL's messages, transactions and the catalog.
+- [Memory held for clients](client-memory.md): quotas for requests and cursors, and why no flood keeps a health check out.
 - [The console](console.md): which queries it remembers, and what read badly on the screen.
 
 ## Testing

@@ -1,4 +1,4 @@
-//! Reading a node's health and metrics.
+//! Nodes' health and metrics: serving a worker's, and reading anybody's.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -6,11 +6,39 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use axum::body::Body;
 use axum::http::StatusCode;
+use berth_transport::Unauthenticated;
 use hyper_util::client::legacy::Client;
-use hyper_util::rt::TokioExecutor;
+use hyper_util::rt::{TokioExecutor, TokioIo};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::service::TowerToHyperService;
+use tokio::net::TcpListener;
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 const BODY_BYTES_MAX: usize = 16 << 20;
+/// The least that hyper allows. No request here has a body, or more than a few headers.
+const BUFFER_BYTES_MAX: usize = 8 << 10;
+/// One request's whole time, which also ends a client that does not read its reply.
+const CONNECTION_LIFE_MAX: Duration = Duration::from_secs(10);
+
+/// Serves routes that need no login, so that no number of silent connections keeps a probe out.
+pub async fn serve(listener: TcpListener, routes: axum::Router) {
+    let (unauthenticated, mut builder) =
+        (Unauthenticated::default(), Builder::new(TokioExecutor::new()).http1_only());
+    builder.http1().keep_alive(false).max_buf_size(BUFFER_BYTES_MAX);
+    loop {
+        let Ok((socket, client)) = listener.accept().await else {
+            // Out of file descriptors.
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            continue;
+        };
+        let pending = unauthenticated.admit(client.ip()).await;
+        let (builder, service) = (builder.clone(), TowerToHyperService::new(routes.clone()));
+        tokio::spawn(async move {
+            let serving = builder.serve_connection(TokioIo::new(socket), service);
+            pending.unless_evicted(tokio::time::timeout(CONNECTION_LIFE_MAX, serving)).await;
+        });
+    }
+}
 
 pub async fn get(address: SocketAddr, path: &str) -> Result<(StatusCode, String)> {
     let exchange = async {

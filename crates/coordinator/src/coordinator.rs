@@ -17,6 +17,7 @@ use berth_writer::Writer;
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 
+use crate::client_memory::{Quota, Quotas};
 use crate::gate::{Gate, Limits};
 use crate::history::History;
 use crate::ledger::Ledger;
@@ -36,7 +37,7 @@ pub struct Config {
     pub http: String,
     /// For planning and merging.
     pub threads: usize,
-    /// For the merges of all queries together.
+    /// For all merges, and all that is held for clients, together.
     pub memory_bytes: usize,
     pub limits: Limits,
     pub keeper: berth_keeper::Config,
@@ -62,6 +63,7 @@ pub struct Coordinator {
     pub(crate) compute: Handle,
     pub(crate) memory: Memory,
     pub(crate) memory_bytes: usize,
+    quotas: Quotas,
     writer: Writer,
     registry: Registry,
     is_draining: AtomicBool,
@@ -82,13 +84,22 @@ impl Coordinator {
         let keeper = Keeper::new(catalog.clone(), network.clone(), incarnation, keeper);
         let mut registry = berth_telemetry::registry();
         register_gauges(&mut registry, &ledger, &gate, &keeper, &catalog);
+        let memory = Memory::new(memory_bytes, data_dir.join("spill"))?;
+        let reserved = memory.clone();
+        gauge(
+            &mut registry,
+            "berth_coordinator_reserved_bytes",
+            "Held for merges and for clients",
+            move || reserved.used_bytes() as f64,
+        );
         let coordinator = Arc::new(Coordinator {
             incarnation,
             address: advertise,
             writer: Writer::new(catalog.clone(), network.clone(), writer),
             records: Records::new(name.clone(), incarnation, Metrics::new(&mut registry)),
             plans: Plans::new(compute.clone()),
-            memory: Memory::new(memory_bytes, data_dir.join("spill"))?,
+            quotas: Quotas::new(memory.clone(), memory_bytes),
+            memory,
             races: Races::default(),
             history: History::default(),
             sessions: Sessions::default(),
@@ -130,6 +141,10 @@ impl Coordinator {
 
     pub fn sessions(&self) -> &Sessions {
         &self.sessions
+    }
+
+    pub fn quota(&self, user: &str) -> Quota {
+        self.quotas.of(user)
     }
 
     pub fn limits(&self) -> &Limits {

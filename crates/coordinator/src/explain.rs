@@ -173,6 +173,7 @@ pub fn answer(lines: Vec<String>, version: Version) -> Answer {
     let batch = RecordBatch::try_new(schema.clone(), vec![Arc::new(StringArray::from(lines))])
         .expect("one text column");
     Answer {
+        charge: None,
         schema,
         batches: stream::iter([Ok(batch)]).boxed(),
         reading: Default::default(),

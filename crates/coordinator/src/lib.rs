@@ -1,6 +1,7 @@
 //! A coordinator takes a query from its text to its rows: plan, admit, pin a version, and drive a
 //! supervisor with real clocks, sockets and load. It keeps nothing that another coordinator would miss.
 
+mod client_memory;
 mod coordinator;
 mod costs;
 mod detours;
@@ -27,6 +28,7 @@ mod system;
 mod workers;
 
 pub use berth_planner::Description;
+pub use client_memory::{Charge, Quota};
 pub use coordinator::{Config, Coordinator};
 pub use gate::{Limits, ResourceGroup};
 pub use overview::Overview;

@@ -56,7 +56,7 @@ impl Coordinator {
                 return Ok((self.explain(&request).await?, None));
             }
             let mut admitted = self.admit(&request, &live).await?;
-            let Rows { first, mut rest } = admitted.driver.run().await?;
+            let Rows { first, mut rest, charge } = admitted.driver.run().await?;
             live.record().totals.rows = first.iter().map(|batch| batch.num_rows() as u64).sum();
             let (planned, snapshot) = (&admitted.driver.planned, &admitted.driver.workers.snapshot);
             if request.mode == Mode::Analyze {
@@ -69,8 +69,8 @@ impl Coordinator {
             }
             let batches = stream::iter(first).map(Ok).boxed();
             let (schema, insert_into) = (planned.schema.clone(), planned.insert_into.clone());
-            let answer =
-                Answer { schema, batches, reading: Arc::default(), insert_into, version: snapshot.version };
+            let (reading, charge, version) = (Arc::default(), Some(charge), snapshot.version);
+            let answer = Answer { schema, batches, reading, charge, insert_into, version };
             Ok((answer, rest.map(|pages| (pages, admitted))))
         };
         match bounds.enforce(answering).await {
@@ -169,7 +169,8 @@ impl Coordinator {
             record.version = Some(snapshot.version);
             record.fragments = explain::fragments(&planned.graph);
         }
-        let driver = Driver::new(self.workers(snapshot, settings), live.clone(), planned, permit);
+        let driver =
+            Driver::new(self.workers(snapshot, settings), live.clone(), planned, permit, self.quota(user));
         Ok(Admitted { driver, _pinned: pinned })
     }
 

@@ -9,7 +9,7 @@ use datafusion::common::ScalarValue;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 
-use crate::Settings;
+use crate::{Charge, Settings};
 
 pub struct Request {
     pub source: Source,
@@ -52,6 +52,8 @@ pub struct Answer {
     pub batches: Batches,
     /// Notify it when the client takes rows of a batch that it has been given, or it will seem to have stopped reading.
     pub reading: Arc<Notify>,
+    /// For the rows that the coordinator holds. Keep it for as long as `batches`.
+    pub charge: Option<Charge>,
     /// The table that the statement wants these rows in. Inserting them is the caller's job.
     pub insert_into: Option<Arc<Table>>,
     pub version: Version,

@@ -34,6 +34,9 @@ use tokio_util::task::TaskTracker;
 pub use tls::Tls;
 pub use users::{Role, User};
 
+/// A request's text is in memory as it came, as a message, as a statement and as a query.
+const COPIES_OF_A_REQUEST: usize = 4;
+
 #[derive(Clone)]
 pub struct Config {
     /// With none, and no TLS, anybody is let in as an admin.
@@ -90,11 +93,15 @@ impl Frontend {
         tokio::join!(self.coordinator.drain(), self.sessions.wait());
     }
 
-    /// All that the HTTP port serves.
+    /// All that the HTTP port serves. No request's body is read before its sender has logged in.
     fn routes(self: &Arc<Self>) -> axum::Router {
-        http::routes()
+        let login = axum::middleware::from_fn_with_state(self.clone(), http::require_login);
+        http::api_routes()
             .route_service("/arrow.flight.protocol.FlightService/{method}", flight::service(self.clone()))
-            .merge(console::routes())
+            .merge(console::api_routes())
+            .route_layer(login)
+            .merge(http::public_routes())
+            .merge(console::pages())
             .layer(DefaultBodyLimit::max(http::REQUEST_BYTES_MAX))
             .with_state(self.clone())
     }

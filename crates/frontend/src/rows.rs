@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use berth_coordinator::Answer;
+use berth_coordinator::{Answer, Charge};
 use berth_engine::Batches;
 use berth_plan::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,11 +16,18 @@ pub struct Rows {
     batches: Option<Batches>,
     rest: Option<RecordBatch>,
     reading: Option<Arc<Notify>>,
+    /// For what is held in `batches` and `rest`.
+    charge: Option<Charge>,
 }
 
 impl Rows {
     pub fn new(schema: SchemaRef, batches: Batches) -> Rows {
-        Rows { schema, batches: Some(batches), rest: None, reading: None }
+        Rows { schema, batches: Some(batches), rest: None, reading: None, charge: None }
+    }
+
+    /// A result that is already whole.
+    pub fn held(schema: SchemaRef, batches: Vec<RecordBatch>, charge: Charge) -> Rows {
+        Rows { charge: Some(charge), ..Rows::new(schema, stream::iter(batches).map(Ok).boxed()) }
     }
 
     pub fn of(batch: RecordBatch) -> Rows {
@@ -42,7 +49,7 @@ impl Rows {
             let Some(batches) = &mut self.batches else { return Ok(None) };
             self.rest = batches.try_next().await?;
             if self.rest.is_none() {
-                self.batches = None;
+                (self.batches, self.charge) = (None, None);
             }
         }
     }
@@ -50,6 +57,10 @@ impl Rows {
 
 impl From<Answer> for Rows {
     fn from(answer: Answer) -> Rows {
-        Rows { reading: Some(answer.reading), ..Rows::new(answer.schema, answer.batches) }
+        Rows {
+            reading: Some(answer.reading),
+            charge: answer.charge,
+            ..Rows::new(answer.schema, answer.batches)
+        }
     }
 }

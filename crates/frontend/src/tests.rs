@@ -6,7 +6,7 @@ use std::sync::Arc;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use berth_catalog::Catalog;
 use berth_coordinator::Coordinator;
-use berth_transport::{Network, Security, Server};
+use berth_transport::{Network, Security, Server, Unauthenticated};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -61,8 +61,11 @@ async fn a_postgres_client_from_elsewhere_is_not_asked_for_a_password_in_the_cle
     let (frontend, _folder) = frontend_with_certificate().await;
     let startup = b"\0\0\0\x12\0\x03\0\0user\0ada\0\0";
     for (client, expected) in [(HERE, "SCRAM-SHA-256"), (ELSEWHERE, "needs TLS")] {
-        let reply =
-            reply(startup, async |socket| frontend.clone().serve_postgres_client(socket, client).await).await;
+        let pending = Unauthenticated::default().admit(client).await;
+        let reply = reply(startup, async |socket| {
+            frontend.clone().serve_postgres_client(socket, client, pending).await
+        })
+        .await;
         assert!(reply.contains(expected), "{client}: {reply}");
     }
 }
@@ -79,7 +82,10 @@ async fn an_http_client_from_elsewhere_gets_metrics_in_the_clear_but_no_login() 
         (ELSEWHERE, "GET /metrics", "200 OK"),
     ] {
         let request = format!("{target} HTTP/1.1\r\nHost: b\r\nAuthorization: Basic {secret}\r\n\r\n");
-        let serve = async |socket| frontend.serve_http_client(socket, client, frontend.routes()).await;
+        let pending = Unauthenticated::default().admit(client).await;
+        let serve = async |socket| {
+            frontend.clone().serve_http_client(socket, client, pending, frontend.routes()).await
+        };
         let reply = reply(request.as_bytes(), serve).await;
         assert!(reply.contains(expected), "{client}, {target}: {reply}");
     }

@@ -9,6 +9,7 @@ mod connection;
 mod frame;
 mod server;
 mod stream;
+mod unauthenticated;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -17,6 +18,7 @@ pub use client::{Network, Peer};
 pub use frame::Traffic;
 pub use server::{Router, Server};
 pub use stream::Security;
+pub use unauthenticated::{Pending, Unauthenticated};
 
 /// A message that expects a reply.
 pub trait Call: Serialize + DeserializeOwned + Send + 'static {

@@ -14,7 +14,7 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
 use crate::frame::{self, Frame, Kind};
-use crate::{Call, Security};
+use crate::{Call, Pending, Security, Unauthenticated};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Callers probe while they wait and hang up when idle, so a connection this quiet has lost its caller.
@@ -66,7 +66,7 @@ impl Server {
     /// Answers calls until it is dropped, which closes every connection.
     pub async fn serve(self, router: Router) {
         let router = Arc::new(router);
-        let mut connections = JoinSet::new();
+        let (mut connections, unauthenticated) = (JoinSet::new(), Unauthenticated::default());
         loop {
             let (tcp, caller) = match self.listener.accept().await {
                 Ok(accepted) => accepted,
@@ -77,9 +77,10 @@ impl Server {
                 }
             };
             while connections.try_join_next().is_some() {}
+            let pending = unauthenticated.admit(caller.ip()).await;
             let (security, router) = (self.security.clone(), router.clone());
             connections.spawn(async move {
-                match converse(tcp, &security, &router).await {
+                match converse(tcp, pending, &security, &router).await {
                     Err(error) if error.kind() == io::ErrorKind::InvalidData => {
                         tracing::warn!(%caller, %error, "refused a connection")
                     }
@@ -90,8 +91,10 @@ impl Server {
     }
 }
 
-async fn converse(tcp: TcpStream, security: &Security, router: &Router) -> io::Result<()> {
-    let stream = tokio::time::timeout(GREETING_TIMEOUT, security.accept(tcp)).await??;
+async fn converse(tcp: TcpStream, pending: Pending, security: &Security, router: &Router) -> io::Result<()> {
+    let greeting = tokio::time::timeout(GREETING_TIMEOUT, security.accept(tcp));
+    let stream = pending.unless_evicted(greeting).await.ok_or(io::ErrorKind::TimedOut)???;
+    drop(pending);
     let (source, sink) = tokio::io::split(stream);
     // As long as the caller's own calls, each of which adds one reply.
     let (replies, mut queue) = mpsc::unbounded_channel();

@@ -42,7 +42,7 @@ pub struct Args {
     /// Threads that plan, merge and load [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
-    /// Memory for results and merges, such as 16GiB [default: 45% of the machine's]
+    /// Memory for merges, and for clients' requests and unread results, such as 16GiB [default: 45% of the machine's]
     #[arg(long, value_parser = settings::bytes)]
     memory: Option<usize>,
     /// Memory for the rows of all loads together. More makes larger segments [default: an eighth of the

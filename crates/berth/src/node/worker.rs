@@ -87,7 +87,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let signals = StopSignals::catch()?;
     tokio::select! {
-        ended = axum::serve(http, worker.http()) => Ok(ended?),
+        () = crate::http::serve(http, worker.http()) => Ok(()),
         () = signals.until_stopped(worker.drain(), args.drain_timeout) => Ok(()),
     }
 }

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{Driver, PATIENCE_MAX, forward};
+use crate::Charge;
 
 /// A larger result is passed on as it is read, and losing its worker is then an error.
 const HELD_BACK_BYTES_MAX: usize = 16 << 20;
@@ -23,6 +24,8 @@ const HELD_BACK_BYTES_MAX: usize = 16 << 20;
 pub struct Rows {
     pub first: Vec<RecordBatch>,
     pub rest: Option<Pages>,
+    /// For `first`, and then for the few pages that are on their way.
+    pub charge: Charge,
 }
 
 /// What is left of a result that a worker holds.
@@ -46,11 +49,10 @@ impl Driver {
                 .into_iter()
                 .map(berth_exchange::decode)
                 .collect::<Result<_>>()?,
-            Delivery::Read(sources) => {
-                return Ok(self.read_held(&sources, schema).await.map_err(|_| sources.held[0].1));
-            }
+            Delivery::Read(sources) => return self.read_held(&sources, schema).await,
         };
         Ok(Ok(Rows {
+            charge: self.quota.charge(first.iter().map(batch_bytes).sum())?,
             first: first.iter().map(|batch| named(batch, &schema)).collect::<Result<_>>()?,
             rest: None,
         }))
@@ -65,6 +67,7 @@ impl Driver {
             memory: coordinator.memory.query(coordinator.memory_bytes / 2),
             cancel: CancellationToken::new(),
         };
+        let memory = context.memory.clone();
         let _cancel = context.cancel.clone().drop_guard();
         let merging = coordinator.compute.spawn(async move {
             let inputs = outputs.into_iter().map(|outputs| forward::decode_all(outputs, false).map(Arc::new));
@@ -78,10 +81,11 @@ impl Driver {
             }
             Ok(batches)
         });
-        AbortOnDropHandle::new(merging).await.map_err(Error::internal)?
+        let merged: Result<_> = AbortOnDropHandle::new(merging).await.map_err(Error::internal)?;
+        merged.map_err(|error| memory.busy_if_crowded_out(error))
     }
 
-    async fn read_held(&mut self, sources: &Sources, schema: SchemaRef) -> Result<Rows> {
+    async fn read_held(&mut self, sources: &Sources, schema: SchemaRef) -> Result<Result<Rows, AttemptId>> {
         let (worker, attempt) = sources.held[0];
         let next = Some(Fetch { query: self.live.id, attempt, part: None, cursor: 0 });
         let mut pages = Pages {
@@ -91,14 +95,15 @@ impl Driver {
             schema,
             rows_left: sources.rows,
         };
-        let (mut first, mut bytes) = (Vec::new(), 0);
-        while bytes < HELD_BACK_BYTES_MAX {
-            let Some(batch) = pages.next().await? else { return Ok(Rows { first, rest: None }) };
-            bytes += batch_bytes(&batch);
+        let (mut first, mut charge) = (Vec::new(), self.quota.empty_charge());
+        while charge.bytes() < HELD_BACK_BYTES_MAX {
+            let Ok(page) = pages.next().await else { return Ok(Err(attempt)) };
+            let Some(batch) = page else { return Ok(Ok(Rows { first, rest: None, charge })) };
+            charge.grow(batch_bytes(&batch))?;
             first.push(batch);
         }
         // Nothing can replace it from here on.
-        Ok(Rows { first, rest: Some(Pages { patience: PATIENCE_MAX, ..pages }) })
+        Ok(Ok(Rows { first, rest: Some(Pages { patience: PATIENCE_MAX, ..pages }), charge }))
     }
 }
 

@@ -9,8 +9,10 @@ use berth_supervisor::Sources;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-#[derive(Default)]
+use crate::Charge;
+
 pub struct Forwarder {
+    charge: Charge,
     outputs: FxHashMap<AttemptId, Bytes>,
     /// One for each exchange that has been read, and so only a few.
     merged: Vec<Merged>,
@@ -24,8 +26,15 @@ struct Merged {
 }
 
 impl Forwarder {
-    pub fn keep(&mut self, attempt: AttemptId, rows: Bytes) {
+    pub fn new(charge: Charge) -> Forwarder {
+        Forwarder { charge, outputs: FxHashMap::default(), merged: Vec::new() }
+    }
+
+    pub fn keep(&mut self, attempt: AttemptId, rows: Bytes) -> Result<()> {
+        // Once as they came, and once merged.
+        self.charge.grow(2 * rows.len())?;
         self.outputs.insert(attempt, rows);
+        Ok(())
     }
 
     /// For a reader on a worker, which has a selection if the exchange is partitioned.

@@ -19,13 +19,13 @@ use rustc_hash::FxHashMap;
 
 pub use self::delivery::{Pages, Rows};
 use self::forward::Forwarder;
-use crate::explain;
 use crate::gate::Permit;
 use crate::ledger::{FIXED_COST_US, Reservation};
 use crate::paces::TELLING_US;
 use crate::plans::Planned;
 use crate::records::Live;
 use crate::workers::Workers;
+use crate::{Quota, explain};
 
 const TICK: Duration = Duration::from_millis(50);
 /// How long a worker may be silent before its attempt fails. It is raced long before, unless the budget for
@@ -41,6 +41,7 @@ pub struct Driver {
     pub(crate) live: Arc<Live>,
     pub(crate) planned: Arc<Planned>,
     forwarder: Forwarder,
+    quota: Quota,
     supervisor: Supervisor,
     sizes: Sizes,
     /// Kept until the last row has been read.
@@ -53,14 +54,21 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(workers: Workers, live: Arc<Live>, planned: Arc<Planned>, permit: Permit) -> Driver {
+    pub fn new(
+        workers: Workers,
+        live: Arc<Live>,
+        planned: Arc<Planned>,
+        permit: Permit,
+        quota: Quota,
+    ) -> Driver {
         let sizes = planned.sizes(&workers.snapshot, planned.costs.ns_per_row());
         Driver {
             supervisor: Supervisor::new(planned.graph.clone(), sizes.clone(), workers.settings.supervisor),
             workers,
             live,
             planned,
-            forwarder: Forwarder::default(),
+            forwarder: Forwarder::new(quota.empty_charge()),
+            quota,
             sizes,
             permit,
             admitted: Instant::now(),
@@ -101,7 +109,7 @@ impl Driver {
             event = match undelivered {
                 Some(event) => event,
                 None => tokio::select! {
-                    Some((attempt, reply)) = self.calls.next() => self.hear(attempt, reply),
+                    Some((attempt, reply)) = self.calls.next() => self.hear(attempt, reply)?,
                     _ = ticks.tick() => Event::Tick,
                 },
             };
@@ -206,7 +214,7 @@ impl Driver {
     }
 
     /// Records an attempt's reply, and turns it into an event for the supervisor.
-    fn hear(&mut self, attempt: AttemptId, reply: Result<Report, Unreachable>) -> Event {
+    fn hear(&mut self, attempt: AttemptId, reply: Result<Report, Unreachable>) -> Result<Event> {
         let mut query = self.live.record();
         let worker = query.attempts[attempt.0 as usize].worker;
         self.workers.coordinator.ledger.observe(worker, reply.as_ref().ok().map(|report| report.load));
@@ -221,16 +229,16 @@ impl Driver {
         }
         let done = match outcome {
             Ok(done) => done,
-            Err(failure) => return Event::Failed(attempt, failure),
+            Err(failure) => return Ok(Event::Failed(attempt, failure)),
         };
         (record.rows, record.bytes, record.usage) = (done.product.rows, done.product.bytes, done.usage);
         if !done.product.is_held {
             self.on_workers.remove(&attempt);
         }
         if let Some(rows) = done.inline {
-            self.forwarder.keep(attempt, rows);
+            self.forwarder.keep(attempt, rows)?;
         }
-        Event::Done(attempt, done.product)
+        Ok(Event::Done(attempt, done.product))
     }
 
     fn note_start(&self, task: &Task, worker: WorkerId, cause: Cause, backlog_us: u64) {

@@ -37,13 +37,18 @@ const ASSETS: &[(&str, &str, &str)] = assets! {
     ]
 };
 
-pub fn routes() -> Router<Arc<Frontend>> {
-    let page = ("/", "text/html; charset=utf-8", include_str!("assets/index.html"));
-    let mut router = Router::new()
+pub fn api_routes() -> Router<Arc<Frontend>> {
+    Router::new()
         .route("/console/api/login", post(api::login).delete(api::log_out))
         .route("/console/api/overview", get(api::overview))
         .route("/console/api/queries", get(api::queries))
-        .route("/console/api/queries/{id}", get(api::query).delete(api::cancel));
+        .route("/console/api/queries/{id}", get(api::query).delete(api::cancel))
+        .layer(map_response(confine))
+}
+
+pub fn pages() -> Router<Arc<Frontend>> {
+    let page = ("/", "text/html; charset=utf-8", include_str!("assets/index.html"));
+    let mut router = Router::new();
     for &(path, media_type, text) in ASSETS.iter().chain([&page]) {
         router = router.route(path, get(([(CONTENT_TYPE, media_type)], text)));
     }

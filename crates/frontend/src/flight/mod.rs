@@ -14,16 +14,17 @@ use arrow_flight::flight_service_server::FlightServiceServer;
 use arrow_flight::sql::server::{FlightSqlService, PeekableFlightDataStream};
 use arrow_flight::sql::*;
 use arrow_flight::*;
-use berth_plan::{Code, Error, Result};
+use berth_plan::{Error, Result};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use prost::Message;
 use tonic::{Request, Response, Status, Streaming};
 
 use crate::Frontend;
-use crate::http::REQUEST_BYTES_MAX;
+use crate::http::{REQUEST_BYTES_MAX, grpc_status as status};
 use crate::rows::Rows;
 use crate::session::Session;
+use crate::users::Login;
 use crate::values::{portable, portable_schema};
 use statement::Handle;
 
@@ -37,32 +38,9 @@ pub fn service(frontend: Arc<Frontend>) -> FlightServiceServer<Flight> {
     FlightServiceServer::new(Flight(frontend)).max_decoding_message_size(REQUEST_BYTES_MAX)
 }
 
-fn status(Error { code, message }: Error) -> Status {
-    let grpc = match code {
-        Code::BadLogin => tonic::Code::Unauthenticated,
-        Code::Forbidden => tonic::Code::PermissionDenied,
-        Code::UndefinedTable | Code::UndefinedObject => tonic::Code::NotFound,
-        Code::DuplicateTable => tonic::Code::AlreadyExists,
-        Code::Unsupported => tonic::Code::Unimplemented,
-        Code::Busy | Code::DiskFull | Code::OutOfMemory => tonic::Code::ResourceExhausted,
-        Code::Cancelled => tonic::Code::Cancelled,
-        Code::Unavailable | Code::Stopping => tonic::Code::Unavailable,
-        Code::Conflict => tonic::Code::Aborted,
-        Code::OutcomeUnknown => tonic::Code::Unknown,
-        Code::Internal => tonic::Code::Internal,
-        _ => tonic::Code::InvalidArgument,
-    };
-    // It travels in a header, whose size clients limit.
-    Status::new(grpc, format!("{}: {}", code.sqlstate(), message.chars().take(2000).collect::<String>()))
-}
-
 impl Flight {
     fn session<T>(&self, request: &Request<T>) -> Result<Session, Status> {
-        let header = request.metadata().get("authorization").map(|value| value.as_bytes());
-        self.0
-            .log_in(header, request.extensions())
-            .and_then(|login| Session::new(self.0.clone(), login))
-            .map_err(status)
+        Login::of(request.extensions()).and_then(|login| Session::new(self.0.clone(), login)).map_err(status)
     }
 
     /// A query is left for DoGet, which a client may repeat. Anything else is run here, once.

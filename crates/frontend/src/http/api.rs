@@ -8,7 +8,7 @@ use axum::extract::rejection::{JsonRejection, QueryRejection};
 use axum::extract::{self, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use berth_coordinator::Mode;
+use berth_coordinator::{Charge, Mode};
 use berth_plan::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
@@ -17,6 +17,7 @@ use serde_json::value::RawValue;
 use serde_json::{Value, json};
 
 use super::Failure;
+use super::bodies::charged_reply;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
 use crate::session::{Block, Outcome, Prepared, Session};
@@ -115,11 +116,13 @@ struct Reply {
     session: Session,
     limit: u64,
     json: Vec<u8>,
+    charge: Charge,
 }
 
 impl Reply {
     fn new(session: Session, limit: Option<u64>) -> Reply {
-        Reply { session, limit: limit.unwrap_or(u64::MAX), json: b"{\"results\":[".to_vec() }
+        let charge = session.quota.empty_charge();
+        Reply { session, charge, limit: limit.unwrap_or(u64::MAX), json: b"{\"results\":[".to_vec() }
     }
 
     async fn run(&mut self, statement: &Statement, parameters: &[ScalarValue]) -> Result<()> {
@@ -156,6 +159,7 @@ impl Reply {
                     self.value(pg, encoder.value(row, &mut buffer));
                 }
                 self.json.push(b']');
+                self.charge.grow_to(self.json.capacity())?;
                 if self.json.len() > REPLY_BYTES_MAX {
                     return Err(Code::OutOfMemory
                         .error("the reply is larger than 64 MiB: give a limit, or use a driver"));
@@ -197,12 +201,14 @@ impl Reply {
         if self.session.block() != Block::Implicit {
             return Err(Code::InvalidStatement.error("the request ends inside BEGIN: nothing was committed"));
         }
+        // Charged before the commit, after which nothing may fail.
+        self.charge.grow_to(self.json.capacity())?;
         self.session.sync().await?;
         self.json.extend(b"],\"notices\":");
         let notices = std::mem::take(&mut self.session.notices);
         self.write(&notices);
         self.json.push(b'}');
-        Ok(([(CONTENT_TYPE, "application/json")], self.json))
+        Ok(([(CONTENT_TYPE, "application/json")], charged_reply(self.json, self.charge)))
     }
 }
 

@@ -6,41 +6,70 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Extension, Router};
+use berth_coordinator::Registration;
+use berth_plan::Result;
+use berth_transport::{Pending, Unauthenticated};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::Frontend;
 use crate::socket::{GREETING_TIMEOUT, Socket, accept, is_on_this_machine};
 
-const CONNECTIONS_MAX: usize = 4096;
 const TLS_HANDSHAKE: u8 = 0x16;
+/// These two bound what one connection can make us hold before it has logged in.
+const BUFFER_BYTES_MAX: usize = 32 << 10;
+const STREAMS_MAX: u32 = 64;
 
-/// Marks a request that crossed the network in the clear, although there is a certificate.
-#[derive(Clone)]
-pub struct Exposed;
+/// What a request is told of its connection.
+pub struct Client {
+    /// It crosses the network in the clear, although there is a certificate.
+    pub is_exposed: bool,
+    pending: Arc<Pending>,
+    registration: Mutex<Option<Registration>>,
+}
+
+impl Client {
+    /// From its first login on, a connection counts against `connections_max`, and is not evicted.
+    pub fn logged_in(&self, frontend: &Frontend) -> Result<()> {
+        let mut registration = self.registration.lock();
+        if registration.is_none() {
+            *registration = Some(frontend.coordinator.sessions().register(frontend.connections_max)?);
+            self.pending.authenticated();
+        }
+        Ok(())
+    }
+}
 
 impl Frontend {
     pub async fn serve_http(self: Arc<Self>, listener: TcpListener) {
-        let routes = self.routes();
-        let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
-        while let Ok(place) = places.clone().acquire_owned().await {
-            let (socket, client) = accept(&listener).await;
-            let (frontend, routes) = (self.clone(), routes.clone());
-            tokio::spawn(async move {
-                frontend.serve_http_client(socket, client, routes).await;
-                drop(place);
-            });
+        let (routes, unauthenticated) = (self.routes(), Unauthenticated::default());
+        loop {
+            let (socket, address) = accept(&listener).await;
+            let pending = unauthenticated.admit(address).await;
+            tokio::spawn(self.clone().serve_http_client(socket, address, pending, routes.clone()));
         }
     }
 
-    pub(crate) async fn serve_http_client(&self, socket: TcpStream, client: IpAddr, routes: Router) {
-        if let Ok(Ok((socket, is_exposed))) = timeout(GREETING_TIMEOUT, self.open(socket, client)).await {
-            serve(socket, if is_exposed { routes.layer(Extension(Exposed)) } else { routes }).await;
-        }
+    pub(crate) async fn serve_http_client(
+        self: Arc<Self>,
+        socket: TcpStream,
+        address: IpAddr,
+        pending: Pending,
+        routes: Router,
+    ) {
+        let pending = Arc::new(pending);
+        let serving = async {
+            if let Ok(Ok((socket, is_exposed))) = timeout(GREETING_TIMEOUT, self.open(socket, address)).await
+            {
+                let client = Client { is_exposed, pending: pending.clone(), registration: Mutex::default() };
+                serve(socket, routes.layer(Extension(Arc::new(client)))).await;
+            }
+        };
+        pending.unless_evicted(serving).await;
     }
 
     async fn open(&self, socket: TcpStream, client: IpAddr) -> std::io::Result<(Box<dyn Socket>, bool)> {
@@ -55,8 +84,16 @@ impl Frontend {
 
 async fn serve(socket: Box<dyn Socket>, routes: Router) {
     let mut builder = Builder::new(TokioExecutor::new());
-    builder.http1().timer(TokioTimer::new()).header_read_timeout(GREETING_TIMEOUT);
-    builder.http2().timer(TokioTimer::new()).keep_alive_interval(Duration::from_secs(30));
+    builder
+        .http1()
+        .timer(TokioTimer::new())
+        .header_read_timeout(GREETING_TIMEOUT)
+        .max_buf_size(BUFFER_BYTES_MAX);
+    builder
+        .http2()
+        .timer(TokioTimer::new())
+        .keep_alive_interval(Duration::from_secs(30))
+        .max_concurrent_streams(STREAMS_MAX);
     if let Err(error) = builder.serve_connection(TokioIo::new(socket), TowerToHyperService::new(routes)).await
     {
         tracing::debug!(%error, "an HTTP connection failed");

@@ -2,27 +2,33 @@
 
 use std::sync::Arc;
 
-use axum::extract::FromRequestParts;
+use axum::extract::{FromRequestParts, Request, State};
 use axum::http::Extensions;
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
-use berth_plan::{Code, Result};
+use berth_plan::{Code, Error, Result};
 
-use super::Failure;
-use super::listener::Exposed;
+use super::bodies::Upload;
+use super::listener::Client;
+use super::{Failure, grpc_status};
 use crate::Frontend;
 use crate::users::Login;
 
+/// A request's headers, its session and its task. This also bounds the streams of HTTP/2 connections.
+const REQUEST_OVERHEAD_BYTES: usize = 32 << 10;
+
 impl Frontend {
-    pub(crate) fn log_in(&self, header: Option<&[u8]>, request: &Extensions) -> Result<Login> {
+    fn log_in(&self, header: Option<&[u8]>, client: &Client) -> Result<Login> {
         let header = header.and_then(|value| std::str::from_utf8(value).ok()).unwrap_or_default();
         let (scheme, secret) = header.split_once(' ').unwrap_or_default();
         let basic = if scheme.eq_ignore_ascii_case("basic") { name_and_password(secret) } else { None };
         if let Some(login) = self.users.trusted(basic.as_ref().map_or("admin", |(name, _)| name)) {
             return Ok(login);
         }
-        if request.get::<Exposed>().is_some() {
+        if client.is_exposed {
             return Err(Code::BadLogin.error("this coordinator needs TLS: use https:// or grpc+tls://"));
         }
         match basic {
@@ -40,11 +46,36 @@ fn name_and_password(base64: &str) -> Option<(String, String)> {
     Some((name.to_owned(), password.to_owned()))
 }
 
+/// Middleware for every route that reads a body. It puts the [`Login`] in the request's extensions.
+pub async fn require_login(State(frontend): State<Arc<Frontend>>, request: Request, next: Next) -> Response {
+    let (mut head, body) = request.into_parts();
+    let is_grpc = head.uri.path().starts_with("/arrow.flight.");
+    let answering = async {
+        let client = head.extensions.get::<Arc<Client>>().expect("the listener describes every client");
+        let login = frontend.log_in(head.headers.get(AUTHORIZATION).map(|value| value.as_bytes()), client)?;
+        client.logged_in(&frontend)?;
+        let charge = frontend.coordinator.quota(&login.name).charge(REQUEST_OVERHEAD_BYTES)?;
+        let (body, upload) = Upload::charge(body, charge);
+        head.extensions.insert(login);
+        let response = next.run(Request::from_parts(head, body)).await;
+        upload.refusal().map_or(Ok(response), Err)
+    };
+    answering.await.unwrap_or_else(|error| match is_grpc {
+        true => grpc_status(error).into_http(),
+        false => Failure(error).into_response(),
+    })
+}
+
 impl FromRequestParts<Arc<Frontend>> for Login {
     type Rejection = Failure;
 
-    async fn from_request_parts(parts: &mut Parts, frontend: &Arc<Frontend>) -> Result<Login, Failure> {
-        let header = parts.headers.get(AUTHORIZATION).map(|value| value.as_bytes());
-        Ok(frontend.log_in(header, &parts.extensions)?)
+    async fn from_request_parts(parts: &mut Parts, _: &Arc<Frontend>) -> Result<Login, Failure> {
+        Ok(Login::of(&parts.extensions)?)
+    }
+}
+
+impl Login {
+    pub(crate) fn of(request: &Extensions) -> Result<Login> {
+        request.get().cloned().ok_or_else(|| Error::internal("a route does not require a login"))
     }
 }

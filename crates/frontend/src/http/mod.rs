@@ -1,6 +1,7 @@
 //! The HTTP port: health and metrics for anyone; SQL, plans, Flight SQL and the console after a login.
 
 mod api;
+mod bodies;
 mod listener;
 mod login;
 
@@ -17,14 +18,18 @@ use serde_json::json;
 
 use crate::Frontend;
 
-pub const REQUEST_BYTES_MAX: usize = 16 << 20;
+pub use login::require_login;
 
-pub fn routes() -> Router<Arc<Frontend>> {
-    Router::new()
-        .route("/healthz", get(health))
-        .route("/metrics", get(metrics))
-        .route("/v1/sql", post(api::sql))
-        .route("/v1/plans", post(api::plan))
+pub const REQUEST_BYTES_MAX: usize = 16 << 20;
+/// The name of the quota that all share who have not logged in.
+const ANONYMOUS: &str = "";
+
+pub fn public_routes() -> Router<Arc<Frontend>> {
+    Router::new().route("/healthz", get(health)).route("/metrics", get(metrics))
+}
+
+pub fn api_routes() -> Router<Arc<Frontend>> {
+    Router::new().route("/v1/sql", post(api::sql)).route("/v1/plans", post(api::plan))
 }
 
 /// An error as JSON. It never asks for a login, so that no browser keeps a password and sends it unasked.
@@ -54,6 +59,28 @@ impl IntoResponse for Failure {
     }
 }
 
+pub fn grpc_status(Error { code, message }: Error) -> tonic::Status {
+    let grpc = match code {
+        Code::BadLogin => tonic::Code::Unauthenticated,
+        Code::Forbidden => tonic::Code::PermissionDenied,
+        Code::UndefinedTable | Code::UndefinedObject => tonic::Code::NotFound,
+        Code::DuplicateTable => tonic::Code::AlreadyExists,
+        Code::Unsupported => tonic::Code::Unimplemented,
+        Code::Busy | Code::DiskFull | Code::OutOfMemory => tonic::Code::ResourceExhausted,
+        Code::Cancelled => tonic::Code::Cancelled,
+        Code::Unavailable | Code::Stopping => tonic::Code::Unavailable,
+        Code::Conflict => tonic::Code::Aborted,
+        Code::OutcomeUnknown => tonic::Code::Unknown,
+        Code::Internal => tonic::Code::Internal,
+        _ => tonic::Code::InvalidArgument,
+    };
+    // It travels in a header, whose size clients limit.
+    tonic::Status::new(
+        grpc,
+        format!("{}: {}", code.sqlstate(), message.chars().take(2000).collect::<String>()),
+    )
+}
+
 async fn health(State(frontend): State<Arc<Frontend>>) -> impl IntoResponse {
     match frontend.coordinator.ready() {
         Ok(()) => (StatusCode::OK, "ok\n".to_owned()),
@@ -61,6 +88,8 @@ async fn health(State(frontend): State<Arc<Frontend>>) -> impl IntoResponse {
     }
 }
 
-async fn metrics(State(frontend): State<Arc<Frontend>>) -> impl IntoResponse {
-    ([(CONTENT_TYPE, berth_telemetry::CONTENT_TYPE)], frontend.coordinator.metrics())
+async fn metrics(State(frontend): State<Arc<Frontend>>) -> Result<impl IntoResponse, Failure> {
+    let text = frontend.coordinator.metrics().into_bytes();
+    let charge = frontend.coordinator.quota(ANONYMOUS).charge(text.capacity())?;
+    Ok(([(CONTENT_TYPE, berth_telemetry::CONTENT_TYPE)], bodies::charged_reply(text, charge)))
 }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_coordinator::Coordinator;
+use berth_coordinator::{Charge, Coordinator};
 use berth_engine::error;
 use berth_plan::{Code, Error, Result};
 use berth_planner::Description;
@@ -22,7 +22,7 @@ use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SQLOptions;
 use datafusion::scalar::ScalarValue;
 use datafusion::sql::parser::Statement;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::TryStreamExt;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
@@ -90,10 +90,10 @@ impl Introspection {
         login: &Login,
         settings: &Settings,
     ) -> Result<Rows> {
-        let parameters = parameters.to_vec();
+        let (parameters, charge) = (parameters.to_vec(), self.coordinator.quota(&login.name).empty_charge());
         let run = async |state, plan: LogicalPlan| {
             let plan = plan.with_param_values(parameters).and_then(berth_engine::follow_numbers);
-            collect(&state, &plan.map_err(error)?).await
+            collect(&state, &plan.map_err(error)?, charge).await
         };
         self.with_plan(sql, login, settings, run).await
     }
@@ -168,16 +168,16 @@ fn with_plain_names(schema: &Schema) -> SchemaRef {
 }
 
 /// All of it, so that a slow client does not keep a turn.
-async fn collect(state: &SessionState, plan: &LogicalPlan) -> Result<Rows> {
+async fn collect(state: &SessionState, plan: &LogicalPlan, mut charge: Charge) -> Result<Rows> {
     let plan = state.create_physical_plan(plan).await.map_err(error)?;
     let mut stream = execute_stream(plan, state.task_ctx()).map_err(error)?;
-    let (mut batches, mut bytes) = (Vec::new(), 0);
+    let mut batches = Vec::new();
     while let Some(batch) = stream.try_next().await.map_err(error)? {
-        bytes += size_of_val(&batch) + batch.get_array_memory_size();
-        if bytes > BYTES_MAX {
+        charge.grow(size_of_val(&batch) + batch.get_array_memory_size())?;
+        if charge.bytes() > BYTES_MAX {
             return Err(Code::OutOfMemory.error("a result from system tables may take 256 MiB at most"));
         }
         batches.push(batch);
     }
-    Ok(Rows::new(with_plain_names(&stream.schema()), stream::iter(batches).map(Ok).boxed()))
+    Ok(Rows::held(with_plain_names(&stream.schema()), batches, charge))
 }

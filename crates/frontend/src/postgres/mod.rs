@@ -9,6 +9,7 @@ mod wire;
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use berth_transport::{Pending, Unauthenticated};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::Frontend;
@@ -18,14 +19,23 @@ pub use startup::Security;
 
 impl Frontend {
     pub async fn serve_postgres(self: Arc<Self>, listener: TcpListener) {
+        let unauthenticated = Unauthenticated::default();
         while let Some((socket, client)) = self.stopping.run_until_cancelled(accept(&listener)).await {
-            self.sessions.spawn(self.clone().serve_postgres_client(socket, client));
+            let pending = unauthenticated.admit(client).await;
+            self.sessions.spawn(self.clone().serve_postgres_client(socket, client, pending));
         }
     }
 
-    pub(crate) async fn serve_postgres_client(self: Arc<Self>, socket: TcpStream, client: IpAddr) {
+    pub(crate) async fn serve_postgres_client(
+        self: Arc<Self>,
+        socket: TcpStream,
+        client: IpAddr,
+        pending: Pending,
+    ) {
         let stopping = self.stopping.child_token();
-        if let Some(connection) = Box::pin(startup::greet(self, Box::new(socket), client)).await {
+        let greeting = Box::pin(startup::greet(self, Box::new(socket), client));
+        if let Some(connection) = pending.unless_evicted(greeting).await.flatten() {
+            drop(pending);
             connection.serve(&stopping).await;
         }
     }

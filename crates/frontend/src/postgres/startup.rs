@@ -60,6 +60,7 @@ pub async fn greet(frontend: Arc<Frontend>, socket: Box<dyn Socket>, client: IpA
         let register = || frontend.coordinator.sessions().register(frontend.connections_max);
         match admitted.and_then(|session| Ok((session, register()?))) {
             Ok((session, registration)) => {
+                wire.charge = Some(session.quota.empty_charge());
                 wire.send(Authentication::Ok);
                 wire.send(BackendKeyData::new(registration.key.id, SecretKey::I32(registration.key.secret)));
                 Some(Connection::new(wire, session, registration))

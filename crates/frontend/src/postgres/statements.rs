@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
+use berth_coordinator::{Charge, Quota};
 use berth_plan::{Code, Result};
 use parking_lot::Mutex;
 use pgwire::api::Type;
@@ -12,15 +13,16 @@ use crate::session::Prepared;
 use crate::values::pg_type;
 
 const BYTES_MAX: usize = 128 << 20;
-/// What a statement is taken to cost beyond its text, which also bounds their number.
-const OVERHEAD_BYTES: usize = 8 << 10;
+const COUNT_MAX: usize = 16_384;
+/// What a statement costs beyond its text and its parameters.
+const OVERHEAD_BYTES: usize = 1 << 10;
 
 /// The unnamed statement has the empty name.
 pub struct NamedStatement {
     pub prepared: Prepared,
     /// The columns that the client was last told, by which it reads rows that come without a description.
     told: Mutex<Option<Vec<Type>>>,
-    bytes: usize,
+    charge: Charge,
 }
 
 impl NamedStatement {
@@ -50,7 +52,7 @@ pub struct Statements {
 }
 
 impl Statements {
-    pub fn insert(&mut self, name: String, prepared: Prepared, text_len: usize) -> Result<()> {
+    pub fn insert(&mut self, name: String, prepared: Prepared, text_len: usize, quota: &Quota) -> Result<()> {
         if name.is_empty() {
             self.remove("");
         }
@@ -60,11 +62,12 @@ impl Statements {
                 Code::DuplicateStatement.error(format!("prepared statement \"{name}\" already exists"))
             );
         }
-        if self.bytes + bytes > BYTES_MAX {
+        if self.bytes + bytes > BYTES_MAX || self.by_name.len() == COUNT_MAX {
             return Err(Code::OutOfMemory.error("this session has too many prepared statements: close some"));
         }
+        let charge = quota.charge(bytes)?;
         self.bytes += bytes;
-        self.by_name.insert(name, Arc::new(NamedStatement { prepared, told: Mutex::default(), bytes }));
+        self.by_name.insert(name, Arc::new(NamedStatement { prepared, told: Mutex::default(), charge }));
         Ok(())
     }
 
@@ -75,6 +78,6 @@ impl Statements {
     }
 
     pub fn remove(&mut self, name: &str) {
-        self.bytes -= self.by_name.remove(name).map_or(0, |named| named.bytes);
+        self.bytes -= self.by_name.remove(name).map_or(0, |named| named.charge.bytes());
     }
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use berth_coordinator::Charge;
 use berth_plan::{Code, Error, Result};
 use bytes::{Buf, BytesMut};
 use pgwire::messages::copy::{CopyData, MESSAGE_TYPE_BYTE_COPY_DATA};
@@ -13,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+use crate::COPIES_OF_A_REQUEST;
 use crate::socket::Socket;
 
 /// COPY data has no such limit, since it is passed on as it arrives.
@@ -24,6 +26,8 @@ const READ_AHEAD_BYTES: usize = 256 << 10;
 const FLUSH_BYTES: usize = 64 << 10;
 /// What each buffer of an idle connection keeps.
 const IDLE_BYTES: usize = 2048;
+/// Buffers of up to this size are bounded by the number of connections, and not charged.
+const FREE_BYTES_MAX: usize = 2 * FLUSH_BYTES;
 const ERROR_CHARS_MAX: usize = 16 << 10;
 
 pub struct Wire {
@@ -35,6 +39,8 @@ pub struct Wire {
     /// Whole messages only. The first `sent` bytes have gone.
     pub output: Vec<u8>,
     sent: usize,
+    /// After the login: for the largest message, in or out, since the buffers were last shrunk.
+    pub charge: Option<Charge>,
     pub encrypted: bool,
     /// Nothing more can be read from it, and the session must end.
     pub broken: bool,
@@ -51,6 +57,7 @@ impl Wire {
             copy_bytes_left: 0,
             output: Vec::new(),
             sent: 0,
+            charge: None,
             encrypted: false,
             broken: false,
         }
@@ -72,6 +79,9 @@ impl Wire {
 
     pub async fn receive(&mut self) -> Result<PgWireFrontendMessage> {
         loop {
+            if let Err(refusal) = self.charge_at_least(COPIES_OF_A_REQUEST * self.input.len()) {
+                return Err(self.fatal(refusal.code, refusal.message));
+            }
             match self.decode() {
                 Ok(Some(message)) => return Ok(message),
                 Ok(None) => self.read().await?,
@@ -99,6 +109,11 @@ impl Wire {
             Ok(1..) => Ok(()),
             _ => Err(self.fatal(Code::Cancelled, "the client has closed the connection")),
         }
+    }
+
+    /// Small buffers are free, so that a user whose quota is full can still close a cursor.
+    fn charge_at_least(&mut self, bytes: usize) -> Result<()> {
+        self.charge.as_mut().filter(|_| bytes > FREE_BYTES_MAX).map_or(Ok(()), |charge| charge.grow_to(bytes))
     }
 
     /// pgwire decodes whole messages. This checks a length before they gather, and hands COPY data on in pieces.
@@ -146,10 +161,10 @@ impl Wire {
         let start = self.output.len();
         self.output.extend([kind, 0, 0, 0, 0]);
         body(&mut self.output);
-        let Ok(len) = i32::try_from(self.output.len() - start - 1) else {
-            self.output.truncate(start);
-            return Err(Code::OutOfRange.error("a row is larger than 2 GiB"));
-        };
+        let too_large = |_| Code::OutOfRange.error("a row is larger than 2 GiB");
+        let len = (self.charge_at_least(self.output.len()))
+            .and_then(|()| i32::try_from(self.output.len() - start - 1).map_err(too_large))
+            .inspect_err(|_| self.output.truncate(start))?;
         self.output[start + 1..start + 5].copy_from_slice(&len.to_be_bytes());
         Ok(())
     }
@@ -202,6 +217,10 @@ impl Wire {
         self.output.shrink_to(IDLE_BYTES);
         if self.input.is_empty() && self.input.try_reclaim(2 * IDLE_BYTES) {
             self.input = BytesMut::new();
+        }
+        if let Some(charge) = self.charge.as_mut().filter(|charge| charge.bytes() > 0) {
+            self.input = BytesMut::from(&self.input[..]);
+            charge.shrink_to(COPIES_OF_A_REQUEST * self.input.len());
         }
     }
 }

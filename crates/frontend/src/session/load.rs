@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use berth_coordinator::Charge;
 use berth_plan::{Error, Result, Table};
 
 use super::Session;
@@ -23,6 +24,9 @@ pub struct Load {
     pub columns: usize,
     pub form: Form,
     rows: u64,
+    /// What the decoder has been given since its last batch, as when one record is very long.
+    undecoded_bytes: usize,
+    charge: Option<Charge>,
 }
 
 impl Load {
@@ -38,10 +42,15 @@ impl Load {
             ended: false,
             decoded: None,
             rows: 0,
+            undecoded_bytes: 0,
+            charge: None,
         })
     }
 
     pub async fn push(&mut self, session: &mut Session, bytes: &[u8]) -> Result<()> {
+        self.undecoded_bytes += bytes.len();
+        // As bytes, and again as the batch that they become.
+        self.charge.get_or_insert_with(|| session.quota.empty_charge()).grow_to(2 * self.undecoded_bytes)?;
         self.gathered.extend_from_slice(bytes);
         if self.gathered.len() >= GATHER_BYTES { self.drain(session).await } else { Ok(()) }
     }
@@ -75,6 +84,7 @@ impl Load {
             if self.decoded.is_none() {
                 return Ok(());
             }
+            self.undecoded_bytes = 0;
         }
     }
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
-use berth_coordinator::{Answer, Mode, Request, Source};
+use berth_coordinator::{Answer, Mode, Quota, Request, Source};
 use berth_plan::{Code, Error, Result};
 use berth_planner::Description;
 use datafusion::scalar::ScalarValue;
@@ -36,6 +36,7 @@ pub use transaction::Block;
 pub struct Session {
     frontend: Arc<Frontend>,
     pub login: Login,
+    pub quota: Quota,
     pub settings: Settings,
     /// What RESET goes back to: the settings that the client connected with.
     defaults: Settings,
@@ -66,6 +67,7 @@ impl Session {
         let settings = Settings::new(&login, frontend.coordinator.limits().statement_timeout);
         Ok(Session {
             _awaited_by_drain: frontend.sessions.token(),
+            quota: frontend.coordinator.quota(&login.name),
             frontend,
             login,
             defaults: settings.clone(),
@@ -108,8 +110,9 @@ impl Session {
             }
             Statement::Insert(query) => {
                 let answer = self.answer(query, parameters, cancel).await?;
-                let table = answer.insert_into.ok_or_else(|| Error::internal("an INSERT has no table"))?;
-                let rows = self.insert(&table, Rows::new(answer.schema, answer.batches)).await?;
+                let table =
+                    answer.insert_into.clone().ok_or_else(|| Error::internal("an INSERT has no table"))?;
+                let rows = self.insert(&table, answer.into()).await?;
                 Outcome::Done { tag: "INSERT 0", rows: Some(rows) }
             }
             Statement::CreateTable { spec, if_not_exists, rows_from: None } => {

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use berth_coordinator::Charge;
 use berth_plan::{Code, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -24,12 +25,13 @@ use crate::values::parameter;
 
 const PORTALS_MAX: usize = 1000;
 const RUNNING_PORTALS_MAX: usize = 32;
-const PARAMETER_BYTES_MAX: usize = 256 << 20;
 
 struct Portal {
     named: Arc<NamedStatement>,
     formats: Formats,
     state: State,
+    /// For its name, formats and parameters.
+    charge: Charge,
 }
 
 enum State {
@@ -71,12 +73,7 @@ impl Portals {
 
     fn put(&mut self, name: String, portal: Portal) -> Result<()> {
         self.0.insert(name, portal);
-        let parameter_bytes = |portal: &Portal| match &portal.state {
-            State::Bound(parameters) => ScalarValue::size_of_vec(parameters),
-            _ => 0,
-        };
-        let too_large = self.0.values().map(parameter_bytes).sum::<usize>() > PARAMETER_BYTES_MAX;
-        if too_large || self.0.len() > PORTALS_MAX || self.running() > RUNNING_PORTALS_MAX {
+        if self.0.len() > PORTALS_MAX || self.running() > RUNNING_PORTALS_MAX {
             return Err(Code::OutOfMemory.error("this session has too many open portals: close some"));
         }
         Ok(())
@@ -87,7 +84,12 @@ impl Connection {
     pub async fn parse(&mut self, parse: Parse) -> Result<()> {
         let prepared = Prepared::new(&parse.query, &parse.type_oids).await?;
         self.check_allowed(&prepared)?;
-        self.statements.insert(parse.name.unwrap_or_default(), prepared, parse.query.len())?;
+        self.statements.insert(
+            parse.name.unwrap_or_default(),
+            prepared,
+            parse.query.len(),
+            &self.session.quota,
+        )?;
         self.wire.send(ParseComplete::new());
         Ok(())
     }
@@ -112,8 +114,11 @@ impl Connection {
             let value = parameter(pg, bytes.as_deref(), formats.form(index));
             value.map_err(|error| error.at(format_args!("parameter ${}", index + 1)))
         });
-        let state = State::Bound(parameters.collect::<Result<_>>()?);
-        self.portals.put(name, Portal { named, formats: Formats(bind.result_column_format_codes), state })?;
+        let (parameters, formats) =
+            (parameters.collect::<Result<_>>()?, Formats(bind.result_column_format_codes));
+        let bytes = name.len() + size_of_val(&formats.0[..]) + ScalarValue::size_of_vec(&parameters);
+        let charge = self.session.quota.charge(bytes)?;
+        self.portals.put(name, Portal { named, formats, state: State::Bound(parameters), charge })?;
         self.wire.send(BindComplete::new());
         Ok(())
     }
@@ -175,7 +180,7 @@ impl Connection {
 
     pub async fn execute(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
-        let Portal { named, formats, state } = self.portals.take(&name)?;
+        let Portal { named, formats, state, charge } = self.portals.take(&name)?;
         let Some(statement) = &named.prepared.statement else {
             self.wire.send(EmptyQueryResponse::new());
             return Ok(());
@@ -208,7 +213,7 @@ impl Connection {
                 }
             }
         }
-        self.portals.put(name, Portal { named, formats, state })
+        self.portals.put(name, Portal { named, formats, state, charge })
     }
 
     pub fn close(&mut self, close: Close) -> Result<()> {

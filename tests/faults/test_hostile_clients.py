@@ -1,0 +1,139 @@
+"""Clients that take what they can, with a login or without. None may hurt another."""
+
+import base64
+import contextlib
+import resource
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from urllib.parse import urlsplit
+
+import psycopg
+import pytest
+
+from cluster import BERTH, Cluster, wait_until
+
+MEMORY_MIB = 256
+# The process itself, pages on their way, and what the allocator keeps.
+SLACK_MIB = 256
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    _, most = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
+    flags = ["--coordinator-set", f"memory={MEMORY_MIB}MiB"]
+    with Cluster(tmp_path_factory.mktemp("cluster"), workers=3, flags=flags) as cluster:
+        cluster.sql("CREATE TABLE notes (id BIGINT, body TEXT) WITH (buckets = 8)")
+        cluster.sql("INSERT INTO notes SELECT n, repeat(md5(n::TEXT), 8) FROM generate_series(1, 100000) t(n)")
+        yield cluster
+    assert not cluster.panics()
+
+
+def resident_mib(node):
+    lines = Path(f"/proc/{node.pid}/status").read_text().splitlines()
+    return next(int(line.split()[1]) >> 10 for line in lines if line.startswith("RssAnon"))
+
+
+@pytest.fixture
+def stack(cluster):
+    """Holds what the hostile client opens. Just before that is closed, the coordinator must be small, and serve."""
+    coordinator = cluster.coordinators[0]
+    with contextlib.ExitStack() as stack:
+        yield stack
+        assert resident_mib(coordinator) < MEMORY_MIB + SLACK_MIB
+        assert coordinator.is_healthy()
+        assert len(cluster.sql("SELECT * FROM notes WHERE id <= 20000")) == 20_000
+    wait_until(lambda: coordinator.metric("berth_coordinator_reserved_bytes") == 0, "all memory to be given back")
+
+
+def address(url):
+    return urlsplit(url).hostname, urlsplit(url).port
+
+
+def as_reader(cluster):
+    return psycopg.connect(cluster.coordinators[0].reader_url, autocommit=True)
+
+
+def send_unfinished(client, start, body_bytes):
+    """The coordinator may hang up at any point."""
+    with contextlib.suppress(OSError):
+        client.settimeout(10)
+        client.sendall(start + b" " * (body_bytes - 1))
+
+
+@pytest.mark.parametrize("logs_in", [False, True])
+@pytest.mark.parametrize(
+    "target", ["DELETE /console/api/login", "POST /v1/sql", "POST /arrow.flight.protocol.FlightService/DoGet"]
+)
+def test_unfinished_bodies_are_bounded(cluster, stack, target, logs_in):
+    coordinator, body_bytes = cluster.coordinators[0], 15 << 20
+    reader = urlsplit(coordinator.reader_url)
+    secret = base64.b64encode(f"{reader.username}:{reader.password}".encode()).decode() if logs_in else ""
+    head = f"{target} HTTP/1.1\r\nHost: b\r\nAuthorization: Basic {secret}\r\nContent-Type: application/json\r\n"
+    grpc_frame = b"\0" + struct.pack(">I", body_bytes)
+    start = f"{head}Content-Length: {len(grpc_frame) + body_bytes}\r\n\r\n".encode() + grpc_frame
+    for _ in range(60):
+        send_unfinished(stack.enter_context(socket.create_connection(address(coordinator.http))), start, body_bytes)
+
+
+def test_unfinished_statements_are_bounded(cluster, stack):
+    url, body_bytes = cluster.coordinators[0].reader_url, 15 << 20
+    for _ in range(60):
+        db = stack.enter_context(contextlib.closing(psycopg.connect(url, sslmode="disable")))
+        client = stack.enter_context(socket.fromfd(db.fileno(), socket.AF_INET, socket.SOCK_STREAM))
+        send_unfinished(client, b"Q" + struct.pack(">I", 4 + body_bytes), body_bytes)
+
+
+def test_silent_connections_keep_nobody_out(cluster, stack):
+    coordinator, worker = cluster.coordinators[0], cluster.workers[0]
+    for url, first_byte in [(coordinator.http, b"G"), (coordinator.url, b"\0"), (worker.http, b"G")]:
+        for _ in range(4500):
+            stack.enter_context(socket.create_connection(address(url))).sendall(first_byte)
+    assert worker.is_healthy()
+
+
+def test_cursors_are_charged_to_their_user(cluster, stack):
+    opened = 0
+    for _ in range(60):
+        db = stack.enter_context(contextlib.closing(as_reader(cluster)))
+        with contextlib.suppress(psycopg.errors.InsufficientResources):
+            db.execute("BEGIN; DECLARE c CURSOR FOR SELECT * FROM notes; FETCH 1 FROM c")
+            opened += 1
+    assert 2 <= opened < 60
+    with as_reader(cluster) as dashboard:
+        assert dashboard.execute("SELECT count(*) FROM notes").fetchall() == [(100_000,)]
+
+
+def test_prepared_statements_are_charged_to_their_user(cluster, stack):
+    text = b"SELECT 1 -- " + b"x" * (4 << 20)
+    for _ in range(12):
+        db = stack.enter_context(contextlib.closing(as_reader(cluster))).pgconn
+        for number in range(20):
+            if db.prepare(b"s%d" % number, text).status != psycopg.pq.ExecStatus.COMMAND_OK:
+                break
+
+
+def test_only_admins_set_overrides(cluster):
+    with as_reader(cluster) as db:
+        db.execute("SET berth.query_memory = '1GB'")
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            db.execute("SET berth.routing = 'direct'")
+    with pytest.raises(psycopg.OperationalError, match="only an admin"):
+        psycopg.connect(cluster.coordinators[0].reader_url, options="-c berth.routing=direct")
+
+
+def test_a_query_waits_for_memory_that_others_hold(start_cluster):
+    cluster = start_cluster(workers=1, flags=["--worker-set", "memory=64MiB", "--worker-set", "threads=8"])
+    cluster.sql("CREATE TABLE t (id BIGINT, body TEXT) WITH (buckets = 1)")
+    cluster.sql("INSERT INTO t SELECT n, repeat(md5(n::TEXT), 4) FROM generate_series(1, 100000) t(n)")
+    join = "SELECT count(*) FROM t a JOIN t b ON a.id = b.id AND a.body <= b.body"
+    with ThreadPoolExecutor(24) as pool:
+        assert list(pool.map(cluster.sql, [join] * 72)) == [[(100_000,)]] * 72
+
+
+def test_the_program_is_loaded_at_a_random_address():
+    position_independent = 3
+    with BERTH.open("rb") as program:
+        assert struct.unpack("<16xH", program.read(18)) == (position_independent,)
