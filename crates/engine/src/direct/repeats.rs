@@ -10,9 +10,8 @@ use arrow::compute::take;
 use arrow::datatypes::{DataType, Date32Type, Field, Schema, TimeUnit, TimestampMicrosecondType};
 use berth_plan::UTC;
 use datafusion::error::Result;
-use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::ScalarFunctionExpr;
-use datafusion::physical_expr::expressions::{BinaryExpr, CastExpr, Column, LikeExpr, Literal};
+use datafusion::physical_expr::expressions::{CastExpr, Column, LikeExpr, Literal};
 
 use super::groups::Groups;
 use super::{Expr, evaluate};
@@ -117,12 +116,8 @@ fn has_part(expr: &Expr, is_wanted: fn(&Expr) -> bool) -> bool {
 }
 
 fn is_slow_on_text(expr: &Expr) -> bool {
-    use Operator::{RegexIMatch, RegexMatch, RegexNotIMatch, RegexNotMatch};
     expr.downcast_ref::<ScalarFunctionExpr>().is_some_and(|call| !QUICK_ON_TEXT.contains(&call.name()))
         || expr.downcast_ref::<LikeExpr>().is_some_and(LikeExpr::case_insensitive)
-        || expr.downcast_ref::<BinaryExpr>().is_some_and(|binary| {
-            matches!(binary.op(), RegexMatch | RegexIMatch | RegexNotMatch | RegexNotIMatch)
-        })
 }
 
 /// The longest period within which a function of a timestamp in UTC surely has one value.

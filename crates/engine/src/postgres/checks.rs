@@ -22,7 +22,7 @@ use super::concatenation::CONCATENATE;
 use super::interval_groups::regroup;
 use super::interval_order::{LONGEST, SHORTEST, by_spans, has_fields};
 use super::print::ITEMS_AS_TEXT;
-use super::{casts, functions, guards, rewrite_node, windows};
+use super::{casts, functions, guards, regex, rewrite_node, windows};
 
 /// Runs after coercion, when operands have their final types.
 #[derive(Debug)]
@@ -55,6 +55,11 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::StringConcat, right }) => {
             CONCATENATE.call(vec![*left, *right])
         }
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) if regex::is_operator(op) => regex::operation(
+            left.cast_to(&DataType::Utf8View, schema)?,
+            op,
+            right.cast_to(&DataType::Utf8View, schema)?,
+        ),
         Expr::ScalarFunction(call) => scalar(call, schema)?,
         Expr::Case(mut case) if case.expr.is_some() => {
             let compared = case.when_then_expr.iter_mut().map(|(when, _)| when).chain(&mut case.expr);
@@ -99,6 +104,9 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             {
                 call.args[0] = ITEMS_AS_TEXT.call(vec![std::mem::take(&mut call.args[0])]);
             }
+        }
+        name if name == regex::SUBSTRING.name && call.args[1].get_type(schema)?.is_integer() => {
+            return Ok(regex::by_position(call.args));
         }
         "greatest" if has_fields(&call.args[0], schema) => call.func = LONGEST.function(),
         "least" if has_fields(&call.args[0], schema) => call.func = SHORTEST.function(),

@@ -14,7 +14,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, case, cast, lit,
+    Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, case, cast, lit,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
@@ -68,13 +68,6 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         Expr::ScalarFunction(call) if call.name() == "round" => {
             let changed = call.args.get_mut(1).map(|digits| fold_digits(digits, schema)).transpose()?;
             Ok(Transformed::new_transformed(expr, changed == Some(true)))
-        }
-        // The simplifier would make it false for a NULL.
-        Expr::BinaryExpr(BinaryExpr { op: Operator::RegexMatch | Operator::RegexIMatch, right, .. })
-            if right.as_literal().and_then(ScalarValue::try_as_str) == Some(Some(".*")) =>
-        {
-            **right = lit("");
-            Ok(Transformed::yes(expr))
         }
         Expr::WindowFunction(call) if has_range_of_intervals(&call.params, schema) => {
             not_impl_err!("RANGE with an offset over intervals; order by extract(epoch FROM ...)")

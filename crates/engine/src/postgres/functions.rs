@@ -16,9 +16,9 @@ use datafusion::logical_expr::{
 };
 use datafusion::scalar::ScalarValue;
 
+use super::floats;
 use super::intervals::INTERVAL;
 use super::scalar::is_untyped;
-use super::{floats, patterns};
 use crate::error::wrap;
 
 /// For one batch. No memory pool sees a function's result, and a failed allocation ends the process.
@@ -57,7 +57,7 @@ pub(super) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "acos" | "acosh" | "asin" | "exp" | "ln" | "log" | "log2" | "log10" | "power" => Check::Finite,
         "repeat" | "array_repeat" => Check::Repeats,
         "lpad" | "rpad" | "array_resize" => Check::Pads,
-        "replace" | "regexp_replace" => Check::Replaces,
+        "replace" => Check::Replaces,
         "array_to_string" => Check::Joins,
         "concat" | "||" | "array_concat" => Check::Concatenates,
         "ceil" | "floor" => Check::Carries,
@@ -121,7 +121,6 @@ impl ScalarUDFImpl for Checked {
                 *length = (*length).max(0);
             }
             ("make_date", [years, ..]) => *years = with_year_zero(&years.to_array(call.number_rows)?)?.into(),
-            ("regexp_replace", [_, _, new, ..]) => *new = patterns::replacements(new)?,
             _ => {}
         }
         if self.1 == Check::Finite {

@@ -34,11 +34,11 @@ pub mod print;
 mod quoted;
 mod quotient;
 mod refusals;
+mod regex;
 mod respell;
 mod rows;
 mod scalar;
 pub mod search;
-mod similar;
 mod subscripts;
 mod sum;
 pub mod syntax;
@@ -94,7 +94,6 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     print::AS_TEXT,
     print::ITEMS_AS_TEXT,
     quotient::DIV,
-    similar::TO_REGEX,
     subscripts::SUBSCRIPT,
     templates::PARSE,
     templates::TO_CHAR,
@@ -117,7 +116,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
         extract::function(),
         truncate::function(),
     ]);
-    let scalars = scalars.chain(OWN_SCALARS.iter().map(|scalar| scalar.function()));
+    let scalars = scalars.chain(OWN_SCALARS.iter().chain(&regex::FUNCTIONS).map(|scalar| scalar.function()));
     let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter().map(aggregates::checked);
     let windows = SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible);
 

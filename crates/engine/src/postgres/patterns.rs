@@ -4,9 +4,6 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, StringViewArray};
 use arrow::datatypes::DataType;
-use datafusion::error::Result;
-use datafusion::logical_expr::ColumnarValue;
-use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast::Expr;
 
 use super::scalar::{Scalar, is_untyped};
@@ -30,40 +27,6 @@ fn with_backslashes(pattern: &str, escape: Option<char>) -> String {
         match if Some(next) == escape { chars.next() } else { (next == '\\').then_some(next) } {
             Some(special @ ('%' | '_' | '\\')) => out.extend(['\\', special]),
             plain => out.push(plain.unwrap_or(next)),
-        }
-    }
-    out
-}
-
-/// For `regexp_replace`.
-pub(super) fn replacements(written: &ColumnarValue) -> Result<ColumnarValue> {
-    let kind = written.data_type();
-    match written.cast_to(&DataType::Utf8View, None)? {
-        ColumnarValue::Scalar(text) => ScalarValue::Utf8(text.try_as_str().flatten().map(replacement)).into(),
-        ColumnarValue::Array(texts) => {
-            let texts = texts.as_string_view().iter().map(|text| text.map(replacement));
-            ColumnarValue::Array(Arc::new(texts.collect::<StringViewArray>()))
-        }
-    }
-    .cast_to(&kind, None)
-}
-
-/// To DataFusion `$` starts a group, and a backslash only does before a digit.
-fn replacement(written: &str) -> String {
-    let (mut out, mut chars) = (String::new(), written.chars().peekable());
-    while let Some(next) = chars.next() {
-        match next {
-            '$' => out.push_str("$$"),
-            '\\' if chars.next_if_eq(&'&').is_some() => out.push_str("${0}"),
-            '\\' if let Some(group) = chars.next_if(|group| matches!(group, '1'..='9')) => {
-                out.extend(['$', '{', group, '}']);
-            }
-            // A group that no pattern has keeps it apart from a digit.
-            '\\' => {
-                chars.next_if_eq(&'\\');
-                out.push_str("\\${none}");
-            }
-            _ => out.push(next),
         }
     }
     out

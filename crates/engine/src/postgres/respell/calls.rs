@@ -11,7 +11,7 @@ use crate::postgres::syntax::{
     binary, call, cast, folded, function, interval, joined, plain_arguments, quoted, text, whole,
 };
 use crate::postgres::templates::PARSE;
-use crate::postgres::{patterns, refusals};
+use crate::postgres::{patterns, refusals, regex};
 
 /// PostgreSQL's name for a function, and DataFusion's.
 const SYNONYMS: [(&str, &str); 6] = [
@@ -24,7 +24,7 @@ const SYNONYMS: [(&str, &str); 6] = [
 ];
 
 /// The functions that [`respelt_call`] writes in other terms. The arguments of the rest are not copied.
-const REWRITTEN: [&str; 16] = [
+const REWRITTEN: [&str; 18] = [
     "age",
     "array_agg",
     "array_length",
@@ -38,6 +38,8 @@ const REWRITTEN: [&str; 16] = [
     "mode",
     "percentile_cont",
     "percentile_disc",
+    "regexp_matches",
+    "regexp_split_to_table",
     "string_agg",
     "to_date",
     "to_timestamp",
@@ -99,6 +101,8 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
                 )
             })
         }
+        ("regexp_matches", _, []) => call("unnest", [call(regex::MATCHES.name, arguments)]),
+        ("regexp_split_to_table", _, []) => call("unnest", [call(regex::SPLIT.name, arguments)]),
         ("localtimestamp", [], []) => cast(call("now", []), timestamp),
         ("date", [value], []) => cast(value.clone(), DataType::Date),
         ("age", [since], []) => call("age", [call("current_date", []), since.clone()]),

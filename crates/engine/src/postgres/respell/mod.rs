@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::casts::with_clock_in_units;
-use super::similar::TO_REGEX;
+use super::regex::{SUBSTRING, TO_REGEX};
 use super::syntax::{binary, call, cast, has_part, interval, is_name, quoted, text, whole};
 use super::{refusals, rows};
 
@@ -51,10 +51,9 @@ fn respelt(expr: Expr) -> Expr {
             let op = if negated { BinaryOperator::PGRegexNotMatch } else { BinaryOperator::PGRegexMatch };
             Expr::BinaryOp { left: expr, op, right: Box::new(regex) }
         }
-        Expr::Substring { expr, substring_from: Some(pattern), substring_for: None, .. }
-            if quoted(&pattern).is_some() =>
-        {
-            call("array_element", [call("regexp_match", [*expr, *pattern]), whole(1)])
+        // DataFusion would cast a pattern to a position.
+        Expr::Substring { expr, substring_from: Some(from), substring_for, shorthand: false, .. } => {
+            call(SUBSTRING.name, [*expr, *from].into_iter().chain(substring_for.map(|length| *length)))
         }
         // DataFusion takes no smallint here, which is how drivers send a small number.
         Expr::Substring { expr, substring_from, substring_for, special, shorthand } => {

@@ -26,7 +26,6 @@ pub fn selectivity(condition: &Expr, input: &Estimate) -> f64 {
             match op {
                 Operator::Eq | Operator::IsNotDistinctFrom => equal(),
                 Operator::NotEq | Operator::IsDistinctFrom => (1.0 - equal()).max(0.5),
-                Operator::RegexMatch | Operator::RegexIMatch => PATTERN,
                 _ => within_range(condition, input).map_or(UNKNOWN, |(fraction, _)| fraction),
             }
         }
@@ -36,6 +35,7 @@ pub fn selectivity(condition: &Expr, input: &Estimate) -> f64 {
         }
         Expr::Like(like) | Expr::SimilarTo(like) if like.negated => 1.0 - PATTERN,
         Expr::Like(_) | Expr::SimilarTo(_) => PATTERN,
+        Expr::ScalarFunction(call) if call.name() == "regexp_like" => PATTERN,
         // Outer joins make NULLs that no statistic counts.
         Expr::IsNull(subject) => input.value(subject).null_fraction.max(0.02),
         Expr::IsNotNull(subject) => 1.0 - input.value(subject).null_fraction,
