@@ -63,16 +63,14 @@ def test_a_transaction_drops_no_table_that_took_the_name_meanwhile(cluster, db):
 
 
 def test_undoing_create_table_as_loses_nobody_elses_commit(cluster, db):
-    def exists(table):
-        return db.execute("SELECT 1 FROM information_schema.tables WHERE table_name = %s", [table]).fetchall()
-
     with cluster.connect(autocommit=False) as maker:
-        for table in ["shared", "remade", "undone"]:
+        for table in ["shared", "undone"]:
             maker.execute(f"CREATE TABLE {table} AS SELECT 1 AS id")
-        db.execute("INSERT INTO shared VALUES (2); DROP TABLE remade; CREATE TABLE remade (id BIGINT)")
+        assert sqlstate_of(lambda: db.execute("INSERT INTO shared VALUES (2)")) == "42P01"
+        db.execute("CREATE TABLE shared AS SELECT 2 AS id")
         maker.rollback()
-    wait_until(lambda: not exists("undone"), "the table to be dropped")
-    assert exists("remade") and db.execute("SELECT id FROM shared").fetchall() == [(2,)]
+    assert sqlstate_of(lambda: db.execute("SELECT id FROM undone")) == "42P01"
+    assert db.execute("SELECT id FROM shared").fetchall() == [(2,)]
 
 
 def test_a_bad_definition_does_not_cost_the_table_that_it_was_to_replace(db):

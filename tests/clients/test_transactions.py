@@ -58,17 +58,17 @@ def test_rollback_saves_a_dropped_table(cluster, db):
 
 def test_create_table_as_leaves_nothing_if_it_is_not_committed(db):
     db.execute("BEGIN; CREATE TABLE c AS SELECT 1 AS n; ROLLBACK")
-    wait_until(lambda: db.execute("SELECT to_regclass('c') IS NULL").fetchone()[0], "c to go")
+    assert db.execute("SELECT to_regclass('c') IS NULL").fetchone()[0]
 
 
-def test_a_savepoint_undoes_no_writes_or_all_of_them(cluster, db):
+def test_a_savepoint_undoes_the_writes_after_it(cluster, db):
     db.execute("BEGIN; SAVEPOINT s; INSERT INTO b VALUES (1); ROLLBACK TO s; INSERT INTO a VALUES (1); SAVEPOINT t")
     with pytest.raises(errors.UndefinedTable):
         db.execute("SELECT * FROM absent")
     db.execute("ROLLBACK TO t; COMMIT")
     assert counts(cluster) == (1, 0)
-    with pytest.raises(errors.FeatureNotSupported):
-        db.execute("BEGIN; INSERT INTO a VALUES (2); SAVEPOINT s; INSERT INTO a VALUES (3); ROLLBACK TO s")
+    db.execute("BEGIN; INSERT INTO a VALUES (2); SAVEPOINT s; INSERT INTO a VALUES (3); ROLLBACK TO s; COMMIT")
+    assert db.execute("SELECT n FROM a ORDER BY n").fetchall() == [(1,), (2,)]
 
 
 def test_settings_follow_the_transaction(cluster):

@@ -12,10 +12,11 @@ use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::format::{self, decode, encode};
 use crate::holds::Holds;
 use crate::log::{Log, Swap};
-use crate::sessions::{self, BEAT_EVERY, Session};
-use crate::store::{self, Embedded, Etcd, Store, Transaction, Write};
+use crate::sessions::{self, BEAT_EVERY, Heard, Session};
+use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
 use crate::{Change, EtcdConfig, Hold, Presence, Roll, SessionId, Snapshot};
 
 const READERS_MAX: usize = 4096;
@@ -69,10 +70,7 @@ pub enum Trust {
 
 impl Catalog {
     pub async fn embedded(dir: &Path) -> Result<Catalog> {
-        let store = Embedded::new(dir);
-        // Whoever had the file open before is gone.
-        store.transact(Transaction::writing(vec![Write::Delete(sessions::read_all().keys)])).await?;
-        Catalog::open(Box::new(store)).await
+        Catalog::open(Box::new(Embedded::new(dir))).await
     }
 
     pub async fn etcd(config: EtcdConfig) -> Result<Catalog> {
@@ -81,10 +79,23 @@ impl Catalog {
 
     pub(crate) async fn open(store: Box<dyn Store>) -> Result<Catalog> {
         let id = SessionId(rand::random());
-        let session =
-            Session { id, beat: 0, oldest_pin: Version(0), oldest_load: Version(0), presence: None };
+        let session = Session {
+            id,
+            beat: 0,
+            oldest_pin: Version(0),
+            oldest_load: Version(0),
+            presence: None,
+            unpinned: Vec::new(),
+        };
+        // Nothing is written until all has been found to be in a known format.
+        read_sessions(&*store).await?;
+        let log = Log::open(store).await?;
+        if log.store.is_exclusive() {
+            // Whoever had the file open before is gone.
+            log.store.transact(Transaction::writing(vec![Write::Delete(sessions::read_all().keys)])).await?;
+        }
         let shared = Arc::new(Shared {
-            log: Log::open(store).await?,
+            log,
             id,
             session: Mutex::new(session),
             last_beat_began: Instant::now().into(),
@@ -192,7 +203,7 @@ impl Catalog {
         let address = presence.address;
         self.shared.session.lock().await.presence = Some(presence);
         let roll = self.roll();
-        let is_earlier_run = |session: &&Session| {
+        let is_earlier_run = |Heard { session, .. }: &&Heard| {
             session.id != self.session() && session.presence.as_ref().is_some_and(|it| it.address == address)
         };
         let announced = async {
@@ -278,16 +289,28 @@ impl Shared {
         }
     }
 
+    /// A later build has taken the catalog over if its format is unknown, and this one must stop serving.
     fn noted(&self, outcome: Result<()>) -> Result<()> {
-        outcome.inspect_err(|_| *self.last_failed.lock() = Instant::now())
+        let Err(error) = outcome else { return Ok(()) };
+        *self.last_failed.lock() = Instant::now();
+        if !format::is_unknown(&error) {
+            return Err(error);
+        }
+        let refusal = Code::Unavailable.error(error.message);
+        self.trust.send_replace(Trust::Refused(refusal.clone()));
+        Err(refusal)
     }
 
     async fn keep_beating(self: Arc<Self>) {
         let mut was_well = true;
         loop {
             sleep(BEAT_EVERY).await;
-            let outcome = self.noted(self.beat().await);
+            let outcome = self.beat().await;
+            let is_superseded = outcome.as_ref().is_err_and(format::is_unknown);
+            let outcome = self.noted(outcome);
             match &outcome {
+                // Its session lapses, so that it holds back neither the floor nor the upkeep.
+                Err(error) if is_superseded => return tracing::error!("{error}"),
                 Err(error) if was_well => tracing::warn!(%error, "lost the catalog"),
                 Ok(()) if !was_well => tracing::info!("the catalog is back"),
                 _ => {}
@@ -301,22 +324,23 @@ impl Shared {
         let began = Instant::now();
         session.beat += 1;
         session.oldest_pin = self.pins.oldest(&self.log);
+        session.unpinned = self.pins.gaps(&self.log);
         session.oldest_load = self.loads.oldest(&self.log);
-        let writes = vec![Write::Put(self.id.key(), store::encode(&*session))];
+        let writes = vec![Write::Put(self.id.key(), encode(&*session))];
         let beat = Transaction { guard: None, writes, reads: vec![sessions::read_all()] };
         let (version, reply) = self.log.sync_with(beat).await?;
-        let roll = Arc::new(self.roll.load().next(version, &reply.concat())?);
+        let roll = Arc::new(self.roll.load().next(version, sessions_in(reply)?));
         self.roll.store(roll.clone());
         *self.last_beat_began.lock() = began;
         self.end_sessions(roll.lapsed().collect()).await
     }
 
     /// Spares any that has beaten since it was read.
-    async fn end_sessions(&self, sessions: Vec<&Session>) -> Result<()> {
-        for session in sessions {
+    async fn end_sessions(&self, sessions: Vec<&Heard>) -> Result<()> {
+        for Heard { session, record, .. } in sessions {
             let key = session.id.key();
             let writes = vec![Write::Delete(store::only(&key))];
-            let guard = Some((key, Some(store::encode(session))));
+            let guard = Some((key, Some(record.clone())));
             self.log.store.transact(Transaction { guard, writes, reads: Vec::new() }).await?;
         }
         Ok(())
@@ -339,7 +363,15 @@ impl Deref for Pinned {
 
 /// Where the coordinators are, for a worker that only knows etcd. Some may have stopped lately.
 pub async fn coordinators_in(config: EtcdConfig) -> Result<Vec<SocketAddr>> {
-    let reply = Etcd::new(&config).await?.transact(Transaction::reading(vec![sessions::read_all()])).await?;
-    let roll = Roll::default().next(Version(0), &reply.concat())?;
+    let roll = Roll::default().next(Version(0), read_sessions(&Etcd::new(&config).await?).await?);
     Ok(roll.coordinators().iter().map(|presence| presence.address).collect())
+}
+
+async fn read_sessions(store: &dyn Store) -> Result<Vec<(Session, Vec<u8>)>> {
+    sessions_in(store.transact(Transaction::reading(vec![sessions::read_all()])).await?)
+}
+
+/// Each with its record.
+fn sessions_in(reply: Reply) -> Result<Vec<(Session, Vec<u8>)>> {
+    reply.into_iter().flatten().map(|record| Ok((decode(&record)?, record))).collect()
 }

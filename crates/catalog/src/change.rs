@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_plan::hash::mix;
-use berth_plan::{Bucket, BucketMap, CommitId, GroupId, Table, TableId, Version, WorkerId, WriterId};
+use berth_plan::{
+    Bucket, BucketMap, Code, CommitId, Error, GroupId, Result, Table, TableId, Version, WorkerId, WriterId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{ColumnSummary, SessionId};
@@ -13,11 +15,12 @@ use crate::{ColumnSummary, SessionId};
 /// Stored by position: add new variants at the end.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Change {
-    /// The table takes the next table id, and a new group the next group id.
+    /// A draft that is published at once. Only logs of format 1 have it.
     CreateTable {
         table: Table,
         group: Option<NewGroup>,
     },
+    /// [`Edit::Drop`] by itself. Only logs of format 1 have it.
     DropTable(TableId),
     Commit(Arc<Commit>),
     /// Adds workers, or records where known ones now are and takes back those that were given up for lost.
@@ -52,6 +55,24 @@ pub enum Change {
     TakeTurn(Turn),
     /// No query reads a version before this one, and none will.
     Floor(Version),
+    /// A table that has no name until a commit publishes it, and is dropped once `owner` can no longer win. It takes
+    /// the next table id, and a new group the next group id.
+    Draft {
+        table: Table,
+        group: Option<NewGroup>,
+        owner: CommitId,
+    },
+    /// Dropped tables that no query reads, though some read versions from before their creation.
+    Forget(Vec<TableId>),
+}
+
+/// One step of a transaction's DDL. Stored by position: add new variants at the end.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Edit {
+    /// Gives a draft its name, which must be free.
+    Publish(TableId),
+    /// By id, since its name may be another table's by now. One that is gone already is no error.
+    Drop(TableId),
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -61,14 +82,15 @@ pub struct NewGroup {
     pub map: BucketMap,
 }
 
-/// Rows that are added to tables. It names no parents: they are the heads at the version that it is appended
-/// to.
+/// All that a transaction does. It names no parents: they are the heads at the version that it is appended to.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
     pub id: CommitId,
     /// Moves the writer's fence too, which saves a change of its own.
     pub lowest_open: u64,
     pub tables: Vec<TableDelta>,
+    /// Made in order, after the rows are added. If one is refused, so is the commit.
+    pub edits: Vec<Edit>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -129,4 +151,12 @@ impl Turn {
     pub(crate) fn touches(&self, tables: &[TableId]) -> bool {
         self.tables.iter().any(|table| tables.contains(table))
     }
+}
+
+pub(crate) fn require(holds: bool, otherwise: &str) -> Result<()> {
+    if holds { Ok(()) } else { Err(conflict(otherwise)) }
+}
+
+pub(crate) fn conflict(reason: &str) -> Error {
+    Code::Conflict.error(format!("the catalog refused a change: {reason}"))
 }

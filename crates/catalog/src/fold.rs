@@ -3,24 +3,16 @@
 
 use std::sync::Arc;
 
-use berth_plan::{
-    Bucket, BucketMap, BucketState, Code, ColumnStats, GroupId, Head, Result, Table, TableId, TableState,
-    Version, WorkerId, Zone,
-};
+use berth_plan::{Bucket, BucketMap, GroupId, Result, TableId, Version, WorkerId, Zone};
 
-use crate::snapshot::Retained;
+use crate::change::{conflict, require};
 use crate::{
-    Change, ColumnSummary, Commit, Group, Incoming, Joiner, Member, MemberState, NewGroup, Registration,
-    Snapshot, Ticket,
+    Change, Commit, Edit, Group, Incoming, Joiner, Member, MemberState, Registration, Snapshot, TableDelta,
+    Ticket,
 };
 
-fn require(holds: bool, otherwise: &str) -> Result<()> {
-    if holds { Ok(()) } else { Err(conflict(otherwise)) }
-}
-
-fn conflict(reason: &str) -> berth_plan::Error {
-    Code::Conflict.error(format!("the catalog refused a change: {reason}"))
-}
+/// Those who gave up leave their turns behind. The queue is only advice, so the oldest may go.
+const TURNS_MAX: usize = 4096;
 
 impl Snapshot {
     /// The next version, or why `change` cannot follow this one.
@@ -31,8 +23,12 @@ impl Snapshot {
     pub(crate) fn into_next(mut self, change: &Change) -> Result<Snapshot> {
         self.version.0 += 1;
         match change {
-            Change::CreateTable { table, group } => self.create_table(table, group.as_ref())?,
-            Change::DropTable(table) => self.drop_table(*table)?,
+            Change::CreateTable { table, group } => {
+                let state = self.allot(table, group.as_ref())?;
+                self.publish(state)?;
+            }
+            Change::DropTable(table) => self.edit(&Edit::Drop(*table))?,
+            Change::Draft { table, group, owner } => self.draft(table, group.as_ref(), *owner)?,
             Change::Commit(commit) => self.commit(commit)?,
             Change::Join(joiners) => joiners.iter().for_each(|joiner| self.join(joiner)),
             Change::Drain { workers, dismissed } => self.drain(workers, *dismissed)?,
@@ -49,83 +45,52 @@ impl Snapshot {
                 writer.lowest_open = writer.lowest_open.max(*lowest_open);
             }
             Change::RetireWriters(writers) => self.writers.retain(|writer, _| !writers.contains(writer)),
-            Change::TakeTurn(turn) => self.turns.push((self.version, turn.clone())),
+            Change::TakeTurn(turn) => {
+                self.turns.push((self.version, turn.clone()));
+                self.turns.drain(..self.turns.len().saturating_sub(TURNS_MAX));
+            }
             Change::Floor(floor) => self.raise_floor(*floor)?,
+            Change::Forget(tables) => self.forget(|table, _| tables.contains(&table)),
         }
+        self.drop_abandoned_drafts();
         Ok(self)
     }
 
-    fn create_table(&mut self, table: &Table, group: Option<&NewGroup>) -> Result<()> {
-        require(table.id == self.next_table, "the table's id is not the next one")?;
-        require(!self.tables.contains_key(&table.name), "the table's name is taken")?;
-        if let Some(NewGroup { name, replicas_wanted, map }) = group.cloned() {
-            require(table.group == self.next_group, "the group's id is not the next one")?;
-            let is_taken = name.is_some() && self.groups.values().any(|group| group.name == name);
-            require(!is_taken, "the group's name is taken")?;
-            let group = Group { name, map, replicas_wanted, incoming: Vec::new(), former: Vec::new() };
-            require(group.copies().all(|(_, worker)| self.is_active(worker)), "a holder is not active")?;
-            self.groups.insert(table.group, Arc::new(group));
-            self.next_group.0 += 1;
-        }
-        let buckets = self.group(table.group)?.map.buckets();
-        require(buckets == table.buckets(), "the table and its group differ in buckets")?;
-        let state = TableState {
-            table: Arc::new(table.clone()),
-            buckets: vec![BucketState::default(); buckets as usize],
-            rows: 0,
-            bytes: 0,
-            columns: vec![ColumnStats::default(); table.columns.len()],
-        };
-        let retained = Retained {
-            name: table.name.clone(),
-            floor_heads: Arc::new(vec![Head::EMPTY; buckets as usize]),
-            columns: Arc::new(vec![ColumnSummary::default(); table.columns.len()]),
-            dropped: None,
-        };
-        self.tables.insert(table.name.clone(), Arc::new(state));
-        self.retained.insert(table.id, retained);
-        self.next_table.0 += 1;
-        Ok(())
-    }
-
-    fn drop_table(&mut self, id: TableId) -> Result<()> {
-        let state = self.table(id).ok_or_else(|| conflict("no such table"))?.clone();
-        self.tables.remove(&state.table.name);
-        if self.tables_in(state.table.group).next().is_none() {
-            let group = self.group_mut(state.table.group)?;
-            group.name = None;
-            group.incoming.clear();
-        }
-        self.retained.get_mut(&id).expect("a live table is retained").dropped = Some((self.version, state));
-        Ok(())
-    }
-
-    fn commit(&mut self, commit: &Arc<Commit>) -> Result<()> {
+    fn commit(&mut self, commit: &Commit) -> Result<()> {
         require(self.may_still_win(commit.id), "the commit was aborted")?;
         let tables: Vec<TableId> = commit.tables.iter().map(|delta| delta.table).collect();
         require(tables.is_sorted_by(|a, b| a < b), "the commit's tables are out of order")?;
-        for delta in &commit.tables {
-            require(self.table(delta.table).is_some(), "no such table")?;
-            require(delta.buckets.is_sorted_by(|a, b| a.bucket < b.bucket), "buckets are out of order")?;
-            let retained = self.retained.get_mut(&delta.table).expect("a live table is retained");
-            let state = Arc::make_mut(self.tables.get_mut(&retained.name).expect("it was just found"));
-            for added in &delta.buckets {
-                let bucket =
-                    state.buckets.get_mut(added.bucket as usize).ok_or_else(|| conflict("no such bucket"))?;
-                bucket.head = bucket.head.then(commit.id);
-                bucket.rows += added.rows;
-                bucket.bytes += added.bytes;
-                state.rows += added.rows;
-                state.bytes += added.bytes;
-            }
-            let columns = Arc::make_mut(&mut retained.columns);
-            columns.iter_mut().zip(&delta.columns).for_each(|(all, added)| all.merge(added));
-            state.columns = columns.iter().map(|column| column.stats(state.rows)).collect();
-        }
+        commit.tables.iter().try_for_each(|delta| self.add_rows(commit, delta))?;
+        commit.edits.iter().try_for_each(|edit| self.edit(edit))?;
         let writer = self.writers.get_mut(&commit.id.writer).expect("it could still win");
         writer.lowest_open = writer.lowest_open.max(commit.lowest_open);
-        self.recent.push_back((self.version, commit.clone()));
         self.end_turn(commit.id.into(), &tables);
+        Ok(())
+    }
+
+    fn add_rows(&mut self, commit: &Commit, delta: &TableDelta) -> Result<()> {
+        require(self.table(delta.table).is_some(), "no such table")?;
+        require(delta.buckets.is_sorted_by(|a, b| a.bucket < b.bucket), "buckets are out of order")?;
+        let retained = self.retained.get_mut(&delta.table).expect("a live table is retained");
+        let state = Arc::make_mut(match self.drafts.get_mut(&delta.table) {
+            Some(draft) => &mut draft.state,
+            None => self.tables.get_mut(&retained.name).expect("it was just found"),
+        });
+        let mut heads = Vec::with_capacity(delta.buckets.len());
+        for added in &delta.buckets {
+            let bucket =
+                state.buckets.get_mut(added.bucket as usize).ok_or_else(|| conflict("no such bucket"))?;
+            bucket.head = bucket.head.then(commit.id);
+            bucket.rows += added.rows;
+            bucket.bytes += added.bytes;
+            state.rows += added.rows;
+            state.bytes += added.bytes;
+            heads.push((added.bucket, bucket.head));
+        }
+        retained.history.push(self.version, heads);
+        let columns = Arc::make_mut(&mut retained.columns);
+        columns.iter_mut().zip(&delta.columns).for_each(|(all, added)| all.merge(added));
+        state.columns = columns.iter().map(|column| column.stats(state.rows)).collect();
         Ok(())
     }
 
@@ -221,19 +186,8 @@ impl Snapshot {
     fn raise_floor(&mut self, floor: Version) -> Result<()> {
         require(self.floor <= floor && floor < self.version, "the floor is out of range")?;
         self.floor = floor;
-        while let Some((_, commit)) = self.recent.pop_front_if(|(at, _)| *at <= floor) {
-            for delta in &commit.tables {
-                let retained = self.retained.get_mut(&delta.table).expect("a drop follows its commits");
-                let heads = Arc::make_mut(&mut retained.floor_heads);
-                for added in &delta.buckets {
-                    let head = &mut heads[added.bucket as usize];
-                    *head = head.then(commit.id);
-                }
-            }
-        }
-        self.retained.retain(|_, table| table.dropped.as_ref().is_none_or(|(at, _)| *at > floor));
-        let used: Vec<GroupId> = self.retained_tables().map(|(state, _)| state.table.group).collect();
-        self.groups.retain(|id, _| used.contains(id));
+        self.retained.values_mut().for_each(|table| table.history.raise_floor(floor));
+        self.forget(|_, dropped_at| dropped_at <= floor);
         for group in self.groups.values_mut() {
             if group.former.first().is_some_and(|(at, ..)| *at <= floor) {
                 Arc::make_mut(group).former.retain(|(at, ..)| *at > floor);
@@ -241,10 +195,6 @@ impl Snapshot {
         }
         self.turns.retain(|(at, _)| *at > floor);
         Ok(())
-    }
-
-    fn is_active(&self, worker: WorkerId) -> bool {
-        self.workers.get(worker.index()).is_some_and(|member| member.state == MemberState::Active)
     }
 
     fn member_mut(&mut self, worker: WorkerId) -> Result<&mut Member> {

@@ -1,16 +1,21 @@
 //! Versions that are in use here, so that the oldest can be published.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use berth_plan::Version;
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use crate::Snapshot;
 use crate::log::Log;
 
-/// The cached version is read under the lock and only rises, so no hold is ever taken below an `oldest`
-/// that was already reported.
+const GAPS_MAX: usize = 32;
+
+/// The cached version is read under the lock and only rises, so no hold is ever taken below an `oldest`,
+/// or within a gap, that was already reported.
 #[derive(Clone, Default)]
 pub(crate) struct Holds(Arc<Mutex<BTreeMap<Version, usize>>>);
 
@@ -31,6 +36,15 @@ impl Holds {
 
     pub fn oldest(&self, log: &Log) -> Version {
         self.0.lock().keys().next().copied().unwrap_or_else(|| log.cached().version)
+    }
+
+    /// The longest runs of versions after the oldest hold that are not in use, and never will be.
+    pub fn gaps(&self, log: &Log) -> Vec<Range<Version>> {
+        let counts = self.0.lock();
+        let in_use = counts.keys().copied().chain([log.cached().version]);
+        let gaps = in_use.tuple_windows().map(|(held, next)| Version(held.0 + 1)..next);
+        let gaps = gaps.filter(|gap| !gap.is_empty());
+        gaps.k_smallest_by_key(GAPS_MAX, |gap| Reverse(gap.end.0 - gap.start.0)).collect()
     }
 }
 

@@ -6,8 +6,11 @@
 mod catalog;
 mod change;
 mod fold;
+mod format;
+mod history;
 mod holds;
 mod log;
+mod naming;
 mod sessions;
 mod snapshot;
 mod store;
@@ -15,7 +18,7 @@ mod summary;
 mod turns;
 
 pub use catalog::{Catalog, Pinned, Trust, coordinators_in};
-pub use change::{BucketDelta, Change, Commit, Incoming, Joiner, NewGroup, TableDelta, Ticket, Turn};
+pub use change::{BucketDelta, Change, Commit, Edit, Incoming, Joiner, NewGroup, TableDelta, Ticket, Turn};
 pub use holds::Hold;
 pub use log::Swap;
 pub use sessions::{Presence, Roll, SessionId};

@@ -6,15 +6,18 @@
 //! | `log/VERSION` | the change that made that version |
 //! | `checkpoint` | a snapshot, from which the log that remains can be folded |
 //! | `chunk/VERSION/NONCE/N` | parts of a change or a snapshot that is too large for one request |
+//!
+//! Every read and every swap takes in the tip, so its format is that of the catalog as a whole. A build that opens an
+//! older catalog rewrites the tip, which shuts out the builds that could not read what it goes on to write.
 
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use berth_plan::{ClusterId, Code, Error, Result, Version};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::store::{Read, Reply, Store, Transaction, Write, decode, encode};
+use crate::format::{self, Stored, decode, encode};
+use crate::store::{Read, Reply, Store, Transaction, Write};
 use crate::{Change, Snapshot};
 
 const TIP: &str = "tip";
@@ -24,6 +27,7 @@ const CHUNK_BYTES: usize = 512 << 10;
 const ENTRIES_PER_READ: usize = 128;
 /// A swap whose outcome is in doubt is repeated, since the reply then shows who won.
 const SWAP_TRIES: usize = 3;
+const UPGRADE_TRIES: usize = 100;
 
 /// The outcome of a compare-and-swap that appends to the log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -54,6 +58,9 @@ enum Body {
     Chunks(usize),
 }
 
+impl Stored for Position {}
+impl Stored for Record {}
+
 #[derive(Default)]
 struct Folded {
     position: Position,
@@ -68,17 +75,42 @@ pub(crate) struct Log {
 impl Log {
     /// Starts a new cluster if the store is empty.
     pub async fn open(store: Box<dyn Store>) -> Result<Log> {
+        let log = Log { store, newest: ArcSwap::default() };
+        let found =
+            log.store.transact(Transaction::reading(vec![Read::one(TIP), Read::one(CHECKPOINT)])).await?;
+        match (found[0].first(), found[1].first()) {
+            (Some(tip), _) => drop(decode::<Position>(tip)?),
+            (None, Some(_)) => return Err(format::unknown("a format that has no tip")),
+            (None, None) => log.start_cluster().await?,
+        }
+        log.newest.store(log.load_checkpoint().await?);
+        log.sync().await?;
+        log.upgrade_tip().await?;
+        Ok(log)
+    }
+
+    async fn start_cluster(&self) -> Result<()> {
         let position = Position { version: Version(0), nonce: rand::random() };
         let body = Body::Inline(encode(&Snapshot::empty(ClusterId(rand::random()))));
         let writes = vec![
             Write::Put(TIP.into(), encode(&position)),
             Write::Put(CHECKPOINT.into(), encode(&Record { position, previous_nonce: position.nonce, body })),
         ];
-        store.transact(Transaction { guard: Some((TIP.into(), None)), writes, reads: Vec::new() }).await?;
-        let log = Log { store, newest: ArcSwap::default() };
-        log.newest.store(log.load_checkpoint().await?);
-        log.sync().await?;
-        Ok(log)
+        let guard = Some((TIP.into(), None));
+        self.store.transact(Transaction { guard, writes, reads: Vec::new() }).await.map(drop)
+    }
+
+    async fn upgrade_tip(&self) -> Result<()> {
+        for _ in 0..UPGRADE_TRIES {
+            let stored = self.read_one(TIP).await?;
+            let upgraded = encode(&decode::<Position>(&stored)?);
+            if stored == upgraded {
+                return Ok(());
+            }
+            let (guard, writes) = (Some((TIP.into(), Some(stored))), vec![Write::Put(TIP.into(), upgraded)]);
+            self.store.transact(Transaction { guard, writes, reads: Vec::new() }).await?;
+        }
+        Err(Code::Unavailable.error("coordinators of an earlier build keep changing the catalog; stop them"))
     }
 
     pub fn cached(&self) -> Arc<Snapshot> {
@@ -150,7 +182,7 @@ impl Log {
         }
         // Under a nonce of its own, since the change that made this version may have chunks too.
         let position = Position { nonce: rand::random(), ..newest.position };
-        let body = self.store_body(position, encode(&newest.snapshot)).await?;
+        let body = self.store_body(position, encode(&*newest.snapshot)).await?;
         let record = Record { position, previous_nonce: newest.position.nonce, body };
         let writes = vec![
             Write::Put(CHECKPOINT.into(), encode(&record)),
@@ -203,7 +235,7 @@ impl Log {
     async fn load_checkpoint(&self) -> Result<Arc<Folded>> {
         let record: Record = decode(&self.read_one(CHECKPOINT).await?)?;
         let position = Position { nonce: record.previous_nonce, ..record.position };
-        Ok(Arc::new(Folded { position, snapshot: self.load_body(&record).await? }))
+        Ok(Arc::new(Folded { position, snapshot: Arc::new(self.load_body(&record).await?) }))
     }
 
     async fn store_body(&self, position: Position, bytes: Vec<u8>) -> Result<Body> {
@@ -217,7 +249,7 @@ impl Log {
         Ok(Body::Chunks(bytes.len().div_ceil(CHUNK_BYTES)))
     }
 
-    async fn load_body<T: DeserializeOwned>(&self, record: &Record) -> Result<T> {
+    async fn load_body<T: Stored>(&self, record: &Record) -> Result<T> {
         let chunks = match &record.body {
             Body::Inline(bytes) => return decode(bytes),
             Body::Chunks(chunks) => *chunks,

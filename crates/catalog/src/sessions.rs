@@ -5,12 +5,13 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
-use berth_plan::{Incarnation, Result, Version};
+use berth_plan::{Incarnation, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::store::{Read, decode};
+use crate::store::Read;
 
 pub(crate) const BEAT_EVERY: Duration = Duration::from_millis(500);
 /// After these it is no longer listed, and another takes over the upkeep.
@@ -39,14 +40,24 @@ pub(crate) struct Session {
     pub oldest_pin: Version,
     pub oldest_load: Version,
     pub presence: Option<Presence>,
+    /// Versions after `oldest_pin` that it has not pinned, and never will.
+    pub unpinned: Vec<Range<Version>>,
+}
+
+/// A session as it was read.
+#[derive(Debug, Clone)]
+pub(crate) struct Heard {
+    pub session: Session,
+    /// As stored, in whatever format, for a guard to compare.
+    pub record: Vec<u8>,
+    missed_beats: u32,
 }
 
 /// The sessions at one version of the log. One that opens later only ever uses later versions.
 #[derive(Debug, Clone, Default)]
 pub struct Roll {
     pub version: Version,
-    /// Each with the beats that it has missed.
-    sessions: BTreeMap<SessionId, (Session, u32)>,
+    sessions: BTreeMap<SessionId, Heard>,
 }
 
 impl SessionId {
@@ -60,14 +71,13 @@ pub(crate) fn read_all() -> Read {
 }
 
 impl Roll {
-    pub(crate) fn next(&self, version: Version, records: &[Vec<u8>]) -> Result<Roll> {
-        let mut sessions = BTreeMap::new();
-        for record in records {
-            let session: Session = decode(record)?;
-            let unchanged = self.sessions.get(&session.id).filter(|(last, _)| last.beat == session.beat);
-            sessions.insert(session.id, (session, unchanged.map_or(0, |(_, missed)| missed + 1)));
-        }
-        Ok(Roll { version, sessions })
+    pub(crate) fn next(&self, version: Version, records: Vec<(Session, Vec<u8>)>) -> Roll {
+        let hear = |(session, record): (Session, Vec<u8>)| {
+            let unchanged = self.sessions.get(&session.id).filter(|last| last.session.beat == session.beat);
+            let missed_beats = unchanged.map_or(0, |last| last.missed_beats + 1);
+            (session.id, Heard { session, record, missed_beats })
+        };
+        Roll { version, sessions: records.into_iter().map(hear).collect() }
     }
 
     pub fn contains(&self, session: SessionId) -> bool {
@@ -76,30 +86,36 @@ impl Roll {
 
     /// No live coordinator has pinned a version before this one, or will.
     pub fn oldest_pin(&self) -> Version {
-        self.all().map(|session| session.oldest_pin).fold(self.version, Version::min)
+        self.all().map(|heard| heard.session.oldest_pin).fold(self.version, Version::min)
+    }
+
+    /// Whether no live coordinator has pinned any of `versions`, or will.
+    pub fn is_unpinned(&self, versions: &Range<Version>) -> bool {
+        let covers = |gap: &Range<Version>| gap.start <= versions.start && versions.end <= gap.end;
+        let spares = |Heard { session, .. }: &Heard| {
+            versions.end <= session.oldest_pin || session.unpinned.iter().any(covers)
+        };
+        versions.end <= self.version && self.all().all(spares)
     }
 
     /// No load that is under way, or yet to come, stages by a bucket map older than this.
     pub fn oldest_load(&self) -> Version {
-        self.all().map(|session| session.oldest_load).fold(self.version, Version::min)
+        self.all().map(|heard| heard.session.oldest_load).fold(self.version, Version::min)
     }
 
     /// By name.
     pub(crate) fn coordinators(&self) -> Vec<Presence> {
-        let heard = self.sessions.values().filter(|(_, missed)| *missed < MISSED_BEATS_SILENT);
-        let mut all: Vec<Presence> = heard.filter_map(|(session, _)| session.presence.clone()).collect();
+        let lately = self.all().filter(|heard| heard.missed_beats < MISSED_BEATS_SILENT);
+        let mut all: Vec<Presence> = lately.filter_map(|heard| heard.session.presence.clone()).collect();
         all.sort_by(|a, b| a.name.cmp(&b.name));
         all
     }
 
-    pub(crate) fn lapsed(&self) -> impl Iterator<Item = &Session> {
-        self.sessions
-            .values()
-            .filter(|(_, missed)| *missed >= MISSED_BEATS_LAPSED)
-            .map(|(session, _)| session)
+    pub(crate) fn lapsed(&self) -> impl Iterator<Item = &Heard> {
+        self.all().filter(|heard| heard.missed_beats >= MISSED_BEATS_LAPSED)
     }
 
-    pub(crate) fn all(&self) -> impl Iterator<Item = &Session> {
-        self.sessions.values().map(|(session, _)| session)
+    pub(crate) fn all(&self) -> impl Iterator<Item = &Heard> {
+        self.sessions.values()
     }
 }

@@ -1,7 +1,8 @@
 //! The cluster as of one version. Its large parts are shared with the versions before and after.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 
 use berth_plan::{
@@ -10,7 +11,8 @@ use berth_plan::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnSummary, Commit, Incoming, SessionId, Turn};
+use crate::history::History;
+use crate::{ColumnSummary, Incoming, SessionId, Turn};
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -18,8 +20,9 @@ pub struct Snapshot {
     pub version: Version,
     /// No query reads a version before this one, and none will.
     pub floor: Version,
+    /// The visible ones, by name.
     pub tables: BTreeMap<String, Arc<TableState>>,
-    /// Those of dropped tables too, until the floor has passed the drop.
+    /// Those of dropped tables too, while a query may read them.
     pub groups: BTreeMap<GroupId, Arc<Group>>,
     /// By [`WorkerId`].
     pub workers: Arc<Vec<Member>>,
@@ -28,16 +31,24 @@ pub struct Snapshot {
     pub next_group: GroupId,
     pub next_writer: WriterId,
     pub(crate) retained: BTreeMap<TableId, Retained>,
-    /// The commits after the floor, oldest first.
-    pub(crate) recent: VecDeque<(Version, Arc<Commit>)>,
+    pub(crate) drafts: BTreeMap<TableId, Draft>,
     pub(crate) turns: Vec<(Version, Turn)>,
 }
 
-/// A table that exists at some version from the floor on.
+/// A table that a transaction has created and not committed.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Draft {
+    pub owner: CommitId,
+    pub state: Arc<TableState>,
+}
+
+/// A visible table, a draft, or a dropped table that a query may still read.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Retained {
     pub name: String,
-    pub floor_heads: Arc<Vec<Head>>,
+    /// No earlier version has it.
+    pub since: Version,
+    pub history: History,
     pub columns: Arc<Vec<ColumnSummary>>,
     /// When it was dropped, and what it held then.
     pub dropped: Option<(Version, Arc<TableState>)>,
@@ -46,7 +57,7 @@ pub(crate) struct Retained {
 /// Tables whose buckets lie, and move, together.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Group {
-    /// What `colocate_with` calls it. Only while it has a table.
+    /// What `colocate_with` calls it. Only while it has a table or a draft.
     pub name: Option<String>,
     pub map: BucketMap,
     /// More than the map has, while there are too few workers.
@@ -94,7 +105,12 @@ impl Snapshot {
         Snapshot { cluster, ..Snapshot::default() }
     }
 
+    /// A visible table or a draft.
     pub fn table(&self, id: TableId) -> Option<&Arc<TableState>> {
+        self.visible_table(id).or_else(|| Some(&self.drafts.get(&id)?.state))
+    }
+
+    pub(crate) fn visible_table(&self, id: TableId) -> Option<&Arc<TableState>> {
         self.tables.get(&self.retained.get(&id)?.name).filter(|state| state.table.id == id)
     }
 
@@ -103,15 +119,38 @@ impl Snapshot {
         self.retained.get(&id)?.dropped.as_ref().map(|(_, state)| state).or_else(|| self.table(id))
     }
 
-    /// Every table that exists at some version from the floor on, with its heads at the floor.
+    /// Every table that workers must keep, with its heads at the floor or a little before.
     pub fn retained_tables(&self) -> impl Iterator<Item = (&Arc<TableState>, &[Head])> {
         self.retained.iter().map(|(&id, retained)| {
-            (self.retained_table(id).expect("it is live or dropped"), retained.floor_heads.as_slice())
+            (self.retained_table(id).expect("it is live or dropped"), retained.history.floor_heads())
         })
     }
 
+    /// The dropped tables that are retained, each with the versions that have it.
+    pub fn dropped_tables(&self) -> impl Iterator<Item = (TableId, Range<Version>)> {
+        self.retained.iter().filter_map(|(&id, table)| Some((id, table.since..table.dropped.as_ref()?.0)))
+    }
+
+    /// All that is known of a table's columns.
+    pub fn summaries(&self, id: TableId) -> &[ColumnSummary] {
+        self.retained.get(&id).map_or(&[], |table| &table.columns)
+    }
+
+    /// The visible ones.
     pub fn tables_in(&self, group: GroupId) -> impl Iterator<Item = &Arc<TableState>> {
         self.tables.values().filter(move |state| state.table.group == group)
+    }
+
+    pub fn tables_and_drafts_in(&self, group: GroupId) -> impl Iterator<Item = &Arc<TableState>> {
+        self.tables_in(group).chain(self.drafts().filter(move |state| state.table.group == group))
+    }
+
+    pub fn drafts(&self) -> impl Iterator<Item = &Arc<TableState>> {
+        self.drafts.values().map(|draft| &draft.state)
+    }
+
+    pub(crate) fn is_active(&self, worker: WorkerId) -> bool {
+        self.workers.get(worker.index()).is_some_and(|member| member.state == MemberState::Active)
     }
 
     pub fn members(&self) -> impl Iterator<Item = (WorkerId, &Member)> {
@@ -161,8 +200,8 @@ impl Snapshot {
     /// Whether raising the floor to `floor` would let anything go. Raising it makes a version too, so
     /// without this an idle cluster's log would grow for ever.
     pub fn retains_up_to(&self, floor: Version) -> bool {
-        let commits = self.recent.front().map(|(at, _)| *at);
-        let drops = self.retained.values().filter_map(|table| Some(table.dropped.as_ref()?.0));
+        let commits = self.retained.values().filter_map(|table| table.history.next_floor());
+        let drops = self.dropped_tables().map(|(_, versions)| versions.end);
         let moves = self.groups.values().filter_map(|group| Some(group.former.first()?.0));
         let turns = self.turns.first().map(|(at, _)| *at);
         drops.chain(moves).chain(commits).chain(turns).any(|at| at <= floor)

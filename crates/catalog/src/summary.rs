@@ -43,6 +43,14 @@ impl ColumnSummary {
         }
     }
 
+    /// Clears the registers that would not raise those of `known`. Merging it into `known`, or into anything that
+    /// `known` becomes, gives the same as before, and zeros compress to next to nothing.
+    pub fn keep_news(&mut self, known: &ColumnSummary) {
+        for (mine, theirs) in self.registers.iter_mut().zip(&known.registers) {
+            *mine = if *mine > *theirs { *mine } else { 0 };
+        }
+    }
+
     pub fn stats(&self, rows: u64) -> ColumnStats {
         let distinct = (self.distinct().round() as u64).min(rows.saturating_sub(self.nulls));
         ColumnStats { range: self.range, distinct, nulls: self.nulls }

@@ -60,6 +60,48 @@ fn a_dropped_table_stays_until_the_floor_has_passed_the_drop() {
 }
 
 #[test]
+fn a_draft_has_no_name_until_it_is_published_and_goes_with_its_owner() {
+    let (old, new) = (TableId(0), TableId(1));
+    let drafted = after(&start(), [draft(&start(), "notes", 3)]);
+    assert_eq!((drafted.tables["notes"].table.id, drafted.retained_tables().count()), (old, 2));
+    assert_eq!(drafted.then(&edit(4, vec![Edit::Publish(new)])).unwrap_err().code, Code::DuplicateTable);
+    let replace = edit(4, vec![Edit::Drop(old), Edit::Publish(new)]);
+    let fence = Change::Fence { writer: WriterId(0), lowest_open: 4 };
+    assert_eq!(after(&drafted, [replace.clone(), fence.clone()]).tables["notes"].table.id, new);
+
+    for ending in [fence, Change::RetireWriters(vec![WriterId(0)])] {
+        let abandoned = after(&drafted, [ending]);
+        assert_eq!(abandoned.then(&replace).unwrap_err().code, Code::Conflict);
+        let gone = after(&abandoned, [Change::Floor(abandoned.version)]);
+        assert_eq!((gone.retained_tables().count(), gone.groups.len()), (1, 1));
+    }
+}
+
+#[test]
+fn a_snapshot_does_not_grow_while_the_floor_stands_still() {
+    let bytes = |snapshot: &Snapshot| postcard::to_stdvec(snapshot).unwrap().len();
+    let mut snapshot = after(&Snapshot::empty(ClusterId(1)), set_up(8));
+    let (pinned, mut heads) = (snapshot.version, vec![vec![Head::EMPTY; 8]]);
+    let mut early_bytes = 0;
+    for sequence in 0..360_000 {
+        snapshot = snapshot.then(&commit(sequence, 1 + sequence as u32 % 8)).unwrap();
+        heads.push(snapshot.tables["notes"].buckets.iter().map(|bucket| bucket.head).collect());
+        if sequence == 1000 {
+            early_bytes = bytes(&snapshot);
+        }
+        assert!(sequence <= 1000 || sequence % 1000 > 0 || bytes(&snapshot) < early_bytes * 5 / 4);
+    }
+    // Wherever the floor then goes, its heads are those of one version, at it or a little before.
+    for commits in (0..=360_000).step_by(9000) {
+        snapshot = snapshot.then(&Change::Floor(Version(pinned.0 + commits as u64))).unwrap();
+        let (_, floor_heads) = snapshot.retained_tables().next().unwrap();
+        let at = heads[..=commits].iter().rposition(|heads| heads == floor_heads).unwrap();
+        assert!(commits - at <= 360_000 / 16, "the heads at {commits} are those at {at}");
+    }
+    assert!(!snapshot.retains_up_to(snapshot.version));
+}
+
+#[test]
 fn a_worker_is_removed_only_when_no_pinned_version_can_name_it() {
     let remove = Change::Remove(vec![WorkerId(0)]);
     let incoming = vec![plan(0, Some(0), 3), plan(1, Some(0), 3)];

@@ -234,3 +234,92 @@ async fn a_catalog_that_was_wiped_is_not_mistaken_for_the_old_one() {
     append(&members.open().await, set_up(1).into_iter().chain([commit(0, 1)])).await;
     assert!(old.pin().await.err().unwrap().message.contains("wiped"));
 }
+
+#[tokio::test]
+async fn only_versions_between_pins_are_unpinned() {
+    let dir = TempDir::new().unwrap();
+    let catalog = Catalog::embedded(dir.path()).await.unwrap();
+    append(&catalog, set_up(2)).await;
+    let mut pins = Vec::new();
+    for id in 1..=6 {
+        let replace = edit(id.into(), vec![Edit::Drop(TableId(id - 1)), Edit::Publish(TableId(id))]);
+        if id == 1 || id == 4 {
+            pins.push(catalog.pin().await.unwrap());
+        }
+        append(&catalog, [draft(&catalog.cached(), "notes", 0), replace]).await;
+    }
+    let snapshot = catalog.cached();
+    let unpinned = || {
+        let roll = catalog.roll();
+        let tables = snapshot.dropped_tables().filter(|(_, versions)| roll.is_unpinned(versions));
+        tables.map(|(table, _)| table.0).collect::<Vec<_>>()
+    };
+    eventually(async || unpinned().contains(&5).then_some(())).await;
+    assert_eq!(unpinned(), [1, 2, 4, 5]);
+}
+
+/// Gives every value under `key` a format from the future, and a checksum to match.
+async fn make_unknown(etcd: &mut etcd_client::Client, key: &str) {
+    for (key, mut value) in stored(etcd, key).await {
+        value.truncate(value.len() - 4);
+        value[10] = 99;
+        value.extend(crc32fast::hash(&value).to_le_bytes());
+        etcd.put(key, value, None).await.unwrap();
+    }
+}
+
+async fn stored(etcd: &mut etcd_client::Client, prefix: &str) -> Vec<(Vec<u8>, Vec<u8>)> {
+    let mut found = etcd.get(prefix, Some(etcd_client::GetOptions::new().with_prefix())).await.unwrap();
+    found.take_kvs().into_iter().map(|pair| pair.into_key_value()).collect()
+}
+
+#[tokio::test]
+async fn a_format_that_is_not_known_is_refused_and_left_as_it_is() {
+    let members = Members::start();
+    let running = members.open().await;
+    append(&running, set_up(1)).await;
+    let mut etcd = etcd_client::Client::connect(&members.endpoints, None).await.unwrap();
+    let known = stored(&mut etcd, "/berth/").await;
+    make_unknown(&mut etcd, "/berth/tip").await;
+    let unknown_tip = stored(&mut etcd, "/berth/tip").await;
+    assert!(running.append(running.cached().version, &commit(0, 1)).await.is_err());
+    let refusal = eventually(async || running.trust().check().err()).await;
+    assert!(refusal.message.contains("format 99"), "{refusal}");
+    assert_eq!(stored(&mut etcd, "/berth/tip").await, unknown_tip);
+    drop(running);
+    tokio::time::sleep(Duration::from_secs(1)).await;
+
+    for key in ["/berth/tip", "/berth/checkpoint", "/berth/log/", "/berth/session/"] {
+        for (key, value) in known.clone() {
+            etcd.put(key, value, None).await.unwrap();
+        }
+        make_unknown(&mut etcd, key).await;
+        let before = stored(&mut etcd, "/berth/").await;
+        let refusal = Catalog::etcd(members.config()).await.err().unwrap();
+        assert!(refusal.message.contains("format 99"), "{key}: {refusal}");
+        assert_eq!(stored(&mut etcd, "/berth/").await, before, "{key}");
+    }
+}
+
+#[tokio::test]
+async fn an_embedded_file_in_an_unknown_format_is_left_as_it_is() {
+    let dir = TempDir::new().unwrap();
+    let path = dir.path().join("catalog.redb");
+    let table = redb::TableDefinition::<&str, &[u8]>::new("catalog");
+    let value = [[0xff; 10].as_slice(), &[99]].concat();
+    let value = [value.as_slice(), &crc32fast::hash(&value).to_le_bytes()].concat();
+    let writing = redb::Database::create(&path).unwrap();
+    let transaction = writing.begin_write().unwrap();
+    transaction.open_table(table).unwrap().insert("tip", value.as_slice()).unwrap();
+    transaction.commit().unwrap();
+    drop(writing);
+    for _ in 0..2 {
+        assert!(Catalog::embedded(dir.path()).await.err().unwrap().message.contains("format 99"));
+    }
+
+    let foreign = b"a file of some later database".repeat(1000);
+    std::fs::write(&path, &foreign).unwrap();
+    let refusal = Catalog::embedded(dir.path()).await.err().unwrap();
+    assert!(refusal.message.contains("format"), "{refusal}");
+    assert_eq!(std::fs::read(&path).unwrap(), foreign);
+}

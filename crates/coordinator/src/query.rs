@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
-use berth_catalog::{Pinned, Snapshot};
+use berth_catalog::{Edit, Pinned, Snapshot};
 use berth_engine::Batches;
 use berth_plan::{Code, Error, Result};
 use berth_planner::Description;
@@ -88,8 +88,8 @@ impl Coordinator {
         }
     }
 
-    pub async fn describe(&self, sql: &str) -> Result<Description> {
-        self.with_fresh_names(|snapshot| {
+    pub async fn describe(&self, sql: &str, edits: &[Edit]) -> Result<Description> {
+        self.with_fresh_names(edits, |snapshot| {
             let sql = sql.to_owned();
             let describing =
                 self.compute.spawn(async move { berth_planner::describe(&sql, &snapshot.tables).await });
@@ -98,29 +98,31 @@ impl Coordinator {
         .await
     }
 
-    pub async fn describe_plan(&self, json: &str) -> Result<Description> {
+    pub async fn describe_plan(&self, json: &str, edits: &[Edit]) -> Result<Description> {
         let (source, options) = (Source::Plan(json.to_owned()), Settings::default().planner);
-        let planned = self.with_fresh_names(|snapshot| self.plans.get(&source, &options, snapshot)).await?;
+        let planned =
+            self.with_fresh_names(edits, |snapshot| self.plans.get(&source, &options, snapshot)).await?;
         Ok(Description { parameters: Vec::new(), schema: planned.schema.clone() })
     }
 
     /// Tries the tables as last seen, and before it reports an error, as they are: another coordinator
     /// may have just made the one that the statement names.
-    async fn with_fresh_names<T, F>(&self, plan: impl Fn(Arc<Snapshot>) -> F) -> Result<T>
+    async fn with_fresh_names<T, F>(&self, edits: &[Edit], plan: impl Fn(Arc<Snapshot>) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
         let cached = self.catalog.cached();
-        let error = match plan(cached.clone()).await {
+        let error = match plan(cached.as_edited(edits)?).await {
             Err(error) if error.code != Code::Syntax => error,
             outcome => return outcome,
         };
         let newest = self.catalog.latest().await?;
-        if newest.version == cached.version { Err(error) } else { plan(newest).await }
+        if newest.version == cached.version { Err(error) } else { plan(newest.as_edited(edits)?).await }
     }
 
-    async fn explain(self: &Arc<Self>, Request { source, settings, mode, .. }: &Request) -> Result<Answer> {
-        let snapshot = self.catalog.latest().await?;
+    async fn explain(self: &Arc<Self>, request: &Request) -> Result<Answer> {
+        let Request { source, settings, mode, edits, .. } = request;
+        let snapshot = self.catalog.latest().await?.as_edited(edits)?;
         if *mode == Mode::Export {
             let json = self.plans.export(source, &settings.planner, snapshot.clone()).await?;
             return Ok(explain::answer(vec![json], snapshot.version));
@@ -131,12 +133,12 @@ impl Coordinator {
 
     /// Plans the query, waits for its turn at the gate, and pins the version that it will read.
     async fn admit(self: &Arc<Self>, request: &Request, live: &Arc<Live>) -> Result<Admitted> {
-        let Request { source, settings, user, .. } = request;
+        let Request { source, settings, user, edits, .. } = request;
         let plan = |snapshot: Arc<Snapshot>| async move {
             let planned = self.plans.get(source, &settings.planner, snapshot.clone()).await?;
             Ok((planned, snapshot))
         };
-        let (mut planned, mut snapshot): (Arc<Planned>, _) = self.with_fresh_names(plan).await?;
+        let (mut planned, mut snapshot): (Arc<Planned>, _) = self.with_fresh_names(edits, plan).await?;
         let estimate_us = |ns_per_row| {
             let (sizes, workers) = (planned.sizes(&snapshot, ns_per_row), snapshot.workers.len());
             berth_supervisor::estimate_us(&planned.graph, &sizes, FIXED_COST_US.into(), workers)
@@ -159,7 +161,7 @@ impl Coordinator {
         // Only now, so that the version is no older than the admission.
         let pinned = if planned.names_tables() { Some(self.catalog.pin().await?) } else { None };
         if let Some(pinned) = &pinned {
-            snapshot = pinned.snapshot().clone();
+            snapshot = pinned.snapshot().as_edited(edits)?;
             if !planned.is_valid(&snapshot) {
                 planned = self.plans.get(source, &settings.planner, snapshot.clone()).await?;
             }

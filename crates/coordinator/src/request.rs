@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
+use berth_catalog::Edit;
 use berth_engine::Batches;
 use berth_plan::{Table, Version};
 use datafusion::common::ScalarValue;
@@ -17,6 +18,8 @@ pub struct Request {
     pub user: String,
     pub settings: Settings,
     pub cancel: CancellationToken,
+    /// The DDL that its transaction has yet to commit.
+    pub edits: Vec<Edit>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]

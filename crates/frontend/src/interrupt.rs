@@ -20,8 +20,8 @@ impl Interrupt {
         Interrupt { cancel: CancellationToken::new(), deadline }
     }
 
-    /// Drops `work` when interrupted. A panic in it fails this statement alone.
-    pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+    /// Waits for the cancel or the timeout.
+    pub async fn fired(&self) -> Error {
         let timed_out = async {
             match self.deadline {
                 Some(deadline) => sleep_until(deadline).await,
@@ -30,8 +30,16 @@ impl Interrupt {
         };
         tokio::select! {
             biased;
-            () = self.cancel.cancelled() => Err(Code::Cancelled.error("canceling statement due to user request")),
-            () = timed_out => Err(Code::Cancelled.error("canceling statement due to statement timeout")),
+            () = self.cancel.cancelled() => Code::Cancelled.error("canceling statement due to user request"),
+            () = timed_out => Code::Cancelled.error("canceling statement due to statement timeout"),
+        }
+    }
+
+    /// Drops `work` when interrupted. A panic in it fails this statement alone.
+    pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        tokio::select! {
+            biased;
+            error = self.fired() => Err(error),
             result = AssertUnwindSafe(work).catch_unwind() => {
                 result.unwrap_or_else(|panic| Err(Error::from_panic(panic)))
             }

@@ -46,6 +46,7 @@ pub fn cluster(workers: u16) -> Snapshot {
         id: CommitId { writer: WriterId(0), sequence: 0 },
         lowest_open: 1,
         tables: vec![TableDelta { table: TableId(0), buckets, columns: Vec::new() }],
+        edits: Vec::new(),
     };
     [create_table(&joined), Change::RegisterWriter(SessionId(0)), Change::Commit(Arc::new(commit))]
         .iter()

@@ -71,7 +71,7 @@ impl Handover<'_> {
     }
 
     async fn run_in_turn(&mut self, round: Duration) -> Result<()> {
-        let tables = self.snapshot.tables_in(self.group).map(|state| state.table.id).collect();
+        let tables = self.snapshot.tables_and_drafts_in(self.group).map(|state| state.table.id).collect();
         let (mut place, began) = (Place::new(self.ticket, tables), Instant::now());
         self.keeper.catalog.change(|_| Ok(Some(place.take(round)))).await?;
         self.refresh().await?;
@@ -122,7 +122,7 @@ impl Handover<'_> {
     /// Empty heads count too, so that no bucket is given to a worker that does not answer.
     fn missing(&self, Incoming { bucket, to, .. }: Incoming) -> impl Iterator<Item = (ReplicaKey, Head)> {
         self.snapshot
-            .tables_in(self.group)
+            .tables_and_drafts_in(self.group)
             .map(move |state| {
                 (ReplicaKey { table: state.table.id, bucket }, state.buckets[bucket as usize].head)
             })

@@ -69,7 +69,7 @@ impl Mover<'_> {
         }
         let shunned: FxHashSet<WorkerId> = self.shunned.keys().copied().collect();
         let plan = |snapshot: &Snapshot| {
-            snapshot.tables_in(id).next()?;
+            snapshot.tables_and_drafts_in(id).next()?;
             let incoming = moves::wanted(snapshot, id, &self.keeper.config, &shunned);
             (incoming != snapshot.groups[&id].incoming).then_some(Change::PlanMoves { group: id, incoming })
         };

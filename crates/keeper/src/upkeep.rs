@@ -1,10 +1,11 @@
 //! Lets go of what nobody can need any more: old versions, dead writers, drained workers and the old log.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::{Change, MemberState, Roll, Snapshot};
-use berth_plan::{Result, Version, WorkerId, WriterId};
+use berth_plan::{Result, TableId, WorkerId, WriterId};
 use rustc_hash::FxHashSet;
 
 use crate::Keeper;
@@ -19,29 +20,29 @@ const RECLAIM_EVERY_ROUNDS: u64 = 300;
 
 impl Keeper {
     pub(crate) async fn keep_up(&self) {
-        let mut oldest_pins = VecDeque::new();
+        let mut rolls = VecDeque::new();
         for round in 0.. {
             tokio::time::sleep(EVERY).await;
-            let roll = self.catalog.roll();
-            oldest_pins.push_back(roll.oldest_pin());
-            if oldest_pins.len() <= FLOOR_SLACK_ROUNDS {
-                continue;
-            }
-            let floor = oldest_pins.iter().copied().min().unwrap_or_default();
-            oldest_pins.pop_front();
-            if self.is_in_charge()
-                && let Err(error) = self.let_go(round, &roll, floor).await
+            rolls.push_back(self.catalog.roll());
+            rolls.drain(..rolls.len().saturating_sub(FLOOR_SLACK_ROUNDS + 1));
+            if rolls.len() > FLOOR_SLACK_ROUNDS
+                && self.is_in_charge()
+                && let Err(error) = self.let_go(round, rolls.make_contiguous()).await
             {
                 tracing::debug!(%error, "upkeep must wait");
             }
         }
     }
 
-    async fn let_go(&self, round: u64, roll: &Roll, floor: Version) -> Result<()> {
+    /// `rolls` are those of the last rounds, oldest first.
+    async fn let_go(&self, round: u64, rolls: &[Arc<Roll>]) -> Result<()> {
+        let roll = rolls.last().expect("this round has one");
+        let floor = rolls.iter().map(|roll| roll.oldest_pin()).min().unwrap_or_default();
         self.change_if_due(|snapshot| retirement(snapshot, roll)).await?;
         if round.is_multiple_of(FLOOR_EVERY_ROUNDS) {
             self.change_if_due(|snapshot| snapshot.retains_up_to(floor).then_some(Change::Floor(floor)))
                 .await?;
+            self.change_if_due(|snapshot| forgetting(snapshot, rolls)).await?;
         }
         self.change_if_due(removal).await?;
         if round.is_multiple_of(CHECKPOINT_EVERY_ROUNDS) {
@@ -68,6 +69,13 @@ fn retirement(snapshot: &Snapshot, roll: &Roll) -> Option<Change> {
         snapshot.writers.iter().filter(|(_, it)| it.since <= roll.version && !roll.contains(it.session));
     let dead: Vec<WriterId> = dead.map(|(&writer, _)| writer).collect();
     (!dead.is_empty()).then_some(Change::RetireWriters(dead))
+}
+
+/// A long query holds the floor back, but not the tables that came and went after the version that it reads.
+fn forgetting(snapshot: &Snapshot, rolls: &[Arc<Roll>]) -> Option<Change> {
+    let unread = snapshot.dropped_tables().filter(|(_, at)| rolls.iter().all(|roll| roll.is_unpinned(at)));
+    let unread: Vec<TableId> = unread.map(|(table, _)| table).collect();
+    (!unread.is_empty()).then_some(Change::Forget(unread))
 }
 
 fn removal(snapshot: &Snapshot) -> Option<Change> {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_catalog::{BucketDelta, ColumnSummary, Commit, TableDelta};
+use berth_catalog::{BucketDelta, ColumnSummary, Commit, Edit, Snapshot, TableDelta};
 use berth_plan::{Bucket, CommitId, ReplicaKey, TableId};
 use berth_protocol::data::StagedSegment;
 
@@ -45,8 +45,22 @@ impl Additions {
         numbered
     }
 
+    /// Leaves out of the columns' summaries what `snapshot` knows, since they are most of a small commit's bytes.
+    pub fn keep_news(&mut self, snapshot: &Snapshot) {
+        for (&table, additions) in &mut self.tables {
+            let columns = additions.columns.iter_mut().zip(snapshot.summaries(table));
+            columns.for_each(|(added, known)| added.keep_news(known));
+        }
+    }
+
     /// `unstaged` are the segments that travel with the links.
-    pub fn propose(self, id: CommitId, lowest_open: u64, unstaged: Vec<StagedSegment>) -> Proposal {
+    pub fn propose(
+        self,
+        id: CommitId,
+        lowest_open: u64,
+        unstaged: Vec<StagedSegment>,
+        edits: Vec<Edit>,
+    ) -> Proposal {
         let mut by_key: BTreeMap<ReplicaKey, Vec<StagedSegment>> = BTreeMap::new();
         for segment in unstaged {
             by_key.entry(segment.key).or_default().push(segment);
@@ -63,6 +77,6 @@ impl Additions {
                 columns,
             });
         }
-        Proposal { commit: Arc::new(Commit { id, lowest_open, tables }), parts }
+        Proposal { commit: Arc::new(Commit { id, lowest_open, tables, edits }), parts }
     }
 }

@@ -37,7 +37,7 @@ fn invalid(message: String) -> Error {
 }
 
 impl TableSpec {
-    /// As it would be created right after `snapshot`.
+    /// As it would be created right after `snapshot`, which shows the transaction's own edits.
     pub(crate) fn define(&self, snapshot: &Snapshot) -> Result<Definition> {
         if snapshot.tables.contains_key(&self.name) {
             return Err(Code::DuplicateTable.error(format!("table \"{}\" already exists", self.name)));
@@ -47,12 +47,16 @@ impl TableSpec {
         let sort_by = self.positions("sort_by", &self.sort_by)?;
         let key =
             if self.bucket_by.is_empty() { vec![0] } else { self.positions("bucket_by", &self.bucket_by)? };
-        let (group, new_group) = match self.group_to_join(snapshot) {
-            Some((id, group)) => {
-                self.check_match(snapshot, id, group, &key)?;
+        let (group, new_group) = match self.colocate_with.as_ref().and_then(|name| snapshot.group_named(name))
+        {
+            Some(id) => {
+                self.check_match(snapshot, id, &snapshot.groups[&id], &key)?;
                 (id, None)
             }
-            None => (snapshot.next_group, Some(self.new_group(snapshot)?)),
+            None => {
+                let new = self.new_group(snapshot)?;
+                self.twin_of(&new, snapshot, &key).map_or((snapshot.next_group, Some(new)), |id| (id, None))
+            }
         };
         let (map, wanted) = match &new_group {
             Some(new) => (&new.map, new.replicas_wanted),
@@ -134,10 +138,18 @@ impl TableSpec {
         Ok(positions)
     }
 
-    fn group_to_join<'a>(&self, snapshot: &'a Snapshot) -> Option<(GroupId, &'a Group)> {
-        let name = self.colocate_with.as_ref()?;
-        let (id, group) = snapshot.groups.iter().find(|(_, group)| group.name.as_ref() == Some(name))?;
-        Some((*id, group))
+    /// A group just like `new` that so far has only drafts. Sharing it lets transactions that each create one of a
+    /// group's first tables all commit. One that differs is not joined, since its transaction may roll back.
+    fn twin_of(&self, new: &NewGroup, snapshot: &Snapshot, key: &[usize]) -> Option<GroupId> {
+        let is_twin = |other: &&Table| {
+            let group = &snapshot.groups[&other.group];
+            let Layout::Bucketed { key: other_key, buckets } = &other.layout else { return false };
+            new.name.is_some()
+                && (&group.name, group.replicas_wanted, *buckets)
+                    == (&new.name, new.replicas_wanted, new.map.buckets())
+                && key_types(&other.columns, other_key) == key_types(&self.columns, key)
+        };
+        snapshot.drafts().map(|state| &*state.table).find(is_twin).map(|other| other.group)
     }
 
     fn check_match(&self, snapshot: &Snapshot, id: GroupId, group: &Group, key: &[usize]) -> Result<()> {

@@ -1,5 +1,8 @@
 //! Runs a commit's state machine on real clocks, sockets and the catalog.
 
+use std::pin::{Pin, pin};
+
+use berth_catalog::Edit;
 use berth_plan::{Error, Result, Version};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -12,27 +15,63 @@ use crate::ids::OpenCommit;
 use crate::rows::Rows;
 use crate::{Context, witnesses};
 
-/// Commits what `additions` lists as staged, and with it `rest`, which is small enough to travel with the links.
+/// What a commit is to add.
+#[derive(Default)]
+pub(crate) struct Contents {
+    /// The id that `staged` was staged under, if anything was.
+    pub open: Option<OpenCommit>,
+    pub staged: Additions,
+    /// Small enough to travel with the links.
+    pub rest: Rows,
+    pub edits: Vec<Edit>,
+}
+
+/// Gives up with the error of `interrupt`, unless the swap has won by then. A swap that is under way is awaited.
 pub(crate) async fn commit(
     context: &Context,
-    open: OpenCommit,
-    mut additions: Additions,
-    rest: Rows,
+    contents: impl Future<Output = Result<Contents>>,
+    interrupt: impl Future<Output = Error>,
 ) -> Result<Version> {
-    let unstaged = additions.enter(context.small_encoder.encode(rest).await?);
-    // The pin keeps the parents from being compacted away, and finds a lost quorum while that is harmless.
-    let pinned = context.catalog.pin().await?;
-    let proposal = additions.propose(open.id, open.fence_after(), unstaged);
-    let version = drive(context, Machine::new(proposal, pinned.snapshot().clone())).await?;
+    let prepare = async {
+        let Contents { open, mut staged, rest, edits } = contents.await?;
+        let open = match open {
+            Some(open) => open,
+            None => context.ids.open().await?,
+        };
+        let unstaged = staged.enter(context.small_encoder.encode(rest).await?);
+        // The pin keeps the parents from being compacted away, and finds a lost quorum while that is harmless.
+        let pinned = context.catalog.pin().await?;
+        staged.keep_news(&pinned);
+        let proposal = staged.propose(open.id, open.fence_after(), unstaged, edits);
+        Ok::<_, Error>((Machine::new(proposal, pinned.snapshot().clone()), open, pinned))
+    };
+    let mut interrupt = pin!(interrupt);
+    let (machine, _open, _pinned) = tokio::select! {
+        biased;
+        error = &mut interrupt => return Err(error),
+        prepared = prepare => prepared?,
+    };
+    let version = drive(context, machine, interrupt).await?;
     witnesses::tell(context, version).await
 }
 
-async fn drive(context: &Context, mut machine: Machine) -> Result<Version> {
+async fn drive(
+    context: &Context,
+    mut machine: Machine,
+    mut interrupt: Pin<&mut impl Future<Output = Error>>,
+) -> Result<Version> {
     let (catalog, began) = (&context.catalog, Instant::now());
     let mut pending: FuturesUnordered<BoxFuture<Event>> = FuturesUnordered::new();
     let mut event = Event::Tick;
     loop {
-        for action in machine.handle(began.elapsed(), event) {
+        let actions = machine.handle(began.elapsed(), event);
+        // A swap that was lost may be followed by the next at once, so this is the only gap between them.
+        if actions.iter().any(|action| matches!(action, Action::Append(..)))
+            && let Some(error) = interrupt.as_mut().now_or_never()
+        {
+            return Err(error);
+        }
+        for action in actions {
             pending.push(match action {
                 Action::Link { call, worker, address, message } => {
                     tracing::trace!(%worker, buckets = message.links.len(), "linking");
@@ -53,6 +92,7 @@ async fn drive(context: &Context, mut machine: Machine) -> Result<Version> {
         let wake_at = machine.wake_at();
         event = tokio::select! {
             biased;
+            error = &mut interrupt, if !machine.is_swapping() => return Err(error),
             Some(event) = pending.next() => event,
             () = sleep_until(began + wake_at.unwrap_or_default()), if wake_at.is_some() => Event::Tick,
         };

@@ -1,16 +1,21 @@
 //! Group commit: small transactions that wait together become one commit, with one segment for each bucket.
+//!
+//! A member's rows are mixed with the others', so one that is interrupted aborts the commit, and the rest commit anew.
 
+use std::future::ready;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use berth_plan::{Code, Result, Version};
-use futures::future::join_all;
+use berth_plan::{Code, Error, Result, Version};
+use futures::future::{join_all, select_all};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
-use crate::additions::Additions;
+use crate::Context;
+use crate::driver::{self, Contents};
 use crate::rows::Rows;
-use crate::{Context, driver};
 
 pub(crate) const WAITING_MAX: usize = 1024;
 const GROUP_BYTES_MAX: usize = 16 << 20;
@@ -19,8 +24,35 @@ const NEXT_GROUP_AFTER: Duration = Duration::from_millis(500);
 const RUNNING_GROUPS_MAX: usize = 64;
 
 pub(crate) struct Request {
-    pub rows: Rows,
-    pub outcome: oneshot::Sender<Result<Version>>,
+    rows: Rows,
+    /// Set by whoever comes first: a group that takes it from the queue, or its transaction, which withdraws it.
+    is_claimed: Arc<AtomicBool>,
+    interrupted: CancellationToken,
+    outcome: oneshot::Sender<Result<Version>>,
+}
+
+/// Commits `rows` with whichever others are waiting.
+pub(crate) async fn join(
+    queue: &mpsc::Sender<Request>,
+    rows: Rows,
+    interrupt: impl Future<Output = Error>,
+) -> Result<Version> {
+    let (is_claimed, interrupted) = (Arc::new(AtomicBool::new(false)), CancellationToken::new());
+    let (outcome, mut answer) = oneshot::channel();
+    let request = Request { rows, is_claimed: is_claimed.clone(), interrupted: interrupted.clone(), outcome };
+    queue
+        .try_send(request)
+        .map_err(|_| Code::Busy.error("too many commits are waiting; try again in a moment"))?;
+    let unknown = |_| Code::OutcomeUnknown.error("the commit broke off; check whether it took effect");
+    let reason = tokio::select! {
+        answer = &mut answer => return answer.map_err(unknown)?,
+        reason = interrupt => reason,
+    };
+    if !is_claimed.swap(true, SeqCst) {
+        return Err(reason);
+    }
+    interrupted.cancel();
+    answer.await.map_err(unknown)?.map_err(|error| if error.code == Code::Cancelled { reason } else { error })
 }
 
 pub(crate) async fn serve(context: Arc<Context>, mut requests: mpsc::Receiver<Request>) {
@@ -34,6 +66,7 @@ pub(crate) async fn serve(context: Arc<Context>, mut requests: mpsc::Receiver<Re
             bytes += next.rows.bytes();
             group.push(next);
         }
+        group.retain(|request| !request.is_claimed.swap(true, SeqCst));
         let (done, is_done) = oneshot::channel::<()>();
         let context = context.clone();
         running.spawn(async move {
@@ -48,10 +81,20 @@ pub(crate) async fn serve(context: Arc<Context>, mut requests: mpsc::Receiver<Re
     }
 }
 
-async fn commit_group(context: &Context, group: Vec<Request>) {
-    let mut rows = Rows::default();
-    group.iter().for_each(|request| rows.extend(request.rows.clone()));
-    let outcome = commit(context, rows).await;
+async fn commit_group(context: &Context, mut group: Vec<Request>) {
+    let outcome = loop {
+        if group.is_empty() {
+            return;
+        }
+        match commit(context, &group).await {
+            Err(error) if error.code == Code::Cancelled && group.iter().any(Request::is_interrupted) => {
+                for request in group.extract_if(.., |request| request.is_interrupted()) {
+                    let _ = request.outcome.send(Err(error.clone()));
+                }
+            }
+            outcome => break outcome,
+        }
+    };
     // One member's dropped table or lost bucket must not fail the others, and a fenced writer starts afresh.
     let is_worth_repeating = outcome.as_ref().is_err_and(|error| match error.code {
         Code::OutcomeUnknown => false,
@@ -59,12 +102,25 @@ async fn commit_group(context: &Context, group: Vec<Request>) {
     });
     let outcome = &outcome;
     let answers = group.into_iter().map(|request| async move {
-        let own = if is_worth_repeating { commit(context, request.rows).await } else { outcome.clone() };
+        let alone = std::slice::from_ref(&request);
+        let own = if is_worth_repeating { commit(context, alone).await } else { outcome.clone() };
         let _ = request.outcome.send(own);
     });
     join_all(answers).await;
 }
 
-async fn commit(context: &Context, rows: Rows) -> Result<Version> {
-    driver::commit(context, context.ids.open().await?, Additions::default(), rows).await
+async fn commit(context: &Context, group: &[Request]) -> Result<Version> {
+    let mut rest = Rows::default();
+    group.iter().for_each(|request| rest.extend(request.rows.clone()));
+    let interrupt = async {
+        select_all(group.iter().map(|request| Box::pin(request.interrupted.cancelled()))).await;
+        Code::Cancelled.error("the commit was interrupted; nothing was committed")
+    };
+    driver::commit(context, ready(Ok(Contents { rest, ..Contents::default() })), interrupt).await
+}
+
+impl Request {
+    fn is_interrupted(&self) -> bool {
+        self.interrupted.is_cancelled()
+    }
 }

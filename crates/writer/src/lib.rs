@@ -1,4 +1,4 @@
-//! Rows to segments, and segments to one committed version.
+//! Rows to segments, and a transaction's segments and DDL to one committed version.
 //!
 //! A small transaction joins a [`group`] of others, and costs each worker one message. A large one becomes
 //! a [`load`], which stages its rows as they come. Both end in a [`commit`].
@@ -19,15 +19,13 @@ mod witnesses;
 
 use std::sync::Arc;
 
-use berth_catalog::{Catalog, Change, Snapshot};
-use berth_plan::{Result, Table, TableId};
+use berth_catalog::Catalog;
 use berth_transport::Network;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use definition::Definition;
 pub use definition::TableSpec;
-pub use transaction::Transaction;
+pub use transaction::{Savepoint, Transaction};
 
 #[derive(Debug, Clone)]
 pub struct Config {
@@ -81,53 +79,6 @@ impl Writer {
         tasks.spawn(group::serve(context.clone(), requests));
         tasks.spawn(context.ids.clone().keep_fencing());
         Writer { context, small_commits, _tasks: Arc::new(tasks) }
-    }
-
-    /// Returns notices for the client too. The table that it is `replacing` is dropped first, unless the definition
-    /// is bad.
-    pub async fn create_table(
-        &self,
-        spec: &TableSpec,
-        replacing: Option<TableId>,
-    ) -> Result<(Arc<Table>, Vec<String>)> {
-        if let Some(old) = replacing {
-            self.drop_table_if(old, |snapshot| {
-                spec.define(&snapshot.then(&Change::DropTable(old))?).map(|_| true)
-            })
-            .await?;
-        }
-        let mut created = None;
-        self.change(|snapshot| {
-            let Definition { table, group, notices } = spec.define(snapshot)?;
-            created = Some((Arc::new(table.clone()), notices));
-            Ok(Some(Change::CreateTable { table, group }))
-        })
-        .await?;
-        Ok(created.expect("a change was decided on"))
-    }
-
-    /// By id, since its name may be another table's by now. One that is gone already is no error.
-    pub async fn drop_table(&self, id: TableId) -> Result<()> {
-        self.drop_table_if(id, |_| Ok(true)).await
-    }
-
-    /// Undoes its creation, unless someone has committed rows to it since.
-    pub async fn drop_table_if_empty(&self, id: TableId) -> Result<()> {
-        self.drop_table_if(id, |snapshot| Ok(snapshot.table(id).is_some_and(|state| state.rows == 0))).await
-    }
-
-    async fn drop_table_if(&self, id: TableId, is_due: impl Fn(&Snapshot) -> Result<bool>) -> Result<()> {
-        self.change(|snapshot| {
-            Ok((snapshot.table(id).is_some() && is_due(snapshot)?).then_some(Change::DropTable(id)))
-        })
-        .await
-    }
-
-    async fn change(&self, decide: impl FnMut(&Snapshot) -> Result<Option<Change>>) -> Result<()> {
-        match self.context.catalog.change(decide).await? {
-            Some(version) => witnesses::tell(&self.context, version).await.map(drop),
-            None => Ok(()),
-        }
     }
 
     pub fn begin(&self) -> Transaction {

@@ -2,17 +2,18 @@
 
 use std::sync::Arc;
 
-use berth_catalog::Hold;
+use berth_catalog::{Edit, Hold};
 use berth_plan::{Error, Result, Version};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
+use crate::Context;
 use crate::additions::Additions;
 use crate::budget::{BUFFERS_PER_LOAD, Claim, Reserved};
+use crate::driver::{self, Contents};
 use crate::ids::OpenCommit;
 use crate::rows::Rows;
 use crate::staging::Staging;
-use crate::{Context, driver};
 
 /// Up to here a transaction's rows travel with its links, and need no share of the loads' memory.
 pub(crate) const SMALL_BYTES_MAX: usize = 1 << 20;
@@ -72,14 +73,23 @@ impl Load {
         Ok(())
     }
 
-    pub async fn commit(mut self) -> Result<Version> {
-        if self.buffer.bytes() > SMALL_BYTES_MAX {
-            self.flush().await?;
-        }
-        self.await_flushes(0).await?;
-        let (open, _hold) = self.take_open().await?;
-        let additions = std::mem::take(&mut self.staged.lock().await.additions);
-        driver::commit(&self.context, open, additions, self.buffer).await
+    pub async fn commit(
+        mut self,
+        edits: Vec<Edit>,
+        interrupt: impl Future<Output = Error>,
+    ) -> Result<Version> {
+        let (context, mut _hold) = (self.context.clone(), None);
+        let contents = async {
+            if self.buffer.bytes() > SMALL_BYTES_MAX {
+                self.flush().await?;
+            }
+            self.await_flushes(0).await?;
+            let (open, hold) = self.take_open().await?;
+            _hold = Some(hold);
+            let staged = std::mem::take(&mut self.staged.lock().await.additions);
+            Ok(Contents { open: Some(open), staged, rest: std::mem::take(&mut self.buffer), edits })
+        };
+        driver::commit(&context, contents, interrupt).await
     }
 
     async fn flush(&mut self) -> Result<()> {

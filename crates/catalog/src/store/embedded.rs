@@ -1,4 +1,4 @@
-//! One redb file, for a cluster with a single coordinator.
+//! One redb file, for a cluster with a single coordinator. Its header names redb's format, and each value ours.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -46,6 +46,10 @@ impl Store for Embedded {
         outcome.map_err(|error: redb::Error| {
             let advice = match error {
                 redb::Error::DatabaseAlreadyOpen => "several coordinators need etcd",
+                redb::Error::UpgradeRequired(_) => "it is in a format that this build does not read",
+                redb::Error::Io(ref error) if error.kind() == std::io::ErrorKind::InvalidData => {
+                    "it is damaged, or in a format that this build does not read"
+                }
                 _ => "check its disk",
             };
             Code::Unavailable

@@ -6,9 +6,7 @@ mod etcd;
 use std::ops::Range;
 
 use async_trait::async_trait;
-use berth_plan::{Error, Result};
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use berth_plan::Result;
 
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::Etcd;
@@ -84,13 +82,4 @@ fn unseal(mut reply: Reply) -> Option<Reply> {
         sealed.truncate(length);
     }
     Some(reply)
-}
-
-pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_stdvec(value).expect("the catalog is plain data")
-}
-
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    postcard::from_bytes(bytes)
-        .map_err(|error| Error::internal(format!("the catalog is damaged, or of another build: {error}")))
 }

@@ -33,9 +33,24 @@ pub fn commit_id(sequence: u64) -> CommitId {
     CommitId { writer: WriterId(0), sequence }
 }
 
+/// Of the first table's shape, in a group of its own.
+pub fn draft(snapshot: &Snapshot, name: &str, owner: u64) -> Change {
+    let [.., Change::CreateTable { table, group }] = set_up(2) else { unreachable!() };
+    let table = Table { id: snapshot.next_table, name: name.into(), group: snapshot.next_group, ..table };
+    Change::Draft {
+        table,
+        group: group.map(|group| NewGroup { name: None, ..group }),
+        owner: commit_id(owner),
+    }
+}
+
+pub fn edit(sequence: u64, edits: Vec<Edit>) -> Change {
+    Change::Commit(Arc::new(Commit { id: commit_id(sequence), lowest_open: 0, tables: Vec::new(), edits }))
+}
+
 /// One row for each of the first `buckets`.
 pub fn commit(sequence: u64, buckets: u32) -> Change {
     let buckets = (0..buckets).map(|bucket| BucketDelta { bucket, rows: 1, bytes: 1 << 40 }).collect();
     let tables = vec![TableDelta { table: TableId(0), buckets, columns: Vec::new() }];
-    Change::Commit(Arc::new(Commit { id: commit_id(sequence), lowest_open: 0, tables }))
+    Change::Commit(Arc::new(Commit { id: commit_id(sequence), lowest_open: 0, tables, edits: Vec::new() }))
 }

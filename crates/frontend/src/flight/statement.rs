@@ -115,7 +115,7 @@ impl Handle {
         if !has_parameters {
             count = run(&mut session, &statement, &self.parameters).await?;
         }
-        session.sync().await.map(|()| count as i64)
+        session.sync(&session.interrupt()).await.map(|()| count as i64)
     }
 }
 
@@ -204,5 +204,5 @@ pub async fn ingest(
     }
     load.push(&mut session, &Messages::prefix(0)).await?;
     let rows = load.finish(&mut session).await?;
-    session.sync().await.map(|()| rows as i64)
+    session.sync(&session.interrupt()).await.map(|()| rows as i64)
 }

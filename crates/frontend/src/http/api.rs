@@ -203,7 +203,7 @@ impl Reply {
         }
         // Charged before the commit, after which nothing may fail.
         self.charge.grow_to(self.json.capacity())?;
-        self.session.sync().await?;
+        self.session.sync(&self.session.interrupt()).await?;
         self.json.extend(b"],\"notices\":");
         let notices = std::mem::take(&mut self.session.notices);
         self.write(&notices);

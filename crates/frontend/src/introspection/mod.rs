@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
+use berth_catalog::Edit;
 use berth_coordinator::{Charge, Coordinator};
 use berth_engine::error;
 use berth_plan::{Code, Error, Result};
@@ -73,14 +74,20 @@ impl Introspection {
         Introspection { coordinator, users, turns: Arc::new(Semaphore::new(QUERIES_AT_ONCE_MAX)) }
     }
 
-    pub async fn describe(&self, sql: &str, login: &Login, settings: &Settings) -> Result<Description> {
+    pub async fn describe(
+        &self,
+        sql: &str,
+        login: &Login,
+        settings: &Settings,
+        edits: &[Edit],
+    ) -> Result<Description> {
         let describe = async |state: SessionState, plan: LogicalPlan| {
             let parameters = berth_planner::parameter_types(&plan).map_err(error)?;
             let plan = berth_engine::follow_numbers(plan).map_err(error)?;
             let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
             Ok(Description { parameters, schema: with_plain_names(coerced.unwrap_or(plan).schema().inner()) })
         };
-        self.with_plan(sql, login, settings, describe).await
+        self.with_plan(sql, login, settings, edits, describe).await
     }
 
     pub async fn query(
@@ -89,13 +96,14 @@ impl Introspection {
         parameters: &[ScalarValue],
         login: &Login,
         settings: &Settings,
+        edits: &[Edit],
     ) -> Result<Rows> {
         let (parameters, charge) = (parameters.to_vec(), self.coordinator.quota(&login.name).empty_charge());
         let run = async |state, plan: LogicalPlan| {
             let plan = plan.with_param_values(parameters).and_then(berth_engine::follow_numbers);
             collect(&state, &plan.map_err(error)?, charge).await
         };
-        self.with_plan(sql, login, settings, run).await
+        self.with_plan(sql, login, settings, edits, run).await
     }
 
     /// Plans the query, and gives the plan to `then`.
@@ -104,6 +112,7 @@ impl Introspection {
         sql: &str,
         login: &Login,
         settings: &Settings,
+        edits: &[Edit],
         then: impl AsyncFnOnce(SessionState, LogicalPlan) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         // A table that was just made through another coordinator must be listed.
@@ -112,6 +121,7 @@ impl Introspection {
             .any(|name| tables::lists_tables(&name));
         let catalog = self.coordinator.catalog();
         let snapshot = if lists_tables { catalog.latest().await? } else { catalog.cached() };
+        let snapshot = snapshot.as_edited(edits)?;
         let (users, login, settings) = (self.users.clone(), login.clone(), settings.clone());
         let coordinator = self.coordinator.clone();
         let work = async move |mut statement| {

@@ -77,7 +77,7 @@ impl Load {
             });
             if let Some(batch) = self.decoded.take() {
                 self.rows += batch.num_rows() as u64;
-                session.append(&self.table, batch).await?;
+                session.writes().append(&self.table, batch).await?;
             }
             let (decoder, batch) = decoding.await.map_err(Error::internal)??;
             (self.decoder, self.decoded) = (Some(decoder), batch);

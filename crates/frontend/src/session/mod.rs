@@ -87,12 +87,10 @@ impl Session {
         parameters: &[ScalarValue],
         interrupt: &Interrupt,
     ) -> Result<Outcome> {
-        let running = Box::pin(self.dispatch(statement, parameters, &interrupt.cancel));
+        let running = Box::pin(self.dispatch(statement, parameters, interrupt));
         match statement {
-            // An error says that nothing was committed, which an interrupted change could not promise.
-            Statement::Control(_)
-            | Statement::CreateTable { rows_from: None, .. }
-            | Statement::DrainWorker(_) => running.await,
+            // An error says that nothing was committed, which a change that is dropped midway could not promise.
+            Statement::Control(_) | Statement::DrainWorker(_) => running.await,
             _ => interrupt.guard(running).await,
         }
     }
@@ -101,9 +99,10 @@ impl Session {
         &mut self,
         statement: &Statement,
         parameters: &[ScalarValue],
-        cancel: &CancellationToken,
+        interrupt: &Interrupt,
     ) -> Result<Outcome> {
         self.check_allowed(statement)?;
+        let cancel = &interrupt.cancel;
         Ok(match statement {
             Statement::Query(query) | Statement::CopyTo { query, .. } => {
                 Outcome::Rows(self.rows(query, parameters, cancel).await?)
@@ -126,7 +125,7 @@ impl Session {
             Statement::CopyFrom { table, columns, format } => {
                 Outcome::Load(Load::new(self.table_to_write(table).await?, columns, format)?)
             }
-            Statement::Control(control) => self.control(control).await?,
+            Statement::Control(control) => self.control(control, interrupt).await?,
             Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,
             Statement::ResetAll => {
                 self.reset_settings();
@@ -167,7 +166,13 @@ impl Session {
             Statement::Query(query) if query.mode != Mode::Run => {
                 Some(text_row(&[("QUERY PLAN", "")]).schema())
             }
-            Statement::Query(query) => Some(self.describe(sql, query.reads).await?.schema),
+            Statement::Query(query) => {
+                if query.reads != Reads::SystemTables {
+                    // The client will hold us to these columns, and a table may just have been replaced.
+                    self.frontend.coordinator.catalog().sync().await?;
+                }
+                Some(self.describe(sql, query.reads).await?.schema)
+            }
             Statement::Show(name) => Some(self.show(name)?.schema()),
             Statement::Fetch { cursor, .. } => self.cursor_schema(cursor),
             _ => None,
@@ -177,11 +182,11 @@ impl Session {
     pub async fn describe(&self, sql: &str, reads: Reads) -> Result<Description> {
         let coordinator = &self.frontend.coordinator;
         match reads {
-            Reads::Tables => coordinator.describe(sql).await,
+            Reads::Tables => coordinator.describe(sql, self.edits()).await,
             Reads::SystemTables => {
-                self.frontend.introspection.describe(sql, &self.login, &self.settings).await
+                self.frontend.introspection.describe(sql, &self.login, &self.settings, self.edits()).await
             }
-            Reads::Plan => coordinator.describe_plan(sql).await,
+            Reads::Plan => coordinator.describe_plan(sql, self.edits()).await,
         }
     }
 
@@ -223,7 +228,7 @@ impl Session {
             return self
                 .frontend
                 .introspection
-                .query(&query.text, parameters, &self.login, &self.settings)
+                .query(&query.text, parameters, &self.login, &self.settings, self.edits())
                 .await;
         }
         let answer = self.answer(query, parameters, cancel).await?;
@@ -246,23 +251,24 @@ impl Session {
             _ => Source::Sql { text: query.text.clone(), parameters: parameters.to_vec() },
         };
         let (user, settings) = (self.login.name.to_string(), self.settings.query.clone());
+        let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
         self.frontend
             .coordinator
-            .query(Request { source, mode: query.mode, user, settings, cancel: cancel.clone() })
+            .query(Request { source, mode: query.mode, user, settings, cancel, edits })
             .await
     }
 
-    /// Workers read committed versions only, so such a query would silently miss the transaction's own changes.
+    /// Workers read committed versions only, so such a query would silently miss the transaction's own rows.
     fn check_reads_nothing_uncommitted(&self, query: &Query) -> Result<()> {
-        let changed = &self.transaction.changed;
+        let changed = self.tables_written();
         let table = match query.reads {
             _ if changed.is_empty() => None,
             Reads::Plan => changed.first().cloned(),
-            _ => relations::any_read(&query.text, changed)?,
+            _ => relations::any_read(&query.text, &changed)?,
         };
         let Some(table) = table else { return Ok(()) };
         Err(Code::Unsupported.error(format!(
-            "reading a table that this transaction has changed is not supported: COMMIT before reading {table}"
+            "reading a table that this transaction has added rows to is not supported: COMMIT before reading {table}"
         )))
     }
 }

@@ -7,8 +7,7 @@ use arrow::datatypes::{FieldRef, Schema};
 use berth_plan::{Code, Column, Error, Result, Table};
 use berth_writer::TableSpec;
 
-use super::transaction::missing_table;
-use super::{Block, Outcome, Session, done};
+use super::{Outcome, Session, done};
 use crate::copy::convert;
 use crate::rows::Rows;
 use crate::values::column_type;
@@ -28,39 +27,28 @@ pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
 impl Session {
     /// As of now: another coordinator may just have made it, or made it again.
     pub(super) async fn table_to_write(&self, name: &str) -> Result<Arc<Table>> {
-        let snapshot = self.frontend.coordinator.catalog().latest().await?;
-        let state = snapshot.tables.get(name).filter(|_| !self.transaction.drops.contains_key(name));
-        state.map(|state| state.table.clone()).ok_or_else(|| missing_table(name))
+        let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
+        let missing = || Code::UndefinedTable.error(format!("table \"{name}\" does not exist"));
+        snapshot.tables.get(name).map(|state| state.table.clone()).ok_or_else(missing)
     }
 
-    /// None if it was there already. It takes effect at once, even inside a transaction, and so does an earlier
-    /// DROP TABLE of its name.
+    /// None if it was there already.
     pub(super) async fn create_table(
         &mut self,
         spec: &TableSpec,
         if_not_exists: bool,
     ) -> Result<Option<Arc<Table>>> {
-        let (name, replacing) = (&spec.name, self.transaction.drops.get(&spec.name).copied());
-        let table = match self.frontend.coordinator.writer().create_table(spec, replacing).await {
+        match self.writes().create_table(spec).await {
             Ok((table, notices)) => {
                 self.notices.extend(notices);
-                Some(table)
+                Ok(Some(table))
             }
             Err(error) if error.code == Code::DuplicateTable && if_not_exists => {
-                self.notices.push(format!("table \"{name}\" already exists, skipping"));
-                None
+                self.notices.push(format!("table \"{}\" already exists, skipping", spec.name));
+                Ok(None)
             }
-            Err(error) => return Err(error),
-        };
-        if self.transaction.drops.remove(name).is_some() {
-            self.transaction.changed.remove(name);
-            if self.block() == Block::Explicit {
-                self.notices.push(format!(
-                    "the old table \"{name}\" is gone now, and ROLLBACK will not bring it back"
-                ));
-            }
+            Err(error) => Err(error),
         }
-        Ok(table)
     }
 
     pub(super) async fn create_table_as(
@@ -73,12 +61,9 @@ impl Session {
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
             return Ok(done("CREATE TABLE AS"));
         };
-        self.transaction.changes += 1;
-        self.transaction.unfilled.0.push((self.frontend.coordinator.writer().clone(), table.clone()));
         Ok(Outcome::Done { tag: "SELECT", rows: Some(self.insert(&table, rows).await?) })
     }
 
-    /// They go when the transaction commits, so that ROLLBACK saves them.
     pub(super) async fn drop_tables(&mut self, names: &[String], if_exists: bool) -> Result<Outcome> {
         for name in names {
             let table = match self.table_to_write(name).await {
@@ -88,9 +73,7 @@ impl Session {
                 }
                 found => found?,
             };
-            self.transaction.changes += 1;
-            self.transaction.changed.insert(name.clone());
-            self.transaction.drops.insert(name.clone(), table.id);
+            self.writes().drop_table(table.id);
         }
         Ok(done("DROP TABLE"))
     }
@@ -106,7 +89,7 @@ impl Session {
             let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)
                 .map_err(Error::internal)?;
             count += batch.num_rows() as u64;
-            self.append(table, batch).await?;
+            self.writes().append(table, batch).await?;
         }
         Ok(count)
     }

@@ -1,4 +1,4 @@
-//! Transactions: all that one writes becomes one version, at its end.
+//! Transactions: the rows and the DDL of one become one version, at its end.
 //!
 //! ```text
 //! Implicit ── BEGIN ─► Explicit ── an error ─► Failed
@@ -6,16 +6,16 @@
 //!    └──────────── ROLLBACK, COMMIT ────────────┘
 //! ```
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
-use berth_plan::{Code, Error, Result, Table, TableId};
-use berth_writer::Writer;
+use berth_catalog::Edit;
+use berth_plan::{Code, Error, Result};
 use tokio::sync::Mutex;
 
 use super::{Outcome, Session, done};
+use crate::interrupt::Interrupt;
 use crate::rows::Rows;
 use crate::settings::Settings;
 use crate::sql::Control;
@@ -39,13 +39,6 @@ pub struct Transaction {
     block: Block,
     read_only: Option<bool>,
     writes: Option<berth_writer::Transaction>,
-    /// The tables that it has written or will drop.
-    pub changed: BTreeSet<String>,
-    pub drops: BTreeMap<String, TableId>,
-    /// Tables that CREATE TABLE AS made, which are dropped again unless they get rows.
-    pub unfilled: Unfilled,
-    /// Grows with every change, so that a savepoint can tell whether any came after it.
-    pub changes: u64,
     savepoints: Vec<Savepoint>,
     pub cursors: Cursors,
     /// The settings to go back to after a rollback, and after a commit if SET LOCAL was used.
@@ -56,29 +49,11 @@ pub struct Transaction {
 /// What the session and its transaction had when it was made.
 struct Savepoint {
     name: String,
-    changes: u64,
+    /// None if it had written nothing.
+    writes: Option<berth_writer::Savepoint>,
     read_only: Option<bool>,
     settings: Settings,
     settings_after: Option<Settings>,
-}
-
-#[derive(Default)]
-pub struct Unfilled(pub Vec<(Writer, Arc<Table>)>);
-
-impl Drop for Unfilled {
-    fn drop(&mut self) {
-        for (writer, table) in self.0.drain(..) {
-            tokio::spawn(async move {
-                if let Err(error) = writer.drop_table_if_empty(table.id).await {
-                    tracing::warn!(table = table.name, %error, "a failed CREATE TABLE AS left its table behind");
-                }
-            });
-        }
-    }
-}
-
-pub fn missing_table(name: &str) -> Error {
-    Code::UndefinedTable.error(format!("table \"{name}\" does not exist"))
 }
 
 pub fn aborted() -> Error {
@@ -91,7 +66,7 @@ impl Session {
         self.transaction.block
     }
 
-    /// Whether waiting for the client keeps staged rows or a running query alive.
+    /// Whether waiting for the client keeps staged rows, new tables or a running query alive.
     pub fn holds_resources(&self) -> bool {
         self.transaction.writes.is_some() || !self.transaction.cursors.is_empty()
     }
@@ -100,8 +75,8 @@ impl Session {
         self.transaction.read_only.unwrap_or_else(|| self.settings.read_only_by_default())
     }
 
-    pub async fn sync(&mut self) -> Result<()> {
-        if self.block() == Block::Implicit { self.commit().await } else { Ok(()) }
+    pub async fn sync(&mut self, interrupt: &Interrupt) -> Result<()> {
+        if self.block() == Block::Implicit { self.commit(interrupt).await } else { Ok(()) }
     }
 
     pub fn fail(&mut self) {
@@ -115,18 +90,17 @@ impl Session {
         }
     }
 
-    async fn commit(&mut self) -> Result<()> {
+    async fn commit(&mut self, interrupt: &Interrupt) -> Result<()> {
         let mut ended = std::mem::take(&mut self.transaction);
         if let Some(settings) = ended.settings_after.take() {
             self.settings = settings;
         }
-        if ended.changes == 0 {
-            return Ok(());
-        }
-        let settings_before = ended.settings_before.take();
+        let Some(writes) = ended.writes.take() else { return Ok(()) };
+        let (settings_before, interrupt) = (ended.settings_before.take(), interrupt.clone());
+        drop(ended);
         // In a task of its own, so that it ends properly even if the client has gone.
         let committing =
-            self.frontend.sessions.spawn(ended.commit(self.frontend.coordinator.writer().clone()));
+            self.frontend.sessions.spawn(async move { writes.commit(interrupt.fired()).await.map(drop) });
         let outcome =
             committing.await.map_err(|error| Code::OutcomeUnknown.error(Error::internal(error).message))?;
         if let (Err(_), Some(settings)) = (&outcome, settings_before) {
@@ -141,18 +115,21 @@ impl Session {
         }
     }
 
-    pub(super) async fn append(&mut self, table: &Arc<Table>, batch: RecordBatch) -> Result<()> {
-        let transaction = &mut self.transaction;
-        if transaction.drops.contains_key(&table.name) {
-            return Err(missing_table(&table.name));
-        }
-        transaction.changes += 1;
-        transaction.changed.insert(table.name.clone());
-        let writes = transaction.writes.get_or_insert_with(|| self.frontend.coordinator.writer().begin());
-        writes.append(table, batch).await
+    pub(super) fn writes(&mut self) -> &mut berth_writer::Transaction {
+        self.transaction.writes.get_or_insert_with(|| self.frontend.coordinator.writer().begin())
     }
 
-    pub(super) async fn control(&mut self, control: &Control) -> Result<Outcome> {
+    /// The DDL that only this session sees so far.
+    pub(super) fn edits(&self) -> &[Edit] {
+        self.transaction.writes.as_ref().map_or(&[], berth_writer::Transaction::edits)
+    }
+
+    pub(super) fn tables_written(&self) -> BTreeSet<String> {
+        let tables = self.transaction.writes.iter().flat_map(berth_writer::Transaction::written);
+        tables.map(|table| table.name.clone()).collect()
+    }
+
+    pub(super) async fn control(&mut self, control: &Control, interrupt: &Interrupt) -> Result<Outcome> {
         let implicit = self.block() == Block::Implicit;
         match control {
             Control::Begin { .. } if !implicit => {
@@ -178,7 +155,7 @@ impl Session {
                 done("SET")
             }
             Control::Commit if transaction.block != Block::Failed => {
-                self.commit().await.map(|()| done("COMMIT"))?
+                self.commit(interrupt).await.map(|()| done("COMMIT"))?
             }
             Control::Commit | Control::Rollback => {
                 self.roll_back();
@@ -192,7 +169,7 @@ impl Session {
             Control::Savepoint(name) => {
                 transaction.savepoints.push(Savepoint {
                     name: name.clone(),
-                    changes: transaction.changes,
+                    writes: transaction.writes.as_ref().map(berth_writer::Transaction::savepoint),
                     read_only: transaction.read_only,
                     settings: self.settings.clone(),
                     settings_after: transaction.settings_after.clone(),
@@ -212,48 +189,20 @@ impl Session {
 }
 
 impl Transaction {
-    async fn commit(mut self, writer: Writer) -> Result<()> {
-        let mut committed_any = self.writes.is_some();
-        let written = match self.writes.take() {
-            Some(writes) => writes.commit().await.map(drop),
-            None => Ok(()),
-        };
-        if written.as_ref().err().is_none_or(|error| error.code == Code::OutcomeUnknown) {
-            self.unfilled.0.clear();
-        }
-        written?;
-        for (name, &id) in &self.drops {
-            match writer.drop_table(id).await {
-                Err(error) if committed_any => {
-                    let message = format!("the transaction was committed up to DROP TABLE {name}: {error}");
-                    return Err(Code::OutcomeUnknown.error(message));
-                }
-                Err(error) => return Err(error),
-                Ok(()) => committed_any = true,
-            }
-        }
-        Ok(())
-    }
-
     fn savepoint(&self, name: &str) -> Result<usize> {
         let position = self.savepoints.iter().rposition(|savepoint| savepoint.name == name);
         position.ok_or_else(|| Code::UndefinedObject.error(format!("savepoint \"{name}\" does not exist")))
     }
 
-    /// Staged rows are mixed by bucket, so it can undo all of them or none. Returns the settings to go back to.
+    /// Returns the settings to go back to.
     fn roll_back_to(&mut self, name: &str) -> Result<Settings> {
         let position = self.savepoint(name)?;
-        match self.savepoints[position].changes {
-            changes if changes == self.changes => {}
-            0 => {
-                (self.writes, self.changes, self.unfilled) = Default::default();
-                (self.changed, self.drops) = Default::default();
+        match (self.savepoints[position].writes, &mut self.writes) {
+            (Some(savepoint), Some(writes)) => writes.roll_back_to(savepoint)?,
+            (Some(_), None) => {
+                return Err(Error::internal("a transaction lost the writes before its savepoint"));
             }
-            _ => {
-                return Err(Code::Unsupported.error(
-                    "undoing only some of a transaction's changes is not supported: ROLLBACK all of it",
-                ));
-            }
+            (None, writes) => *writes = None,
         }
         self.savepoints.truncate(position + 1);
         let Savepoint { read_only, settings, settings_after, .. } = &self.savepoints[position];

@@ -114,6 +114,11 @@ impl Machine {
         self.awaiting.is_none().then(|| self.refresh_at.unwrap_or(DURATION_MAX))
     }
 
+    /// While it is, the commit may have happened. At any other time, abandoning the machine aborts the commit.
+    pub fn is_swapping(&self) -> bool {
+        self.awaiting == Some(Awaiting::Swap)
+    }
+
     /// Nothing may be handed to it after [`Action::Finish`].
     pub fn handle(&mut self, now: Duration, event: Event) -> Vec<Action> {
         match event {
@@ -121,7 +126,7 @@ impl Machine {
             Event::Linked(call, reply) => self.count(now, call, reply),
             Event::Refreshed(Ok(snapshot)) => self.adopt(snapshot),
             Event::Refreshed(Err(error)) => return vec![Action::Finish(Err(error))],
-            Event::Appended(outcome, snapshot) => match (self.awaiting == Some(Awaiting::Swap), outcome) {
+            Event::Appended(outcome, snapshot) => match (self.is_swapping(), outcome) {
                 (true, Ok(Swap::Won(version))) => return vec![Action::Finish(Ok(version))],
                 (true, Err(error)) => return vec![Action::Finish(Err(error))],
                 (false, Err(error)) => return vec![Action::Finish(Err(nothing_committed(error)))],

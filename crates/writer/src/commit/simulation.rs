@@ -160,7 +160,7 @@ impl World {
                 buckets.into_iter().map(|bucket| BucketDelta { bucket, rows: 1, bytes: 8 }).collect();
             tables.push(TableDelta { table, buckets, columns: Vec::new() });
         }
-        let commit = Arc::new(Commit { id, lowest_open: id.sequence + 1, tables });
+        let commit = Arc::new(Commit { id, lowest_open: id.sequence + 1, tables, edits: Vec::new() });
         self.running.insert(id, (self.now, Machine::new(Proposal { commit, parts }, self.catalog.clone())));
         self.deliver(id, Event::Tick);
     }

@@ -212,7 +212,8 @@ impl Connection {
         if self.session.block() == Block::Implicit {
             self.portals.clear();
         }
-        self.session.sync().await?;
+        let interrupt = self.interrupt();
+        self.session.sync(&interrupt).await?;
         self.confirm();
         Ok(())
     }

@@ -1,0 +1,88 @@
+//! Reads format 1, where it differs from the present one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use berth_plan::{ClusterId, CommitId, GroupId, Head, TableId, TableState, Version, WriterId};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::history::History;
+use crate::{BucketDelta, ColumnSummary, Group, Member, Registration, TableDelta, Turn, snapshot};
+
+/// A commit and a session have each gained a list as their last field. A zero is an empty list, and any other
+/// change leaves it unread.
+pub fn with_empty_list<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T> {
+    postcard::from_bytes(&[bytes, &[0]].concat())
+}
+
+#[derive(Deserialize)]
+pub struct Snapshot {
+    cluster: ClusterId,
+    version: Version,
+    floor: Version,
+    tables: BTreeMap<String, Arc<TableState>>,
+    groups: BTreeMap<GroupId, Arc<Group>>,
+    workers: Arc<Vec<Member>>,
+    writers: BTreeMap<WriterId, Registration>,
+    next_table: TableId,
+    next_group: GroupId,
+    next_writer: WriterId,
+    retained: BTreeMap<TableId, Retained>,
+    /// Every commit after the floor.
+    recent: Vec<(Version, Commit)>,
+    turns: Vec<(Version, Turn)>,
+}
+
+#[derive(Deserialize)]
+struct Retained {
+    name: String,
+    floor_heads: Vec<Head>,
+    columns: Arc<Vec<ColumnSummary>>,
+    dropped: Option<(Version, Arc<TableState>)>,
+}
+
+#[derive(Deserialize)]
+struct Commit {
+    id: CommitId,
+    _lowest_open: u64,
+    tables: Vec<TableDelta>,
+}
+
+impl From<Snapshot> for crate::Snapshot {
+    fn from(old: Snapshot) -> crate::Snapshot {
+        let upgrade = |(id, Retained { name, floor_heads, columns, dropped })| {
+            let history = history(id, floor_heads, &old.recent);
+            (id, snapshot::Retained { name, since: Version(0), history, columns, dropped })
+        };
+        crate::Snapshot {
+            cluster: old.cluster,
+            version: old.version,
+            floor: old.floor,
+            tables: old.tables,
+            groups: old.groups,
+            workers: old.workers,
+            writers: old.writers,
+            next_table: old.next_table,
+            next_group: old.next_group,
+            next_writer: old.next_writer,
+            retained: old.retained.into_iter().map(upgrade).collect(),
+            drafts: BTreeMap::new(),
+            turns: old.turns,
+        }
+    }
+}
+
+fn history(table: TableId, mut heads: Vec<Head>, commits: &[(Version, Commit)]) -> History {
+    let mut history = History::new(heads.clone());
+    for (version, commit) in commits {
+        let Some(delta) = commit.tables.iter().find(|delta| delta.table == table) else { continue };
+        let advance = |&BucketDelta { bucket, .. }: &BucketDelta| {
+            let head = &mut heads[bucket as usize];
+            *head = head.then(commit.id);
+            (bucket, *head)
+        };
+        history.push(*version, delta.buckets.iter().map(advance).collect());
+    }
+    history
+}

@@ -1,0 +1,156 @@
+//! How tables come to be and cease to be, so that a transaction's DDL takes effect with its rows or not at all.
+//!
+//! ```text
+//! Change::Draft ─► draft ── Edit::Publish ─► visible ── Edit::Drop ─► dropped ── Floor, Forget ─► gone
+//!                    └─────────── its owner can no longer win ───────────┘
+//! ```
+//!
+//! A *draft* has an id and buckets, so workers store its rows and its buckets move. But it has no name yet, and so
+//! only the transaction that made it can find it. Its *owner* is a commit id that this transaction keeps open. The
+//! fence that follows a rollback, or the retirement of a dead coordinator's writer, therefore drops the draft.
+//!
+//! Invariant: visible tables have distinct names, and so do the groups that have a visible table.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use berth_plan::{
+    BucketState, Code, ColumnStats, CommitId, GroupId, Head, Result, Table, TableId, TableState, Version,
+};
+
+use crate::change::{conflict, require};
+use crate::history::History;
+use crate::snapshot::{Draft, Retained};
+use crate::{ColumnSummary, Edit, Group, NewGroup, Snapshot};
+
+impl Snapshot {
+    /// The tables as a transaction sees them that has made `edits` and not committed them. Its own table hides one
+    /// of that name which another has committed meanwhile.
+    pub fn as_edited(self: &Arc<Self>, edits: &[Edit]) -> Result<Arc<Snapshot>> {
+        let mut view = self.clone();
+        for edit in edits {
+            let tables = &mut Arc::make_mut(&mut view).tables;
+            match *edit {
+                Edit::Publish(id) => {
+                    let state = &self.drafts.get(&id).ok_or_else(draft_is_gone)?.state;
+                    tables.insert(state.table.name.clone(), state.clone());
+                }
+                Edit::Drop(id) => tables.retain(|_, state| state.table.id != id),
+            }
+        }
+        Ok(view)
+    }
+
+    pub(crate) fn edit(&mut self, edit: &Edit) -> Result<()> {
+        match *edit {
+            Edit::Publish(id) => {
+                let draft = self.drafts.remove(&id).ok_or_else(draft_is_gone)?;
+                self.publish(draft.state)
+            }
+            Edit::Drop(id) => {
+                if let Some(state) = self.visible_table(id).cloned() {
+                    self.tables.remove(&state.table.name);
+                    self.retain_dropped(state);
+                }
+                Ok(())
+            }
+        }
+    }
+
+    pub(crate) fn draft(&mut self, table: &Table, group: Option<&NewGroup>, owner: CommitId) -> Result<()> {
+        if !self.may_still_win(owner) {
+            return Err(draft_is_gone());
+        }
+        let state = self.allot(table, group)?;
+        self.drafts.insert(table.id, Draft { owner, state });
+        Ok(())
+    }
+
+    /// Gives an empty table its id and its buckets.
+    pub(crate) fn allot(&mut self, table: &Table, group: Option<&NewGroup>) -> Result<Arc<TableState>> {
+        require(table.id == self.next_table, "the table's id is not the next one")?;
+        if let Some(NewGroup { name, replicas_wanted, map }) = group.cloned() {
+            require(table.group == self.next_group, "the group's id is not the next one")?;
+            let group = Group { name, map, replicas_wanted, incoming: Vec::new(), former: Vec::new() };
+            require(group.copies().all(|(_, worker)| self.is_active(worker)), "a holder is not active")?;
+            self.groups.insert(table.group, Arc::new(group));
+            self.next_group.0 += 1;
+        }
+        let buckets = self.groups.get(&table.group).ok_or_else(|| conflict("no such group"))?.map.buckets();
+        require(buckets == table.buckets(), "the table and its group differ in buckets")?;
+        let retained = Retained {
+            name: table.name.clone(),
+            since: self.version,
+            history: History::new(vec![Head::EMPTY; buckets as usize]),
+            columns: Arc::new(vec![ColumnSummary::default(); table.columns.len()]),
+            dropped: None,
+        };
+        self.retained.insert(table.id, retained);
+        self.next_table.0 += 1;
+        Ok(Arc::new(TableState {
+            table: Arc::new(table.clone()),
+            buckets: vec![BucketState::default(); buckets as usize],
+            rows: 0,
+            bytes: 0,
+            columns: vec![ColumnStats::default(); table.columns.len()],
+        }))
+    }
+
+    pub(crate) fn publish(&mut self, state: Arc<TableState>) -> Result<()> {
+        let Table { name, group, .. } = &*state.table;
+        if self.tables.contains_key(name) {
+            return Err(Code::DuplicateTable.error(format!(
+                "table \"{name}\" already exists: another transaction created it meanwhile; nothing was committed"
+            )));
+        }
+        if let Some(group_name) = &self.groups[group].name
+            && self.group_named(group_name).is_some_and(|other| other != *group)
+        {
+            return Err(Code::Conflict.error(format!(
+                "another transaction has meanwhile created a table with colocate_with = '{group_name}', in other \
+                 buckets than those of \"{name}\"; nothing was committed, so try again"
+            )));
+        }
+        self.tables.insert(name.clone(), state);
+        Ok(())
+    }
+
+    /// The group of the visible tables that have this `colocate_with`.
+    pub fn group_named(&self, name: &str) -> Option<GroupId> {
+        let mut groups = self.tables.values().map(|state| state.table.group);
+        groups.find(|group| self.groups[group].name.as_deref() == Some(name))
+    }
+
+    pub(crate) fn drop_abandoned_drafts(&mut self) {
+        let abandoned = self.drafts.iter().filter(|(_, draft)| !self.may_still_win(draft.owner));
+        for id in abandoned.map(|(&id, _)| id).collect::<Vec<_>>() {
+            let draft = self.drafts.remove(&id).expect("it was just found");
+            self.retain_dropped(draft.state);
+        }
+    }
+
+    /// Queries that pinned an earlier version may still read it.
+    fn retain_dropped(&mut self, state: Arc<TableState>) {
+        let Table { id, group, .. } = *state.table;
+        if self.tables_and_drafts_in(group).next().is_none() {
+            let group = Arc::make_mut(self.groups.get_mut(&group).expect("a table's group is retained"));
+            group.name = None;
+            group.incoming.clear();
+        }
+        self.retained.get_mut(&id).expect("a live table is retained").dropped = Some((self.version, state));
+    }
+
+    /// Lets go of the dropped tables that are unread, given the version of the drop, and of groups that only they used.
+    pub(crate) fn forget(&mut self, is_unread: impl Fn(TableId, Version) -> bool) {
+        self.retained.retain(|&id, table| table.dropped.as_ref().is_none_or(|(at, _)| !is_unread(id, *at)));
+        let used: BTreeSet<GroupId> = self.retained_tables().map(|(state, _)| state.table.group).collect();
+        self.groups.retain(|id, _| used.contains(id));
+    }
+}
+
+fn draft_is_gone() -> berth_plan::Error {
+    Code::Conflict.error(
+        "this coordinator was away for so long that the transaction's new tables were given up; nothing was \
+         committed, so try again",
+    )
+}
