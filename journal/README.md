@@ -34,6 +34,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Wide commits](wide-commits.md): dashboards that read the newest rows, while every bucket gets some each second.
 - [Scans](scans.md): the cache, and reading a few rows from each of thousands of buckets.
 - [The catalog's log](catalog-log.md): one compare-and-swap for every change, and what a linearizable read costs.
+- [The catalog's size](catalog-size.md): why one open cursor filled etcd, and how the catalog's formats are told apart.
+- [Transactional DDL](transactional-ddl.md): tables that have buckets before they have a name, and commits that can be cancelled.
 - [Competing commits](competing-commits.md): a queue for commits to the same buckets, so that a slow writer is not starved.
 - [Loads and moves](loads-and-moves.md): loads larger than memory, while buckets move.
 - [etcd members](etcd-members.md): keeping a member with an old or empty disk from voting.

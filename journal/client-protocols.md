@@ -29,7 +29,8 @@ changed table is refused.
 
 pandas sends `DROP`, `CREATE` and `INSERT` in one transaction, and psycopg wraps everything in one, so DDL inside `BEGIN`
 could not be refused. Doing it at once would let `BEGIN; DROP TABLE t; ROLLBACK` lose `t`. A drop therefore waits for
-the commit, unless a `CREATE` needs the name.
+the commit. At first a `CREATE` that needed the name made it happen at once, which lost tables: see
+[Transactional DDL](transactional-ddl.md).
 
 ## The catalog
 

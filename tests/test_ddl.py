@@ -165,8 +165,11 @@ def test_readers_see_the_old_table_or_the_new_while_pandas_replaces_it(cluster, 
     with concurrent.futures.ThreadPoolExecutor(4) as pool:
         readers = [pool.submit(read, index) for index in range(4)]
         try:
-            for generation in range(1, 31):
+            for generation in range(1, 7):
                 replace(generation)
+            # pandas spends most of its time on asking what the table is like. These come much faster.
+            for generation in range(7, 101):
+                other.execute(f"DROP TABLE t; CREATE TABLE t AS SELECT {generation} AS n FROM generate_series(1, 100)")
         finally:
             done.set()
     for seen in (reader.result() for reader in readers):
@@ -176,7 +179,7 @@ def test_readers_see_the_old_table_or_the_new_while_pandas_replaces_it(cluster, 
         unknown = type("Unknown", (sqlalchemy.types.UserDefinedType,), {"get_col_spec": lambda _: "NOT_A_TYPE"})
         pandas.DataFrame({"n": [0]}).to_sql("t", engine, if_exists="replace", index=False, dtype={"n": unknown()})
     engine.dispose()
-    assert values(other, "t") == [30] * 100
+    assert values(other, "t") == [100] * 100
 
 
 def test_a_new_table_is_loaded_while_its_buckets_move(start_cluster):
@@ -212,18 +215,38 @@ def test_nothing_is_left_of_a_new_table_whose_coordinator_dies(start_cluster):
         assert [column.name for column in db.execute("SELECT * FROM t").description] == ["n"]
 
 
-def test_a_cursor_keeps_its_table_but_not_those_that_came_and_went_since(start_cluster):
+def test_a_long_query_keeps_its_table_but_not_those_that_came_and_went_since(start_cluster):
     cluster = start_cluster(workers=3)
+    with cluster.connect() as db, cluster.connect() as reader, concurrent.futures.ThreadPoolExecutor() as pool:
+        db.execute("CREATE TABLE t (n BIGINT, body TEXT) WITH (buckets = 1)")
+        load(db, "t")
+        endless = "SELECT max(a.n % (b.n + 1) + c.n % (b.n + 2)) FROM t a, t b, t c"
+        query = pool.submit(reader.execute, endless)
+        try:
+            running = "SELECT 1 FROM system.queries WHERE sql = %s AND version IS NOT NULL"
+            wait_until(lambda: db.execute(running, [endless]).fetchall(), "the query to pin its version")
+            for n in range(20):
+                db.execute(f"DROP TABLE t; CREATE TABLE t WITH (buckets = 1) AS SELECT {n} AS n")
+            wait_until(lambda: on_workers(cluster, "berth_replicas") == 2 * 3, "only two tables to remain")
+            assert not query.done()
+        finally:
+            reader.cancel_safe()
+        wait_until(lambda: on_workers(cluster, "berth_replicas") == 3, "the table that it read to go")
+
+
+def test_an_open_cursor_holds_nothing_back_and_gives_its_versions_rows(start_cluster):
+    cluster, rows = start_cluster(workers=3), 1_000_000
     with cluster.connect() as db, cluster.connect(autocommit=False) as reader:
         db.execute("CREATE TABLE t (n BIGINT, body TEXT) WITH (buckets = 4)")
-        load(db, "t", rows=1_000_000)
+        load(db, "t", rows)
         reader.execute("DECLARE c CURSOR FOR SELECT n, body FROM t")
         first = reader.execute("FETCH 10 FROM c").fetchall()
-        for n in range(20):
-            db.execute(f"DROP TABLE t; CREATE TABLE t WITH (buckets = 1) AS SELECT {n} AS n")
-        wait_until(lambda: on_workers(cluster, "berth_replicas") == (4 + 1) * 3, "only two tables to remain", 40)
+        db.execute("DROP TABLE t; CREATE TABLE t (n BIGINT) WITH (buckets = 1)")
+        for n in range(100):
+            db.execute(f"INSERT INTO t VALUES ({n})")
+        wait_until(lambda: on_workers(cluster, "berth_links") == 3, "one link on each worker", timeout=40)
         rest = reader.execute("FETCH ALL FROM c").fetchall()
-    assert sorted(n for n, _ in first + rest) == list(range(1_000_000))
+    assert sorted(n for n, _ in first + rest) == list(range(rows))
 
 
 def test_a_commit_that_waits_for_workers_obeys_its_timeout_and_a_cancel(start_cluster):

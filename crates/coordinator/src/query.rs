@@ -36,7 +36,8 @@ struct Bounds {
 /// An admitted query, and what it holds until its last row has been read.
 struct Admitted {
     driver: Driver,
-    _pinned: Option<Pinned>,
+    /// Only until the result is made. A worker holds that apart from any table, however long a cursor reads it.
+    pinned: Option<Pinned>,
 }
 
 impl Coordinator {
@@ -57,6 +58,7 @@ impl Coordinator {
             }
             let mut admitted = self.admit(&request, &live).await?;
             let Rows { first, mut rest, charge } = admitted.driver.run().await?;
+            drop(admitted.pinned.take());
             live.record().totals.rows = first.iter().map(|batch| batch.num_rows() as u64).sum();
             let (planned, snapshot) = (&admitted.driver.planned, &admitted.driver.workers.snapshot);
             if request.mode == Mode::Analyze {
@@ -173,7 +175,7 @@ impl Coordinator {
         }
         let driver =
             Driver::new(self.workers(snapshot, settings), live.clone(), planned, permit, self.quota(user));
-        Ok(Admitted { driver, _pinned: pinned })
+        Ok(Admitted { driver, pinned })
     }
 
     fn workers(self: &Arc<Self>, snapshot: Arc<Snapshot>, settings: &Settings) -> Workers {

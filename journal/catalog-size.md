@@ -1,0 +1,40 @@
+# The catalog does not grow with a long read
+
+## The problem
+
+Workers compact up to each bucket's head at the floor. To know those heads whenever the floor rose, a snapshot kept every commit
+since the floor, and each checkpoint wrote them all again. So one open cursor made etcd grow with the square of its age. A check
+from outside found 954 MiB after 9,769 commits, and commits that failed for good at a quota of 1 GiB.
+
+## Options
+
+The first three were weighed by reading, and not built.
+
+| Option | Why not, or why |
+|---|---|
+| End a query whose pin is too old | It narrows a promise to fit a bug |
+| Leave the commits out of checkpoints, and keep the log back to the floor | Linear instead of square, but still without a bound |
+| Keep only the heads at pinned versions | The fold would have to know the pins, which are not in the log |
+| **Keep at most 32 spans of commits for each table, each with only the heads at its end** | The floor's heads may be those of a slightly earlier version, which costs workers a few links and is never wrong |
+
+When there are too many spans, the two shortest neighbours merge. Three more things grew, or were larger than they had to be:
+
+- **Dropped tables** stayed until the floor had passed them, so refreshes under a long query piled up, on the workers' disks too.
+  A coordinator now also reports the longest gaps between its pins, and a table that came and went within a gap is forgotten.
+- **A commit's sketches** took 512 bytes for each column, even for one row. A commit now keeps only the registers that raise the
+  table's sketch, and changes and checkpoints are compressed.
+- **The cursor's pin** was not needed at all. The result is whole on a worker before its first row is sent, so the pin now ends there.
+
+## Measured
+
+`crates/catalog/tests/fold.rs` folds 360,000 commits over a floor that stands still, and fails if the snapshot grows.
+
+## Formats
+
+Values were bare postcard, which stores fields by position: another build's value could fail to parse, or worse, parse. Each now begins
+with a marker and the number of its format. A short magic number would not do, since old values begin with a number that may be
+anything. Ten bytes of `ff` are no number that postcard can read, so an old value is never taken for a new one, and an old build
+fails on a new one.
+
+The swap compares the tip's bytes, so a build rewrites an old tip when it opens the catalog, after it has read all the rest.
+From then on older builds cannot append. The embedded catalog used to delete the last run's sessions before it had read anything; it now reads first.
