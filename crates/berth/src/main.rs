@@ -46,6 +46,9 @@ enum Command {
     Catalog(etcd::Args),
     /// Make the certificates and logins of a cluster on real machines
     Credentials(credentials::Args),
+    /// Plan statements for the coordinator that started this process
+    #[command(hide = true)]
+    Planner { bytes_max: usize },
 }
 
 fn main() -> ExitCode {
@@ -72,6 +75,7 @@ fn run() -> Result<()> {
         Command::Worker(args) => block_on(node::worker::run(args)),
         Command::Catalog(args) => block_on(etcd::run(args)),
         Command::Credentials(args) => credentials::run(args),
+        Command::Planner { bytes_max } => Ok(berth_coordinator::serve_as_planner(bytes_max)?),
     }
 }
 

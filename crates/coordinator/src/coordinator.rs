@@ -22,12 +22,14 @@ use crate::gate::{Gate, Limits};
 use crate::history::History;
 use crate::ledger::Ledger;
 use crate::metrics::Metrics;
+use crate::planners::Planners;
 use crate::plans::Plans;
+use crate::pulse::Pulse;
 use crate::races::Races;
 use crate::records::Records;
 use crate::sessions::Sessions;
 
-/// Planning recurses over the statement.
+/// Decoding and running a body recurse over it.
 const STACK_BYTES: usize = 64 << 20;
 
 pub struct Config {
@@ -35,9 +37,11 @@ pub struct Config {
     pub data_dir: PathBuf,
     pub advertise: SocketAddr,
     pub http: String,
+    /// Run with the arguments `planner BYTES`, it must call [`crate::serve_as_planner`].
+    pub program: PathBuf,
     /// For planning and merging.
     pub threads: usize,
-    /// For all merges, and all that is held for clients, together.
+    /// For slow planning, all merges, and all that is held for clients, together.
     pub memory_bytes: usize,
     pub limits: Limits,
     pub keeper: berth_keeper::Config,
@@ -55,7 +59,9 @@ pub struct Coordinator {
     pub(crate) ledger: Arc<Ledger>,
     pub(crate) gate: Arc<Gate>,
     pub(crate) races: Races,
+    pub(crate) planners: Arc<Planners>,
     pub(crate) plans: Plans,
+    pub(crate) pulse: Pulse,
     pub(crate) records: Arc<Records>,
     pub(crate) history: History,
     pub(crate) sessions: Sessions,
@@ -76,15 +82,26 @@ impl Coordinator {
         server: Server,
         network: Network,
     ) -> Result<Arc<Coordinator>> {
-        let Config { name, data_dir, advertise, http, threads, memory_bytes, limits, keeper, writer } =
-            config;
+        let Config {
+            name,
+            data_dir,
+            advertise,
+            http,
+            program,
+            threads,
+            memory_bytes,
+            limits,
+            keeper,
+            writer,
+        } = config;
         let incarnation = Incarnation(rand::random());
         let compute = compute_pool(threads)?;
+        let memory = Memory::new(memory_bytes, data_dir.join("spill"))?;
+        let planners = Planners::new(program, threads, (memory.clone(), memory_bytes), limits.wait_max);
         let (ledger, gate) = (Ledger::new(network.clone()), Gate::new(limits));
         let keeper = Keeper::new(catalog.clone(), network.clone(), incarnation, keeper);
         let mut registry = berth_telemetry::registry();
         register_gauges(&mut registry, &ledger, &gate, &keeper, &catalog);
-        let memory = Memory::new(memory_bytes, data_dir.join("spill"))?;
         let reserved = memory.clone();
         gauge(
             &mut registry,
@@ -97,9 +114,9 @@ impl Coordinator {
             address: advertise,
             writer: Writer::new(catalog.clone(), network.clone(), writer),
             records: Records::new(name.clone(), incarnation, Metrics::new(&mut registry)),
-            plans: Plans::new(compute.clone()),
+            plans: Plans::new(planners.clone(), compute.clone()),
+            pulse: Pulse::default(),
             quotas: Quotas::new(memory.clone(), memory_bytes),
-            memory,
             races: Races::default(),
             history: History::default(),
             sessions: Sessions::default(),
@@ -109,7 +126,9 @@ impl Coordinator {
             keeper,
             ledger,
             gate,
+            planners,
             compute,
+            memory,
             memory_bytes,
             registry,
         });
@@ -124,6 +143,7 @@ impl Coordinator {
         tokio::spawn(coordinator.clone().watch_workers());
         tokio::spawn(coordinator.clone().share_admission());
         tokio::spawn(coordinator.clone().keep_history());
+        tokio::spawn(coordinator.clone().take_pulse());
         Ok(coordinator)
     }
 
@@ -159,7 +179,7 @@ impl Coordinator {
     pub fn ready(&self) -> Result<()> {
         match self.is_draining.load(Relaxed) {
             true => Err(Code::Unavailable.error("this coordinator is stopping: connect to another")),
-            false => self.keeper.check(),
+            false => self.keeper.check().and_then(|()| self.pulse.check()),
         }
     }
 

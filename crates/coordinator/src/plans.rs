@@ -6,7 +6,7 @@ use arrow::datatypes::{DataType, Schema, SchemaRef};
 use berth_catalog::Snapshot;
 use berth_engine::Body;
 use berth_plan::{Error, Graph, Partitioning, Result, Table};
-use berth_planner::Options;
+use berth_planner::{Options, Plan};
 use berth_supervisor::Sizes;
 use bytes::Bytes;
 use quick_cache::Weighter;
@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::Source;
 use crate::costs::{Costs, Shapes};
+use crate::planners::{Job, Planners};
 
 const CACHE_BYTES: u64 = 256 << 20;
 /// A decoded plan is about this many times the size of its encoding.
@@ -40,6 +41,7 @@ pub struct Planned {
 pub struct Plans {
     cache: Cache<Key, Arc<Planned>, ByBytes>,
     shapes: Arc<Shapes>,
+    planners: Arc<Planners>,
     compute: Handle,
 }
 
@@ -55,10 +57,11 @@ struct Key {
 struct ByBytes;
 
 impl Plans {
-    pub fn new(compute: Handle) -> Plans {
+    pub fn new(planners: Arc<Planners>, compute: Handle) -> Plans {
         Plans {
             cache: Cache::with_weighter(8192, CACHE_BYTES, ByBytes),
             shapes: Arc::new(Shapes::new()),
+            planners,
             compute,
         }
     }
@@ -66,11 +69,12 @@ impl Plans {
     /// The query's fragments, as the JSON of a plan that can be submitted.
     pub async fn export(
         &self,
+        user: &str,
         source: &Source,
         options: &Options,
         snapshot: Arc<Snapshot>,
     ) -> Result<String> {
-        let text = match source {
+        let sql = match source {
             Source::Sql { text, parameters } if parameters.is_empty() => text.clone(),
             _ => {
                 return Err(berth_plan::Code::Unsupported
@@ -78,14 +82,12 @@ impl Plans {
             }
         };
         let options = Options { workers: snapshot.workers.len().max(1), ..options.clone() };
-        let exporting = self
-            .compute
-            .spawn(async move { berth_planner::submitted::export(&text, &snapshot.tables, &options).await });
-        AbortOnDropHandle::new(exporting).await.map_err(Error::internal)?
+        self.planners.run(user, &Job::Export { sql, options }, &snapshot.tables).await?.decode()
     }
 
     pub async fn get(
         &self,
+        user: &str,
         source: &Source,
         options: &Options,
         snapshot: Arc<Snapshot>,
@@ -99,10 +101,12 @@ impl Plans {
         if let Some(planned) = self.cache.get(&key).filter(|planned| planned.is_still_good(&snapshot)) {
             return Ok(planned);
         }
-        let (Key { source, options, .. }, shapes) = (key.clone(), self.shapes.clone());
-        let planning =
-            self.compute.spawn(async move { Planned::new(&source, &options, &snapshot, &shapes).await });
-        let planned = Arc::new(AbortOnDropHandle::new(planning).await.map_err(Error::internal)??);
+        let job = Job::plan(source, &key.options)?;
+        let reply = self.planners.run(user, &job, &snapshot.tables).await?;
+        let shapes = self.shapes.clone();
+        let decoding =
+            self.compute.spawn(async move { Planned::new(reply.decode()?, job.text(), &snapshot, &shapes) });
+        let planned = Arc::new(AbortOnDropHandle::new(decoding).await.map_err(Error::internal)??);
         if planned.is_reusable && planned.insert_into.is_none() {
             self.cache.insert(key, planned.clone());
         }
@@ -111,18 +115,7 @@ impl Plans {
 }
 
 impl Planned {
-    async fn new(
-        source: &Source,
-        options: &Options,
-        snapshot: &Snapshot,
-        shapes: &Shapes,
-    ) -> Result<Planned> {
-        let plan = match source {
-            Source::Sql { text, parameters } => {
-                berth_planner::plan(text, parameters, &snapshot.tables, options).await?
-            }
-            Source::Plan(json) => berth_planner::submitted::plan(json, &snapshot.tables).await?,
-        };
+    fn new(plan: Plan, text: &str, snapshot: &Snapshot, shapes: &Shapes) -> Result<Planned> {
         let graph = plan.graph;
         graph.check()?;
         let encode =
@@ -149,7 +142,7 @@ impl Planned {
                 .map(|table| (table.clone(), rows(table)))
                 .collect(),
             is_reusable: plan.reusable,
-            costs: shapes.costs(source.text(), &graph),
+            costs: shapes.costs(text, &graph),
             insert_into: plan.insert_into,
             graph: Arc::new(graph),
         })

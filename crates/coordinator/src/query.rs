@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::driver::{Driver, Pages, Rows};
 use crate::gate::Weight;
 use crate::ledger::FIXED_COST_US;
+use crate::planners::{Job, described};
 use crate::plans::Planned;
 use crate::records::Live;
 use crate::workers::Workers;
@@ -90,20 +91,19 @@ impl Coordinator {
         }
     }
 
-    pub async fn describe(&self, sql: &str, edits: &[Edit]) -> Result<Description> {
-        self.with_fresh_names(edits, |snapshot| {
-            let sql = sql.to_owned();
-            let describing =
-                self.compute.spawn(async move { berth_planner::describe(&sql, &snapshot.tables).await });
-            async { AbortOnDropHandle::new(describing).await.map_err(Error::internal)? }
-        })
-        .await
+    pub async fn describe(&self, user: &str, sql: &str, edits: &[Edit]) -> Result<Description> {
+        let job = &Job::Describe { sql: sql.to_owned() };
+        let describe = |snapshot: Arc<Snapshot>| async move {
+            described(self.planners.run(user, job, &snapshot.tables).await?)
+        };
+        self.with_fresh_names(edits, describe).await
     }
 
-    pub async fn describe_plan(&self, json: &str, edits: &[Edit]) -> Result<Description> {
+    pub async fn describe_plan(&self, user: &str, json: &str, edits: &[Edit]) -> Result<Description> {
         let (source, options) = (Source::Plan(json.to_owned()), Settings::default().planner);
-        let planned =
-            self.with_fresh_names(edits, |snapshot| self.plans.get(&source, &options, snapshot)).await?;
+        let planned = self
+            .with_fresh_names(edits, |snapshot| self.plans.get(user, &source, &options, snapshot))
+            .await?;
         Ok(Description { parameters: Vec::new(), schema: planned.schema.clone() })
     }
 
@@ -115,7 +115,7 @@ impl Coordinator {
     {
         let cached = self.catalog.cached();
         let error = match plan(cached.as_edited(edits)?).await {
-            Err(error) if error.code != Code::Syntax => error,
+            Err(error) if !matches!(error.code, Code::Syntax | Code::TooComplex | Code::Busy) => error,
             outcome => return outcome,
         };
         let newest = self.catalog.latest().await?;
@@ -123,13 +123,13 @@ impl Coordinator {
     }
 
     async fn explain(self: &Arc<Self>, request: &Request) -> Result<Answer> {
-        let Request { source, settings, mode, edits, .. } = request;
+        let Request { source, settings, mode, user, edits, .. } = request;
         let snapshot = self.catalog.latest().await?.as_edited(edits)?;
         if *mode == Mode::Export {
-            let json = self.plans.export(source, &settings.planner, snapshot.clone()).await?;
+            let json = self.plans.export(user, source, &settings.planner, snapshot.clone()).await?;
             return Ok(explain::answer(vec![json], snapshot.version));
         }
-        let planned = self.plans.get(source, &settings.planner, snapshot.clone()).await?;
+        let planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
         Ok(explain::preview(&planned, &mut self.workers(snapshot, settings)))
     }
 
@@ -137,7 +137,7 @@ impl Coordinator {
     async fn admit(self: &Arc<Self>, request: &Request, live: &Arc<Live>) -> Result<Admitted> {
         let Request { source, settings, user, edits, .. } = request;
         let plan = |snapshot: Arc<Snapshot>| async move {
-            let planned = self.plans.get(source, &settings.planner, snapshot.clone()).await?;
+            let planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
             Ok((planned, snapshot))
         };
         let (mut planned, mut snapshot): (Arc<Planned>, _) = self.with_fresh_names(edits, plan).await?;
@@ -165,7 +165,7 @@ impl Coordinator {
         if let Some(pinned) = &pinned {
             snapshot = pinned.snapshot().as_edited(edits)?;
             if !planned.is_valid(&snapshot) {
-                planned = self.plans.get(source, &settings.planner, snapshot.clone()).await?;
+                planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
             }
         }
         {

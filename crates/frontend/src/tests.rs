@@ -25,6 +25,8 @@ async fn frontend_with_certificate() -> (Arc<Frontend>, TempDir) {
         data_dir: folder.path().into(),
         advertise: server.address(),
         http: String::new(),
+        // These tests plan nothing.
+        program: "/bin/false".into(),
         threads: 1,
         memory_bytes: 1 << 20,
         limits: Default::default(),

@@ -17,7 +17,7 @@ use crate::{Bucket, Error, FragmentId, GroupId, Result, TableId};
 pub const HASH_PARTITIONS: u32 = 2400;
 
 /// A query, cut into fragments.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Graph {
     /// Each after all that it reads. The last, and no other, has [`Output::Result`].
     pub fragments: Vec<Fragment>,
@@ -25,11 +25,13 @@ pub struct Graph {
 
 /// A part of a query that runs without moving rows: it reads tables and other fragments' outputs, and has one
 /// output.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Fragment {
     pub name: String,
     pub partitioning: Partitioning,
+    #[serde(with = "with_buckets")]
     pub program: Arc<Program>,
+    #[serde(with = "crate::encoded_schema")]
     pub schema: SchemaRef,
     /// It neither joins nor generates rows, so its work is bounded by its input. A coordinator may run
     /// such a fragment itself, if that input is small.
@@ -45,7 +47,7 @@ pub struct Fragment {
 }
 
 /// What the units of a fragment's shares are.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Partitioning {
     /// No input is partitioned: the body runs exactly once.
     Single,
@@ -59,7 +61,7 @@ pub enum Partitioning {
 }
 
 /// The buckets that pruning has left.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BucketSet {
     #[default]
     All,
@@ -255,5 +257,32 @@ impl BucketSet {
             BucketSet::All => true,
             BucketSet::Only(buckets) => buckets.binary_search(&bucket).is_ok(),
         }
+    }
+}
+
+/// A program with its scans' buckets, which its own encoding leaves out.
+mod with_buckets {
+    use serde::de::Error;
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(program: &Program, serializer: S) -> Result<S::Ok, S::Error> {
+        let buckets = program.inputs.iter().filter_map(|input| match input {
+            Input::Scan(scan) => Some(&scan.buckets),
+            Input::Exchange { .. } => None,
+        });
+        (program, buckets.collect::<Vec<_>>()).serialize(serializer)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<Program>, D::Error> {
+        let (mut program, buckets) = <(Program, Vec<BucketSet>)>::deserialize(deserializer)?;
+        let mut buckets = buckets.into_iter();
+        for input in &mut program.inputs {
+            if let Input::Scan(scan) = input {
+                scan.buckets = buckets.next().ok_or_else(|| D::Error::missing_field("buckets"))?;
+            }
+        }
+        Ok(Arc::new(program))
     }
 }

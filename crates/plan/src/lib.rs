@@ -3,6 +3,7 @@
 
 mod batch;
 mod bucket_map;
+pub mod encoded_schema;
 mod error;
 mod graph;
 pub mod hash;

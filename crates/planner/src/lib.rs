@@ -18,6 +18,7 @@ use berth_engine::error;
 use berth_plan::{Graph, Result, Table, TableState};
 use datafusion::common::ScalarValue;
 use datafusion::sql::parser::Statement;
+use serde::{Deserialize, Serialize};
 
 use import::{Relation, import};
 pub use options::{JoinStrategy, Options};
@@ -27,7 +28,7 @@ use tree::{Col, Columns};
 /// By name.
 pub type Tables = BTreeMap<String, Arc<TableState>>;
 
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Plan {
     pub graph: Graph,
     /// Every table that it reads. The plan is good for as long as these exist.

@@ -4,8 +4,9 @@ use std::fmt;
 use std::str::FromStr;
 
 use berth_plan::{Code, Error};
+use serde::{Deserialize, Serialize};
 
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Options {
     /// How many copies a broadcast makes.
     pub workers: usize,
@@ -26,7 +27,7 @@ impl Default for Options {
 }
 
 /// How the matching rows of a join's two sides come to meet.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum JoinStrategy {
     /// They are together already.
     Colocated,

@@ -42,7 +42,8 @@ pub struct Args {
     /// Threads that plan, merge and load [default: one for each core]
     #[arg(long)]
     threads: Option<NonZeroUsize>,
-    /// Memory for merges, and for clients' requests and unread results, such as 16GiB [default: 45% of the machine's]
+    /// Memory for planning, merges, and clients' requests and unread results, such as 16GiB [default: 45% of the
+    /// machine's]
     #[arg(long, value_parser = settings::bytes)]
     memory: Option<usize>,
     /// Memory for the rows of all loads together. More makes larger segments [default: an eighth of the
@@ -81,6 +82,8 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
         data_dir: node.data_dir.clone(),
         advertise,
         http: format!("http://{}", SocketAddr::new(advertise.ip(), http.local_addr()?.port())),
+        // Still this build, even if the file has been replaced.
+        program: "/proc/self/exe".into(),
         threads,
         memory_bytes: args.memory.unwrap_or(host::memory_bytes()? / 100 * 45),
         limits: args.limits.queries(),

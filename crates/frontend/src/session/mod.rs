@@ -182,11 +182,11 @@ impl Session {
     pub async fn describe(&self, sql: &str, reads: Reads) -> Result<Description> {
         let coordinator = &self.frontend.coordinator;
         match reads {
-            Reads::Tables => coordinator.describe(sql, self.edits()).await,
+            Reads::Tables => coordinator.describe(&self.login.name, sql, self.edits()).await,
             Reads::SystemTables => {
                 self.frontend.introspection.describe(sql, &self.login, &self.settings, self.edits()).await
             }
-            Reads::Plan => coordinator.describe_plan(sql, self.edits()).await,
+            Reads::Plan => coordinator.describe_plan(&self.login.name, sql, self.edits()).await,
         }
     }
 

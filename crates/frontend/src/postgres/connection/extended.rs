@@ -102,7 +102,8 @@ impl Connection {
         let named = self.statements.get(&bind.statement_name.unwrap_or_default())?;
         let prepared = &named.prepared;
         self.check_allowed(prepared)?;
-        let types = self.interrupt().guard(prepared.parameter_types(&self.session)).await?;
+        let interrupt = self.interrupt();
+        let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
         if bind.parameters.len() != types.len() {
             let (given, needed) = (bind.parameters.len(), types.len());
             return Err(Code::ProtocolViolation
@@ -137,8 +138,8 @@ impl Connection {
         let prepared = &named.prepared;
         self.check_allowed(prepared)?;
         let interrupt = self.interrupt();
-        let types = interrupt.guard(prepared.parameter_types(&self.session)).await?;
-        let columns = interrupt.guard(prepared.columns(&self.session)).await?;
+        let types = self.wire.watch(interrupt.guard(prepared.parameter_types(&self.session))).await?;
+        let columns = self.wire.watch(interrupt.guard(prepared.columns(&self.session))).await?;
         self.wire.send(ParameterDescription::new(types.iter().map(|pg| pg.oid()).collect()));
         self.tell_columns(&named, columns, &Formats::default())
     }
@@ -158,7 +159,7 @@ impl Connection {
         }
         let columns = match &portal.state {
             State::Described(rows, _) | State::Suspended(rows) => Some(rows.schema.clone()),
-            _ => interrupt.guard(portal.named.prepared.columns(&self.session)).await?,
+            _ => self.wire.watch(interrupt.guard(portal.named.prepared.columns(&self.session))).await?,
         };
         self.tell_columns(&portal.named, columns, &portal.formats)?;
         self.portals.put(name, portal)

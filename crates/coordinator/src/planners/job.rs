@@ -1,0 +1,145 @@
+//! What a coordinator and a planner send each other. Each message follows its length, in eight bytes.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use berth_engine::error;
+use berth_plan::{Error, Result, TableState, encoded_schema};
+use berth_planner::{Description, Options, Tables};
+use bytes::Bytes;
+use datafusion::common::ScalarValue;
+use datafusion_proto::protobuf;
+use prost::Message;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::Source;
+
+#[derive(Serialize, Deserialize)]
+pub enum Job {
+    /// Gives a [`berth_planner::Plan`].
+    Plan { sql: String, parameters: Vec<Bytes>, options: Options },
+    /// Likewise.
+    Submitted { json: String },
+    /// Gives the JSON of a plan.
+    Export { sql: String, options: Options },
+    /// Gives what [`described`] reads.
+    Describe { sql: String },
+}
+
+/// A job, and the tables that it may name. One without a state is as it was last sent.
+pub type Request<J> = (J, Vec<(String, Option<Arc<TableState>>)>);
+
+/// The encoded outcome of a job.
+pub struct Reply(pub(super) Vec<u8>);
+
+#[derive(Serialize, Deserialize)]
+struct Described {
+    /// One field for each parameter whose type is known, named by its position.
+    #[serde(with = "encoded_schema")]
+    known: SchemaRef,
+    parameters: usize,
+    #[serde(with = "encoded_schema")]
+    schema: SchemaRef,
+}
+
+impl Job {
+    pub fn plan(source: &Source, options: &Options) -> Result<Job> {
+        let encode = |value: &ScalarValue| {
+            let value = protobuf::ScalarValue::try_from(value).map_err(|cause| error(cause.into()))?;
+            Ok(value.encode_to_vec().into())
+        };
+        Ok(match source {
+            Source::Sql { text, parameters } => Job::Plan {
+                sql: text.clone(),
+                parameters: parameters.iter().map(encode).collect::<Result<_>>()?,
+                options: options.clone(),
+            },
+            Source::Plan(json) => Job::Submitted { json: json.clone() },
+        })
+    }
+
+    pub fn text(&self) -> &str {
+        match self {
+            Job::Plan { sql, .. } | Job::Export { sql, .. } | Job::Describe { sql } => sql,
+            Job::Submitted { json } => json,
+        }
+    }
+
+    /// At least those tables that it names, found without parsing it.
+    pub(super) fn may_name(&self, tables: &Tables) -> Tables {
+        /// A longer word may be cut short to make a name.
+        const NAME_BYTES_MAX: usize = 63;
+        let is_letter = |c: char| c.is_ascii_alphabetic() || c == '_';
+        let is_plain = |name: &str| {
+            name.len() < NAME_BYTES_MAX
+                && name.starts_with(is_letter)
+                && name.chars().all(|c| c.is_ascii_lowercase() || c.is_ascii_digit() || c == '_')
+        };
+        // Substrait and JSON spell names in ways of their own.
+        let is_hidden = |name: &str| matches!(self, Job::Submitted { .. }) || !is_plain(name);
+        let hidden = tables.iter().filter(|(name, _)| is_hidden(name));
+        let text = self.text().to_ascii_lowercase();
+        let words = text.split(|c: char| !is_letter(c) && !c.is_ascii_digit());
+        let mut named = Tables::new();
+        for (name, state) in words.filter_map(|word| tables.get_key_value(word)).chain(hidden) {
+            if !named.contains_key(name) {
+                named.insert(name.clone(), state.clone());
+            }
+        }
+        named
+    }
+
+    /// Runs in the planner, and gives the message that is its [`Reply`].
+    pub(super) async fn run(self, tables: &Tables) -> Result<Vec<u8>> {
+        let decode = |bytes: Bytes| {
+            let value = protobuf::ScalarValue::decode(bytes).map_err(Error::internal)?;
+            ScalarValue::try_from(&value).map_err(Error::internal)
+        };
+        match self {
+            Job::Plan { sql, parameters, options } => {
+                let parameters = parameters.into_iter().map(decode).collect::<Result<Vec<_>>>()?;
+                message(&berth_planner::plan(&sql, &parameters, tables, &options).await)
+            }
+            Job::Submitted { json } => message(&berth_planner::submitted::plan(&json, tables).await),
+            Job::Export { sql, options } => {
+                message(&berth_planner::submitted::export(&sql, tables, &options).await)
+            }
+            Job::Describe { sql } => message(&berth_planner::describe(&sql, tables).await.map(Described::of)),
+        }
+    }
+}
+
+impl Reply {
+    pub fn decode<T: DeserializeOwned>(self) -> Result<T> {
+        postcard::from_bytes(&self.0).map_err(Error::internal)?
+    }
+}
+
+impl Described {
+    fn of(Description { parameters, schema }: Description) -> Described {
+        let field = |(position, kind): (usize, &Option<_>)| {
+            Some(Field::new(position.to_string(), kind.clone()?, true))
+        };
+        let known: Vec<_> = parameters.iter().enumerate().filter_map(field).collect();
+        Described { known: Arc::new(Schema::new(known)), parameters: parameters.len(), schema }
+    }
+}
+
+pub fn described(reply: Reply) -> Result<Description> {
+    let Described { known, parameters, schema } = reply.decode()?;
+    let mut parameters = vec![None; parameters];
+    for field in known.fields() {
+        let position: usize = field.name().parse().map_err(Error::internal)?;
+        parameters[position] = Some(field.data_type().clone());
+    }
+    Ok(Description { parameters, schema })
+}
+
+/// The value, after its length.
+pub fn message(value: &impl Serialize) -> Result<Vec<u8>> {
+    let mut bytes = postcard::to_extend(value, vec![0; size_of::<u64>()]).map_err(Error::internal)?;
+    let length = (bytes.len() - size_of::<u64>()) as u64;
+    bytes[..size_of::<u64>()].copy_from_slice(&length.to_le_bytes());
+    Ok(bytes)
+}

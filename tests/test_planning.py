@@ -1,0 +1,153 @@
+"""No statement costs a coordinator more than its budget to plan, or keeps another client's from being planned."""
+
+import concurrent.futures
+import contextlib
+import os
+import signal
+import time
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from cluster import Cluster, is_running, wait_until
+
+FREED_WITHIN_S = 10
+MEMORY_MIB = 1024
+
+
+def nested(template, times, innermost):
+    for _ in range(times):
+        innermost = template.replace("@", innermost)
+    return innermost
+
+
+# DataFusion writes out the tested value of a BETWEEN twice.
+DOUBLING = nested("(@ BETWEEN false AND (k > 0))", 40, "(k > 1)")
+GROWING = f"SELECT {DOUBLING} FROM b"
+# Its time doubles with each CASE in the condition of another, and its memory does not.
+ENDLESS = "SELECT " + nested("CASE WHEN @ > 0 THEN k ELSE 1 END", 50, "k") + " FROM b"
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    flags = ["--coordinator-set", "threads=2", "--coordinator-set", f"memory={MEMORY_MIB}MiB"]
+    with Cluster(tmp_path_factory.mktemp("cluster"), workers=3, flags=flags) as cluster:
+        cluster.sql("CREATE TABLE b (k INTEGER)")
+        cluster.sql("INSERT INTO b VALUES (1), (2)")
+        yield cluster
+    assert not cluster.panics()
+
+
+def status(pid):
+    """The fields of /proc/PID/stat after the name. None if it has ended."""
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()
+
+
+def planners(node):
+    everybody = (int(path.name) for path in Path("/proc").iterdir() if path.name.isdigit())
+    return [pid for pid in everybody if (fields := status(pid)) and fields[1] == str(node.pid) and fields[0] != "Z"]
+
+
+def cpu_s(node):
+    """Of the coordinator and its planners, living or dead."""
+    all_fields = filter(None, map(status, [node.pid, *planners(node)]))
+    return sum(int(ticks) for fields in all_fields for ticks in fields[11:15]) / os.sysconf("SC_CLK_TCK")
+
+
+def resident_mib(node):
+    all_fields = filter(None, map(status, [node.pid, *planners(node)]))
+    return sum(int(fields[21]) for fields in all_fields) * os.sysconf("SC_PAGESIZE") / 2**20
+
+
+def is_idle(node):
+    before = cpu_s(node)
+    time.sleep(1)
+    return cpu_s(node) - before < 0.1
+
+
+def sqlstate(db, statement):
+    with pytest.raises(psycopg.Error) as raised:
+        db.execute(statement)
+    return raised.value.sqlstate
+
+
+@pytest.mark.parametrize("way", ["cancel", "timeout", "disconnect", "disconnect_in_describe"])
+def test_planning_stops_with_its_statement(cluster, way):
+    node = cluster.coordinators[0]
+    before = cpu_s(node)
+    with contextlib.closing(cluster.connect()) as db:
+        if way == "timeout":
+            db.execute("SET statement_timeout = '2s'")
+        if way == "disconnect_in_describe":
+            db.pgconn.prepare(b"s", ENDLESS.encode())
+            db.pgconn.send_describe_prepared(b"s")
+        else:
+            db.pgconn.send_query(ENDLESS.encode())
+        if way != "timeout":
+            wait_until(lambda: cpu_s(node) - before > 0.5, "planning to be under way")
+        if way == "cancel":
+            db.cancel()
+        if way in ("cancel", "timeout"):
+            assert db.pgconn.get_result().error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"57014"
+    wait_until(lambda: is_idle(node), "the CPU to be freed", FREED_WITHIN_S)
+    assert cpu_s(node) - before < 5, "it ran on until its budget was used up"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [GROWING, f"EXPLAIN {GROWING}", f"SELECT {DOUBLING} FROM (SELECT oid::int AS k FROM pg_class) c", ENDLESS],
+    ids=["growing", "explain", "catalog", "endless"],
+)
+def test_what_outgrows_the_budget_is_refused(cluster, db, statement):
+    peak_mib = 0
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        refused = pool.submit(sqlstate, db, statement)
+        while not refused.done():
+            peak_mib = max(peak_mib, resident_mib(cluster.coordinators[0]))
+    assert refused.result() == "54001"
+    assert peak_mib < MEMORY_MIB
+    assert db.execute("SELECT count(*) FROM b").fetchall() == [(2,)]
+
+
+def test_slow_statements_leave_room_for_others(cluster, db):
+    with contextlib.ExitStack() as stack:
+        for _ in range(30):
+            stack.enter_context(contextlib.closing(cluster.connect())).pgconn.send_query(ENDLESS.encode())
+        db.execute("SET statement_timeout = '5s'")
+        for number in range(20):
+            # Each is new, and so must be planned.
+            assert db.execute(f"SELECT {number} + 1000").fetchall() == [(number + 1000,)]
+            assert cluster.coordinators[0].is_healthy()
+    wait_until(lambda: is_idle(cluster.coordinators[0]), "the CPU to be freed", FREED_WITHIN_S)
+
+
+def test_a_coordinator_that_cannot_plan_is_not_healthy(cluster):
+    node = cluster.coordinators[0]
+
+    def is_unhealthy_without_planners():
+        for pid in planners(node):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGSTOP)
+        return not node.is_healthy()
+
+    wait_until(is_unhealthy_without_planners, "it to notice", 30)
+    for pid in planners(node):
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)
+    assert cluster.sql("SELECT max(k) + 7 FROM b") == [(9,)]
+    node.wait_healthy(FREED_WITHIN_S)
+
+
+def test_planners_end_with_their_coordinator(cluster):
+    node = cluster.coordinators[0]
+    before = cpu_s(node)
+    with contextlib.closing(cluster.connect()) as db:
+        db.pgconn.send_query(ENDLESS.encode())
+        wait_until(lambda: cpu_s(node) - before > 0.5, "planning to be under way")
+        orphans = planners(node)
+        node.kill()
+    assert orphans
+    wait_until(lambda: not any(map(is_running, orphans)), "its planners to end", FREED_WITHIN_S)
+    node.start()
