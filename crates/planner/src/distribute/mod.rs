@@ -200,6 +200,14 @@ impl Distributor<'_> {
                 input.each(|arm| arm.then(tree.op.clone()))
             }
             Op::Opaque { .. } => self.opaque(tree),
+            // One run has no exchange to share.
+            Op::Shared(pairs)
+                if self.in_place
+                    && pairs.iter().all(|(here, there)| here == there)
+                    && tree.inputs[0].is_repeatable(self.columns) =>
+            {
+                self.place_loosely(&tree.inputs[0], needed, wanted)
+            }
             Op::Shared(pairs) => {
                 let copies: Vec<_> = pairs
                     .iter()

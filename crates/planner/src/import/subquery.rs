@@ -10,7 +10,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use super::decorrelate::{self, Decorrelated};
 use super::{Importer, Relation, Scope};
 use crate::sql::{Lateral, SubqueryCall};
-use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
+use crate::tree::{Aggregate, Col, Join, Node, Op};
 
 impl Importer<'_> {
     pub(super) fn expr(&mut self, expr: &Expr, scope: &mut Scope) -> Result<Expr> {
@@ -96,7 +96,9 @@ impl Importer<'_> {
         let (Relation { tree, columns }, arguments) = self.inner(plan, arguments, scope)?;
         match decorrelate::pull_up(&tree) {
             Some(pulled) => Ok((pulled, columns)),
-            None => Ok((self.for_each_value(&tree, &arguments, scope)?, columns)),
+            None => {
+                Ok((decorrelate::for_each_value(&tree, &mut scope.tree, &arguments, self.columns)?, columns))
+            }
         }
     }
 
@@ -120,7 +122,7 @@ impl Importer<'_> {
             self.attach(scope, JoinType::Left, None, grouped);
             value = above.iter().rev().fold(value, |value, step| decorrelate::inline(&value, step));
         } else {
-            let inner = self.for_each_value(&tree, &arguments, scope)?;
+            let inner = decorrelate::for_each_value(&tree, &mut scope.tree, &arguments, self.columns)?;
             self.attach(scope, JoinType::Left, None, inner);
         }
         Ok(value)
@@ -154,15 +156,6 @@ impl Importer<'_> {
         let relation = self.relation(plan);
         let columns = std::mem::replace(&mut self.arguments, outer);
         Ok((relation?, columns))
-    }
-
-    fn for_each_value(&mut self, tree: &Tree, arguments: &[Col], scope: &mut Scope) -> Result<Decorrelated> {
-        // The scope is read twice, and must have the same rows both times.
-        if !scope.tree.is_repeatable(self.columns) && !decorrelate::is_correlated(&scope.tree) {
-            let same = scope.tree.output.iter().map(|column| (*column, *column)).collect();
-            scope.tree = Node::new(Op::Shared(same), vec![scope.tree.clone()]);
-        }
-        decorrelate::for_each_value(tree, &scope.tree, arguments, self.columns)
     }
 
     fn attach(&self, scope: &mut Scope, kind: JoinType, mark: Option<Col>, inner: Decorrelated) {
