@@ -95,11 +95,7 @@ def test_planning_stops_with_its_statement(cluster, way):
     assert cpu_s(node) - before < 5, "it ran on until its budget was used up"
 
 
-@pytest.mark.parametrize(
-    "statement",
-    [GROWING, f"EXPLAIN {GROWING}", f"SELECT {DOUBLING} FROM (SELECT oid::int AS k FROM pg_class) c", ENDLESS],
-    ids=["growing", "explain", "catalog", "endless"],
-)
+@pytest.mark.parametrize("statement", [GROWING, f"EXPLAIN {GROWING}", ENDLESS], ids=["growing", "explain", "endless"])
 def test_what_outgrows_the_budget_is_refused(cluster, db, statement):
     peak_mib = 0
     with concurrent.futures.ThreadPoolExecutor() as pool:

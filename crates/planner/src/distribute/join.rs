@@ -16,6 +16,9 @@ use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Route, Side, Space, Sp
 /// A table of so few rows is built in microseconds, so there is nothing to gain by trusting an estimate.
 const ALWAYS_HELD_ROWS_MAX: f64 = 2000.0;
 
+/// A worker takes 200 levels in one body, and an operator may need two or three.
+const HEIGHT_MAX: usize = 60;
+
 /// A way to make the sides of a join meet.
 #[derive(Debug, Clone)]
 pub struct Meeting {
@@ -30,7 +33,7 @@ impl Distributor<'_> {
     pub(super) fn join(&mut self, mut join: Join, inputs: [Placed; 2], needed: &ColSet) -> Placed {
         let inputs = self.with_plain_keys(&mut join, inputs.map(Placed::rejoined));
         let used = needed | &join.uses();
-        let inputs = inputs.map(|input| input.keep(&used));
+        let inputs = inputs.map(|input| self.not_too_high(input.keep(&used)));
         let keys = join.key_columns();
         let pairing = Pairing { kind: join.kind, keys: &keys, nulls_match: join.nulls_match };
         let estimate =
@@ -61,6 +64,15 @@ impl Distributor<'_> {
         });
         Rc::make_mut(&mut joined.tree).estimate = estimate.estimate.clone();
         joined
+    }
+
+    /// A long chain of joins goes on in a new fragment.
+    fn not_too_high(&mut self, input: Placed) -> Placed {
+        if input.tree.height <= HEIGHT_MAX || self.in_place {
+            return input;
+        }
+        let tree = input.tree.clone();
+        self.in_own_fragment(input, &tree)
     }
 
     pub(super) fn meet(&self, pairing: Pairing, loads: [Load; 2]) -> Meeting {

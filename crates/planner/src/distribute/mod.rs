@@ -272,18 +272,24 @@ impl Distributor<'_> {
             return placed.clone();
         }
         let placed = self.place(tree, &columns, &[]);
+        let placed = self.in_own_fragment(placed, tree);
+        self.shared.insert(Rc::as_ptr(tree), placed.clone());
+        placed
+    }
+
+    /// Ends its fragment, where no operator above says which way the rows should go. It was placed from `tree`.
+    fn in_own_fragment(&mut self, placed: Placed, tree: &Node) -> Placed {
         let most_varied = |a: &Col, b: &Col| {
             tree.estimate.column(*a).distinct.total_cmp(&tree.estimate.column(*b).distinct)
         };
-        let route = match columns.iter().copied().max_by(most_varied) {
+        let columns = ColSet::from_iter(placed.tree.output.iter().copied());
+        let route = match columns.into_iter().max_by(most_varied) {
             Some(column) if placed.tree.rows() > SHARED_ROWS_EVERYWHERE_MAX => {
                 Route::Units { space: Space::Hash, by: vec![column] }
             }
             _ => Route::Broadcast,
         };
-        let placed = self.send(placed, &route);
-        self.shared.insert(Rc::as_ptr(tree), placed.clone());
-        placed
+        self.send(placed, &route)
     }
 
     /// Puts rows that agree on `by` in one run.

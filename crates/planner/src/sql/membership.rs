@@ -3,18 +3,28 @@
 //! Without a match it is NULL, not false, if the subquery holds a NULL, or if `x` is NULL and the subquery
 //! holds anything. Those are facts about the whole subquery, which no one bucket knows. Asked as `EXISTS`,
 //! they reach every instance and piece like any broadcast, and what is left is a plain semi or anti join.
+//!
+//! That reads the subquery three times, and one inside it nine times. So a subquery with much inside it is read
+//! once, by an aggregate that compares `x` with each of its rows.
 
 use std::sync::Arc;
 
 use berth_engine::search::{any_expression, any_operator};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions_aggregate::expr_fn::max;
 use datafusion::logical_expr::expr::{InSubquery, SetComparison, SetQuantifier};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, lit, not_exists,
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, case, lit,
+    not_exists, scalar_subquery,
 };
+
+use super::subquery::{has_call, nesting};
+
+/// A subquery with more than this inside it is not copied.
+const COPIED_NESTING_MAX: usize = 2;
 
 struct Input {
     schema: DFSchema,
@@ -25,7 +35,7 @@ struct Input {
 pub fn spell_out_nulls(plan: LogicalPlan) -> Result<LogicalPlan> {
     let all_nullable = any_operator(&plan, |operator| any_expression(operator, hides_null))?;
     let rewritten = plan.transform_up_with_subqueries(|plan| {
-        if !any_expression(&plan, |part| as_membership(part).is_some())? {
+        if !any_expression(&plan, |part| as_comparison(part).is_some())? {
             return Ok(Transformed::no(plan));
         }
         let (schema, names) = (merge_schema(&plan.inputs()), NamePreserver::new(&plan));
@@ -48,6 +58,12 @@ fn hides_null(expr: &Expr) -> bool {
 /// For a place where NULL and false mean the same.
 fn condition(expr: Expr, input: &Input) -> Result<Expr> {
     match (as_membership(&expr), expr) {
+        (Some(test), expr)
+            if test.negated
+                && let Some(once) = read_once(&expr, input)? =>
+        {
+            Ok(once)
+        }
         (Some(test), _) if test.negated => match is_known(&test, input)? {
             Some(known) => Ok(Expr::InSubquery(test).and(known)),
             None => Ok(Expr::InSubquery(test)),
@@ -62,6 +78,9 @@ fn condition(expr: Expr, input: &Input) -> Result<Expr> {
 
 fn value(expr: Expr, input: &Input) -> Result<Expr> {
     let rewritten = expr.transform_up(|part| {
+        if let Some(once) = read_once(&part, input)? {
+            return Ok(Transformed::yes(once));
+        }
         let Some(test) = as_membership(&part).filter(|_| !matches!(part, Expr::Not(_))) else {
             return Ok(Transformed::no(part));
         };
@@ -92,6 +111,54 @@ fn as_membership(expr: &Expr) -> Option<InSubquery> {
         },
         _ => None,
     }
+}
+
+/// Reads `IN` as `= ANY`.
+fn as_comparison(expr: &Expr) -> Option<SetComparison> {
+    if let Expr::SetComparison(comparison) = expr {
+        return Some(comparison.clone());
+    }
+    let InSubquery { expr, subquery, negated } = as_membership(expr)?;
+    let (op, quantifier) =
+        if negated { (Operator::NotEq, SetQuantifier::All) } else { (Operator::Eq, SetQuantifier::Any) };
+    Some(SetComparison { expr, subquery, op, quantifier })
+}
+
+/// An `IN`, `ANY` or `ALL` as one aggregate, if its subquery is not to be copied.
+fn read_once(expr: &Expr, input: &Input) -> Result<Option<Expr>> {
+    const UNKNOWN: i32 = 1;
+    const DECISIVE: i32 = 2;
+    let Some(SetComparison { expr: tested, subquery, op, quantifier }) = as_comparison(expr) else {
+        return Ok(None);
+    };
+    let members = subquery.subquery;
+    if nesting(&members)? <= COPIED_NESTING_MAX
+        || has_call(&tested)
+        || tested.is_volatile()
+        || members.schema().fields().len() != 1
+    {
+        return Ok(None);
+    }
+    let from_inside = tested.transform_up(|part| match &part {
+        Expr::Column(name) => {
+            let (_, field) = input.schema.qualified_field_from_column(name)?;
+            Ok(Transformed::yes(Expr::OuterReferenceColumn(field.clone(), name.clone())))
+        }
+        _ => Ok(Transformed::no(part)),
+    });
+    let compared = binary_expr(from_inside.data()?, op, Expr::from(members.schema().qualified_field(0)));
+    // One true decides an ANY, and one false an ALL.
+    let decisive = quantifier == SetQuantifier::Any;
+    let weight = case(compared)
+        .when(lit(decisive), lit(DECISIVE))
+        .when(lit(!decisive), lit(0))
+        .otherwise(lit(UNKNOWN))?;
+    let heaviest = LogicalPlanBuilder::from(members).aggregate(Vec::<Expr>::new(), [max(weight)])?.build()?;
+    let verdict = case(scalar_subquery(Arc::new(heaviest)))
+        .when(lit(DECISIVE), lit(decisive))
+        .when(lit(UNKNOWN), lit(ScalarValue::Boolean(None)))
+        .otherwise(lit(!decisive));
+    verdict.map(Some)
 }
 
 /// Whether finding no match means false. `None` if it always does.

@@ -22,6 +22,9 @@ use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use super::analyse;
 use super::lateral::Lateral;
 
+/// DataFusion's checks of a plan take time that doubles with each subquery inside another.
+const SHOWN_NESTING_MAX: usize = 3;
+
 #[derive(Debug, PartialEq, Eq, Hash)]
 pub struct SubqueryCall {
     /// Optimised. Placeholder `$n` is the call's argument number `n`, from one.
@@ -118,6 +121,7 @@ impl<'a> Hider<'a> {
             _ => false,
         };
         if is_simple
+            && nesting(&subquery.subquery)? < SHOWN_NESTING_MAX
             && !tested.is_some_and(|tested| tested.contains_outer() || tested.column_refs().is_empty())
         {
             return Ok(Transformed::no(expr));
@@ -170,6 +174,18 @@ fn coerced_schema(inputs: &[&LogicalPlan]) -> Result<DFSchema> {
 
 fn has_subquery(plan: &LogicalPlan) -> Result<bool> {
     Ok(plan.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop))? == TreeNodeRecursion::Stop)
+}
+
+/// How many subqueries stand inside one another in it, apart from hidden ones.
+pub fn nesting(plan: &LogicalPlan) -> Result<usize> {
+    let mut deepest = 0;
+    plan.apply(|operator| {
+        operator.apply_subqueries(|subquery| {
+            deepest = deepest.max(1 + nesting(subquery)?);
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    Ok(deepest)
 }
 
 fn with_placeholders(plan: LogicalPlan, outer: &DFSchema, arguments: &mut Vec<Expr>) -> Result<LogicalPlan> {

@@ -37,6 +37,8 @@ pub struct Node {
     pub inputs: Vec<Tree>,
     pub output: Vec<Col>,
     pub estimate: Estimate,
+    /// The operators on the longest way down to a leaf of its fragment, as it was first built.
+    pub height: usize,
 }
 
 #[derive(Debug, Clone)]
@@ -148,7 +150,9 @@ impl Node {
     /// A node that passes on every column that it has.
     pub fn new(op: Op, inputs: Vec<Tree>) -> Tree {
         let estimate = Estimate::of(&op, &inputs);
-        Rc::new(Node { output: op.columns(&inputs), op, inputs, estimate })
+        let below = inputs.iter().filter(|_| !matches!(op, Op::Exchange { .. })).map(|input| input.height);
+        let height = 1 + below.max().unwrap_or(0);
+        Rc::new(Node { output: op.columns(&inputs), op, inputs, estimate, height })
     }
 
     pub fn compute(input: Tree, values: Vec<(Col, Expr)>) -> Tree {
