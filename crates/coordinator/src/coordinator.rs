@@ -61,7 +61,7 @@ pub struct Coordinator {
     pub(crate) races: Races,
     pub(crate) planners: Arc<Planners>,
     pub(crate) plans: Plans,
-    pub(crate) pulse: Pulse,
+    pulse: Arc<Pulse>,
     pub(crate) records: Arc<Records>,
     pub(crate) history: History,
     pub(crate) sessions: Sessions,
@@ -115,7 +115,7 @@ impl Coordinator {
             writer: Writer::new(catalog.clone(), network.clone(), writer),
             records: Records::new(name.clone(), incarnation, Metrics::new(&mut registry)),
             plans: Plans::new(planners.clone(), compute.clone()),
-            pulse: Pulse::default(),
+            pulse: Pulse::start(planners.clone(), compute.clone()),
             quotas: Quotas::new(memory.clone(), memory_bytes),
             races: Races::default(),
             history: History::default(),
@@ -143,7 +143,6 @@ impl Coordinator {
         tokio::spawn(coordinator.clone().watch_workers());
         tokio::spawn(coordinator.clone().share_admission());
         tokio::spawn(coordinator.clone().keep_history());
-        tokio::spawn(coordinator.clone().take_pulse());
         Ok(coordinator)
     }
 
