@@ -50,6 +50,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Checksums fail on {{ $labels.instance }}. Its replicas repair themselves, but its disk may be dying."
+      - alert: BerthDiskFailed
+        expr: berth_disk_failed > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} fails or hangs. Its /healthz says how."
+      - alert: BerthUnreadableDataKept
+        expr: berth_set_aside_bytes > 0
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read part of its disk, and still lacks replicas. Do not empty it."
       - alert: BerthWorkerSlow
         expr: berth_slowdown > 3
         for: 15m

@@ -31,6 +31,8 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 ## Data and commits
 
 - [Replicas on disk](replicas-on-disk.md): a format in which a lost or damaged write makes a version unreadable, and never wrong.
+- [Unreadable data](unreadable-data.md): versions of the format, and when a worker may delete what it cannot read.
+- [Failed disks](failed-disks.md): finding a worker that answers while its disk does not.
 - [Wide commits](wide-commits.md): dashboards that read the newest rows, while every bucket gets some each second.
 - [Scans](scans.md): the cache, and reading a few rows from each of thousands of buckets.
 - [The catalog's log](catalog-log.md): one compare-and-swap for every change, and what a linearizable read costs.

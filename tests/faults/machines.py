@@ -91,6 +91,17 @@ def flaky_disk(folder):
             _run("umount", "--lazy", folder)
 
 
+@contextlib.contextmanager
+def hung_disk(folder):
+    """Every write to the folder waits, past any signal, for as long as the block lasts."""
+    assert os.path.ismount(folder), f"{folder} shares its disk"
+    _run("fsfreeze", "--freeze", folder)
+    try:
+        yield
+    finally:
+        _run("fsfreeze", "--unfreeze", folder)
+
+
 def _open_files(folder):
     for path in filter(os.path.isfile, folder.rglob("*")):
         with path.open("rb") as file:

@@ -212,7 +212,7 @@ fn register_gauges(
 ) {
     for (name, help, health) in [
         ("berth_workers_up", "Workers that answer", Health::Up),
-        ("berth_workers_suspect", "Workers that are silent or stopping", Health::Suspect),
+        ("berth_workers_suspect", "Workers that are silent, stopping or without a disk", Health::Suspect),
         ("berth_workers_down", "Workers that are out of reach or removed", Health::Down),
     ] {
         let ledger = ledger.clone();

@@ -93,6 +93,7 @@ pub struct Standing {
     pub member: Member,
     pub view: WorkerView,
     is_silent: bool,
+    has_failed_disk: bool,
 }
 
 impl Ledger {
@@ -117,7 +118,8 @@ impl Ledger {
             match book.accounts.get_mut(index) {
                 Some(account) => account.peer = peer,
                 None => {
-                    let observed = Load { others_us: 0, slowdown: 1.0, is_draining: false };
+                    let observed =
+                        Load { others_us: 0, slowdown: 1.0, is_draining: false, has_failed_disk: false };
                     book.accounts.push(Account {
                         peer,
                         intended_us: 0,
@@ -277,10 +279,10 @@ impl Ledger {
         self.book.lock().accounts[worker.index()].peer.clone()
     }
 
-    /// Also one that refuses connections, and so never leaves a probe waiting.
+    /// Also one that refuses connections, and so never leaves a probe waiting, and one whose disk has failed.
     pub fn is_silent(&self, worker: WorkerId) -> bool {
         let account = &self.book.lock().accounts[worker.index()];
-        account.is_silent || account.is_unreachable
+        account.is_silent || account.is_unreachable || account.observed.has_failed_disk
     }
 
     pub fn silence_limit(&self) -> Duration {
@@ -309,6 +311,7 @@ impl Ledger {
             member: book.members[index].clone(),
             view: book.views[index],
             is_silent: book.accounts[index].is_silent,
+            has_failed_disk: book.accounts[index].observed.has_failed_disk,
         };
         (0..book.views.len()).map(standing).collect()
     }
@@ -327,6 +330,7 @@ impl Standing {
         match (self.member.state, self.view.health) {
             (MemberState::Removed, _) => "removed",
             (_, Health::Down) => "down",
+            _ if self.has_failed_disk => "down",
             (_, Health::Suspect) if self.is_silent => "suspect",
             (MemberState::Draining, _) | (_, Health::Suspect) => "draining",
             (MemberState::Active, Health::Up) => "up",
@@ -350,7 +354,8 @@ impl Book {
         let (member, account) = (&self.members[index], &self.accounts[index]);
         let health = if account.is_unreachable || member.state == MemberState::Removed {
             Health::Down
-        } else if account.is_silent || account.observed.is_draining {
+        } else if account.is_silent || account.observed.is_draining || account.observed.has_failed_disk {
+            // A last resort. With a failed disk it can still answer from its cache.
             Health::Suspect
         } else {
             Health::Up

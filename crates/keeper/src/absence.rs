@@ -1,4 +1,4 @@
-//! Gives up workers that stay away, so that their buckets get new replicas.
+//! Gives up workers that stay away, or whose disks stay out of order, so that their buckets get new replicas.
 
 use std::time::Duration;
 
@@ -47,7 +47,7 @@ impl Keeper {
         }
     }
 
-    /// The active workers that do not answer.
+    /// The active workers that do not answer, or that refuse because their disks have failed.
     async fn call_roll(&self, patience: Duration) -> Vec<WorkerId> {
         let snapshot = self.catalog.cached();
         let calls = snapshot.active_members().map(|(worker, member)| {

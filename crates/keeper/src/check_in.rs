@@ -43,10 +43,13 @@ impl Desk {
 
     pub async fn check_in(&self, call: CheckIn) -> Result<CheckedIn> {
         self.witnesses.hear(&call).await?;
-        let CheckIn { name, zone, address, cores, seen, settled, lagging } = call;
+        let CheckIn { name, zone, address, cores, seen, settled, lagging, has_failed_disk } = call;
         let joiner = Joiner { name, zone, address, cores, is_new: seen.is_none() };
         // Workers delete on the word of this answer, so a coordinator that has lost the catalog gives none.
-        if !is_on_record(&*self.catalog.recent().await?, &joiner) {
+        let recent = self.catalog.recent().await?;
+        // Joining would end its replacement. It still needs its assignment, to rewrite what its disk failed to sync.
+        let stays_as_it_is = has_failed_disk && recent.member_named(&joiner.name).is_some();
+        if !is_on_record(&recent, &joiner) && !stays_as_it_is {
             self.join(joiner.clone()).await?;
         }
         let snapshot = self.catalog.cached();
@@ -108,7 +111,16 @@ mod tests {
 
     fn check_in(index: u16, seen: Option<(ClusterId, Version)>) -> CheckIn {
         let Joiner { name, zone, address, cores, .. } = joiner(index);
-        CheckIn { name, zone, address, cores, seen, settled: None, lagging: Vec::new() }
+        CheckIn {
+            name,
+            zone,
+            address,
+            cores,
+            seen,
+            settled: None,
+            lagging: Vec::new(),
+            has_failed_disk: false,
+        }
     }
 
     /// As after a restart of the coordinator.

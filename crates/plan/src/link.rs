@@ -6,6 +6,8 @@ use crate::hash::mix;
 use crate::{CommitId, Head};
 
 /// Says that the rows at `head` are those at `parent` and those of `segments`.
+///
+/// Workers store it: a change here is a new version of their format.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Link {
     pub head: Head,

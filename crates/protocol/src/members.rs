@@ -22,6 +22,8 @@ pub struct CheckIn {
     pub settled: Option<u64>,
     /// Replicas of its last assignment that it cannot serve yet.
     pub lagging: Vec<ReplicaKey>,
+    /// Then it does not become an active member again by checking in.
+    pub has_failed_disk: bool,
 }
 call!(30, Bulk, CheckIn => Result<CheckedIn>);
 

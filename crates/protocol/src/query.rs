@@ -130,6 +130,7 @@ pub struct Load {
     /// Time spent with work to do, over the CPU time that it got.
     pub slowdown: f32,
     pub is_draining: bool,
+    pub has_failed_disk: bool,
 }
 
 /// Reads one page of a held output. The reader sets the pace, so a slow one costs the holder nothing.

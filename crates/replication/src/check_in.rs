@@ -69,6 +69,7 @@ impl Replicas {
             seen: self.identity.cluster().map(|cluster| (cluster, seen)),
             settled: held.as_ref().map(|held| held.assignment.stamp),
             lagging: self.lagging.lock().iter().copied().collect(),
+            has_failed_disk: self.check_disk().is_err(),
         };
         let sent_at = Instant::now();
         let CheckedIn { cluster, worker, assignment } =

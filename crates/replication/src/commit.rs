@@ -48,7 +48,7 @@ impl Replicas {
             let written = checked.map(|()| this.write(size(&stage), |store| store.stage(arrivals(stage))));
             let this = this.clone();
             async move {
-                written?.await?;
+                this.unless_disk_fails(written?).await?;
                 this.sync().await
             }
         });
@@ -62,7 +62,8 @@ impl Replicas {
             });
             let this = this.clone();
             async move {
-                let linked = this.link_again(cluster, commit, links, written?.await?).await?;
+                let refused = this.unless_disk_fails(written?).await?;
+                let linked = this.link_again(cluster, commit, links, refused).await?;
                 this.sync().await?;
                 Ok(linked)
             }
@@ -105,8 +106,12 @@ impl Replicas {
     }
 
     pub(crate) async fn sync(&self) -> Result<()> {
-        let _turn = self.scribe.syncing.lock().await;
-        self.on_disk(Store::sync).await?
+        self.check_disk()?;
+        self.unless_disk_fails(async {
+            let _turn = self.scribe.syncing.lock().await;
+            self.on_disk(Store::sync).await?
+        })
+        .await
     }
 
     /// Fetches the parents and the staged segments that `refused` links lack, and tries those again.
@@ -127,7 +132,8 @@ impl Replicas {
             tokio::time::timeout(PARENT_WAIT, self.obtain(None, parents)),
             self.fill(cluster, commit, self.store.unstaged(commit, &links)),
         );
-        let refused = self.write(0, move |store| store.link(commit, Vec::new(), &links)).await?;
+        let written = self.write(0, move |store| store.link(commit, Vec::new(), &links));
+        let refused = self.unless_disk_fails(written).await?;
         Ok(Linked { refused, is_gaining })
     }
 

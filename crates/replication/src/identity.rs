@@ -11,8 +11,7 @@ use berth_plan::hash::mix;
 use berth_plan::{ClusterId, Code, Error, Result, Version, WorkerId};
 use parking_lot::Mutex;
 
-/// The cluster's id is in the file's name, where damage to its contents cannot change it.
-const PREFIX: &str = "cluster-";
+use crate::folder::{self, CLUSTER_PREFIX};
 
 pub(crate) struct Identity {
     directory: PathBuf,
@@ -25,9 +24,10 @@ pub(crate) struct Identity {
 }
 
 impl Identity {
-    pub fn open(directory: &Path) -> Result<Identity> {
+    pub fn open(directory: &Path, name: &str) -> Result<Identity> {
         let unusable = |error| unusable(directory, error);
         fs::create_dir_all(directory).map_err(unusable)?;
+        folder::check_format(directory).map_err(unusable)?;
         let lock = open_file(&directory.join("worker.lock")).map_err(unusable)?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::Error(error) => unusable(error),
@@ -37,16 +37,15 @@ impl Identity {
             )),
         })?;
         let (cluster, mut version) = (OnceLock::new(), 0);
-        for entry in fs::read_dir(directory).map_err(unusable)? {
-            let path = entry.map_err(unusable)?.path();
-            let digits = path.file_name().and_then(|name| name.to_str()?.strip_prefix(PREFIX));
-            let Some(id) = digits.and_then(|digits| u64::from_str_radix(digits, 16).ok()) else { continue };
-            let file = open_file(&path).map_err(unusable)?;
+        for digits in folder::named(directory, CLUSTER_PREFIX).map_err(unusable)? {
+            let Ok(id) = u64::from_str_radix(&digits, 16) else { continue };
+            let file = open_file(&directory.join(format!("{CLUSTER_PREFIX}{digits}"))).map_err(unusable)?;
             version = read_version(&file).unwrap_or(0);
             if cluster.set((ClusterId(id), file)).is_err() {
                 return Err(unusable(io::Error::other("it holds the files of two clusters")));
             }
         }
+        folder::claim(directory, name).map_err(unusable)?;
         Ok(Identity {
             directory: directory.into(),
             _lock: lock,
@@ -90,7 +89,7 @@ impl Identity {
     }
 
     fn claim(&self, cluster: ClusterId) -> io::Result<File> {
-        let file = open_file(&self.directory.join(format!("{PREFIX}{cluster}")))?;
+        let file = open_file(&self.directory.join(format!("{CLUSTER_PREFIX}{cluster}")))?;
         file.sync_all()?;
         File::open(&self.directory)?.sync_all()?;
         // It may be as new as this file. A parent that cannot be opened was not made by this worker.

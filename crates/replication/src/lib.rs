@@ -4,6 +4,8 @@
 mod assignment;
 mod check_in;
 mod commit;
+mod disk;
+mod folder;
 mod gaps;
 mod identity;
 mod metrics;
@@ -23,10 +25,11 @@ use berth_storage::{Contents, Scanner, Store};
 use berth_transport::{Call, Network, Router};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::assignment::Current;
 use crate::commit::Scribe;
+use crate::disk::Fault;
 use crate::identity::Identity;
 use crate::metrics::Counters;
 use crate::pull::{KEYS_PER_PULL, Pulls};
@@ -61,15 +64,18 @@ pub struct Replicas {
     coordinator: Mutex<Option<SocketAddr>>,
     /// Assigned replicas that it cannot serve yet.
     lagging: Mutex<FxHashSet<ReplicaKey>>,
+    /// Told when the peers do not give what it lacks.
+    stuck: Notify,
     has_caught_up: AtomicBool,
+    disk_fault: watch::Sender<Option<Fault>>,
     counters: Counters,
 }
 
 impl Replicas {
     /// Blocks while it reads the disk. Call it within the runtime that does the I/O.
     pub fn open(config: Config, network: Network) -> Result<Arc<Replicas>> {
-        let identity = Identity::open(&config.data_dir)?;
-        let store = Store::open(&config.data_dir.join("packs"), config.cache_bytes)?;
+        let identity = Identity::open(&config.data_dir, &config.name)?;
+        let store = Store::open(&config.data_dir.join(folder::PACKS), config.cache_bytes)?;
         Ok(Arc::new(Replicas {
             config,
             network,
@@ -81,7 +87,9 @@ impl Replicas {
             current: watch::Sender::new(None),
             coordinator: Mutex::default(),
             lagging: Mutex::default(),
+            stuck: Notify::new(),
             has_caught_up: AtomicBool::new(false),
+            disk_fault: watch::Sender::new(None),
             counters: Counters::default(),
         }))
     }
@@ -94,7 +102,14 @@ impl Replicas {
 
     /// Never returns.
     pub async fn maintain(self: Arc<Self>) {
-        tokio::join!(self.keep_checking_in(), self.keep_repairing(), self.keep_tidy(), self.keep_scrubbing());
+        tokio::join!(
+            self.keep_checking_in(),
+            self.keep_repairing(),
+            self.keep_salvaging(),
+            self.keep_tidy(),
+            self.keep_scrubbing(),
+            self.keep_probing(),
+        );
     }
 
     /// None until a coordinator has answered.
@@ -143,7 +158,9 @@ impl Replicas {
         }
     }
 
+    /// Whether this is the worker that the caller counts on, and fit to be counted on.
     fn check_addressee(&self, to: Addressee) -> Result<()> {
+        self.check_disk()?;
         self.check_cluster(to.cluster)?;
         match self.identity() {
             Some((_, own)) if own == to.worker => Ok(()),

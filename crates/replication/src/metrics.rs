@@ -48,6 +48,12 @@ impl Collector for Metrics {
             ("berth_links", "Commits not yet compacted, and one for each replica", usage.links),
             ("berth_segments", "Segments held, staged ones too", usage.segments),
             ("berth_disk_bytes", "Size of the packs, garbage too", usage.disk_bytes),
+            (
+                "berth_set_aside_bytes",
+                "Size of the packs kept for their unreadable parts",
+                usage.set_aside_bytes,
+            ),
+            ("berth_disk_failed", "1 while the disk fails or hangs", replicas.check_disk().is_err().into()),
             ("berth_cache_bytes", "Size of the decoded columns", usage.cache_bytes),
         ];
         for (name, help, value) in gauges {

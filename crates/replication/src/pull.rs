@@ -78,7 +78,7 @@ impl Replicas {
         let this = self.clone();
         router.on(move |Describe { cluster, heads, depth }| {
             let chains = || heads.iter().map(|&(key, head)| this.store.chain(key, head, depth)).collect();
-            std::future::ready(this.check_cluster(cluster).map(|()| chains()))
+            std::future::ready(this.check_cluster(cluster).and(this.check_disk_answers()).map(|()| chains()))
         });
         let this = self.clone();
         router.on(move |fetch: FetchSegments| this.clone().serve_page(fetch));
@@ -89,6 +89,7 @@ impl Replicas {
         FetchSegments { cluster, segments }: FetchSegments,
     ) -> Result<Vec<Option<Bytes>>> {
         self.check_cluster(cluster)?;
+        self.check_disk_answers()?;
         let _turn = self.pulls.serving.acquire().await;
         self.on_disk(move |store| {
             let (mut page, mut bytes) = (Vec::new(), 0);
@@ -293,7 +294,7 @@ impl Drop for Pull {
     fn drop(&mut self) {
         let mut claimed = self.replicas.pulls.claimed.lock();
         for (key, _) in &self.heads {
-            claimed.remove(key);
+            assert!(claimed.remove(key), "a replica is claimed by one pull at a time");
         }
         drop(claimed);
         self.replicas.pulls.progress.notify_waiters();

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use berth_plan::{Head, ReplicaKey, Result};
+use berth_storage::Store;
 
 use crate::Replicas;
 use crate::assignment::Current;
@@ -15,6 +16,10 @@ const IN_FLIGHT_GRACE: Duration = Duration::from_millis(200);
 const PASS_MAX: Duration = Duration::from_secs(5);
 /// What no peer gives may be lost for good, and must not keep the worker from being ready for ever.
 const FRUITLESS_PASSES_MAX: u64 = 2;
+/// Gives the peers another try first.
+const SALVAGE_DELAY: Duration = Duration::from_secs(2);
+/// It rests this many times as long as it has worked, since what it looks for may be lost for good.
+const SALVAGE_REST: u32 = 10;
 
 impl Replicas {
     /// Whether, since it started, it has fetched all that it lacked, or all of that which its peers give.
@@ -58,9 +63,15 @@ impl Replicas {
             return Ok(true);
         }
         let before = lacking.len();
-        let _ = tokio::time::timeout(PASS_MAX, self.obtain_in_background(&lacking)).await;
+        let pulled_bytes = self.counters.pulled_bytes.load(Relaxed);
+        let was_cut_short =
+            tokio::time::timeout(PASS_MAX, self.obtain_in_background(&lacking)).await.is_err();
+        let is_gaining = was_cut_short && self.counters.pulled_bytes.load(Relaxed) > pulled_bytes;
         lacking = self.store.lacking(lacking);
         self.set_lagging(&lacking);
+        if !lacking.is_empty() && !is_gaining {
+            self.stuck.notify_one();
+        }
         let repaired = before - lacking.len();
         if repaired > 0 {
             tracing::info!(repaired, lagging = lacking.len(), "fetched replicas from peers");
@@ -68,6 +79,37 @@ impl Replicas {
             self.sync().await?;
         }
         Ok(lacking.is_empty())
+    }
+
+    /// Looks on its own disk again for what no peer gives: the damage there may have been undone.
+    pub(crate) async fn keep_salvaging(self: &Arc<Self>) {
+        loop {
+            self.stuck.notified().await;
+            let Some(current) = self.current.borrow().clone() else { continue };
+            tokio::time::sleep(SALVAGE_DELAY).await;
+            let began = Instant::now();
+            if let Err(error) = self.salvage(current).await {
+                tracing::debug!(%error, "cannot read the packs again");
+            }
+            tokio::time::sleep(began.elapsed() * SALVAGE_REST).await;
+        }
+    }
+
+    async fn salvage(&self, current: Current) -> Result<()> {
+        self.check_disk()?;
+        let mut lacking = self.on_disk(move |store| store.lacking(current.heads())).await?;
+        lacking.retain(|(key, _)| self.lagging.lock().contains(key));
+        if lacking.is_empty() {
+            return Ok(());
+        }
+        let before = lacking.len();
+        let salvage = move |store: &Store| store.salvage(&lacking).map(|()| store.lacking(lacking).len());
+        let salvaged = before - self.on_disk(salvage).await??;
+        if salvaged > 0 {
+            tracing::info!(salvaged, "found replicas readable again on this disk");
+            self.sync().await?;
+        }
+        Ok(())
     }
 
     fn set_lagging(&self, lacking: &[(ReplicaKey, Head)]) {

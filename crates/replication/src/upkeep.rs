@@ -27,7 +27,10 @@ impl Replicas {
         while assignments.changed().await.is_ok() {
             let Some(current) = assignments.borrow_and_update().clone() else { continue };
             let stamp = current.assignment.stamp;
-            if tidy_at.is_some_and(|(tidied, at)| tidied == stamp && at.elapsed() < IDLE_INTERVAL) {
+            let is_urgent = self.store.set_aside_bytes() > 0 || self.store.check_syncs().is_err();
+            if !is_urgent
+                && tidy_at.is_some_and(|(tidied, at)| tidied == stamp && at.elapsed() < IDLE_INTERVAL)
+            {
                 continue;
             }
             let outcome = self.tidy(current).await;
@@ -49,6 +52,7 @@ impl Replicas {
         // Even if compaction failed: on a full disk, this is what makes room.
         let reclaimed = self.on_disk(move |store| {
             store.collect(&current, current.confirmed_at);
+            store.release_set_aside(current.votes(), current.confirmed_at);
             store.reclaim()
         });
         let reclaimed = reclaimed.await?;

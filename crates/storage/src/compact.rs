@@ -126,11 +126,20 @@ impl Store {
         };
         let columns = all.iter().map(concatenate).collect::<Result<Vec<_>>>()?;
         drop(groups);
+        // The sources will be deleted on the strength of this.
+        let rows: u64 = sources.iter().map(|source| source.rows).sum();
+        if columns.iter().any(|column| column.len() as u64 != rows) {
+            return Err(Error::internal("a merge would not keep its sources' rows"));
+        }
         self.merges.fetch_add(1, Relaxed);
         shape.encode(&columns)
     }
 
     fn install(&self, folds: Vec<Fold>) -> Result<()> {
+        for Fold { link, merged, .. } in &folds {
+            assert!(link.parent == Head::EMPTY, "a fold spans the whole chain");
+            assert!(merged.iter().all(|new| link.segments.contains(&new.id)), "a fold lists what it merged");
+        }
         let segments = folds.iter().flat_map(|fold| fold.merged.clone()).collect();
         self.add(segments, folds.iter().map(|fold| (fold.key, fold.link.clone())).collect())?;
         // The sources are committed, so they need not wait for a fence that a long load may be holding back.

@@ -2,6 +2,7 @@
 //!
 //! A replica is a set of links, each naming its parent and the segments that it adds. Links and segments
 //! are immutable facts, so the disk may forget any of them: a head is then unreadable, never wrong.
+//! What it cannot read it does not delete, until it holds a good copy of all that it should.
 //! Everything here blocks, except [`Store::read`].
 
 mod batches;
@@ -15,8 +16,11 @@ mod gather;
 mod log;
 mod merging;
 mod prefetch;
+mod probe;
 mod reclaim;
+mod replay;
 mod replica;
+mod salvage;
 mod scan;
 mod search;
 pub mod segment;
@@ -27,6 +31,7 @@ mod zone;
 
 pub use collect::{Intent, Vote};
 pub use contents::Contents;
+pub use log::frame::FORMAT_VERSION;
 pub use reclaim::ScrubCursor;
 pub use scan::Scanner;
 pub use store::{Arrival, Store, Usage};

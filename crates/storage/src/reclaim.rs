@@ -1,14 +1,17 @@
 //! Upkeep of the packs: rewriting those that are mostly garbage, and finding rot.
+//!
+//! This is the only place that deletes a pack. It does so once all that the index needs of the pack has been
+//! checked, copied and synced, and never while the pack is set aside or holds a damaged segment.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use berth_plan::{Link, ReplicaKey, Result};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
 use crate::log::Pack;
 use crate::log::frame::Manifest;
-use crate::segment::Summary;
 use crate::store::disk_error;
 use crate::stored::Segment;
 
@@ -30,15 +33,20 @@ fn cursor(segment: &Segment) -> ScrubCursor {
 impl Store {
     /// Gives the space of collected data back to the file system.
     pub fn reclaim(&self) -> Result<()> {
-        let live = self.live_bytes();
+        self.log.check_directory().map_err(disk_error)?;
+        let (live, damaged) = (self.live_bytes(), self.packs_with_damage());
         let live = |pack: &Pack| live.get(&pack.number).copied().unwrap_or(0);
         let mut packs = self.log.packs();
+        packs.iter().filter(|pack| pack.is_unlinked()).for_each(|pack| pack.tainted.store(true, SeqCst));
         packs.retain(|pack| {
             let garbage = pack.length().saturating_sub(live(pack));
-            pack.is_tainted() || live(pack) == 0 || (garbage > live(pack) && garbage >= GARBAGE_BYTES_MIN)
+            let is_due = pack.is_tainted()
+                || live(pack) == 0
+                || (garbage > live(pack) && garbage >= GARBAGE_BYTES_MIN);
+            pack.awaits_draining() || (is_due && !pack.is_set_aside() && !damaged.contains(&pack.number))
         });
-        // Those that need the least room first, in case the disk is full.
-        packs.sort_by_key(|pack| live(pack));
+        // First those that hold up every sync. Then those that need the least room, in case the disk is full.
+        packs.sort_by_key(|pack| (!pack.awaits_draining(), live(pack)));
         let mut outcome = Ok(());
         for pack in packs {
             outcome = outcome.and(self.evacuate(&pack));
@@ -57,6 +65,16 @@ impl Store {
             }
         }
         live
+    }
+
+    /// A damaged segment stays in the index until a good copy replaces it, or nobody needs it.
+    pub(crate) fn packs_with_damage(&self) -> FxHashSet<u64> {
+        if self.damaged_segments() == 0 {
+            return FxHashSet::default();
+        }
+        let replicas = self.replicas.read();
+        let all = replicas.values().flat_map(|replica| replica.segments.values());
+        all.filter(|segment| !segment.is_sound()).map(|segment| cursor(segment).0).collect()
     }
 
     fn segments_in(&self, pack: u64) -> Vec<Arc<Segment>> {
@@ -82,24 +100,35 @@ impl Store {
             segments = rest;
         }
         self.move_links(pack.number)?;
-        // Also what compaction wrote in place of this pack's garbage.
-        self.log.sync().map_err(disk_error)?;
-        // A pack that is tainted may hold those copies, so only a tainted one goes before it.
-        if !pack.is_tainted() {
-            self.sync()?;
+        let left = self.segments_in(pack.number);
+        assert!(left.iter().all(|segment| !segment.is_sound()), "only damaged segments stay behind");
+        if pack.is_tainted() && !left.is_empty() {
+            self.set_aside_up_to(pack);
         }
+        let must_stay = pack.is_set_aside() || !left.is_empty();
+        // Also what compaction wrote in place of this pack's garbage.
+        let synced = self.log.sync().map_err(disk_error);
+        // A disk that fails every sync would fill up with copies of copies, on which nothing was ever acknowledged.
+        if synced.is_err() && pack.is_tainted() && !pack.was_ever_synced() && !must_stay {
+            self.log.delete(pack).map_err(disk_error)?;
+        }
+        synced?;
+        pack.drained.store(pack.is_tainted(), SeqCst);
+        if must_stay {
+            return Ok(());
+        }
+        // Another pack that is tainted may hold those copies.
+        self.sync()?;
         self.log.delete(pack).map_err(disk_error)
     }
 
-    /// A damaged segment moves too, with its checksums: it may be the last copy.
+    /// A damaged segment stays where it is: the damage may be undone there, or lie only in this reading.
     fn move_segments(&self, segments: &[Arc<Segment>]) -> Result<()> {
-        let mut payload = Vec::new();
-        for segment in segments {
-            let bytes = segment.raw_bytes().inspect_err(|error| self.quarantine(segment, error))?;
-            if Summary::verify(&bytes).is_none() {
-                self.check(segment);
-            }
-            payload.push(bytes);
+        let sound = segments.iter().filter(|segment| segment.is_sound());
+        let (segments, payload): (Vec<_>, Vec<_>) =
+            sound.filter_map(|segment| Some((segment, self.sound_bytes(segment)?))).unzip();
+        if segments.is_empty() {
+            return Ok(());
         }
         let mut manifest = Manifest {
             segments: segments.iter().map(|segment| segment.label).collect(),
@@ -142,15 +171,9 @@ impl Store {
                     return Some(cursor(segment));
                 }
                 bytes = bytes.saturating_sub(u64::from(segment.label.length));
-                self.check(segment);
+                self.sound_bytes(segment);
             }
         }
         None
-    }
-
-    fn check(&self, segment: &Segment) {
-        if let Err(error) = segment.checked_bytes() {
-            self.quarantine(segment, &error);
-        }
     }
 }

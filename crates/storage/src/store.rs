@@ -1,7 +1,7 @@
-//! All of a worker's replicas: opening them, reading them and adding to them.
+//! All of a worker's replicas: reading them and adding to them.
 
+use std::fs::File;
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::Contents;
-use crate::log::frame::{self, Label, Manifest};
+use crate::log::frame::{Label, Manifest};
 use crate::log::{Log, Place, Tail};
 use crate::prefetch::prefetch;
 use crate::replica::{Entry, Replica};
@@ -25,8 +25,6 @@ const READ_TOGETHER: usize = 32;
 
 /// How many changes are made before readers, who are on the I/O thread, get the lock back.
 pub(crate) const CHANGES_PER_LOCK: usize = 256;
-/// Enough for most summaries, so that one read finds them.
-const SUMMARY_BYTES_GUESS: usize = 1024;
 /// A guest, which never compacts, takes a peer's compacted chain once its own is this much longer.
 const CHAIN_SLACK: usize = 32;
 
@@ -37,6 +35,10 @@ pub struct Store {
     pub(crate) replicas: RwLock<FxHashMap<ReplicaKey, Replica>>,
     pub(crate) cache: Arc<Cache>,
     pub(crate) merges: AtomicU64,
+    /// When a pack was last set aside, or else when the store was opened.
+    pub(crate) set_aside_at: Mutex<Instant>,
+    /// What [`Store::probe`] writes to.
+    pub(crate) probe_file: Mutex<Option<File>>,
     shapes: Mutex<FxHashMap<TableId, Arc<Shape>>>,
     damaged_segments: AtomicU64,
 }
@@ -57,6 +59,8 @@ pub struct Usage {
     pub links: u64,
     pub segments: u64,
     pub disk_bytes: u64,
+    /// The size of the packs that are kept until every replica is complete.
+    pub set_aside_bytes: u64,
     pub cache_bytes: u64,
     /// These three count from start-up.
     pub cache_misses: u64,
@@ -74,50 +78,21 @@ pub(crate) fn disk_error(error: io::Error) -> Error {
 }
 
 impl Store {
-    /// Takes whatever is intact in `directory`. That may include garbage, which is collected again.
-    pub fn open(directory: &Path, cache_bytes: usize) -> Result<Arc<Store>> {
-        let store = Store {
-            log: Log::open(directory).map_err(disk_error)?,
+    /// An index of nothing, until the log is replayed.
+    pub(crate) fn over(log: Log, cache_bytes: usize) -> Store {
+        Store {
+            log,
             replicas: RwLock::default(),
             cache: Arc::new(Cache::new(cache_bytes)),
             merges: AtomicU64::new(0),
+            set_aside_at: Mutex::new(Instant::now()),
+            probe_file: Mutex::default(),
             shapes: Mutex::default(),
             damaged_segments: AtomicU64::new(0),
-        };
-        store.replay();
-        Ok(Arc::new(store))
-    }
-
-    fn replay(&self) {
-        let mut replicas = self.replicas.write();
-        let mut links = Vec::new();
-        for pack in self.log.packs() {
-            let frames = frame::read_all(&pack);
-            let synced_bytes = frames.last().map_or(0, |frame| frame.manifest.synced_bytes);
-            for frame in frames {
-                let mut place = Place { pack: pack.clone(), offset: frame.payload_offset };
-                for label in frame.manifest.segments {
-                    if let Some(parsed) =
-                        read_summary(&place, label.length as usize, place.offset >= synced_bytes)
-                    {
-                        replicas
-                            .entry(label.key)
-                            .or_default()
-                            .add_segment(self.segment(label, &place, parsed));
-                    }
-                    place.offset += u64::from(label.length);
-                }
-                links.extend(frame.manifest.links.into_iter().map(|(key, link)| (key, link, pack.number)));
-            }
-        }
-        // Rewriting a pack moves old links behind new ones.
-        links.sort_by_key(|(_, link, _)| link.height);
-        for (key, link, pack) in links {
-            replicas.entry(key).or_default().add_link(link, pack);
         }
     }
 
-    fn segment(&self, label: Label, place: &Place, parsed: (Summary, usize)) -> Arc<Segment> {
+    pub(crate) fn segment(&self, label: Label, place: &Place, parsed: (Summary, usize)) -> Arc<Segment> {
         let mut shapes = self.shapes.lock();
         let shape = shapes.entry(label.key.table).or_insert_with(|| Arc::new(parsed.0.shape.clone()));
         Arc::new(Segment::new(label, place.clone(), parsed, shape.clone(), self.cache.clone()))
@@ -246,7 +221,7 @@ impl Store {
             key: new.key,
             id: new.id,
             commit: new.commit,
-            length: new.bytes.len() as u32,
+            length: u32::try_from(new.bytes.len()).expect("no segment of 4 GiB is made or received"),
         };
         let mut manifest = Manifest {
             segments: segments.iter().map(|(new, _)| label(new)).collect(),
@@ -285,7 +260,12 @@ impl Store {
     /// Makes all that was readable or staged before the call durable.
     pub fn sync(&self) -> Result<()> {
         self.log.sync().map_err(disk_error)?;
-        if self.log.packs().iter().any(|pack| pack.is_tainted()) {
+        self.check_syncs()
+    }
+
+    /// Fails from a failed sync until [`Store::reclaim`] has written again what that sync was for.
+    pub fn check_syncs(&self) -> Result<()> {
+        if self.log.packs().iter().any(|pack| pack.awaits_draining()) {
             return Err(Code::Unavailable.error("a worker's disk failed a sync, and is being rewritten"));
         }
         Ok(())
@@ -331,7 +311,11 @@ impl Store {
     /// A segment's bytes for a peer, if they are here and sound.
     pub fn export(&self, key: ReplicaKey, id: SegmentId) -> Option<Bytes> {
         let segment = self.replicas.read().get(&key)?.segment(id)?.clone();
-        segment.checked_bytes().inspect_err(|error| self.quarantine(&segment, error)).ok()
+        self.sound_bytes(&segment)
+    }
+
+    pub(crate) fn sound_bytes(&self, segment: &Segment) -> Option<Bytes> {
+        segment.checked_bytes().inspect_err(|error| self.quarantine(segment, error)).ok()
     }
 
     /// Makes every head that needs `segment` unreadable, until a good copy arrives.
@@ -352,6 +336,7 @@ impl Store {
     pub fn usage(&self) -> Usage {
         let mut usage = Usage {
             disk_bytes: self.log.bytes(),
+            set_aside_bytes: self.set_aside_bytes(),
             cache_bytes: self.cache.used_bytes.load(Relaxed) as u64,
             cache_misses: self.cache.misses.load(Relaxed),
             damaged_segments: self.damaged_segments(),
@@ -379,17 +364,4 @@ fn verify(segments: Vec<Arrival>) -> Result<Vec<Verified>> {
         None => Err(Code::Unavailable.error(format!("a segment of {} arrived damaged", new.key))),
     };
     segments.into_iter().map(verify).collect()
-}
-
-/// A segment that may be torn is checked in full now, or a link to it would be acknowledged as synced.
-fn read_summary(place: &Place, length: usize, may_be_torn: bool) -> Option<(Summary, usize)> {
-    let read = |length| place.pack.read(place.offset, length).ok();
-    if may_be_torn {
-        return Summary::verify(&read(length)?);
-    }
-    let start = read(length.min(SUMMARY_BYTES_GUESS))?;
-    match Summary::length(&start)? {
-        needed if needed <= start.len() => Summary::parse(&start),
-        needed => Summary::parse(&read(needed.min(length))?),
-    }
 }

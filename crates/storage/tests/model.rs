@@ -201,9 +201,8 @@ impl World {
             catalog.votes.iter().enumerate().map(|(bucket, vote)| (key(bucket), *vote)).collect();
         store.compact(&votes).unwrap();
         store.collect(catalog, Instant::now());
-        if let Err(error) = store.reclaim() {
-            assert!(error.message.contains("damaged"), "{error}");
-        }
+        store.release_set_aside(votes.into_iter(), Instant::now() + Duration::from_secs(3600));
+        store.reclaim().unwrap();
     }
 
     fn pull(&mut self, bucket: usize, depth: Depth) {

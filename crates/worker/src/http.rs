@@ -31,13 +31,17 @@ impl Worker {
     }
 }
 
-async fn health(State(worker): State<Arc<Worker>>) -> (StatusCode, &'static str) {
+async fn health(State(worker): State<Arc<Worker>>) -> (StatusCode, String) {
     let replicas = &worker.resources.replicas;
-    match replicas.identity() {
+    if let Err(error) = replicas.check_disk() {
+        return (StatusCode::SERVICE_UNAVAILABLE, error.message + "\n");
+    }
+    let (status, text) = match replicas.identity() {
         Some(_) if replicas.has_caught_up() => (StatusCode::OK, "ok\n"),
         Some(_) => (StatusCode::SERVICE_UNAVAILABLE, "fetching from its peers what its disk lacks\n"),
         None => (StatusCode::SERVICE_UNAVAILABLE, "no coordinator has let this worker join yet\n"),
-    }
+    };
+    (status, text.into())
 }
 
 async fn metrics(State(worker): State<Arc<Worker>>) -> impl IntoResponse {

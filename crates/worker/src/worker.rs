@@ -268,6 +268,7 @@ impl Worker {
             others_us,
             slowdown: self.resources.cpu.slowdown(),
             is_draining: self.is_draining.load(Relaxed),
+            has_failed_disk: self.resources.replicas.check_disk().is_err(),
         }
     }
 

@@ -1,4 +1,14 @@
 //! The unit of appending to a pack: a header, a manifest, and the segments that the manifest lists.
+//!
+//! ```text
+//! | be 72 "berth" | version | manifest's length | its checksum | manifest: labels, links | segment | segment ...
+//!        7            1              4                 4
+//! ```
+//!
+//! The version is that of all that the frame holds: the manifest, its links, and the segments with their
+//! summaries and bodies. All frames of a pack have the same one, since a process appends only to its own packs.
+//! A pack begins with an empty frame, so it names its version at least twice, and one damaged byte cannot pass
+//! for another version.
 
 use std::io;
 
@@ -8,8 +18,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Pack;
 
-/// Its last byte is the format's version.
-const MAGIC: [u8; 8] = *b"\xbe\x72berth\x01";
+/// Of everything that a worker stores. Raise it with any change to the bytes of a [`Manifest`], a [`Link`], a
+/// segment or a file in the data folder. Packs of a later version must not be named `NUMBER.pack`: builds from
+/// before this check delete such a file if they cannot read it.
+pub const FORMAT_VERSION: u8 = 1;
+const MAGIC: [u8; 8] = magic(FORMAT_VERSION);
 /// The magic number, and the manifest's length and checksum.
 const HEADER_BYTES: usize = 16;
 const SEARCH_BYTES: usize = 1 << 20;
@@ -38,6 +51,34 @@ pub(crate) struct Frame {
     pub payload_offset: u64,
 }
 
+/// What was found in a pack.
+#[derive(Default)]
+pub(crate) struct Reading {
+    /// Every intact frame, in order. Damage costs the frames that it touches and no later one.
+    pub frames: Vec<Frame>,
+    /// Some bytes belong to no intact frame.
+    pub has_gaps: bool,
+    pub foreign: Option<Foreign>,
+}
+
+/// A sign that a build with another format wrote the pack.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(crate) enum Foreign {
+    /// No frame is intact, and the first and another name this version.
+    Version(u8),
+    /// A manifest passes its checksum, and yet is not laid out as this build expects.
+    Manifest,
+}
+
+enum Flaw {
+    Damaged,
+    ForeignManifest,
+}
+
+const fn magic(version: u8) -> [u8; 8] {
+    [0xbe, 0x72, b'b', b'e', b'r', b't', b'h', version]
+}
+
 /// It covers the frame's position too, so that a frame in a user's data or in a misdirected write fails it.
 fn checksum(pack: &Pack, offset: u64, manifest: &[u8]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
@@ -49,51 +90,72 @@ fn checksum(pack: &Pack, offset: u64, manifest: &[u8]) -> [u8; 4] {
 
 /// The frame to write at `offset`, and where in it the segments begin.
 pub(crate) fn encode(pack: &Pack, offset: u64, manifest: &Manifest, segments: &[Bytes]) -> (Vec<u8>, usize) {
+    let labelled = manifest.segments.iter().map(|label| label.length as usize);
+    assert!(labelled.eq(segments.iter().map(Bytes::len)), "labels must give their segments' lengths");
     let manifest = postcard::to_stdvec(manifest).expect("a manifest is plain data");
-    let (length, checksum) = ((manifest.len() as u32).to_le_bytes(), checksum(pack, offset, &manifest));
+    let length = u32::try_from(manifest.len()).expect("a manifest is far below 4 GiB").to_le_bytes();
+    let checksum = checksum(pack, offset, &manifest);
     let mut parts = vec![&MAGIC[..], &length, &checksum, &manifest];
     parts.extend(segments.iter().map(|segment| &segment[..]));
     (parts.concat(), HEADER_BYTES + manifest.len())
 }
 
-/// Every intact frame, in order. Damage costs the frames that it touches and no later one.
-pub(crate) fn read_all(pack: &Pack) -> Vec<Frame> {
-    let (mut frames, mut offset) = (Vec::new(), 0);
+pub(crate) fn read_all(pack: &Pack) -> Reading {
+    let (mut reading, mut offset) = (Reading::default(), 0);
     while offset < pack.length() {
         offset = match read_at(pack, offset) {
-            Some(frame) => {
+            Ok(frame) => {
                 let payload: u64 = frame.manifest.segments.iter().map(|label| u64::from(label.length)).sum();
                 let end = frame.payload_offset + payload;
-                frames.push(frame);
+                reading.frames.push(frame);
                 end
             }
-            None => {
-                tracing::warn!(pack = pack.number, offset, "skipping a torn or damaged part of a pack");
-                next_magic(pack, offset + 1).unwrap_or(offset + SEARCH_BYTES as u64)
+            Err(flaw) => {
+                reading.has_gaps = true;
+                if let Flaw::ForeignManifest = flaw {
+                    reading.foreign = Some(Foreign::Manifest);
+                }
+                find(pack, MAGIC, offset + 1).unwrap_or(offset + SEARCH_BYTES as u64)
             }
         }
     }
-    frames
-}
-
-fn read_at(pack: &Pack, offset: u64) -> Option<Frame> {
-    let header = pack.read(offset, HEADER_BYTES).ok()?;
-    let length = u32::from_le_bytes(*header.strip_prefix(&MAGIC)?.first_chunk()?);
-    let start = offset + HEADER_BYTES as u64;
-    let manifest = pack.read(start, length as usize).ok()?;
-    if header[12..] != checksum(pack, offset, &manifest) {
-        return None;
+    if reading.frames.is_empty() && reading.foreign.is_none() {
+        reading.foreign = foreign_version(pack);
     }
-    Some(Frame { manifest: postcard::from_bytes(&manifest).ok()?, payload_offset: start + u64::from(length) })
+    reading
 }
 
-fn next_magic(pack: &Pack, mut offset: u64) -> io::Result<u64> {
-    while offset + MAGIC.len() as u64 <= pack.length() {
+fn read_at(pack: &Pack, offset: u64) -> Result<Frame, Flaw> {
+    let start = offset + HEADER_BYTES as u64;
+    let checked = || {
+        let header = pack.read(offset, HEADER_BYTES).ok()?;
+        let length = u32::from_le_bytes(*header.strip_prefix(&MAGIC)?.first_chunk()?);
+        let manifest = pack.read(start, length as usize).ok()?;
+        (header[12..] == checksum(pack, offset, &manifest)).then_some(manifest)
+    };
+    let bytes = checked().ok_or(Flaw::Damaged)?;
+    match postcard::take_from_bytes(&bytes) {
+        Ok((manifest, [])) => Ok(Frame { manifest, payload_offset: start + bytes.len() as u64 }),
+        _ => Err(Flaw::ForeignManifest),
+    }
+}
+
+fn foreign_version(pack: &Pack) -> Option<Foreign> {
+    let first = pack.read(0, MAGIC.len()).ok()?;
+    let version = *first.last()?;
+    let is_repeated = || find(pack, magic(version), 1).is_ok_and(|offset| offset < pack.length());
+    (version != FORMAT_VERSION && first == magic(version) && is_repeated())
+        .then_some(Foreign::Version(version))
+}
+
+/// The pack's length if there is no `magic` from `offset` on.
+fn find(pack: &Pack, magic: [u8; 8], mut offset: u64) -> io::Result<u64> {
+    while offset + magic.len() as u64 <= pack.length() {
         let window = pack.read(offset, SEARCH_BYTES.min((pack.length() - offset) as usize))?;
-        if let Some(found) = window.windows(MAGIC.len()).position(|bytes| bytes == MAGIC) {
+        if let Some(found) = window.windows(magic.len()).position(|bytes| bytes == magic) {
             return Ok(offset + found as u64);
         }
-        offset += (window.len() - MAGIC.len() + 1) as u64;
+        offset += (window.len() - magic.len() + 1) as u64;
     }
     Ok(pack.length())
 }

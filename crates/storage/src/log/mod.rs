@@ -5,7 +5,7 @@ pub(crate) mod frame;
 
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
@@ -29,6 +29,10 @@ pub(crate) struct Pack {
     synced_bytes: AtomicU64,
     /// A sync failed. The kernel may have dropped the pages, and a second sync would not say so.
     pub tainted: AtomicBool,
+    /// It is tainted, and nothing that can be read depends on it any more.
+    pub drained: AtomicBool,
+    /// It may hold the last copy of something that the index does not know of. See [`crate::salvage`].
+    pub set_aside: AtomicBool,
 }
 
 /// Where a segment's bytes begin.
@@ -39,7 +43,9 @@ pub(crate) struct Place {
 }
 
 pub(crate) struct Log {
-    directory: PathBuf,
+    pub directory: PathBuf,
+    /// Open, so that no other directory gets its inode.
+    opened: File,
     packs: Mutex<Vec<Arc<Pack>>>,
     tail: Mutex<Tail>,
     /// Held while syncing, so that those who wait share the next sync.
@@ -58,7 +64,8 @@ pub(crate) struct Tail {
 impl Pack {
     fn new(number: u64, file: File, length: u64) -> Arc<Pack> {
         let (length, synced_bytes) = (AtomicU64::new(length), AtomicU64::new(length));
-        Arc::new(Pack { number, file, length, synced_bytes, tainted: AtomicBool::new(false) })
+        let [tainted, drained, set_aside] = Default::default();
+        Arc::new(Pack { number, file, length, synced_bytes, tainted, drained, set_aside })
     }
 
     pub fn length(&self) -> u64 {
@@ -67,6 +74,29 @@ impl Pack {
 
     pub fn is_tainted(&self) -> bool {
         self.tainted.load(SeqCst)
+    }
+
+    /// While any pack does, no sync can vouch for all that is readable.
+    pub fn awaits_draining(&self) -> bool {
+        self.is_tainted() && !self.drained.load(SeqCst)
+    }
+
+    pub fn is_set_aside(&self) -> bool {
+        self.set_aside.load(SeqCst)
+    }
+
+    pub fn was_ever_synced(&self) -> bool {
+        self.synced_bytes.load(SeqCst) > 0
+    }
+
+    /// Somebody else has deleted its file, so its bytes last only as long as this process.
+    pub fn is_unlinked(&self) -> bool {
+        self.file.metadata().is_ok_and(|file| file.nlink() == 0)
+    }
+
+    /// Makes the next reads come from the disk.
+    pub fn drop_cached_pages(&self) -> io::Result<()> {
+        Ok(fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
 
     pub fn read(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -94,32 +124,52 @@ impl Pack {
 impl Log {
     pub fn open(directory: &Path) -> io::Result<Log> {
         fs::create_dir_all(directory)?;
+        let log = Log::view(directory)?;
+        let packs = log.packs();
+        for pack in &packs {
+            // A killed process leaves pages that can be read, and would still be lost with the power.
+            pack.tainted.store(pack.file.sync_data().is_err(), SeqCst);
+            // So does a sync that failed before, and no later one writes them. Only the disk may be believed.
+            pack.drop_cached_pages()?;
+        }
+        // The entries of these packs, or else that of the directory, which may be new.
+        File::open(directory.join(if packs.is_empty() { ".." } else { "." }))?.sync_all()?;
+        Ok(log)
+    }
+
+    /// The packs as they are now, for reading only: nothing in them is known to be durable.
+    pub fn view(directory: &Path) -> io::Result<Log> {
         let mut packs = Vec::new();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
             let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".pack"));
             let Some(number) = name.and_then(|name| name.parse().ok()) else { continue };
             let file = File::open(&path)?;
-            // A killed process leaves pages that can be read, and would still be lost with the power.
-            let tainted = file.sync_data().is_err();
-            // So does a sync that failed before, and no later one writes them. Only the disk may be believed.
-            fadvise(&file, 0, None, Advice::DontNeed)?;
             let length = file.metadata()?.len();
-            let pack = Pack::new(number, file, length);
-            pack.tainted.store(tainted, SeqCst);
-            packs.push(pack);
+            packs.push(Pack::new(number, file, length));
         }
-        // The entries of these packs, or else that of the directory, which may be new.
-        File::open(directory.join(if packs.is_empty() { ".." } else { "." }))?.sync_all()?;
         packs.sort_by_key(|pack| pack.number);
         let tail = Tail { active: None, next_number: packs.last().map_or(0, |pack| pack.number + 1) };
         Ok(Log {
             directory: directory.into(),
+            opened: File::open(directory)?,
             packs: Mutex::new(packs),
             tail: Mutex::new(tail),
             syncing: Mutex::default(),
             unsealed: Mutex::default(),
         })
+    }
+
+    /// Fails if the path no longer leads to the directory that was opened, as when a disk has been unmounted.
+    /// The files that are there then are not this log's to touch.
+    pub fn check_directory(&self) -> io::Result<()> {
+        let identity = |directory: fs::Metadata| (directory.dev(), directory.ino());
+        if identity(fs::metadata(&self.directory)?) != identity(self.opened.metadata()?) {
+            return Err(io::Error::other(
+                "another folder has taken its place: restart the worker to use that",
+            ));
+        }
+        Ok(())
     }
 
     /// Oldest first.
@@ -147,12 +197,18 @@ impl Log {
             Some(pack) => pack,
             None => self.create(tail)?,
         };
+        assert!(!pack.is_set_aside(), "only a pack of this run is appended to");
+        if pack.length() == 0 {
+            let (_, end) = pack.write(&mut Manifest::default(), &[])?;
+            pack.length.store(end, SeqCst);
+        }
         let (offset, end) = pack.write(manifest, segments)?;
         pack.length.store(end, SeqCst);
         Ok(Place { pack, offset })
     }
 
     fn create(&self, tail: &mut Tail) -> io::Result<Arc<Pack>> {
+        self.check_directory()?;
         let number = tail.next_number;
         tail.next_number += 1;
         let file = File::options().read(true).write(true).create_new(true).open(self.path(number))?;
@@ -172,12 +228,13 @@ impl Log {
         let _syncing = self.syncing.lock();
         for (goal, pack) in goals {
             let (synced_bytes, length) = (pack.synced_bytes.load(SeqCst), pack.length());
+            assert!(synced_bytes <= length && goal <= length, "a pack only grows");
             if synced_bytes >= goal || pack.is_tainted() {
                 continue;
             }
             pack.file.sync_data().inspect_err(|_| pack.tainted.store(true, SeqCst))?;
             if synced_bytes == 0 {
-                File::open(&self.directory)?.sync_all()?;
+                self.opened.sync_all()?;
             }
             pack.synced_bytes.store(length, SeqCst);
         }
@@ -192,6 +249,8 @@ impl Log {
 
     /// The directory is not synced: a pack that comes back holds only garbage and copies.
     pub fn delete(&self, pack: &Arc<Pack>) -> io::Result<()> {
+        assert!(!pack.is_set_aside(), "a pack that is set aside must stay");
+        self.check_directory()?;
         match fs::remove_file(self.path(pack.number)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}
@@ -201,7 +260,7 @@ impl Log {
         Ok(())
     }
 
-    fn path(&self, number: u64) -> PathBuf {
+    pub fn path(&self, number: u64) -> PathBuf {
         self.directory.join(format!("{number:010}.pack"))
     }
 }

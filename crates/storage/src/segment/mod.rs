@@ -3,6 +3,8 @@
 //!
 //! The summary has a zone and a checksum for every column of every row group, so that a reader can skip
 //! or check any part without touching the rest.
+//!
+//! The frame that holds a segment names its version: see [`crate::FORMAT_VERSION`].
 
 pub(crate) mod parquet;
 
@@ -99,6 +101,7 @@ impl Shape {
             });
             groups.push(GroupSummary { rows: count as u32, columns: columns.collect() });
         }
+        assert_eq!(first_row, rows.num_rows(), "the row groups hold every row");
         let summary = Summary {
             shape: self.clone(),
             arrow_bytes,
@@ -135,7 +138,8 @@ impl Summary {
         if start[4..PREFIX_BYTES] != crc32fast::hash(summary).to_le_bytes() {
             return None;
         }
-        Some((postcard::from_bytes(summary).ok()?, end))
+        let (summary, rest) = postcard::take_from_bytes(summary).ok()?;
+        rest.is_empty().then_some((summary, end))
     }
 
     /// Parses a whole segment, if every checksum in it holds.

@@ -173,12 +173,19 @@ impl Cache {
         if columns.iter().all(Option::is_none) {
             *columns = Box::default();
         }
-        self.used_bytes.fetch_sub(before - bytes(&columns), Relaxed);
+        self.uncharge(before - bytes(&columns));
         !columns.is_empty()
     }
 
     pub fn release(&self, slots: &mut Slots) {
-        self.used_bytes.fetch_sub(bytes(slots.columns.get_mut()), Relaxed);
+        self.uncharge(bytes(slots.columns.get_mut()));
+    }
+
+    fn uncharge(&self, bytes: usize) {
+        assert!(
+            self.used_bytes.fetch_sub(bytes, Relaxed) >= bytes,
+            "the cache frees only what it has charged"
+        );
     }
 
     /// While the cache has room the hand stands still, and would never meet the segments that are gone.

@@ -1,0 +1,81 @@
+//! Whether this worker may use a data folder at all.
+//!
+//! ```text
+//! worker-format-1    the version of the format of every file here; a folder without it is of version 1
+//! worker-name-w0     the worker whose replicas these are
+//! cluster-ID         its cluster, and inside, the highest version of the catalog that it has seen
+//! worker.lock
+//! packs/N.pack       links and segments
+//! spill/             emptied at every start
+//! ```
+//!
+//! Formats, names and ids are in the files' names, where damage to their contents cannot change them.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+
+use berth_storage::FORMAT_VERSION;
+
+pub(crate) const PACKS: &str = "packs";
+pub(crate) const CLUSTER_PREFIX: &str = "cluster-";
+const FORMAT_PREFIX: &str = "worker-format-";
+const NAME_PREFIX: &str = "worker-name-";
+/// A file's name has 255 bytes at most.
+const ESCAPED_NAME_BYTES_MAX: usize = 200;
+
+/// What follows `prefix` in the name of each file that has it.
+pub(crate) fn named(directory: &Path, prefix: &str) -> io::Result<Vec<String>> {
+    let mut found = Vec::new();
+    for entry in fs::read_dir(directory)? {
+        found
+            .extend(entry?.file_name().to_str().and_then(|name| name.strip_prefix(prefix)).map(String::from));
+    }
+    Ok(found)
+}
+
+/// Call it before anything in the folder is changed.
+pub(crate) fn check_format(directory: &Path) -> io::Result<()> {
+    match named(directory, FORMAT_PREFIX)?.into_iter().find(|found| *found != FORMAT_VERSION.to_string()) {
+        Some(version) => Err(io::Error::other(format!(
+            "it is in format version {version}, and this build knows only version {FORMAT_VERSION}: run the build \
+             that wrote it"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// A worker deletes what its cluster has not assigned to it. So it must never take packs for its own that are
+/// another worker's.
+pub(crate) fn claim(directory: &Path, name: &str) -> io::Result<()> {
+    let has_packs = match named(&directory.join(PACKS), "") {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => false,
+        files => files?.iter().any(|file| file.ends_with(".pack")),
+    };
+    let name = escape(name);
+    for other in named(directory, NAME_PREFIX)?.into_iter().filter(|other| *other != name) {
+        if has_packs {
+            return Err(io::Error::other(format!(
+                "it holds the replicas of worker \"{other}\": give that as --name, or empty the folder"
+            )));
+        }
+        fs::remove_file(directory.join(format!("{NAME_PREFIX}{other}")))?;
+    }
+    for file in [format!("{FORMAT_PREFIX}{FORMAT_VERSION}"), format!("{NAME_PREFIX}{name}")] {
+        // A worker whose disk is full must still start, to make room.
+        if let Err(error) = File::create(directory.join(&file)) {
+            tracing::warn!(file, %error, "cannot label the data folder until the next start");
+        }
+    }
+    Ok(())
+}
+
+fn escape(name: &str) -> String {
+    let escape = |byte: u8| match byte.is_ascii_alphanumeric() || b"-_.".contains(&byte) {
+        true => char::from(byte).to_string(),
+        false => format!("%{byte:02X}"),
+    };
+    let mut escaped: String = name.bytes().map(escape).collect();
+    escaped.truncate(ESCAPED_NAME_BYTES_MAX);
+    escaped
+}

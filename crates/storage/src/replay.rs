@@ -1,0 +1,94 @@
+//! Builds the index from the packs, and tells damage from a format that this build does not know.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+
+use berth_plan::{Code, Error, ReplicaKey, Result};
+
+use crate::Store;
+use crate::log::frame::{self, FORMAT_VERSION, Foreign};
+use crate::log::{Log, Place};
+use crate::segment::Summary;
+use crate::store::disk_error;
+
+/// Enough for most summaries, so that one read finds them.
+const SUMMARY_BYTES_GUESS: usize = 1024;
+
+impl Store {
+    /// Takes whatever is intact in `directory`. That may include garbage, which is collected again.
+    /// It refuses, having changed nothing, if a pack is in another format.
+    pub fn open(directory: &Path, cache_bytes: usize) -> Result<Arc<Store>> {
+        let store = Store::over(Log::open(directory).map_err(disk_error)?, cache_bytes);
+        if let Some((number, sign)) = store.replay(|_| true) {
+            return Err(refusal(&store.log.path(number), sign));
+        }
+        for pack in store.log.packs().iter().filter(|pack| pack.is_set_aside()) {
+            tracing::warn!(
+                pack = %store.log.path(pack.number).display(),
+                "part of a pack is torn or damaged: setting it aside until every replica here is complete"
+            );
+        }
+        Ok(Arc::new(store))
+    }
+
+    /// Sets aside every pack that it cannot read in full, and returns the first that is in another format.
+    pub(crate) fn replay(&self, is_wanted: impl Fn(&ReplicaKey) -> bool) -> Option<(u64, Foreign)> {
+        let mut replicas = self.replicas.write();
+        assert!(replicas.is_empty(), "a log is replayed once");
+        let (mut links, mut foreign) = (Vec::new(), None);
+        for pack in self.log.packs() {
+            let reading = frame::read_all(&pack);
+            foreign = foreign.or(reading.foreign.map(|sign| (pack.number, sign)));
+            pack.set_aside.store(reading.has_gaps, SeqCst);
+            let synced_bytes = reading.frames.last().map_or(0, |frame| frame.manifest.synced_bytes);
+            for frame in reading.frames {
+                let mut place = Place { pack: pack.clone(), offset: frame.payload_offset };
+                for label in frame.manifest.segments {
+                    if is_wanted(&label.key) {
+                        match read_summary(&place, label.length as usize, place.offset >= synced_bytes) {
+                            Some(parsed) => {
+                                let segment = self.segment(label, &place, parsed);
+                                replicas.entry(label.key).or_default().add_segment(segment);
+                            }
+                            None => pack.set_aside.store(true, SeqCst),
+                        }
+                    }
+                    place.offset += u64::from(label.length);
+                }
+                let wanted = frame.manifest.links.into_iter().filter(|(key, _)| is_wanted(key));
+                links.extend(wanted.map(|(key, link)| (key, link, pack.number)));
+            }
+        }
+        // Rewriting a pack moves old links behind new ones.
+        links.sort_by_key(|(_, link, _)| link.height);
+        for (key, link, pack) in links {
+            replicas.entry(key).or_default().add_link(link, pack);
+        }
+        foreign
+    }
+}
+
+/// A segment that may be torn is checked in full now, or a link to it would be acknowledged as synced.
+fn read_summary(place: &Place, length: usize, may_be_torn: bool) -> Option<(Summary, usize)> {
+    let read = |length| place.pack.read(place.offset, length).ok();
+    if may_be_torn {
+        return Summary::verify(&read(length)?);
+    }
+    let start = read(length.min(SUMMARY_BYTES_GUESS))?;
+    match Summary::length(&start)? {
+        needed if needed <= start.len() => Summary::parse(&start),
+        needed => Summary::parse(&read(needed.min(length))?),
+    }
+}
+
+fn refusal(pack: &Path, sign: Foreign) -> Error {
+    let format = match sign {
+        Foreign::Version(version) => format!("format version {version}"),
+        Foreign::Manifest => "an unknown format".into(),
+    };
+    Code::Unavailable.error(format!(
+        "{} is in {format}, and this build knows only version {FORMAT_VERSION}: run the build that wrote it",
+        pack.display()
+    ))
+}

@@ -1,0 +1,214 @@
+//! A store keeps what it cannot read, and refuses a format that it does not know.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::{Int64Array, RecordBatch};
+use berth_plan::*;
+use berth_storage::{Arrival, Intent, ScrubCursor, Store, Vote, segment};
+use tempfile::TempDir;
+
+const KEY: ReplicaKey = ReplicaKey { table: TableId(0), bucket: 0 };
+/// Its table is dropped, so that rewriting its pack is worthwhile.
+const GARBAGE: ReplicaKey = ReplicaKey { table: TableId(1), bucket: 0 };
+const MAGIC: &[u8] = b"\xbe\x72berth\x01";
+/// Where the frame begins that follows a pack's empty one.
+const FIRST: usize = 19;
+
+/// Every commit is decided, and this is the head.
+struct Decided(Head);
+
+impl Intent for Decided {
+    fn is_dropped(&self, table: TableId) -> bool {
+        table == GARBAGE.table
+    }
+    fn vote(&self, _: ReplicaKey) -> Option<Vote> {
+        Some(Vote { head: self.0, floor: self.0 })
+    }
+    fn may_still_win(&self, _: CommitId) -> bool {
+        false
+    }
+    fn guest_lifetime(&self, _: TableId) -> Option<Duration> {
+        None
+    }
+}
+
+struct Disk {
+    directory: TempDir,
+    store: Arc<Store>,
+    head: Head,
+}
+
+fn arrival(key: ReplicaKey, commit: CommitId, rows: i64) -> Arrival {
+    let columns = vec![Column { name: "n".into(), kind: ColumnType::BigInt, nullable: false }];
+    let (group, layout) = (GroupId(0), Layout::Replicated);
+    let table = Table { id: key.table, name: "t".into(), columns, group, layout, sort_by: Vec::new() };
+    let values = Int64Array::from_iter_values((0..rows).map(|row| hash::mix(row as u64) as i64));
+    let rows = RecordBatch::try_new(table.schema(), vec![Arc::new(values)]).unwrap();
+    Arrival { key, id: SegmentId::staged(commit, 0), commit, bytes: segment::encode(&table, &rows).unwrap() }
+}
+
+impl Disk {
+    /// One pack: so many commits of 100 rows, and then much garbage.
+    fn with_commits(commits: u64) -> Disk {
+        let directory = tempfile::tempdir().unwrap();
+        let (store, mut head) = (Store::open(directory.path(), 0).unwrap(), Head::EMPTY);
+        for sequence in 0..commits {
+            let commit = CommitId { writer: WriterId(1), sequence };
+            store.link(commit, vec![arrival(KEY, commit, 100)], &[(KEY, head, 1)]).unwrap();
+            store.sync().unwrap();
+            head = head.then(commit);
+        }
+        store.stage(vec![arrival(GARBAGE, CommitId { writer: WriterId(2), sequence: 0 }, 50_000)]).unwrap();
+        store.sync().unwrap();
+        Disk { directory, store, head }
+    }
+
+    fn pack(&self, number: u64) -> PathBuf {
+        self.directory.path().join(format!("{number:010}.pack"))
+    }
+
+    fn files(&self) -> BTreeMap<PathBuf, Vec<u8>> {
+        let paths = fs::read_dir(self.directory.path()).unwrap().map(|entry| entry.unwrap().path());
+        paths.map(|path| (path.clone(), fs::read(path).unwrap())).collect()
+    }
+
+    /// Changes a pack in place, and returns what it held.
+    fn change(&self, number: u64, change: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+        let before = fs::read(self.pack(number)).unwrap();
+        let mut after = before.clone();
+        change(&mut after);
+        fs::write(self.pack(number), after).unwrap();
+        before
+    }
+
+    fn restart(&mut self) -> Result<()> {
+        Store::open(self.directory.path(), 0).map(|store| self.store = store)
+    }
+
+    fn tidy(&self, seconds_later: u64) {
+        let (intent, now) = (Decided(self.head), Instant::now() + Duration::from_secs(seconds_later));
+        self.store.collect(&intent, now);
+        self.store.release_set_aside([(KEY, intent.vote(KEY).unwrap())].into_iter(), now);
+        self.store.reclaim().unwrap();
+    }
+
+    fn salvage(&self) {
+        self.store.salvage(&[(KEY, self.head)]).unwrap();
+    }
+
+    fn is_whole(&self) -> bool {
+        self.store.scrub(ScrubCursor::default(), u64::MAX);
+        self.store.lacking([(KEY, self.head)]).is_empty()
+    }
+}
+
+fn frames(pack: &[u8]) -> Vec<usize> {
+    (0..pack.len()).filter(|&offset| pack[offset..].starts_with(MAGIC)).collect()
+}
+
+#[test]
+fn whatever_is_unreadable_stays_until_the_damage_is_undone() {
+    type Harm = fn(&mut Vec<u8>);
+    let harms: [(&str, Harm); 7] = [
+        ("every magic", |pack| frames(pack).into_iter().for_each(|frame| pack[frame] ^= 1)),
+        ("one version", |pack| pack[FIRST + 7] = 2),
+        ("a manifest", |pack| pack[FIRST + 18] ^= 1),
+        ("a summary", |pack| {
+            let segment = FIRST + 16 + usize::from(pack[FIRST + 8]);
+            pack[segment + 10] ^= 1
+        }),
+        ("a body", |pack| pack[500] ^= 1),
+        ("all zeros", |pack| pack.fill(0)),
+        ("cut short", |pack| pack.truncate(1500)),
+    ];
+    for (harm, change) in harms {
+        for restarts in [false, true] {
+            let mut disk = Disk::with_commits(3);
+            let sound = disk.change(0, change);
+            let harmed = fs::read(disk.pack(0)).unwrap();
+            disk.restart().unwrap();
+            disk.tidy(3600);
+            assert!(!disk.is_whole(), "{harm}");
+            disk.salvage();
+            let files = disk.files();
+            disk.salvage();
+            disk.tidy(3600);
+            assert!(disk.files() == files && files[&disk.pack(0)] == harmed, "{harm}");
+
+            fs::write(disk.pack(0), sound).unwrap();
+            if restarts {
+                disk.restart().unwrap()
+            } else {
+                disk.salvage()
+            }
+            assert!(disk.is_whole(), "{harm}");
+            disk.tidy(3600);
+            assert_eq!(disk.store.set_aside_bytes(), 0, "{harm}");
+            disk.restart().unwrap();
+            disk.tidy(0);
+            assert!(disk.is_whole() && !disk.pack(0).exists(), "{harm}");
+        }
+    }
+}
+
+#[test]
+fn a_torn_tail_is_kept_only_until_later_votes_show_that_nothing_needs_it() {
+    let mut disk = Disk::with_commits(3);
+    disk.change(0, |pack| pack.truncate(pack.len() - 10));
+    disk.restart().unwrap();
+    disk.tidy(0);
+    assert!(disk.pack(0).exists(), "its last commit may be about to win");
+    disk.tidy(60);
+    assert!(!disk.pack(0).exists() && disk.is_whole());
+}
+
+#[test]
+fn what_a_lost_write_was_merged_from_is_kept_and_used() {
+    let mut disk = Disk::with_commits(8);
+    disk.restart().unwrap();
+    assert!(disk.store.compact(&[(KEY, Vote { head: disk.head, floor: disk.head })]).unwrap());
+    // To the store this is like a failed sync, after which the kernel has dropped the pages.
+    disk.change(1, |pack| pack.fill(0));
+    fs::remove_file(disk.pack(1)).unwrap();
+    disk.tidy(3600);
+    disk.tidy(3600);
+    assert!(!disk.is_whole() && disk.pack(0).exists());
+    disk.salvage();
+    assert!(disk.is_whole());
+    disk.store.sync().unwrap();
+}
+
+#[test]
+fn a_pack_that_is_deleted_under_the_store_is_written_again() {
+    let mut disk = Disk::with_commits(3);
+    disk.tidy(0);
+    fs::remove_file(disk.pack(1)).unwrap();
+    disk.tidy(0);
+    disk.restart().unwrap();
+    assert!(disk.is_whole());
+}
+
+#[test]
+fn another_version_is_refused_even_with_a_single_write() {
+    let mut disk = Disk::with_commits(0);
+    disk.change(0, |pack| frames(pack).into_iter().for_each(|frame| pack[frame + 7] = 2));
+    let files = disk.files();
+    let message = disk.restart().unwrap_err().message;
+    assert!(message.contains("format version 2") && message.contains("only version 1"), "{message}");
+    assert!(disk.files() == files);
+}
+
+#[test]
+fn a_manifest_with_another_field_is_refused_though_its_version_was_not_raised() {
+    let mut disk = Disk::with_commits(0);
+    disk.change(0, |pack| {
+        pack[8] += 1;
+        let covered = [&[0; 16], &pack[16..16 + usize::from(pack[8])]].concat();
+        pack[12..16].copy_from_slice(&crc32fast::hash(&covered).to_le_bytes());
+    });
+    assert!(disk.restart().unwrap_err().message.contains("an unknown format"));
+}

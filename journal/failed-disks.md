@@ -1,0 +1,37 @@
+# Failed disks
+
+## The problem
+
+A check from outside found that a worker of 5970c6f with a dead disk stayed `up` and healthy, and was never replaced. The
+keeper's roll call touched no disk. Every bucket there had silently lost a replica, so stopping one more worker failed commits.
+
+## What we built
+
+The worker probes its own disk, and says so when it has failed: on `/healthz`, in the load that rides on every reply, and by
+refusing commits and the roll call. Replacement then needs nothing new, and keeps its guard against replacing many at once.
+These options were weighed on paper, and not measured:
+
+| Option | Why not |
+|---|---|
+| Watch the errors of real writes | An idle worker has none, and a hang gives none |
+| Make the roll call sync | It comes every twelfth of `replace-after`, which is over a minute at the setting that we advise |
+| Sync the packs in the probe | A slow disk with much unsynced compaction would look hung |
+| Create a file for each probe | Its sync waits for the file system's journal, which 600 workers on one host share |
+| End the process | A read-only disk may hold the last copy, and a thread in a hung write cannot be ended |
+
+So the probe overwrites one block of a file that has no name. It also checks that the folder's path still leads to the folder that
+was opened, since open files go on working after their disk has been moved or unmounted.
+
+A failed worker is a last resort for queries rather than out of the question. If one storage system stalls under all workers, they
+can still answer from their caches.
+
+## What nearly went wrong
+
+A check-in makes a worker that was given up an active member again, so a failed one would have been given up and taken back for
+ever. It cannot just stop checking in: a failed sync is mended by upkeep, which runs on assignments. The check-in now says that
+the disk has failed, and gets an assignment without joining.
+
+## Limits
+
+- A disk that syncs the probe's block and hangs only on others is not noticed.
+- The tests make writes fail, freeze the file system and move the folder away. None makes reads fail.

@@ -1,0 +1,97 @@
+"""Workers delete nothing that they cannot read, or that is another's."""
+
+import subprocess
+import time
+
+import psycopg
+
+from cluster import fill, total, wait_until
+
+MAGIC = b"\xbe\x72berth\x01"
+#: Longer than a worker keeps what it has set aside once it has no use for it.
+PAST_RELEASE_S = 26
+
+
+def packs(*workers):
+    return {path: path.read_bytes() for worker in workers for path in (worker.data_dir / "packs").glob("*.pack")}
+
+
+def overwrite(files, change=lambda data: data):
+    for path, data in files.items():
+        with path.open("r+b") as file:
+            file.write(change(data))
+
+
+def refusal(worker, *flags):
+    ended = subprocess.run([*worker.argv, *flags], capture_output=True, text=True, timeout=20)
+    assert ended.returncode != 0
+    return ended.stderr
+
+
+def total_or_none(cluster):
+    try:
+        return total(cluster)
+    except psycopg.errors.SystemError:
+        return None
+
+
+def test_an_unknown_version_keeps_every_worker_from_starting_and_costs_nothing(start_cluster):
+    cluster = start_cluster(workers=3)
+    expected = fill(cluster)
+    cluster.down()
+    sound = packs(*cluster.workers)
+    overwrite(sound, lambda data: data.replace(MAGIC, MAGIC[:-1] + b"\x02"))
+    for worker in cluster.workers:
+        assert "format version 2, and this build knows only version 1" in refusal(worker)
+    overwrite(sound)
+    assert total(cluster.up()) == expected
+
+
+def test_a_worker_refuses_the_folder_of_another_worker_or_a_later_build(start_cluster):
+    cluster = start_cluster(workers=1)
+    expected = fill(cluster)
+    [worker] = cluster.workers
+    worker.kill()
+    assert 'the replicas of worker "w0"' in refusal(worker, "--name", "w9")
+    label = worker.data_dir / "worker-format-1"
+    later = label.rename(label.with_name("worker-format-2"))
+    assert "format version 2" in refusal(worker)
+    later.rename(label)
+    worker.start()
+    assert total(cluster) == expected
+
+
+def test_data_is_back_when_damage_to_every_replica_is_undone(start_cluster):
+    cluster = start_cluster(workers=3)
+    expected = fill(cluster)
+    cluster.down()
+    sound = packs(*cluster.workers)
+    overwrite(sound, lambda data: data.replace(MAGIC, b"rubbish!"))
+    harmed = packs(*cluster.workers)
+    cluster.up()
+    cluster.sql("CREATE TABLE other (n BIGINT)")
+    cluster.sql("INSERT INTO other VALUES (1)")
+    time.sleep(PAST_RELEASE_S)
+    assert harmed.items() <= packs(*cluster.workers).items()
+    assert total_or_none(cluster) is None
+
+    # On one worker, and with no restart. The others fetch from that one, and only then let go of their own.
+    first, *others = cluster.workers
+    overwrite({path: data for path, data in sound.items() if path.is_relative_to(first.data_dir)})
+    assert wait_until(lambda: total_or_none(cluster), "the data to be back") == expected
+    wait_until(lambda: not any(path.exists() for path in sound), "the packs that were set aside to go")
+    first.kill()
+    for worker in others:
+        worker.restart()
+    assert total(cluster) == expected
+
+
+def test_segments_that_rot_under_every_running_worker_can_be_put_back(start_cluster):
+    cluster = start_cluster(workers=3, flags=["--worker-set", "cache=0"])
+    expected = fill(cluster)
+    wait_until(lambda: all(worker.metric("berth_links") == 32 for worker in cluster.workers), "the third replica")
+    sound = packs(*cluster.workers)
+    overwrite(sound, lambda data: bytes(len(data)))
+    assert total_or_none(cluster) is None
+    overwrite(sound)
+    assert wait_until(lambda: total_or_none(cluster), "the data to be back") == expected
