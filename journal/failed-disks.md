@@ -25,6 +25,17 @@ was opened, since open files go on working after their disk has been moved or un
 A failed worker is a last resort for queries rather than out of the question. If one storage system stalls under all workers, they
 can still answer from their caches.
 
+## Measured
+
+Four workers, `replace-after` 5 s, one run of each on a busy host. Seconds from the fault, and from its end:
+
+| The disk | Unhealthy | Replaced | Up again | Errors at two writers and a reader |
+|---|---|---|---|---|
+| fails every write | 5.9 | 18.3 | 5.9 | none |
+| is frozen | 17.1 | 30.3 | 5.2 | none |
+
+An idle worker whose ext4 had made itself read-only was `down` after 8.8 s.
+
 ## What nearly went wrong
 
 A check-in makes a worker that was given up an active member again, so a failed one would have been given up and taken back for

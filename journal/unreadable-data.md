@@ -42,7 +42,7 @@ its pages may never have been synced. It rests ten times as long as each look to
 
 ## The other ways to delete
 
-We read every path that deletes, and found four more. All came from reading, not from a failure.
+We read every path that deletes, and found four more.
 
 - Rewriting a pack copied a damaged segment as it was, and deleted the original. If the fault lay in the reading, that destroyed
   good bytes. A damaged segment now stays, and keeps its pack.
@@ -52,6 +52,10 @@ We read every path that deletes, and found four more. All came from reading, not
   garbage. Such a loss now sets aside all older packs.
 - A worker started under another name, as when a host is renamed, votes on nothing. All its replicas were guest copies, and went
   after 90 s. The folder now records the name.
+
+Only afterwards did we write a test for failed syncs on all replicas at once: every disk refuses writes for 11 s under commits,
+while the kernel drops its pages. In one run of three, 5970c6f was still failing commits and reads a minute after the disks were back.
+This design passed 18 runs of 18.
 
 We also made a worker refuse packs that have no `cluster-ID` file, since it offers them to whichever cluster answers. That was
 wrong: `faults/test_haste.py` deletes files at random, and expects the worker to repair itself. We took it back.

@@ -6,6 +6,7 @@ import time
 import pytest
 
 import machines
+from batches import Batches
 from cluster import Cluster, fill, total, wait_until
 
 pytestmark = [pytest.mark.root, pytest.mark.skipif(not machines.can_make_flaky_disks(), reason="needs loop devices")]
@@ -73,3 +74,26 @@ def test_neither_a_full_disk_nor_a_slow_one_has_failed(tmp_path):
                 time.sleep(0.2)
         assert total(cluster) == expected
     assert not [worker.name for worker in cluster.workers if "the disk has failed" in worker.log.read_text()]
+
+
+def test_an_outage_of_every_disk_under_load_loses_no_confirmed_commit(tmp_path):
+    """Meanwhile the workers go on compacting and rewriting, into pages that the kernel then drops."""
+    disks = [tmp_path / f"cluster/data/w{index}" for index in range(3)]
+    with contextlib.ExitStack() as stack:
+        outages = [stack.enter_context(machines.flaky_disk(disk)) for disk in disks]
+        cluster = stack.enter_context(Cluster(tmp_path / "cluster", workers=3, flags=SETTINGS))
+        batches = Batches(cluster)
+        with batches.running():
+            batches.wait_for_commits(50)
+            with outages[0](), outages[1](), outages[2]():
+                for disk in disks * 6:
+                    time.sleep(0.6)
+                    with contextlib.suppress(OSError):  # Packs come and go.
+                        machines.evict(disk)
+            batches.wait_for_commits()
+        for worker in cluster.workers:
+            worker.kill()
+            machines.evict(worker.data_dir)
+        cluster.up()
+        batches.check_everywhere()
+    assert not cluster.panics()
