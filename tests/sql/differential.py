@@ -109,7 +109,7 @@ class Pair:
         second = self.unoptimised(query) if difference else None
         if second is not None and not reference.difference(second, rows, query.ordered):
             return Outcome("equal", "once DuckDB's optimiser is off")
-        return Outcome("wrong", difference) if difference else Outcome("equal")
+        return Outcome("wrong", difference) if difference else Outcome("equal", "" if rows else "but empty")
 
     def expected(self, query):
         timer = threading.Timer(MOST_REFERENCE_SECONDS, self.duckdb.interrupt)

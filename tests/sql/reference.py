@@ -16,6 +16,11 @@ def connect(threads=1):
     return connection
 
 
+def is_empty(rows):
+    """No rows, or only the NULLs and zeros that aggregates give for none."""
+    return not any(cell not in (None, 0) for row in rows for cell in row)
+
+
 def difference(expected, got, ordered):
     """Says how the rows differ, or returns None."""
     if not ordered:

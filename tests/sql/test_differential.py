@@ -10,4 +10,6 @@ def test_random_queries_equal_the_reference(cluster, seed):
     counts, reports = differential.run_seed(cluster.url, seed)
     assert not reports, "\n".join(reports)
     # A refusal is no wrong answer, but refusing much would make this test empty.
-    assert counts["equal"] >= 0.95 * differential.QUERIES_PER_SEED, counts
+    assert counts["equal"] + counts["equal but empty"] >= 0.95 * differential.QUERIES_PER_SEED, counts
+    # Two empty answers agree whatever the plan does.
+    assert counts["equal"] >= 0.5 * differential.QUERIES_PER_SEED, counts

@@ -29,7 +29,7 @@ def test_a_body_is_read_back_with_the_same_meaning(db):
 @pytest.mark.parametrize("seed", range(8))
 def test_random_queries_survive_export(cluster, seed):
     tables = random_tables.tables(random.Random(seed), f"export{seed}")
-    pair, counts = differential.Pair(cluster.url), Counter()
+    pair, counts, answered = differential.Pair(cluster.url), Counter(), 0
     with pair.berth, pair.holding(tables):
         for number in range(differential.QUERIES_PER_SEED):
             rng = random.Random(f"{seed}/{number}")
@@ -43,9 +43,11 @@ def test_random_queries_survive_export(cluster, seed):
                 continue
             counts["exported"] += 1
             rows = pair.berth.execute(submit).fetchall()
+            answered += bool(rows)
             difference = reference.difference(pair.duckdb.execute(query.sql).fetchall(), rows, query.ordered)
             if difference:
                 difference = reference.difference(pair.unoptimised(query), rows, query.ordered)
             assert not difference, f"{query.sql}\n{submit.as_string()}"
 
     assert counts["exported"] >= 0.8 * counts.total(), counts
+    assert answered >= 0.5 * counts["exported"], "two empty answers agree whatever the plan does"

@@ -17,6 +17,8 @@ def answers(tmp_path_factory):
     folder = tmp_path_factory.mktemp("freight")
     bench("generate", *DATA, "--dir", folder)
     subprocess.run([sys.executable, ROOT / "bench/answers.py", folder, folder / "answers.json"], check=True)
+    for name, variants in json.loads((folder / "answers.json").read_text())["queries"].items():
+        assert any(variant["rows"] for variant in variants), f"{name} finds nothing, so its check proves little"
     return folder / "answers.json"
 
 

@@ -11,6 +11,7 @@ import pytest
 import reference
 from cluster import ROOT, Cluster
 from scale import SCALE, WORKER_COUNTS
+from tpc_loosened import TPCDS, loosened
 
 CACHE = ROOT / "target/tpc"
 GENERATORS = ["duckdb==1.5.5", "duckdb-extension-tpch==1.5.5", "duckdb-extension-tpcds==1.5.5"]
@@ -74,9 +75,13 @@ class Warehouse:
             )
             cluster.load(file.stem, file)
 
-    def difference(self, number):
-        sql = self.queries[number - 1]
-        return reference.difference(self.duckdb.execute(sql).fetchall(), self.cluster.sql(sql), ordered=True)
+    def check(self, number, looser=None):
+        """The query as it was published and, if there are `looser` conditions, with those. The last must find rows."""
+        published = self.queries[number - 1]
+        for sql in [published, loosened(published, looser)] if looser else [published]:
+            expected = self.duckdb.execute(sql).fetchall()
+            assert not reference.difference(expected, self.cluster.sql(sql), ordered=True), sql
+        assert not reference.is_empty(expected), "the reference finds nothing, so the comparison proves little"
 
 
 @contextlib.contextmanager
@@ -100,9 +105,9 @@ def tpcds(tmp_path_factory):
 
 @pytest.mark.parametrize("number", range(1, 23))
 def test_tpch(tpch, number):
-    assert not tpch.difference(number)
+    tpch.check(number)
 
 
 @pytest.mark.parametrize("number", range(1, 100))
 def test_tpcds(tpcds, number):
-    assert not tpcds.difference(number)
+    tpcds.check(number, TPCDS.get(number))
