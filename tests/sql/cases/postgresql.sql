@@ -88,10 +88,6 @@ SELECT array_agg(a) FROM (SELECT v AS a, v AS b, 1 AS c FROM sparse ORDER BY a D
 -- rows: [(2,), (3,), (1,)]
 SELECT v FROM sparse s ORDER BY (SELECT count(*) FROM orders o WHERE o.k = s.k) DESC, v LIMIT 3;
 
--- The escapes in a bytea were taken for bytes.
--- error: 0A000
-SELECT '\xdead'::bytea;
-
 -- A scalar subquery with no row was not taken for NULL, since its column could not be.
 SELECT v FROM sparse s WHERE {v NOT IN (SELECT (SELECT count(*) FROM orders o WHERE o.k = e.k GROUP BY k) FROM everywhere e)|
 (SELECT count(*) FROM orders o WHERE o.k = s.k GROUP BY k) NOT IN (SELECT 1000)};

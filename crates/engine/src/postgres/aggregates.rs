@@ -23,6 +23,7 @@ use super::finishing::Finished;
 use super::frames::{FloatTotal, Recomputed};
 use super::interval_order::Extreme;
 use super::intervals::INTERVAL;
+use super::statistics;
 use super::sum::{DistinctSum, GroupSums, Sum};
 
 /// The sum of bigints is a bigint, so that optimisers may put one sum on top of another.
@@ -36,15 +37,16 @@ static OWN_COERCION: LazyLock<Signature> = LazyLock::new(|| Signature::user_defi
 
 /// Ours, in place of DataFusion's.
 pub(super) fn checked(builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+    if let Some(statistic) = statistics::in_place_of(&builtin) {
+        return Aggregate::of(Kind::Recomputed, statistic);
+    }
     let kind = match builtin.name() {
         "sum" => return SUM.clone(),
         "min" => return MIN.clone(),
         "avg" => Kind::Avg,
         "max" => Kind::Max,
-        "stddev" | "stddev_pop" | "var" | "var_pop" | "covar_samp" | "covar_pop" | "corr" | "bool_and"
-        | "bool_or" => Kind::Recomputed,
+        "bool_and" | "bool_or" => Kind::Recomputed,
         name if name.starts_with("bit_") => Kind::Recomputed,
-        name if name.starts_with("regr_") && name != "regr_count" => Kind::Recomputed,
         _ => return builtin,
     };
     Aggregate::of(kind, builtin)

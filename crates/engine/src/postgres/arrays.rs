@@ -1,5 +1,7 @@
-//! Functions of arrays. DataFusion's change only the first match, and give NULL for a NULL to look for.
+//! Functions of arrays. DataFusion's change only the first match, give NULL for a NULL to look for, find that an
+//! array contains a NULL, and take an array of two dimensions for one of arrays.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListArray, UInt32Array};
@@ -8,10 +10,15 @@ use arrow::compute::kernels::cmp::not_distinct;
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{filter, not, take};
 use arrow::datatypes::{DataType, Field};
+use arrow::row::{RowConverter, SortField};
+use datafusion::common::DFSchema;
 use datafusion::error::Result;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
+use datafusion::logical_expr::{Expr, ExprSchemable, cast};
+use datafusion::sql::sqlparser::ast::BinaryOperator;
 
-use super::scalar::Scalar;
+use super::scalar::{Scalar, is_untyped};
 
 pub(super) const REMOVE: Scalar = Scalar {
     name: "array_remove",
@@ -36,6 +43,103 @@ pub(super) const REPLACE: Scalar = Scalar {
         Ok(lists(items.offsets, values, &arguments[0]))
     },
 };
+
+/// An array of any number of dimensions, as one of one.
+pub(super) const ELEMENTS: Scalar = Scalar {
+    name: "array_elements",
+    takes: |kinds| match kinds {
+        [DataType::List(_) | DataType::Null] => Some(kinds.to_vec()),
+        [DataType::FixedSizeList(item, _) | DataType::LargeList(item)] => {
+            Some(vec![DataType::List(item.clone())])
+        }
+        _ => None,
+    },
+    gives: |kinds| match &kinds[0] {
+        DataType::List(item) if matches!(item.data_type(), DataType::List(_)) => {
+            (ELEMENTS.gives)(&[item.data_type().clone()])
+        }
+        DataType::List(item) => DataType::new_list(item.data_type().clone(), true),
+        other => other.clone(),
+    },
+    compute: |arguments| {
+        if arguments[0].data_type().is_null() {
+            return Ok(arguments[0].clone());
+        }
+        let Items { mut values, mut offsets } = Items::of(&arguments[0]);
+        while matches!(values.data_type(), DataType::List(_)) {
+            let inner = Items::of(&values);
+            offsets = OffsetBuffer::new(offsets.iter().map(|end| inner.offsets[*end as usize]).collect());
+            values = inner.values;
+        }
+        Ok(lists(offsets, values, &arguments[0]))
+    },
+};
+
+pub(super) const CONTAINS: Scalar = Scalar {
+    name: "arraycontains",
+    takes: two_arrays,
+    gives: |_| DataType::Boolean,
+    compute: |arguments| look_up(arguments, |found, sought| found == sought),
+};
+
+pub(super) const OVERLAPS: Scalar = Scalar {
+    name: "arrayoverlap",
+    compute: |arguments| look_up(arguments, |found, _| found > 0),
+    ..CONTAINS
+};
+
+fn two_arrays(kinds: &[DataType]) -> Option<Vec<DataType>> {
+    let [DataType::List(one), DataType::List(other)] = kinds else { return None };
+    Some(vec![DataType::new_list(comparison_coercion(one.data_type(), other.data_type())?, true); 2])
+}
+
+/// Looks for the items of each second array in the first. `judge` gets how many were found, and of how many.
+fn look_up(arguments: &[ArrayRef], judge: fn(usize, usize) -> bool) -> Result<ArrayRef> {
+    let [whole, part] = [0, 1].map(|at| Items::of(&arguments[at]));
+    let converter = RowConverter::new(vec![SortField::new(whole.values.data_type().clone())])?;
+    let (held, sought) = (
+        converter.convert_columns(&[whole.values])?,
+        converter.convert_columns(std::slice::from_ref(&part.values))?,
+    );
+    let nulls = part.values.logical_nulls();
+    let answers = (0..arguments[0].len()).map(|row| {
+        let places = |ends: &OffsetBuffer<i32>| ends[row] as usize..ends[row + 1] as usize;
+        let held: HashSet<_> = places(&whole.offsets).map(|at| held.row(at)).collect();
+        let is_found = |at: &usize| {
+            nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*at)) && held.contains(&sought.row(*at))
+        };
+        let answer = judge(places(&part.offsets).filter(is_found).count(), places(&part.offsets).len());
+        arguments.iter().all(|arrays| arrays.is_valid(row)).then_some(answer)
+    });
+    Ok(Arc::new(answers.collect::<BooleanArray>()))
+}
+
+/// `@>`, `<@` and `&&`.
+#[derive(Debug)]
+pub(super) struct Containment;
+
+impl ExprPlanner for Containment {
+    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let (test, whole, part) = match raw.op {
+            BinaryOperator::AtArrow => (CONTAINS, &raw.left, &raw.right),
+            BinaryOperator::ArrowAt => (CONTAINS, &raw.right, &raw.left),
+            BinaryOperator::PGOverlap => (OVERLAPS, &raw.left, &raw.right),
+            _ => return Ok(PlannerResult::Original(raw)),
+        };
+        let kinds = [whole.get_type(schema)?, part.get_type(schema)?];
+        let Some(array) = kinds.iter().find(|kind| kind.is_list()) else {
+            return Ok(PlannerResult::Original(raw));
+        };
+        let elements = |operand: &Expr, kind| {
+            ELEMENTS.call(vec![if is_untyped(kind) {
+                cast(operand.clone(), array.clone())
+            } else {
+                operand.clone()
+            }])
+        };
+        Ok(PlannerResult::Planned(test.call(vec![elements(whole, &kinds[0]), elements(part, &kinds[1])])))
+    }
+}
 
 /// For an array, and values like its items. Quoted constants take the items' type.
 fn with_items(kinds: &[DataType]) -> Option<Vec<DataType>> {

@@ -12,11 +12,11 @@ use datafusion::logical_expr::{Cast, Expr, ExprSchemable, lit};
 use datafusion::scalar::ScalarValue;
 
 use super::arithmetic::Arithmetic;
-use super::array_text;
 use super::digits::TO_DECIMAL;
 use super::intervals::{DURATION, IN_DAYS};
 use super::print::AS_TEXT;
 use super::scalar::Scalar;
+use super::{array_text, bytea};
 
 /// [`readable`] for a column. Takes the text, and a NULL of the type that is wanted.
 pub(super) const READABLE: Scalar = Scalar {
@@ -58,8 +58,8 @@ pub(super) fn prepared(value: Expr, to: &DataType, schema: &DFSchema) -> Result<
         (DataType::Duration(_), DataType::Interval(_)) => {
             IN_DAYS.call(vec![value.cast_to(&DURATION, schema)?])
         }
-        (_, DataType::Binary) if has_backslash(&value) => {
-            return not_impl_err!("escapes in a bytea constant; use decode(..., 'hex')");
+        _ if from.is_string() && to.is_binary() => {
+            bytea::FROM_TEXT.call(vec![value.cast_to(&DataType::Utf8View, schema)?])
         }
         (_, DataType::List(_)) if from.is_string() => array(&value)?,
         (_, DataType::Date32 | DataType::Timestamp(..) | DataType::Interval(_)) if from.is_string() => {
@@ -77,10 +77,6 @@ pub(super) fn prepared(value: Expr, to: &DataType, schema: &DFSchema) -> Result<
 /// A cast would round too, but DataFusion takes it out of a comparison with a constant.
 fn rounded(decimal: Expr, places: i8) -> Expr {
     round(vec![decimal, lit(i32::from(places))])
-}
-
-fn has_backslash(constant: &Expr) -> bool {
-    constant.as_literal().and_then(ScalarValue::try_as_str).flatten().is_some_and(|text| text.contains('\\'))
 }
 
 /// The items of `'{a,b}'`, all of which Arrow would take for one.

@@ -22,7 +22,7 @@ use datafusion::scalar::ScalarValue;
 
 use super::interval_order::has_range_of_intervals;
 use super::intervals::SPAN;
-use super::{quoted, rewrite_node};
+use super::{bytea, quoted, rewrite_node};
 
 /// Runs before DataFusion's own coercion, which then has nothing to do.
 #[derive(Debug)]
@@ -46,7 +46,13 @@ impl AnalyzerRule for CommonType {
 }
 
 fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    if let Expr::ScalarFunction(call) = &mut expr
+        && bytea::type_arguments(call, schema)?
+    {
+        return rewrite(expr, schema).map(|rest| Transformed::yes(rest.data));
+    }
     match &mut expr {
+        Expr::Like(like) if like.expr.get_type(schema)?.is_binary() => not_impl_err!("LIKE on a bytea"),
         Expr::InSubquery(test) => {
             let set = &mut test.subquery.subquery;
             let element = set.schema().field(0).data_type().clone();
@@ -134,6 +140,9 @@ fn make_room_for_default(arguments: &mut [Expr], schema: &DFSchema) -> Result<bo
         (_, DataType::Float64) if kind.is_numeric() => Some(other),
         _ if kind.is_floating() || !kind.is_numeric() => None,
         (_, DataType::Float32) => Some(other),
+        (_, DataType::Int64) if default.as_literal().is_some_and(|value| value.cast_to(&kind).is_err()) => {
+            binary_numeric_coercion(&kind, &other)
+        }
         (_, DataType::Decimal128(..)) => binary_numeric_coercion(&kind, &other),
         _ => None,
     };

@@ -9,6 +9,8 @@ mod aggregates;
 mod arithmetic;
 pub mod array_text;
 mod arrays;
+mod bits;
+mod bytea;
 mod casts;
 mod checks;
 mod coalesce;
@@ -33,12 +35,14 @@ mod patterns;
 pub mod print;
 mod quoted;
 mod quotient;
+mod quoting;
 mod refusals;
 mod regex;
 mod respell;
 mod rows;
 mod scalar;
 pub mod search;
+mod statistics;
 mod subscripts;
 mod sum;
 pub mod syntax;
@@ -73,6 +77,9 @@ pub use types::type_planner;
 const LEFT_OUT: [&str; 6] =
     ["arrow_cast", "arrow_try_cast", "array_dims", "array_remove", "array_replace", "to_char"];
 const OWN_SCALARS: &[scalar::Scalar] = &[
+    arrays::CONTAINS,
+    arrays::ELEMENTS,
+    arrays::OVERLAPS,
     arrays::REMOVE,
     arrays::REPLACE,
     casts::READABLE,
@@ -102,7 +109,14 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
 
 pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     let mut planners = SessionStateDefaults::default_expr_planners();
-    planners.splice(..0, [Arc::new(refusals::Refusals) as _, Arc::new(subscripts::Subscripts) as _]);
+    planners.splice(
+        ..0,
+        [
+            Arc::new(refusals::Refusals) as _,
+            Arc::new(arrays::Containment) as _,
+            Arc::new(subscripts::Subscripts) as _,
+        ],
+    );
     planners.push(Arc::new(operators::Operators));
 
     // Of two functions with one name, the later wins.
@@ -116,7 +130,8 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
         extract::function(),
         truncate::function(),
     ]);
-    let scalars = scalars.chain(OWN_SCALARS.iter().chain(&regex::FUNCTIONS).map(|scalar| scalar.function()));
+    let families = [OWN_SCALARS, &bits::FUNCTIONS, &bytea::FUNCTIONS, &quoting::FUNCTIONS, &regex::FUNCTIONS];
+    let scalars = scalars.chain(families.concat().into_iter().map(scalar::Scalar::function));
     let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter().map(aggregates::checked);
     let windows = SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible);
 

@@ -14,7 +14,9 @@ use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::aggregates::{SQL_SUM, SUM};
 use super::arithmetic::Arithmetic;
+use super::bits;
 use super::intervals::{ADD_DAYS, DIVIDE, INTERVAL, MULTIPLY, is_interval};
+use super::scalar::Scalar;
 
 #[derive(Debug)]
 pub(super) struct Operators;
@@ -33,6 +35,10 @@ impl ExprPlanner for Operators {
                 let left = cast(raw.left, DataType::Utf8View);
                 return Ok(PlannerResult::Original(RawBinaryExpr { left, ..raw }));
             }
+            BinaryOperator::StringConcat => return Ok(PlannerResult::Original(beside_bytes(raw, schema))),
+            BinaryOperator::PGBitwiseShiftLeft => return planned(bits::SHIFT_LEFT, raw),
+            BinaryOperator::PGBitwiseShiftRight => return planned(bits::SHIFT_RIGHT, raw),
+            BinaryOperator::PGBitwiseXor => return planned(bits::XOR, raw),
             Eq | NotEq | Lt | LtEq | Gt | GtEq => {
                 return Ok(PlannerResult::Original(with_typed_text(raw, schema)));
             }
@@ -87,6 +93,23 @@ fn with_typed_text(mut raw: RawBinaryExpr, schema: &DFSchema) -> RawBinaryExpr {
             Ok(DataType::Boolean) => raw.right = cast(raw.right, DataType::Boolean),
             Ok(DataType::Duration(_)) => raw.right = cast(raw.right, INTERVAL),
             _ => {}
+        }
+    }
+    raw
+}
+
+fn planned(function: Scalar, raw: RawBinaryExpr) -> Result<PlannerResult<RawBinaryExpr>> {
+    Ok(PlannerResult::Planned(function.call(vec![raw.left, raw.right])))
+}
+
+/// `||` takes a quoted constant beside a bytea for a bytea. DataFusion would make text of both.
+fn beside_bytes(mut raw: RawBinaryExpr, schema: &DFSchema) -> RawBinaryExpr {
+    for (bytes, constant) in [(0, 1), (1, 0)] {
+        let operands = [&mut raw.left, &mut raw.right];
+        if matches!(operands[constant], Expr::Literal(ScalarValue::Utf8(_), _))
+            && operands[bytes].get_type(schema).is_ok_and(|kind| kind.is_binary())
+        {
+            *operands[constant] = cast(std::mem::take(operands[constant]), DataType::Binary);
         }
     }
     raw

@@ -32,12 +32,13 @@ fn with_backslashes(pattern: &str, escape: Option<char>) -> String {
     out
 }
 
-/// `format`, if its template has only `%s` and `%%`.
+/// `format`, if its template has only `%s`, `%L` and `%%`.
 pub(super) fn formatted(template: &str, values: &[Expr]) -> Option<Expr> {
     let (mut parts, mut values, mut rest) = (Vec::new(), values.iter(), template);
     while let Some((before, after)) = rest.split_once('%') {
         let value = match after.chars().next()? {
             's' => values.next()?.clone(),
+            'L' => call("quote_nullable", [values.next()?.clone()]),
             '%' => text("%"),
             _ => return None,
         };

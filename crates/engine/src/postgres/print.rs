@@ -15,10 +15,10 @@ use berth_plan::ColumnType;
 use chrono::{Datelike, NaiveDate, TimeDelta};
 use datafusion::error::Result;
 
-use super::array_text;
 use super::arrays::{Items, lists};
 use super::intervals::{DURATION, INTERVAL};
 use super::scalar::Scalar;
+use super::{array_text, bytea};
 
 /// It takes the types that Arrow's cast would print otherwise.
 pub(super) const AS_TEXT: Scalar = Scalar {
@@ -30,6 +30,7 @@ pub(super) const AS_TEXT: Scalar = Scalar {
             [DataType::Timestamp(..)] => ColumnType::TimestampTz.arrow(),
             [DataType::Interval(_)] => INTERVAL,
             [DataType::Duration(_)] => DURATION,
+            [kind] if kind.is_binary() => DataType::Binary,
             [list @ DataType::List(_)] => list.clone(),
             _ => return None,
         }])
@@ -43,6 +44,7 @@ pub(super) const AS_TEXT: Scalar = Scalar {
             DataType::Timestamp(_, zone) => {
                 texts::<TimestampMicrosecondType>(column, |us, out| timestamp(us, zone.is_some(), out))
             }
+            DataType::Binary => bytea::as_text(column),
             DataType::List(_) => arrays_as_text(column)?,
             DataType::Interval(_) => texts::<IntervalMonthDayNanoType>(column, interval),
             _ => texts::<DurationMicrosecondType>(column, duration),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::AsArray;
 use arrow::datatypes::{DataType, Int64Type};
-use datafusion::common::DFSchema;
+use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::functions_nested::expr_fn::array_element;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawFieldAccessExpr};
@@ -34,11 +34,18 @@ impl ExprPlanner for Subscripts {
         schema: &DFSchema,
     ) -> Result<PlannerResult<RawFieldAccessExpr>> {
         let is_positive = |index: &Expr| matches!(index, Expr::Literal(ScalarValue::Int64(Some(1..)), _));
+        let is_slice =
+            |array: &Expr| matches!(array, Expr::ScalarFunction(call) if call.name() == "array_slice");
+        let has_dimensions = |array: &Expr| matches!(array.get_type(schema), Ok(DataType::List(item)) if item.data_type().is_list());
         let bound = |index: Box<Expr>| Box::new(SUBSCRIPT.call(vec![*index]));
         let field_access = match field_access {
             other if matches!(expr.get_type(schema), Ok(DataType::Map(..))) => other,
             GetFieldAccess::ListIndex { key } if !is_positive(&key) => {
                 return Ok(PlannerResult::Planned(array_element(expr, *bound(key))));
+            }
+            // DataFusion would slice the first dimension twice.
+            GetFieldAccess::ListRange { .. } if is_slice(&expr) && has_dimensions(&expr) => {
+                return not_impl_err!("a slice of an array's second dimension");
             }
             GetFieldAccess::ListRange { start, stop, stride } => {
                 GetFieldAccess::ListRange { start: bound(start), stop: bound(stop), stride }

@@ -9,7 +9,8 @@ use datafusion::error::Result;
 use datafusion::logical_expr::expr::{NullTreatment, WindowFunction};
 use datafusion::logical_expr::function::{ExpressionArgs, PartitionEvaluatorArgs, WindowUDFFieldArgs};
 use datafusion::logical_expr::{
-    LimitEffect, PartitionEvaluator, Signature, WindowFunctionDefinition, WindowUDF, WindowUDFImpl, when,
+    Expr, LimitEffect, PartitionEvaluator, Signature, WindowFunctionDefinition, WindowUDF, WindowUDFImpl,
+    when,
 };
 use datafusion::physical_expr::PhysicalExpr;
 
@@ -18,6 +19,10 @@ pub(super) fn make_encodable(call: &mut WindowFunction) -> Result<()> {
     let is_aggregate = matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_));
     if !is_aggregate && call.params.null_treatment == Some(NullTreatment::IgnoreNulls) {
         return not_impl_err!("IGNORE NULLS in {}", call.fun.name());
+    }
+    // DataFusion reads it once, and would blame the data.
+    if call.fun.name() == "nth_value" && call.params.args.get(1).is_some_and(Expr::any_column_refs) {
+        return not_impl_err!("a position in nth_value that is not a constant");
     }
     let Some(filter) = call.params.filter.take() else { return Ok(()) };
     let skips_nulls =

@@ -12,13 +12,13 @@ use datafusion::error::DataFusionError;
 use datafusion::logical_expr::{
     ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
-use datafusion_pg_catalog::pg_catalog::{array_bounds_udf, create_current_schemas_udf, quote_ident_udf};
+use datafusion_pg_catalog::pg_catalog::{array_bounds_udf, create_current_schemas_udf};
 use pgwire::api::Type;
 
 use super::facts::{DATABASE, FIRST_USER_OID, Facts, OWNER, POSTGRES, Relation, SCHEMAS};
+use super::type_names::type_name;
 use crate::skim;
 use crate::users::Role;
-use crate::values::sql_name;
 
 /// Gets no call if the first argument is NULL. A later NULL is the empty string.
 type Body = fn(&Facts, &[&str]) -> Result<Option<String>>;
@@ -74,11 +74,7 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
 
 pub fn exists(word: &str) -> bool {
     static NAMES: LazyLock<Vec<&str>> = LazyLock::new(|| {
-        FUNCTIONS
-            .iter()
-            .flat_map(|(names, ..)| names.split(' '))
-            .chain(["current_schemas", "quote_ident"])
-            .collect()
+        FUNCTIONS.iter().flat_map(|(names, ..)| names.split(' ')).chain(["current_schemas"]).collect()
     });
     NAMES.iter().any(|name| name.eq_ignore_ascii_case(word))
 }
@@ -94,7 +90,6 @@ pub fn all(facts: &Arc<Facts>) -> impl Iterator<Item = ScalarUDF> {
     });
     own.chain([
         create_current_schemas_udf(),
-        quote_ident_udf::create_quote_ident_udf(),
         array_bounds_udf::create_array_lower_udf(),
         array_bounds_udf::create_array_upper_udf(),
     ])
@@ -135,24 +130,14 @@ fn type_named(id_or_name: &str) -> Option<Type> {
     let oids =
         POSTGRES.pg_type.data().iter().flat_map(|rows| rows["oid"].as_primitive::<Int32Type>().values());
     let mut types = oids.filter_map(|oid| Type::from_oid(*oid as u32));
-    types.find(|pg| pg.name() == name || name.parse() == Ok(pg.oid()) || type_name(pg) == name)
-}
-
-fn type_name(pg: &Type) -> String {
-    match sql_name(pg) {
-        _ if *pg == Type::VARCHAR => "character varying".to_owned(),
-        name if name == "text" || *pg == Type::OID => pg.name().to_owned(),
-        name => name,
-    }
+    types.find(|pg| pg.name() == name || name.parse() == Ok(pg.oid()) || type_name(pg, None) == name)
 }
 
 fn format_type(arguments: &[&str]) -> Option<String> {
-    let pg = Type::from_oid(arguments[0].parse().ok()?)?;
-    Some(match arguments.get(1).and_then(|modifier| modifier.parse::<i32>().ok()) {
-        Some(modifier @ 4..) if pg == Type::NUMERIC => {
-            format!("numeric({},{})", (modifier - 4) >> 16, (modifier - 4) & 0xffff)
-        }
-        _ => type_name(&pg),
+    let modifier = arguments.get(1).and_then(|modifier| modifier.parse().ok());
+    Some(match arguments[0].parse().ok()? {
+        0 => "-".into(),
+        oid => Type::from_oid(oid).map_or("???".into(), |pg| type_name(&pg, modifier)),
     })
 }
 

@@ -6,6 +6,7 @@ mod facts;
 mod functions;
 mod rewrite;
 mod tables;
+mod type_names;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,6 +1,8 @@
 //! The keys of GROUP BY and DISTINCT ON, in the forms that DataFusion reads rightly.
 
-use berth_engine::syntax::{has_subquery, item_value};
+use std::collections::{BTreeSet, HashSet};
+
+use berth_engine::syntax::{folded, has_subquery, item_value};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, Select, SelectItem, Value, ValueWithSpan,
 };
@@ -25,6 +27,37 @@ pub fn spell_out(select: &mut Select) {
             *group = Expr::GroupingSets(sets);
         }
     }
+}
+
+/// PostgreSQL takes two outputs with one value for two keys, of which a set may have one. DataFusion has one key.
+pub fn has_twin_keys(select: &Select) -> bool {
+    let GroupByExpr::Expressions(groups, _) = &select.group_by else { return false };
+    let (mut keys, mut has_sets) = (Vec::new(), false);
+    for group in groups {
+        match group {
+            Expr::Rollup(parts) | Expr::Cube(parts) | Expr::GroupingSets(parts) => {
+                has_sets = true;
+                keys.extend(parts.iter().flatten());
+            }
+            key => keys.push(key),
+        }
+    }
+    let outputs = || select.projection.iter().filter(|_| has_sets).map_while(item_value);
+    let position = |key: &Expr| {
+        match key {
+        Expr::Value(ValueWithSpan { value: Value::Number(position, _), .. }) => {
+            position.parse::<usize>().ok()?.checked_sub(1)
+        }
+        _ => outputs().position(|output| output == key).or_else(|| {
+            let Expr::Identifier(name) = key else { return None };
+            let is_it = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { alias, .. } if folded(alias) == folded(name));
+            select.projection.iter().position(is_it)
+        }),
+    }
+    };
+    let positions: BTreeSet<usize> = keys.into_iter().filter(|_| has_sets).filter_map(position).collect();
+    let mut values = HashSet::new();
+    !outputs().enumerate().all(|(at, output)| !positions.contains(&at) || values.insert(output))
 }
 
 fn without_brackets(group: Expr) -> Vec<Expr> {

@@ -151,7 +151,8 @@ fn complete(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan
     if !parameters.is_empty() || !plan.get_parameter_names()?.is_empty() {
         plan = parameters::fill_in(plan, parameters)?;
     }
-    berth_engine::follow_numbers(set_operations::widen(sort_inputs::pass_on(plan)?)?)
+    let plan = set_operations::widen(sort_inputs::pass_on(plan)?, set_operations::other_kind)?;
+    set_operations::widen(berth_engine::follow_numbers(plan)?, set_operations::wider_integer)
 }
 
 /// Rewrites what DataFusion would get wrong.

@@ -11,45 +11,67 @@ use datafusion::logical_expr::{
     Distinct, Expr, ExprFunctionExt, Join, LogicalPlan, LogicalPlanBuilder, Projection, cast,
 };
 
+/// The type that one side's column must take, given its own and the other side's.
+type Wider = fn(&DataType, &DataType) -> Option<DataType>;
+
+/// Another kind of value, which must be known before the kinds of numbers are followed.
+pub fn other_kind(own: &DataType, other: &DataType) -> Option<DataType> {
+    match (own, other) {
+        (DataType::Date32, DataType::Timestamp(..))
+        | (DataType::Timestamp(_, None), DataType::Timestamp(_, Some(_)))
+        | (DataType::Float32, DataType::Float64) => Some(other.clone()),
+        _ if own.is_integer() && other.is_decimal() => binary_numeric_coercion(own, other),
+        _ if (own.is_integer() || own.is_decimal()) && other.is_floating() => Some(other.clone()),
+        // Only a quoted constant may stand beside another type.
+        _ if own.is_string() && (other.is_integer() || other.is_floating() || other.is_temporal()) => {
+            Some(other.clone())
+        }
+        _ => None,
+    }
+}
+
+/// This comes after, since the cast would make a bigint of what stands beside a small constant.
+pub fn wider_integer(own: &DataType, other: &DataType) -> Option<DataType> {
+    let is_wider =
+        own.is_integer() && other.is_signed_integer() && other.primitive_width() > own.primitive_width();
+    is_wider.then(|| other.clone())
+}
+
 /// A join gives the types of its left side, where the result should have those that the sides have in common.
-pub fn widen(plan: LogicalPlan) -> Result<LogicalPlan> {
+pub fn widen(plan: LogicalPlan, wider: Wider) -> Result<LogicalPlan> {
     let mut is_changed = false;
     let widened = plan.transform_up_with_subqueries(|mut plan| {
         if let LogicalPlan::Join(join) = &mut plan
             && is_set_operation(join)
-            && let Some(values) = in_common_types(join)
         {
-            let typed = |rows| Projection::try_new(values, rows).map(LogicalPlan::Projection).map(Arc::new);
-            join.left = match join.left.as_ref() {
-                LogicalPlan::Distinct(Distinct::All(rows)) => {
-                    Arc::new(LogicalPlan::Distinct(Distinct::All(typed(rows.clone())?)))
-                }
-                _ => typed(join.left.clone())?,
-            };
-            is_changed = true;
+            let [left, right] = [(&join.left, &join.right), (&join.right, &join.left)]
+                .map(|(own, other)| in_common_types(own, other, wider));
+            for (side, values) in [(&mut join.left, left), (&mut join.right, right)] {
+                let Some(values) = values else { continue };
+                let typed =
+                    |rows| Projection::try_new(values, rows).map(LogicalPlan::Projection).map(Arc::new);
+                *side = match side.as_ref() {
+                    LogicalPlan::Distinct(Distinct::All(rows)) => {
+                        Arc::new(LogicalPlan::Distinct(Distinct::All(typed(rows.clone())?)))
+                    }
+                    _ => typed(side.clone())?,
+                };
+                is_changed = true;
+            }
         }
         if is_changed { plan.recompute_schema().map(Transformed::yes) } else { Ok(Transformed::no(plan)) }
     });
     widened.data()
 }
 
-/// The columns of the left side. `None` if it has the right kind of value in each.
-fn in_common_types(join: &Join) -> Option<Vec<Expr>> {
-    let value = |((column, own), other): ((Column, &DataType), &DataType)| {
-        let wider = match (own, other) {
-            (DataType::Date32, DataType::Timestamp(..)) => Some(other.clone()),
-            _ if own.is_integer() && other.is_decimal() => binary_numeric_coercion(own, other),
-            _ if (own.is_integer() || own.is_decimal()) && other.is_floating() => Some(DataType::Float64),
-            _ => None,
-        };
-        match wider {
-            Some(kind) => cast(column.clone().into(), kind).alias_qualified(column.relation, column.name),
-            None => column.into(),
-        }
+/// The columns of one side. `None` if it has the right kind of value in each.
+fn in_common_types(side: &LogicalPlan, other: &LogicalPlan, wider: Wider) -> Option<Vec<Expr>> {
+    let value = |((column, own), other): ((Column, &DataType), &DataType)| match wider(own, other) {
+        Some(kind) => cast(column.clone().into(), kind).alias_qualified(column.relation, column.name),
+        None => column.into(),
     };
-    let [own, other] =
-        [&join.left, &join.right].map(|side| side.schema().fields().iter().map(|field| field.data_type()));
-    let values: Vec<Expr> = join.left.schema().columns().into_iter().zip(own).zip(other).map(value).collect();
+    let [own, other] = [side, other].map(|side| side.schema().fields().iter().map(|field| field.data_type()));
+    let values: Vec<Expr> = side.schema().columns().into_iter().zip(own).zip(other).map(value).collect();
     values.iter().any(|value| matches!(value, Expr::Alias(_))).then_some(values)
 }
 

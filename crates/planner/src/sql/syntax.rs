@@ -55,6 +55,9 @@ impl VisitorMut for Repairs {
                 "count(t.*) with an outer join; count a column of t that is never NULL",
             );
         }
+        if grouping::has_twin_keys(select) {
+            return ControlFlow::Break("grouping sets over two outputs that have one value");
+        }
         grouping::spell_out(select);
         names::name_columns(select, false);
         ControlFlow::Continue(())

@@ -5,6 +5,7 @@
 //! So its kinds are followed through the bound plan, and the few operations that tell them apart are changed.
 
 mod early_types;
+mod places;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -12,19 +13,19 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, FieldRef};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema};
+use datafusion::common::{Column, DFSchema, NullEquality};
 use datafusion::error::Result;
 use datafusion::functions::math::round;
 use datafusion::logical_expr::{
     BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery,
-    WindowFunctionDefinition, cast,
+    WindowFunctionDefinition, cast, lit,
 };
 use datafusion::scalar::ScalarValue;
 
 use super::aggregates::{SQL_SUM, SUM};
 use super::arithmetic::Arithmetic;
 use super::digits::ROUND_AS_NUMERIC;
-use super::rewrite_node;
+use super::{bits, rewrite_node};
 use early_types::{check_digits_kept, with_types_kept, without_early_casts};
 
 /// Of two that meet, the later wins.
@@ -102,6 +103,10 @@ impl Follower {
             LogicalPlan::Distinct(Distinct::On(node)) => own[node.on_expr.len()..][..width].to_vec(),
             LogicalPlan::Values(_) => widest(&mut own.chunks(width.max(1))),
             LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+                widest(&mut inputs.iter().map(Vec::as_slice))
+            }
+            // Only INTERSECT and EXCEPT let NULLs match.
+            LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => {
                 widest(&mut inputs.iter().map(Vec::as_slice))
             }
             LogicalPlan::TableScan(scan)
@@ -198,6 +203,7 @@ fn from_parts(expr: &Expr, parts: &[Number]) -> Option<Number> {
             Some(Number::Integer)
         }
         Expr::Alias(_) | Expr::Negative(_) => widest,
+        Expr::BinaryExpr(BinaryExpr { op: Operator::BitwiseAnd | Operator::BitwiseOr, .. }) => widest,
         Expr::BinaryExpr(binary) if Arithmetic::of(binary.op).is_none() => {
             Some(Number::Other).filter(|_| binary.op.is_logic_operator() || binary.op.supports_propagation())
         }
@@ -229,14 +235,16 @@ fn of_call(name: &str, arguments: &[Expr], parts: &[Number]) -> Option<Number> {
         }
         "*" | "/" => arithmetic(name == "/", parts)?,
         "nullif" if widest == Bigint => first.max(Integer),
-        "coalesce" | "nullif" | "greatest" | "least" => widest,
+        "coalesce" | "nullif" | "greatest" | "least" | "exclusive_or" => widest,
         "lag" | "lead" => parts.get(2).map_or(first, |default| first.max(*default)),
         _ if first == Other => return None,
-        "labelled" | "abs" | "min" | "max" | "first_value" | "last_value" | "nth_value" => first,
+        "labelled" | "abs" | "min" | "max" | "first_value" | "last_value" | "nth_value" | "shift_left"
+        | "shift_right" => first,
         "sum" if first == Integer => Bigint,
         "sum" if first == Bigint => Numeric,
         "sum" => first,
         "round" => first.max(Whole),
+        "trunc" if parts.len() == 2 => first.max(Whole),
         "avg" | "stddev" | "stddev_pop" | "var" | "var_pop" => first.max(Numeric),
         "ceil" | "floor" | "trunc" | "signum" | "sqrt" | "exp" | "ln" | "log" | "power" => {
             if widest < Whole {
@@ -280,6 +288,25 @@ fn rewrite(mut expr: Expr, parts: &[Number], schema: &DFSchema) -> Result<Transf
             if call.fun == WindowFunctionDefinition::AggregateUDF(SQL_SUM.clone()) =>
         {
             call.fun = WindowFunctionDefinition::AggregateUDF(SUM.clone());
+        }
+        (Expr::ScalarFunction(call), [Number::Integer, _])
+            if [bits::SHIFT_LEFT.name, bits::SHIFT_RIGHT.name].contains(&call.name())
+                && has_type(&call.args[0], |kind| *kind == DataType::Int64) =>
+        {
+            call.args[0] = cast(std::mem::take(&mut call.args[0]), DataType::Int32);
+        }
+        // DataFusion prints 64 bits of any negative number.
+        (Expr::ScalarFunction(call), [Number::Integer]) if call.name() == "to_hex" => {
+            call.args[0] =
+                cast(std::mem::take(&mut call.args[0]), DataType::Int64) & lit(i64::from(u32::MAX));
+        }
+        (
+            Expr::ScalarFunction(call),
+            [Number::Integer | Number::Bigint | Number::Whole | Number::Numeric, _],
+        ) if ["round", "trunc"].contains(&call.name())
+            && let Some(decimal) = places::with_all_places(call, &call.args[0].get_type(schema)?) =>
+        {
+            expr = decimal;
         }
         // A float's half goes to the even number, and a numeric's away from zero.
         (Expr::ScalarFunction(call), [Number::Float]) if call.name() == "round" => {

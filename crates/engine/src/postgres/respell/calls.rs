@@ -1,17 +1,19 @@
 //! Functions that DataFusion lacks, or has under another name or with another meaning.
 
+use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
+    BinaryOperator, CaseWhen, DataType, DuplicateTreatment, Expr, Function, FunctionArg, FunctionArgExpr,
     FunctionArgumentClause, FunctionArguments, Ident, ObjectNamePart, OrderByExpr, OrderByOptions,
     TimezoneInfo, Value,
 };
 
 use crate::postgres::distributions::{INTERPOLATE, MODE, PERCENTILE};
 use crate::postgres::syntax::{
-    binary, call, cast, folded, function, interval, joined, plain_arguments, quoted, text, whole,
+    binary, call, cast, folded, function, has_part, has_subquery, interval, is_name, joined, nested,
+    plain_arguments, quoted, text, whole,
 };
 use crate::postgres::templates::PARSE;
-use crate::postgres::{patterns, refusals, regex};
+use crate::postgres::{arrays, patterns, refusals, regex};
 
 /// PostgreSQL's name for a function, and DataFusion's.
 const SYNONYMS: [(&str, &str); 6] = [
@@ -24,14 +26,15 @@ const SYNONYMS: [(&str, &str); 6] = [
 ];
 
 /// The functions that [`respelt_call`] writes in other terms. The arguments of the rest are not copied.
-const REWRITTEN: [&str; 18] = [
+const REWRITTEN: &[&str] = &[
     "age",
     "array_agg",
     "array_length",
     "date",
     "date_trunc",
-    "encode",
     "format",
+    "lag",
+    "lead",
     "localtimestamp",
     "make_timestamp",
     "mod",
@@ -43,6 +46,7 @@ const REWRITTEN: [&str; 18] = [
     "string_agg",
     "to_date",
     "to_timestamp",
+    "unnest",
 ];
 
 pub(super) fn respelt_call(mut function: Function) -> Expr {
@@ -83,12 +87,9 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
                 [zone.clone(), call("date_trunc", [unit.clone(), call("timezone", [zone.clone(), instant])])],
             )
         }
-        ("encode", [bytes, form], []) if quoted(form) == Some("base64") => {
-            call("encode", [bytes.clone(), text("base64pad")])
-        }
         ("format", [template, values @ ..], []) => {
             quoted(template).and_then(|template| patterns::formatted(template, values)).unwrap_or_else(|| {
-                refusals::refusal("format with a template that is not a constant with only %s")
+                refusals::refusal("format with a template that is not a constant with only %s and %L")
             })
         }
         ("make_timestamp", [year, month, day, clock @ ..], []) if clock.len() == 3 => {
@@ -103,6 +104,12 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
         }
         ("regexp_matches", _, []) => call("unnest", [call(regex::MATCHES.name, arguments)]),
         ("regexp_split_to_table", _, []) => call("unnest", [call(regex::SPLIT.name, arguments)]),
+        ("unnest", [array], []) => call("unnest", [elements(array.clone())]),
+        ("lag" | "lead", [value, offset, default], [])
+            if has_part(default, varies) && !has_subquery(&function.over) && !has_subquery(offset) =>
+        {
+            with_own_default(function, [value, offset, default].map(Expr::clone))
+        }
         ("localtimestamp", [], []) => cast(call("now", []), timestamp),
         ("date", [value], []) => cast(value.clone(), DataType::Date),
         ("age", [since], []) => call("age", [call("current_date", []), since.clone()]),
@@ -118,6 +125,34 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
         }
         ("mode", [], [order]) => call(MODE.name, [values(order, &function), is_descending(order)]),
         _ => Expr::Function(function),
+    }
+}
+
+/// To DataFusion an array of two dimensions is an array of arrays, and `unnest` would give those.
+pub(super) fn elements(array: Expr) -> Expr {
+    call(arrays::ELEMENTS.name, [array])
+}
+
+fn varies(part: &Expr) -> bool {
+    is_name(part) || matches!(part, Expr::Function(_) | Expr::Subquery(_))
+}
+
+/// DataFusion takes only a constant for the default of `lag` and `lead`. A second call tells whether the row exists.
+fn with_own_default(window: Function, [value, offset, default]: [Expr; 3]) -> Expr {
+    let shifted = |value| {
+        Expr::Function(Function { args: function("", [value, offset.clone()]).args, ..window.clone() })
+    };
+    let is_outside = binary(
+        Expr::IsNull(Box::new(shifted(Expr::value(Value::Boolean(true))))),
+        BinaryOperator::And,
+        Expr::IsNotNull(nested(offset.clone())),
+    );
+    Expr::Case {
+        case_token: AttachedToken::empty(),
+        end_token: AttachedToken::empty(),
+        operand: None,
+        conditions: vec![CaseWhen { condition: is_outside, result: default }],
+        else_result: Some(Box::new(shifted(value))),
     }
 }
 

@@ -8,7 +8,7 @@ use std::ops::ControlFlow;
 use arrow::datatypes::DECIMAL128_MAX_PRECISION;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CharacterLength, DataType, DateTimeField, Expr, Interval, Query, Select, Statement,
-    Value, ValueWithSpan, VisitMut, VisitorMut,
+    TableFactor, Value, ValueWithSpan, VisitMut, VisitorMut,
 };
 
 use super::casts::with_clock_in_units;
@@ -33,6 +33,13 @@ impl VisitorMut for Respeller {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         select.selection.iter_mut().for_each(rows::in_condition);
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::UNNEST { array_exprs, .. } = factor {
+            *array_exprs = array_exprs.drain(..).map(calls::elements).collect();
+        }
         ControlFlow::Continue(())
     }
 
@@ -81,8 +88,9 @@ fn respelt(expr: Expr) -> Expr {
         },
         // Between its brackets DataFusion does not see the columns of outer queries.
         Expr::Array(array) if has_part(&array, is_name) => call("make_array", array.elem),
-        Expr::BinaryOp { left, op: BinaryOperator::PGOverlap, right } => {
-            call("array_has_any", [*left, *right])
+        // DataFusion would take it for a bytea.
+        Expr::Value(ValueWithSpan { value: Value::HexStringLiteral(_), .. }) => {
+            refusals::refusal("bit strings")
         }
         Expr::BinaryOp { left, op: BinaryOperator::PGStartsWith, right } => {
             call("starts_with", [*left, *right])

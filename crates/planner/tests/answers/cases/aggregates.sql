@@ -6,7 +6,7 @@ FROM {orders|pairs|words|everywhere|nothing} GROUP BY ALL
 SELECT {|k,|v,} {count(DISTINCT v)|count(DISTINCT k), count(*)|count(DISTINCT k), count(DISTINCT s), sum(DISTINCT v), avg(v)|count(DISTINCT s) FILTER (WHERE v > 1), min(s), count(v)}
 FROM {orders|words|nothing} GROUP BY ALL
 
-SELECT {|s,} median(v), round(stddev(v), 6), round(corr(k, v), 6), bool_and(v > 0), bit_xor(k), approx_distinct(k) FROM {orders|nothing} GROUP BY ALL
+SELECT {|s,} median(v), round(stddev(v), 6)::double, round(corr(k, v), 6), bool_and(v > 0), bit_xor(k), approx_distinct(k) FROM {orders|nothing} GROUP BY ALL
 
 SELECT {|k,|v,} {array_agg(s ORDER BY s)|string_agg(s, ',' ORDER BY s DESC)|first_value(s ORDER BY s), last_value(s ORDER BY s)|array_agg(DISTINCT v ORDER BY v)|percentile_cont(0.5) WITHIN GROUP (ORDER BY v)|nth_value(s, 2 ORDER BY s)}
 FROM {orders|everywhere} GROUP BY ALL
