@@ -2,9 +2,6 @@
 //!
 //! Two cheap ways cover most subqueries. The general one is from Neumann and Kemper, "Unnesting Arbitrary
 //! Queries": run the subquery for all distinct outer values at once, carrying them through each operator.
-//!
-//! That reads the outer rows again, and those may hold earlier subqueries, each with its own copy of them. So that
-//! the plan does not double with each subquery, only a small tree is copied. A large one is shared.
 
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
@@ -14,9 +11,6 @@ use datafusion::functions_window::expr_fn::row_number;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, binary_expr, lit, when};
 
 use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, Tree, Window, substitute};
-
-/// Copies of a tree each read only the columns that they need, where they are stored. Sharing it sends them all.
-const COPIED_OPERATORS_MAX: usize = 24;
 
 pub struct Decorrelated {
     pub tree: Tree,
@@ -112,61 +106,16 @@ pub fn inline(expr: &Expr, values: &[(Col, Expr)]) -> Expr {
     })
 }
 
-/// The general way. `arguments` are columns of `outer`, which is read twice and may be changed to allow that.
-pub fn for_each_value(
-    tree: &Tree,
-    outer: &mut Tree,
-    arguments: &[Col],
-    columns: &mut Columns,
-) -> Result<Decorrelated> {
-    let wanted = ColSet::from_iter(arguments.iter().copied());
-    let mut source = source_of(outer, &wanted);
-    if !source.is_repeatable(columns) || is_large(&source) {
-        *outer = shared(outer);
-        source = outer.unsorted();
-    }
-    let arguments = Vec::from_iter(wanted);
-    let values = Node::new(Op::Aggregate(Aggregate::new(arguments.clone(), vec![])), vec![source]);
-    let mut carrier = Carrier { values, arguments, shared: HashMap::new(), columns };
+/// The general way. `domain` has one row for each combination of the arguments, which are its columns.
+pub fn for_each_value(tree: &Tree, domain: Tree, columns: &mut Columns) -> Result<Decorrelated> {
+    let mut carrier = Carrier::new(domain, columns);
     let carried = carrier.carry(tree)?;
     Ok(carrier.apart(carried))
 }
 
-/// `tree` without the joins at its top that drop no row and add no `wanted` column, such as earlier subqueries'.
-fn source_of(tree: &Tree, wanted: &ColSet) -> Tree {
-    match &tree.op {
-        Op::Join(Join { kind: JoinType::Left | JoinType::LeftMark, .. }) if tree.inputs[0].has(wanted) => {
-            source_of(&tree.inputs[0], wanted)
-        }
-        Op::Compute(values) => {
-            let values: Values = values.iter().filter(|value| wanted.contains(&value.0)).cloned().collect();
-            let used = wanted | &Col::used_by(values.iter().map(|value| &value.1));
-            let below = used.into_iter().filter(|column| tree.inputs[0].output.contains(column)).collect();
-            Node::compute(source_of(&tree.inputs[0], &below), values)
-        }
-        _ => tree.clone(),
-    }
-}
-
-fn is_large(tree: &Node) -> bool {
-    let mut pending = vec![tree];
-    for _ in 0..COPIED_OPERATORS_MAX {
-        let Some(node) = pending.pop() else { break };
-        if !matches!(node.op, Op::Shared(_)) {
-            pending.extend(node.inputs.iter().map(Rc::as_ref));
-        }
-    }
-    !pending.is_empty()
-}
-
-/// The same rows in the same order, evaluated once however often they are read.
-fn shared(tree: &Tree) -> Tree {
-    let same = tree.output.iter().map(|column| (*column, *column)).collect();
-    let shared = Node::new(Op::Shared(same), vec![tree.unsorted()]);
-    match tree.order() {
-        order if order.is_empty() => shared,
-        order => Node::new(Op::Sort { order, fetch: None, early: false }, vec![shared]),
-    }
+/// The rows of `tree` for every row of `domain`, with the arguments as further columns.
+pub fn carry(tree: &Tree, domain: Tree, columns: &mut Columns) -> Result<Tree> {
+    Carrier::new(domain, columns).carry(tree)
 }
 
 struct Carrier<'a> {
@@ -179,6 +128,10 @@ struct Carrier<'a> {
 }
 
 impl Carrier<'_> {
+    fn new(values: Tree, columns: &mut Columns) -> Carrier<'_> {
+        Carrier { arguments: values.output.clone(), values, shared: HashMap::new(), columns }
+    }
+
     /// The rows of `tree` for every combination of the arguments, with those as further columns.
     fn carry(&mut self, tree: &Tree) -> Result<Tree> {
         if !is_correlated(tree) {

@@ -1,6 +1,7 @@
 //! From DataFusion's optimised plan to a [`Tree`].
 
 mod decorrelate;
+mod domain;
 mod subquery;
 
 use std::collections::HashMap;
@@ -15,6 +16,7 @@ use datafusion::logical_expr::{
     SortExpr, binary_expr, lit,
 };
 
+use self::domain::Outer;
 use crate::prune;
 use crate::sql::{Bound, Lateral, SharedRef, Source, SubqueryCall, has_call};
 use crate::tree::{
@@ -33,7 +35,7 @@ pub struct Relation {
 type OtherLeaf<'a> = &'a dyn Fn(&logical::TableScan, &mut Columns) -> Option<Relation>;
 
 pub fn import(bound: &Bound, columns: &mut Columns, other_leaf: OtherLeaf) -> Result<Relation> {
-    let mut importer = Importer { columns, other_leaf, shared: Vec::new(), arguments: Vec::new() };
+    let mut importer = Importer { columns, other_leaf, shared: Vec::new(), outer: Vec::new() };
     for plan in &bound.shared {
         let relation = importer.relation(plan)?;
         importer.shared.push(relation);
@@ -45,8 +47,8 @@ struct Importer<'a> {
     columns: &'a mut Columns,
     other_leaf: OtherLeaf<'a>,
     shared: Vec<Relation>,
-    /// The outer columns that the placeholders stand for, while a subquery is imported.
-    arguments: Vec<Col>,
+    /// One for each subquery that is being imported, outermost first.
+    outer: Vec<Outer>,
 }
 
 /// An operator's input while its expressions are imported, which may add to it.

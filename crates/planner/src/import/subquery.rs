@@ -8,9 +8,10 @@ use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
 use super::decorrelate::{self, Decorrelated};
+use super::domain::{Outer, is_large};
 use super::{Importer, Relation, Scope};
 use crate::sql::{Lateral, SubqueryCall};
-use crate::tree::{Aggregate, Col, Join, Node, Op};
+use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
 impl Importer<'_> {
     pub(super) fn expr(&mut self, expr: &Expr, scope: &mut Scope) -> Result<Expr> {
@@ -20,7 +21,7 @@ impl Importer<'_> {
                 Expr::Column(name) => scope.columns[scope.schema.index_of_column(&name)?].expr(),
                 Expr::Placeholder(placeholder) => {
                     let number: Option<usize> = placeholder.id[1..].parse().ok();
-                    match number.and_then(|number| self.arguments.get(number - 1)) {
+                    match number.and_then(|number| self.arguments().get(number - 1)) {
                         Some(argument) => argument.expr(),
                         None => return not_impl_err!("a reference to an outer query in this place"),
                     }
@@ -93,17 +94,15 @@ impl Importer<'_> {
         arguments: &[Expr],
         scope: &mut Scope,
     ) -> Result<(Decorrelated, Vec<Col>)> {
-        let (Relation { tree, columns }, arguments) = self.inner(plan, arguments, scope)?;
+        let (Relation { tree, columns }, outer) = self.inner(plan, arguments, scope)?;
         match decorrelate::pull_up(&tree) {
             Some(pulled) => Ok((pulled, columns)),
-            None => {
-                Ok((decorrelate::for_each_value(&tree, &mut scope.tree, &arguments, self.columns)?, columns))
-            }
+            None => Ok((self.for_each_value(&tree, outer, scope)?, columns)),
         }
     }
 
     fn scalar(&mut self, plan: &LogicalPlan, arguments: &[Expr], scope: &mut Scope) -> Result<Expr> {
-        let (Relation { mut tree, columns }, arguments) = self.inner(plan, arguments, scope)?;
+        let (Relation { mut tree, columns }, outer) = self.inner(plan, arguments, scope)?;
         let mut value = columns[0].expr();
         if !has_one_row(&tree) {
             if arguments.is_empty() {
@@ -122,24 +121,24 @@ impl Importer<'_> {
             self.attach(scope, JoinType::Left, None, grouped);
             value = above.iter().rev().fold(value, |value, step| decorrelate::inline(&value, step));
         } else {
-            let inner = decorrelate::for_each_value(&tree, &mut scope.tree, &arguments, self.columns)?;
+            let inner = self.for_each_value(&tree, outer, scope)?;
             self.attach(scope, JoinType::Left, None, inner);
         }
         Ok(value)
     }
 
-    /// The subquery, in which the returned columns of the scope stand for its arguments.
+    /// The subquery, in which some columns of the scope stand for its arguments.
     fn inner(
         &mut self,
         plan: &LogicalPlan,
         arguments: &[Expr],
         scope: &mut Scope,
-    ) -> Result<(Relation, Vec<Col>)> {
+    ) -> Result<(Relation, Outer)> {
         let mut columns = Vec::new();
         for argument in arguments {
             if !Col::used_by([argument])
                 .iter()
-                .all(|used| scope.tree.output.contains(used) || self.arguments.contains(used))
+                .all(|used| scope.tree.output.contains(used) || self.arguments().contains(used))
             {
                 return not_impl_err!("a subquery in an outer join's ON that refers to both of its sides");
             }
@@ -152,10 +151,22 @@ impl Importer<'_> {
                 }
             });
         }
-        let outer = std::mem::replace(&mut self.arguments, columns);
+        self.outer.push(Outer::new(scope.tree.clone(), columns));
         let relation = self.relation(plan);
-        let columns = std::mem::replace(&mut self.arguments, outer);
-        Ok((relation?, columns))
+        let outer = self.outer.pop().expect("it was pushed above");
+        scope.tree = outer.rows.clone();
+        Ok((relation?, outer))
+    }
+
+    /// The outer columns that the placeholders stand for here.
+    fn arguments(&self) -> &[Col] {
+        self.outer.last().map_or(&[], |outer| &outer.arguments)
+    }
+
+    fn for_each_value(&mut self, tree: &Tree, mut outer: Outer, scope: &mut Scope) -> Result<Decorrelated> {
+        let domain = outer.domain(&mut self.outer, is_large(tree), self.columns)?;
+        scope.tree = outer.rows;
+        decorrelate::for_each_value(tree, domain, self.columns)
     }
 
     fn attach(&self, scope: &mut Scope, kind: JoinType, mark: Option<Col>, inner: Decorrelated) {
