@@ -60,6 +60,18 @@ pub fn has_twin_keys(select: &Select) -> bool {
     !outputs().enumerate().all(|(at, output)| !positions.contains(&at) || values.insert(output))
 }
 
+/// How many grouping sets these keys make.
+pub fn set_count(keys: &[Expr]) -> usize {
+    let of_key = |key: &Expr| match key {
+        Expr::Rollup(parts) => parts.len() + 1,
+        Expr::Cube(parts) => 2usize.saturating_pow(parts.len() as u32),
+        Expr::GroupingSets(sets) => sets.iter().map(|set| set_count(set)).fold(0, usize::saturating_add),
+        Expr::Tuple(keys) => set_count(keys),
+        _ => 1,
+    };
+    keys.iter().map(of_key).fold(1, usize::saturating_mul)
+}
+
 fn without_brackets(group: Expr) -> Vec<Expr> {
     if let Expr::Tuple(keys) = group { keys } else { vec![group] }
 }

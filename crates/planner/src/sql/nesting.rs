@@ -13,7 +13,9 @@ use berth_plan::{Code, Error, Result};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::{DFParserBuilder, Statement};
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, ObjectName, Query, Visit, Visitor};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, GroupByExpr, ObjectName, Query, Select, Visit, Visitor,
+};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
@@ -34,6 +36,8 @@ const STACK_BYTES_MIN: usize = 256 << 10;
 /// Common table expressions are copied to each use, which can double a plan with each line of SQL.
 const RELATIONS_MAX: usize = 1000;
 const OPERATORS_MAX: usize = 5000;
+/// As in PostgreSQL. It is a CUBE of 12 keys.
+const GROUPING_SETS_MAX: usize = 4096;
 
 /// Parses one statement and calls `work` with it. What `work` returns must not be deep.
 pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -> Result<T> {
@@ -98,6 +102,16 @@ impl Visitor for Shape {
     fn post_visit_expr(&mut self, expr: &Expr) -> ControlFlow<Error> {
         self.expression_depth -= levels(expr);
         ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Error> {
+        match &select.group_by {
+            GroupByExpr::Expressions(keys, _) if super::grouping::set_count(keys) > GROUPING_SETS_MAX => {
+                let message = format!("a GROUP BY may make {GROUPING_SETS_MAX} grouping sets at most");
+                ControlFlow::Break(Code::TooComplex.error(message))
+            }
+            _ => ControlFlow::Continue(()),
+        }
     }
 
     fn pre_visit_query(&mut self, query: &Query) -> ControlFlow<Error> {

@@ -5,6 +5,7 @@
 //!     UPDATE_PLANS=1 cargo test -p berth-planner --test plans
 
 mod catalog;
+mod growth;
 mod statements;
 
 use std::fmt::Write;
