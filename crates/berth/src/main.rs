@@ -75,7 +75,9 @@ fn run() -> Result<()> {
         Command::Worker(args) => block_on(node::worker::run(args)),
         Command::Catalog(args) => block_on(etcd::run(args)),
         Command::Credentials(args) => credentials::run(args),
-        Command::Planner { bytes_max } => Ok(berth_coordinator::serve_as_planner(bytes_max)?),
+        Command::Planner { bytes_max } => {
+            Ok(berth_coordinator::serve_as_planner(bytes_max, berth_frontend::INTROSPECTOR)?)
+        }
     }
 }
 

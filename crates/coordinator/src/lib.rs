@@ -34,7 +34,7 @@ pub use client_memory::{Charge, Quota};
 pub use coordinator::{Config, Coordinator};
 pub use gate::{Limits, ResourceGroup};
 pub use overview::Overview;
-pub use planners::serve as serve_as_planner;
+pub use planners::{Introspector, serve as serve_as_planner};
 pub use request::{Answer, Mode, Request, Source};
 pub use sessions::{Registration, Sessions};
 pub use settings::{Settings, parse_duration};

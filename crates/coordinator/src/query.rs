@@ -7,8 +7,10 @@ use arrow::array::RecordBatch;
 use berth_catalog::{Edit, Pinned, Snapshot};
 use berth_engine::Batches;
 use berth_plan::{Code, Error, Result};
-use berth_planner::Description;
+use berth_planner::{Description, Tables};
 use berth_protocol::coordinators::QueryState;
+use bytes::Bytes;
+use datafusion::common::ScalarValue;
 use futures::{StreamExt, stream};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, timeout};
@@ -105,6 +107,22 @@ impl Coordinator {
             .with_fresh_names(edits, |snapshot| self.plans.get(user, &source, &options, snapshot))
             .await?;
         Ok(Description { parameters: Vec::new(), schema: planned.schema.clone() })
+    }
+
+    /// Runs a query on the system tables in a planner, by its [`Introspector`](crate::Introspector).
+    pub async fn introspect(
+        &self,
+        user: &str,
+        sql: &str,
+        parameters: &[ScalarValue],
+        input: Bytes,
+    ) -> Result<Bytes> {
+        self.planners.run(user, &Job::introspect(sql, parameters, input)?, &Tables::new()).await?.decode()
+    }
+
+    pub async fn describe_introspection(&self, user: &str, sql: &str, input: Bytes) -> Result<Description> {
+        let job = Job::DescribeIntrospection { sql: sql.to_owned(), input };
+        described(self.planners.run(user, &job, &Tables::new()).await?)
     }
 
     /// Tries the tables as last seen, and before it reports an error, as they are: another coordinator

@@ -31,6 +31,7 @@ use berth_plan::{Code, Error, Result};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
+pub use introspection::INTROSPECTOR;
 pub use tls::Tls;
 pub use users::{Role, User};
 

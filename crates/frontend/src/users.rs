@@ -32,7 +32,7 @@ pub enum Role {
 }
 
 /// A user who has logged in.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Login {
     pub name: Arc<str>,
     pub role: Role,

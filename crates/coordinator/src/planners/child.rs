@@ -4,15 +4,15 @@ use std::io::{self, BufReader, Read, Write};
 use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::parent_id;
-use std::panic::AssertUnwindSafe;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 use std::{process, thread};
 
 use berth_plan::{Error, Result};
 use berth_planner::Tables;
-use futures::FutureExt;
+use tokio::runtime::Runtime;
 
-use super::job::{Job, Request, message};
+use super::job::{Introspector, Job, Request, message};
 use super::process::Usage;
 
 /// Planning recurses over the statement.
@@ -20,7 +20,7 @@ const STACK_BYTES: usize = 64 << 20;
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 
 /// Ends with its coordinator, or once it holds `bytes_max`.
-pub fn serve(bytes_max: usize) -> io::Result<()> {
+pub fn serve(bytes_max: usize, introspector: Introspector) -> io::Result<()> {
     // When the machine runs out of memory, the kernel should take a planner first.
     _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     let coordinator = parent_id();
@@ -28,7 +28,7 @@ pub fn serve(bytes_max: usize) -> io::Result<()> {
     let planning =
         thread::Builder::new().name("planner".into()).stack_size(STACK_BYTES).spawn(move || {
             // Reading fails when the coordinator has closed the socket.
-            _ = answer_all(socket);
+            _ = answer_all(socket, introspector);
             process::exit(0)
         })?;
     while parent_id() == coordinator && !planning.is_finished() {
@@ -40,7 +40,7 @@ pub fn serve(bytes_max: usize) -> io::Result<()> {
     Ok(())
 }
 
-fn answer_all(socket: UnixStream) -> io::Result<()> {
+fn answer_all(socket: UnixStream, introspector: Introspector) -> io::Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build()?;
     let (mut requests, mut kept) = (BufReader::new(&socket), Tables::new());
     loop {
@@ -48,14 +48,19 @@ fn answer_all(socket: UnixStream) -> io::Result<()> {
         requests.read_exact(&mut length)?;
         let mut request = vec![0; u64::from_le_bytes(length) as usize];
         requests.read_exact(&mut request)?;
-        let reply = runtime.block_on(AssertUnwindSafe(answer(request, &mut kept)).catch_unwind());
-        let reply = reply.unwrap_or_else(|_| Err(Error::internal("the planner panicked")));
+        let reply = catch_unwind(AssertUnwindSafe(|| answer(request, &mut kept, &runtime, introspector)));
+        let reply = reply.unwrap_or_else(|panic| Err(Error::from_panic(panic)));
         let reply = reply.or_else(|error| message(&Err::<(), _>(error))).map_err(io::Error::other)?;
         (&socket).write_all(&reply)?;
     }
 }
 
-async fn answer(request: Vec<u8>, kept: &mut Tables) -> Result<Vec<u8>> {
+fn answer(
+    request: Vec<u8>,
+    kept: &mut Tables,
+    runtime: &Runtime,
+    introspector: Introspector,
+) -> Result<Vec<u8>> {
     let (job, named): Request<Job> = postcard::from_bytes(&request).map_err(Error::internal)?;
     drop(request);
     let mut tables = Tables::new();
@@ -64,5 +69,5 @@ async fn answer(request: Vec<u8>, kept: &mut Tables) -> Result<Vec<u8>> {
         let state = kept[&name].clone();
         tables.insert(name, state);
     }
-    job.run(&tables).await
+    job.run(&tables, runtime, introspector)
 }

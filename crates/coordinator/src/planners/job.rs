@@ -5,13 +5,14 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_engine::error;
 use berth_plan::{Error, Result, TableState, encoded_schema};
-use berth_planner::{Description, Options, Tables};
+use berth_planner::{Description, Options, Tables, submitted};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion_proto::protobuf;
 use prost::Message;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Runtime;
 
 use crate::Source;
 
@@ -25,6 +26,17 @@ pub enum Job {
     Export { sql: String, options: Options },
     /// Gives what [`described`] reads.
     Describe { sql: String },
+    /// Gives the bytes of [`Introspector::query`].
+    Introspect { sql: String, parameters: Vec<Bytes>, input: Bytes },
+    /// Gives what [`described`] reads.
+    DescribeIntrospection { sql: String, input: Bytes },
+}
+
+/// How a planner answers a query on the system tables, from an input that only the frontend understands.
+#[derive(Clone, Copy)]
+pub struct Introspector {
+    pub describe: fn(&Runtime, &str, Bytes) -> Result<Description>,
+    pub query: fn(&Runtime, &str, Vec<ScalarValue>, Bytes) -> Result<Bytes>,
 }
 
 /// A job, and the tables that it may name. One without a state is as it was last sent.
@@ -45,23 +57,22 @@ struct Described {
 
 impl Job {
     pub fn plan(source: &Source, options: &Options) -> Result<Job> {
-        let encode = |value: &ScalarValue| {
-            let value = protobuf::ScalarValue::try_from(value).map_err(|cause| error(cause.into()))?;
-            Ok(value.encode_to_vec().into())
-        };
         Ok(match source {
-            Source::Sql { text, parameters } => Job::Plan {
-                sql: text.clone(),
-                parameters: parameters.iter().map(encode).collect::<Result<_>>()?,
-                options: options.clone(),
-            },
+            Source::Sql { text, parameters } => {
+                Job::Plan { sql: text.clone(), parameters: encode(parameters)?, options: options.clone() }
+            }
             Source::Plan(json) => Job::Submitted { json: json.clone() },
         })
+    }
+
+    pub fn introspect(sql: &str, parameters: &[ScalarValue], input: Bytes) -> Result<Job> {
+        Ok(Job::Introspect { sql: sql.to_owned(), parameters: encode(parameters)?, input })
     }
 
     pub fn text(&self) -> &str {
         match self {
             Job::Plan { sql, .. } | Job::Export { sql, .. } | Job::Describe { sql } => sql,
+            Job::Introspect { sql, .. } | Job::DescribeIntrospection { sql, .. } => sql,
             Job::Submitted { json } => json,
         }
     }
@@ -91,21 +102,29 @@ impl Job {
     }
 
     /// Runs in the planner, and gives the message that is its [`Reply`].
-    pub(super) async fn run(self, tables: &Tables) -> Result<Vec<u8>> {
-        let decode = |bytes: Bytes| {
-            let value = protobuf::ScalarValue::decode(bytes).map_err(Error::internal)?;
-            ScalarValue::try_from(&value).map_err(Error::internal)
-        };
+    pub(super) fn run(
+        self,
+        tables: &Tables,
+        runtime: &Runtime,
+        introspector: Introspector,
+    ) -> Result<Vec<u8>> {
         match self {
             Job::Plan { sql, parameters, options } => {
-                let parameters = parameters.into_iter().map(decode).collect::<Result<Vec<_>>>()?;
-                message(&berth_planner::plan(&sql, &parameters, tables, &options).await)
+                message(&runtime.block_on(berth_planner::plan(&sql, &decode(parameters)?, tables, &options)))
             }
-            Job::Submitted { json } => message(&berth_planner::submitted::plan(&json, tables).await),
+            Job::Submitted { json } => message(&runtime.block_on(submitted::plan(&json, tables))),
             Job::Export { sql, options } => {
-                message(&berth_planner::submitted::export(&sql, tables, &options).await)
+                message(&runtime.block_on(submitted::export(&sql, tables, &options)))
             }
-            Job::Describe { sql } => message(&berth_planner::describe(&sql, tables).await.map(Described::of)),
+            Job::Describe { sql } => {
+                message(&runtime.block_on(berth_planner::describe(&sql, tables)).map(Described::of))
+            }
+            Job::Introspect { sql, parameters, input } => {
+                message(&(introspector.query)(runtime, &sql, decode(parameters)?, input))
+            }
+            Job::DescribeIntrospection { sql, input } => {
+                message(&(introspector.describe)(runtime, &sql, input).map(Described::of))
+            }
         }
     }
 }
@@ -134,6 +153,22 @@ pub fn described(reply: Reply) -> Result<Description> {
         parameters[position] = Some(field.data_type().clone());
     }
     Ok(Description { parameters, schema })
+}
+
+fn encode(parameters: &[ScalarValue]) -> Result<Vec<Bytes>> {
+    let one = |value: &ScalarValue| {
+        let value = protobuf::ScalarValue::try_from(value).map_err(|cause| error(cause.into()))?;
+        Ok(value.encode_to_vec().into())
+    };
+    parameters.iter().map(one).collect()
+}
+
+fn decode(parameters: Vec<Bytes>) -> Result<Vec<ScalarValue>> {
+    let one = |bytes: Bytes| {
+        let value = protobuf::ScalarValue::decode(bytes).map_err(Error::internal)?;
+        ScalarValue::try_from(&value).map_err(Error::internal)
+    };
+    parameters.into_iter().map(one).collect()
 }
 
 /// The value, after its length.

@@ -27,15 +27,16 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub use child::serve;
-pub use job::{Job, Reply, described};
+pub use job::{Introspector, Job, Reply, described};
 use process::{Process, Usage};
 use turns::{Lane, Turn};
 
 /// A dashboard's statement takes a few milliseconds.
 const QUICK: Usage = Usage { cpu: Duration::from_millis(200), bytes: 64 << 20 };
-const SLOW_CPU: Duration = Duration::from_secs(10);
+const SLOW_CPU: Duration = Duration::from_secs(5);
 /// On top of that, so that a long list of values has the time that it needs.
-const SLOW_CPU_PER_BYTE: Duration = Duration::from_micros(10);
+const SLOW_CPU_PER_BYTE: Duration = Duration::from_micros(50);
+const SLOW_CPU_MAX: Duration = Duration::from_secs(60);
 const SLOW_BYTES_MIN: usize = 128 << 20;
 const SLOW_BYTES_MAX: usize = 2 << 30;
 /// Each lane may use this part of the coordinator's memory.
@@ -147,7 +148,7 @@ impl Planners {
 
     /// Returns when the planner must stop. Most statements are planned before its first look.
     async fn watch(&self, pid: u32, place: &mut Place<'_>) -> Stop {
-        let slow_cpu = SLOW_CPU + SLOW_CPU_PER_BYTE * u32::try_from(place.text_bytes).unwrap_or(u32::MAX);
+        let slow_cpu = SLOW_CPU_MAX.min(SLOW_CPU + SLOW_CPU_PER_BYTE.mul_f64(place.text_bytes as f64));
         let mut reservation = None;
         let mut cpu_before = None;
         loop {

@@ -83,7 +83,7 @@ impl Process {
         match self.exchange(&message(&request).map_err(Stop::Failed)?).await {
             Ok(Some(reply)) => Ok(reply),
             Ok(None) => Err(Stop::Failed(Code::TooComplex.error(format!(
-                "the statement's plan, with its constants, is larger than {} MiB: split it up",
+                "the statement's plan and its constants, or its rows from the catalog, are larger than {} MiB: split it up",
                 PLAN_BYTES_MAX >> 20
             )))),
             Err(_) => Err(self.cause_of_end().await),

@@ -1,5 +1,6 @@
 //! What the catalog tables and functions are made from. Object ids are the same on every coordinator.
 
+use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::{
@@ -10,6 +11,7 @@ use berth_catalog::Snapshot;
 use berth_coordinator::system_schema;
 use berth_plan::{Layout, Table};
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
+use serde::{Deserialize, Serialize};
 
 use crate::settings::Settings;
 use crate::users::{Login, Role};
@@ -33,12 +35,16 @@ pub struct Facts {
     pub users: Vec<Login>,
     pub login: Login,
     pub settings: Settings,
+    /// Those that the query names.
+    pub system_tables: HashMap<String, (SchemaRef, Vec<RecordBatch>)>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub struct Relation {
     pub oid: i32,
-    pub schema: &'static str,
+    pub schema: String,
     pub name: String,
+    #[serde(with = "berth_plan::encoded_schema")]
     pub columns: SchemaRef,
     pub rows: u64,
     pub bytes: u64,
@@ -56,7 +62,7 @@ impl Relation {
 pub fn relations(snapshot: &Snapshot) -> Vec<Relation> {
     let users = snapshot.tables.values().map(|state| Relation {
         oid: FIRST_USER_OID.wrapping_add(state.table.id.0 as i32),
-        schema: "public",
+        schema: "public".to_owned(),
         name: state.table.name.clone(),
         columns: state.table.schema(),
         rows: state.rows,
@@ -67,7 +73,7 @@ pub fn relations(snapshot: &Snapshot) -> Vec<Relation> {
         let columns = system_schema(name)?;
         Some(Relation {
             oid,
-            schema: "system",
+            schema: "system".to_owned(),
             name: name.to_owned(),
             columns,
             rows: 0,
@@ -137,7 +143,7 @@ impl Facts {
         options.extend(rows.iter().map(|row| Some(row.options.as_ref()?.iter().map(Some))));
         vec![
             ("oid", integers(rows, |row| row.oid)),
-            ("schema_name", texts(rows, |row| row.schema)),
+            ("schema_name", texts(rows, |row| row.schema.clone())),
             ("name", texts(rows, |row| row.name.clone())),
             ("is_table", booleans(rows, Relation::is_table)),
             ("column_count", integers(rows, |row| row.columns.fields().len() as i32)),

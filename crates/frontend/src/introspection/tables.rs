@@ -8,8 +8,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::RecordBatch;
-use arrow::datatypes::FieldRef;
-use berth_coordinator::Coordinator;
+use arrow::datatypes::{FieldRef, SchemaRef};
 use berth_plan::{Error, Result};
 use datafusion::catalog::view::ViewTable;
 use datafusion::catalog::{
@@ -26,8 +25,11 @@ use datafusion_pg_catalog::pg_catalog::oid_type_planner::PgOidTypePlanner;
 use datafusion_pg_catalog::pg_catalog::{PG_CATALOG_TABLES, PgCatalogSchemaProvider};
 
 use super::facts::{DATABASE, Facts, POSTGRES, SCHEMAS};
-use super::{BYTES_MAX, functions};
+use super::functions;
 use crate::skim;
+
+/// For a query's operators, and again for its result.
+pub const BYTES_MAX: usize = 256 << 20;
 
 /// By schema and name.
 static VIEWS: LazyLock<HashMap<(&str, &str), &str>> = LazyLock::new(|| {
@@ -92,12 +94,7 @@ impl TypePlanner for CatalogTypes {
 }
 
 /// Registers the table, if there is one of that name. Planning reports those that there are not.
-pub async fn provide(
-    state: &SessionState,
-    name: &TableReference,
-    facts: &Facts,
-    coordinator: &Coordinator,
-) -> Result<()> {
+pub async fn provide(state: &SessionState, name: &TableReference, facts: &Facts) -> Result<()> {
     let Ok(schema) = state.schema_for_ref(name.clone()) else { return Ok(()) };
     let (schema_name, table) = (name.schema().unwrap_or("pg_catalog"), name.table());
     if schema.table_exist(table) {
@@ -109,13 +106,13 @@ pub async fn provide(
                 .sql_to_statement(query, &state.config_options().sql_parser.dialect)
                 .map_err(Error::internal)?;
             for source in state.resolve_table_references(&query).map_err(Error::internal)? {
-                Box::pin(provide(state, &source, facts, coordinator)).await?;
+                Box::pin(provide(state, &source, facts)).await?;
             }
             let plan = state.statement_to_plan(query).await.map_err(Error::internal)?;
             Some(Arc::new(ViewTable::new(plan, None)) as _)
         }
-        ("system", _) => Some(in_memory(coordinator.system_table(table, facts.login.viewer()).await?)?),
-        ("facts", _) => facts.table(table).map(in_memory).transpose()?,
+        ("system", _) => facts.system_tables.get(table).cloned().map(in_memory).transpose()?,
+        ("facts", _) => facts.table(table).map(|rows| in_memory((rows.schema(), vec![rows]))).transpose()?,
         ("pg_catalog", _) => from_postgres(table, state).map_err(Error::internal)?,
         _ => None,
     };
@@ -125,8 +122,8 @@ pub async fn provide(
     Ok(())
 }
 
-fn in_memory(rows: RecordBatch) -> Result<Arc<dyn TableProvider>> {
-    Ok(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]]).map_err(Error::internal)?))
+fn in_memory((schema, rows): (SchemaRef, Vec<RecordBatch>)) -> Result<Arc<dyn TableProvider>> {
+    Ok(Arc::new(MemTable::try_new(schema, vec![rows]).map_err(Error::internal)?))
 }
 
 fn from_postgres(

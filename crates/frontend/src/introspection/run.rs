@@ -1,0 +1,132 @@
+//! The part that runs in a planner process, from nothing but the query and its [`Input`].
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use arrow::ipc::reader::StreamReader;
+use arrow::ipc::writer::StreamWriter;
+use berth_coordinator::Introspector;
+use berth_engine::error;
+use berth_plan::{Code, Error, Result};
+use berth_planner::Description;
+use bytes::Bytes;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_plan::execute_stream;
+use datafusion::prelude::SQLOptions;
+use datafusion::scalar::ScalarValue;
+use futures::TryStreamExt;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Runtime;
+
+use super::facts::{Facts, Relation};
+use super::tables::BYTES_MAX;
+use super::{rewrite, tables};
+use crate::settings::Settings;
+use crate::users::Login;
+
+pub const INTROSPECTOR: Introspector = Introspector { describe, query };
+
+/// All that a query may see.
+#[derive(Serialize, Deserialize)]
+pub struct Input {
+    pub relations: Vec<Relation>,
+    pub users: Vec<Login>,
+    pub login: Login,
+    /// As SHOW gives them.
+    pub settings: Vec<(String, String)>,
+    /// Those that the query names, each as an Arrow stream.
+    pub system_tables: Vec<(String, Bytes)>,
+}
+
+impl Input {
+    fn into_facts(self) -> Result<Facts> {
+        let Input { relations, users, login, settings: shown, system_tables } = self;
+        let mut settings = Settings::new(&login, Duration::ZERO);
+        for (name, value) in shown {
+            if settings.get(&name)? != value {
+                settings.set(&name, &value)?;
+            }
+        }
+        let table = |(name, rows): (String, Bytes)| Ok((name, decode(&rows)?));
+        let system_tables = system_tables.into_iter().map(table).collect::<Result<_>>()?;
+        Ok(Facts { relations, users, login, settings, system_tables })
+    }
+}
+
+fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
+    with_plan(runtime, sql, input, async |state, plan| {
+        let parameters = berth_planner::parameter_types(&plan).map_err(error)?;
+        let plan = berth_engine::follow_numbers(plan).map_err(error)?;
+        let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
+        Ok(Description { parameters, schema: with_plain_names(coerced.unwrap_or(plan).schema().inner()) })
+    })
+}
+
+fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Bytes) -> Result<Bytes> {
+    with_plan(runtime, sql, input, async |state, plan| {
+        let plan =
+            plan.with_param_values(parameters).and_then(berth_engine::follow_numbers).map_err(error)?;
+        let plan = state.create_physical_plan(&plan).await.map_err(error)?;
+        let mut stream = execute_stream(plan, state.task_ctx()).map_err(error)?;
+        let mut writer = writer(&with_plain_names(&stream.schema()))?;
+        while let Some(batch) = stream.try_next().await.map_err(error)? {
+            writer.write(&batch).map_err(Error::internal)?;
+            if writer.get_ref().len() > BYTES_MAX {
+                return Err(Code::OutOfMemory.error("a result from system tables may take 256 MiB at most"));
+            }
+        }
+        Ok(writer.into_inner().map_err(Error::internal)?.into())
+    })
+}
+
+/// Plans the query, and gives the plan to `then`.
+fn with_plan<T>(
+    runtime: &Runtime,
+    sql: &str,
+    input: Bytes,
+    then: impl AsyncFnOnce(SessionState, LogicalPlan) -> Result<T>,
+) -> Result<T> {
+    let facts = Arc::new(postcard::from_bytes::<Input>(&input).map_err(Error::internal)?.into_facts()?);
+    drop(input);
+    let work = async |mut statement| {
+        let state = tables::state(&facts).map_err(Error::internal)?;
+        rewrite::rewrite(&mut statement, &state);
+        for table in state.resolve_table_references(&statement).map_err(error)? {
+            tables::provide(&state, &table, &facts).await?;
+        }
+        let plan = state.statement_to_plan(statement).await.map_err(error)?;
+        berth_planner::check_size(&plan).map_err(error)?;
+        let only_queries =
+            SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
+        only_queries.verify_plan(&plan).map_err(error)?;
+        then(state, plan).await
+    };
+    berth_planner::with_statement(&rewrite::with_plain_operators(sql), |statement| {
+        runtime.block_on(work(statement))
+    })
+}
+
+fn with_plain_names(schema: &Schema) -> SchemaRef {
+    let plain = |field: &Arc<Field>| {
+        Field::new(field.name().trim_end_matches(rewrite::REPEATED), field.data_type().clone(), true)
+    };
+    Arc::new(Schema::new(schema.fields().iter().map(plain).collect::<Vec<_>>()))
+}
+
+fn writer(schema: &Schema) -> Result<StreamWriter<Vec<u8>>> {
+    StreamWriter::try_new(Vec::new(), schema).map_err(Error::internal)
+}
+
+pub fn encode(rows: &RecordBatch) -> Result<Bytes> {
+    let mut writer = writer(&rows.schema())?;
+    writer.write(rows).map_err(Error::internal)?;
+    Ok(writer.into_inner().map_err(Error::internal)?.into())
+}
+
+pub fn decode(stream: &[u8]) -> Result<(SchemaRef, Vec<RecordBatch>)> {
+    let reader = StreamReader::try_new(stream, None).map_err(Error::internal)?;
+    Ok((reader.schema(), reader.collect::<Result<_, _>>().map_err(Error::internal)?))
+}
