@@ -21,3 +21,24 @@ runs found wrong answers among the shapes that we had thought simple, so the lis
 `x NOT IN (s)` becomes an anti join, `NOT EXISTS (s with NULL)` and `x IS NOT NULL OR NOT EXISTS (s)`. That reads the
 subquery up to three times, the last two with a limit of one row. In return the two facts are ordinary broadcasts, and
 neither exchanges nor pieces need a special case. Columns that are declared NOT NULL pay nothing.
+
+## Many subqueries
+
+Twenty subqueries with `ORDER BY ... LIMIT 1` never finished planning. The general way reads the outer rows again for their
+distinct arguments, and those rows already held every earlier subquery, with its own copies. The plan tripled with each.
+
+Sharing the outer rows every time would end that, but sends all their columns through an exchange, where a copy reads one
+column in place. So the copy leaves out the earlier joins that drop no row, and the rows are shared only if it would still have
+more than 24 operators (`import/domain.rs`). Fifty subqueries side by side then planned in 0.02 to 0.3 s, on a busy host.
+
+We had guessed that fifty *nested* ones would follow. None of seven shapes was answered, for four separate reasons:
+
+| Cause | Now |
+|---|---|
+| DataFusion's checks of a plan visit a subquery twice for each one around it | It is shown three levels at most |
+| `NOT IN` reads its subquery three times | With three levels inside, it is one aggregate. That compares each value with each row, so it is not for shallow ones |
+| We decorrelated from the inside out, so each level rewrote all those in it, and added its arguments to them | The outer rows are decorrelated first, and then their subquery's domain is not correlated |
+| A fragment may have 200 levels | A chain of joins goes on in a new fragment after 60 operators |
+
+All seven then planned in 0.05 to 0.55 s on the same host, and gave PostgreSQL's rows. One price: three or four levels down, a
+subquery above a correlated LIMIT is also computed for the rows that the limit drops, and could raise an error for one of them.

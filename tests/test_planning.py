@@ -35,6 +35,8 @@ def cluster(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("cluster"), workers=3, flags=flags) as cluster:
         cluster.sql("CREATE TABLE b (k INTEGER)")
         cluster.sql("INSERT INTO b VALUES (1), (2)")
+        cluster.sql("CREATE TABLE n (k INTEGER, a TEXT)")
+        cluster.sql("INSERT INTO n VALUES (1, '1,2'), (2, '2,5'), (NULL, '3')")
         yield cluster
     assert not cluster.panics()
 
@@ -73,6 +75,67 @@ def sqlstate(db, statement):
     return raised.value.sqlstate
 
 
+def each(template, between):
+    return between.join(template.replace("#", str(n)).replace("^", str(n - 1)) for n in range(1, 51))
+
+
+def inside(template, innermost):
+    for n in range(50, 0, -1):
+        innermost = template.replace("#", str(n)).replace("^", str(n - 1)).replace("@", innermost)
+    return innermost
+
+
+def total(template):
+    return f"SELECT k, {each(f'coalesce({template}, 0)', ' + ')} FROM n u0"
+
+
+def where(condition):
+    return f"SELECT k, 0 FROM n u0 WHERE {condition}"
+
+
+ARRAY = "(SELECT unnest(string_to_array(a, ',')::int[]))"
+# With PostgreSQL's rows.
+FIFTY_SUBQUERIES = {
+    "limits": (total("(SELECT k FROM n u WHERE u.k > u0.k + # - 3 ORDER BY k LIMIT 1)"), [(1, 4), (2, 3), (None, 0)]),
+    "running_totals": (total("(SELECT sum(k + #) FROM n u WHERE u.k <= u0.k)"), [(1, 1325), (2, 2700), (None, 0)]),
+    "in_as_values": (total(f"(k + # - 1 IN {ARRAY})::int"), [(1, 2), (2, 2), (None, 0)]),
+    "in": (where(each(f"k + # % 2 IN {ARRAY}", " AND ")), [(1, 0)]),
+    "not_in": (
+        where(each("k - # NOT IN (SELECT k FROM n u WHERE u.k < u0.k ORDER BY k LIMIT 2)", " AND ")),
+        [(1, 0), (None, 0)],
+    ),
+    "exists": (
+        where(each("EXISTS (SELECT FROM n u WHERE u.k < u0.k + # - 1 GROUP BY a HAVING count(*) > 0)", " AND ")),
+        [(2, 0)],
+    ),
+    "laterals": (
+        "SELECT u0.k, u50.k FROM n u0"
+        + each(", LATERAL (SELECT k FROM n u WHERE u.k >= u^.k ORDER BY k LIMIT 1) u#", ""),
+        [(1, 1), (2, 2)],
+    ),
+    "nested_limits": (
+        f"SELECT k, {inside('(SELECT @ FROM n u# WHERE u#.k >= u^.k ORDER BY k LIMIT 1)', 'u50.k')} FROM n u0",
+        [(1, 1), (2, 2), (None, None)],
+    ),
+    "nested_aggregates": (
+        f"SELECT k, {inside('(SELECT min(k) FROM n u# WHERE u#.k >= u^.k AND u#.k >= @)', 'u50.k')} FROM n u0",
+        [(1, 1), (2, 2), (None, None)],
+    ),
+    "nested_exists": (where(inside("EXISTS (SELECT FROM n u# WHERE u#.k = u0.k AND @)", "u50.k > 1")), [(2, 0)]),
+    "nested_not_in": (where(inside("u^.k NOT IN (SELECT k FROM n u# WHERE @)", "u50.k > 1")), [(2, 0)]),
+    "nested_all": (where(inside("u^.k >= ALL (SELECT k FROM n u# WHERE @)", "u50.k > 1")), [(2, 0)]),
+}
+
+
+@pytest.mark.parametrize("kind", FIFTY_SUBQUERIES)
+def test_fifty_subqueries_are_answered(cluster, db, kind):
+    statement, rows = FIFTY_SUBQUERIES[kind]
+    before = cpu_s(cluster.coordinators[0])
+    db.execute(f"EXPLAIN {statement}")
+    assert cpu_s(cluster.coordinators[0]) - before < 1
+    assert db.execute(f"{statement} ORDER BY 1").fetchall() == rows
+
+
 @pytest.mark.parametrize("way", ["cancel", "timeout", "disconnect", "disconnect_in_describe"])
 def test_planning_stops_with_its_statement(cluster, way):
     node = cluster.coordinators[0]
@@ -92,10 +155,14 @@ def test_planning_stops_with_its_statement(cluster, way):
         if way in ("cancel", "timeout"):
             assert db.pgconn.get_result().error_field(psycopg.pq.DiagnosticField.SQLSTATE) == b"57014"
     wait_until(lambda: is_idle(node), "the CPU to be freed", FREED_WITHIN_S)
-    assert cpu_s(node) - before < 5, "it ran on until its budget was used up"
+    assert cpu_s(node) - before < 4, "it ran on until its budget was used up"
 
 
-@pytest.mark.parametrize("statement", [GROWING, f"EXPLAIN {GROWING}", ENDLESS], ids=["growing", "explain", "endless"])
+@pytest.mark.parametrize(
+    "statement",
+    [GROWING, f"EXPLAIN {GROWING}", f"SELECT {DOUBLING} FROM (SELECT oid::int AS k FROM pg_class) c", ENDLESS],
+    ids=["growing", "explain", "catalog", "endless"],
+)
 def test_what_outgrows_the_budget_is_refused(cluster, db, statement):
     peak_mib = 0
     with concurrent.futures.ThreadPoolExecutor() as pool:
