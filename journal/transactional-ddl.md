@@ -29,7 +29,8 @@ A draft belongs to a commit id that its transaction keeps open. The fence that a
 retirement of a dead coordinator's writer, thereby drop drafts too, in the fold. There is no cleaner that could be late or die.
 
 The price is that a lone `CREATE TABLE` is two changes in the catalog and a fence, where it was one. And without locks, two
-`CREATE TABLE IF NOT EXISTS` that overlap can now end with `42P07` for one, where before the second was skipped.
+`CREATE TABLE IF NOT EXISTS` that overlap can now end with `42P07` for one, where before the second was skipped. An open
+transaction that has created a table also holds its coordinator's fence back, as a load does, so workers collect garbage later.
 
 ## Colocation
 

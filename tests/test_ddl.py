@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import itertools
+import random
 import threading
 
 import pandas
@@ -258,11 +259,11 @@ def test_a_commit_that_waits_for_workers_obeys_its_timeout_and_a_cancel(start_cl
         refresher.execute("BEGIN; DROP TABLE t; CREATE TABLE t AS SELECT -1 AS n")
         loader.execute("BEGIN")
         load(loader, "t")
-        for session in [refresher, loader, *hasty]:
-            session.execute("SET statement_timeout = '1s'")
         # So that the inserts need no worker but for their commits.
         for n, session in enumerate([*patient, *hasty, cancelled]):
             session.execute(f"BEGIN; INSERT INTO t VALUES ({n}, 'small')")
+        for session in [refresher, loader, *hasty]:
+            session.execute("SET statement_timeout = '1s'")
         for worker in cluster.workers[:2]:
             worker.pause()
         # The first goes by itself, and the other small ones gather behind it into one group.
@@ -280,3 +281,31 @@ def test_a_commit_that_waits_for_workers_obeys_its_timeout_and_a_cancel(start_cl
         for session in patient:
             commits[session].result()
         assert values(cancelled, "t") == list(range(len(patient)))
+
+
+def test_whenever_a_timeout_strikes_a_commit_its_answer_is_true(cluster, other):
+    other.execute("CREATE TABLE log (n INT) WITH (buckets = 2)")
+    numbers, confirmed, refused = itertools.count(), [], []
+
+    def commit_hastily(index):
+        # It follows the time that a commit takes, so that timeouts keep falling around the swap.
+        timeout_ms, dice = 10.0, random.Random(index)
+        with cluster.connect(index % 2) as db:
+            for n in itertools.islice(numbers, 30):
+                db.execute(f"BEGIN; INSERT INTO log VALUES ({n})")
+                if n % 10 == 0:
+                    db.execute(f"CREATE TABLE made_{n} WITH (buckets = 1) AS SELECT 1 AS n")
+                db.execute(f"SET LOCAL statement_timeout = {1 + int(timeout_ms * dice.uniform(0.5, 1.5))}")
+                try:
+                    db.execute("COMMIT")
+                    confirmed.append(n)
+                    timeout_ms *= 0.7
+                except errors.QueryCanceled:
+                    refused.append(n)
+                    timeout_ms *= 1.4
+
+    with concurrent.futures.ThreadPoolExecutor(8) as pool:
+        list(pool.map(commit_hastily, range(8)))
+    assert confirmed and refused
+    assert values(other, "log") == sorted(confirmed)
+    assert set(tables(other)) == {"t", "log"} | {f"made_{n}" for n in confirmed if n % 10 == 0}

@@ -29,13 +29,16 @@ impl Snapshot {
     pub fn as_edited(self: &Arc<Self>, edits: &[Edit]) -> Result<Arc<Snapshot>> {
         let mut view = self.clone();
         for edit in edits {
-            let tables = &mut Arc::make_mut(&mut view).tables;
             match *edit {
                 Edit::Publish(id) => {
                     let state = &self.drafts.get(&id).ok_or_else(draft_is_gone)?.state;
-                    tables.insert(state.table.name.clone(), state.clone());
+                    Arc::make_mut(&mut view).tables.insert(state.table.name.clone(), state.clone());
                 }
-                Edit::Drop(id) => tables.retain(|_, state| state.table.id != id),
+                Edit::Drop(id) => {
+                    if let Some(state) = view.visible_table(id).cloned() {
+                        Arc::make_mut(&mut view).tables.remove(&state.table.name);
+                    }
+                }
             }
         }
         Ok(view)
