@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is `f31c823918992fdf834a9ca4f5ac048aeb725303`, the first commit that ran the benchmark from start to
+The baseline is `f31c823918992fdf834a9ca4f5ac048aeb725303`, the first commit that ran the benchmark from start to
 finish with every answer right. It is a whole system, with placement, the cache and commits, and no straw man.
 
 Scale 1, seed 4127, 150 waiting clients and a commit every second, on a quiet host of 32 cores. Three runs of 30 s each,
