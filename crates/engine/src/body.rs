@@ -4,11 +4,13 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::task::Poll;
 
-use berth_plan::{Code, Error, Result};
+use berth_plan::{Error, Result};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
+use crate::bounds::meter::{self, Meter, cancelled};
+use crate::bounds::repetition::portions;
 use crate::direct::{self, Flow, Step};
 use crate::operators::Operators;
 use crate::run::{Batches, Request, Run, Units};
@@ -32,10 +34,11 @@ enum Kind {
 impl Body {
     pub fn decode(bytes: &Bytes) -> Result<Body> {
         let node = codec::parse(bytes)?;
-        contain(|| match direct::compile(&node) {
+        let decode = || match direct::compile(&node) {
             Some(step) => Ok(Body(Kind::Direct(step))),
             None => Ok(Body(Kind::Operators(Operators::new(&node)?))),
-        })
+        };
+        contain(|| meter::folding(decode))
     }
 
     /// Whether all its operators are our own.
@@ -55,23 +58,26 @@ impl Body {
             return Err(cancelled());
         }
         let run = Run { open: Arc::new(open), units: units.map(Arc::new), runtime: context.memory.runtime() };
-        let output = contain(|| match &self.0 {
+        let start = || match &self.0 {
             Kind::Direct(step) => Ok(step.clone().start(&run, Vec::new())),
             Kind::Operators(operators) => Ok(yielding(operators.start(run)?).boxed()),
-        })?;
-        Ok(supervised(output, context.cancel.clone()))
+        };
+        Ok(supervised(contain(|| meter::folding(start))?, context))
     }
 }
 
-fn supervised(output: Flow, cancel: CancellationToken) -> Batches {
-    let mut output = Some(output);
+fn supervised(output: Flow, context: &RunContext) -> Batches {
+    let mut output = Some(portions(output));
+    let mut meter = Some(Meter::new(&context.memory, context.cancel.clone()));
     let mut turn = Turn::default();
-    let mut cancel = Box::pin(cancel.cancelled_owned());
+    let mut cancel = Box::pin(context.cancel.clone().cancelled_owned());
     let batches = stream::poll_fn(move |cx| {
         let Some(running) = &mut output else { return Poll::Ready(None) };
         let polled = match cancel.poll_unpin(cx) {
             Poll::Ready(()) => Err(cancelled()),
-            Poll::Pending => contain(|| Ok(turn.poll(|| running.poll_next_unpin(cx)))),
+            Poll::Pending => {
+                contain(|| Ok(meter::during(&mut meter, || turn.poll(|| running.poll_next_unpin(cx)))))
+            }
         };
         let next = match polled {
             Ok(next) => std::task::ready!(next).map(|batch| batch.map_err(error)),
@@ -83,10 +89,6 @@ fn supervised(output: Flow, cancel: CancellationToken) -> Batches {
         Poll::Ready(next)
     });
     batches.boxed()
-}
-
-fn cancelled() -> Error {
-    Code::Cancelled.error("the query was cancelled")
 }
 
 /// A panic in an operator fails its query, and no other.

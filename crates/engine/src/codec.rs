@@ -11,10 +11,10 @@ use datafusion::execution::TaskContext;
 use datafusion::logical_expr::AggregateUDF;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::window::WindowExpr;
-use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
+use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary};
 use datafusion_proto::physical_plan::from_proto::parse_physical_window_expr;
 use datafusion_proto::physical_plan::{
     PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalProtoConverterExtension,
@@ -24,11 +24,13 @@ use datafusion_proto::protobuf::{self, PhysicalPlanNode};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
+use crate::bounds::{expression, repetition};
 use crate::concat::ConcatExec;
 use crate::session::SESSION;
+use crate::steps::stepped;
 use crate::window_memory::metered;
 use crate::wrapper::{Execute, WrapperExec};
-use crate::yielding::with_yields;
+use crate::yielding::{with_checkpoint, with_yields};
 use crate::{InputExec, deep_plans, error};
 
 /// Where functions are looked up by name.
@@ -104,6 +106,8 @@ enum Decoder {
     Plain,
     /// With our own for every join or aggregate that they can run from its inputs up.
     Mixed(Substitute),
+    /// For an expression whose parent does not copy a constant to every row.
+    Operand,
 }
 
 impl PhysicalProtoConverterExtension for Decoder {
@@ -129,15 +133,22 @@ impl PhysicalProtoConverterExtension for Decoder {
             // Only DataFusion's leaves refuse to start its build side again.
             NestedLoopJoin(_) if matches!(self, Decoder::Mixed(_)) => plain(),
             // These put out no more batches than they read.
-            Filter(_) | Projection(_) | GlobalLimit(_) | LocalLimit(_) | Union(_) | ScalarSubquery(_) => {
-                decode()
-            }
+            Projection(_) => Ok(stepped(decode()?)),
+            Filter(_) | GlobalLimit(_) | LocalLimit(_) | Union(_) | ScalarSubquery(_) => decode(),
             Empty(_) | PlaceholderRow(_) => decode(),
-            HashJoin(_) | NestedLoopJoin(_) | CrossJoin(_) | SortMergeJoin(_) | Unnest(_) | Aggregate(_)
-            | Sort(_) | MemoryScan(_) | GenerateSeries(_) => with_yields(decode()?),
-            Window(_) => with_yields(metered(decode()?)?),
+            HashJoin(_) | NestedLoopJoin(_) | CrossJoin(_) | SortMergeJoin(_) | Unnest(_) => {
+                Ok(with_yields(repetition::charged(with_checkpoint(decode()?)?)?))
+            }
+            Aggregate(_) => Ok(with_yields(repetition::in_portions(decode()?)?)),
+            Sort(_) => {
+                let sort = decode()?;
+                let input = repetition::unshared(sort.children()[0].clone());
+                Ok(with_yields(replace_children_if_necessary(sort, vec![input])?))
+            }
+            MemoryScan(_) | GenerateSeries(_) => Ok(with_yields(decode()?)),
+            Window(_) => Ok(with_yields(metered(decode()?)?)),
             Extension(_) => {
-                decode().and_then(|plan| if plan.is::<InputExec>() { Ok(plan) } else { with_yields(plan) })
+                decode().map(|plan| if plan.is::<InputExec>() { plan } else { with_yields(plan) })
             }
             Cooperative(_) => Ok(decode()?.children()[0].clone()),
             Merge(merge) => {
@@ -157,11 +168,12 @@ impl PhysicalProtoConverterExtension for Decoder {
         schema: &Schema,
         context: &PhysicalPlanDecodeContext<'_>,
     ) -> Result<Arc<dyn PhysicalExpr>> {
-        self.default_proto_to_physical_expr(
-            deep_plans::carried_expr(expr)?.as_ref().unwrap_or(expr),
-            schema,
-            context,
-        )
+        let carried = deep_plans::carried_expr(expr)?;
+        let expr = carried.as_ref().unwrap_or(expr);
+        let Some(kind) = &expr.expr_type else { return internal_err!("an expression is missing") };
+        let for_children = if expression::takes_constants(kind) { Decoder::Operand } else { Decoder::Plain };
+        let decoded = for_children.default_proto_to_physical_expr(expr, schema, context)?;
+        Ok(expression::charged(decoded, kind, matches!(self, Decoder::Operand), schema))
     }
 
     fn execution_plan_to_proto(

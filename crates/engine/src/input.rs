@@ -21,11 +21,13 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::StreamExt;
 use parking_lot::Mutex;
 
+use crate::bounds::repetition::portions;
 use crate::concat::one_stream;
 use crate::error::wrap;
 use crate::postgres::with_one_nan;
 use crate::run::Run;
-use crate::session::{CONFIG, task};
+use crate::session::CONFIG;
+use crate::task::task;
 use crate::yielding::yielding;
 use crate::{Batches, Request};
 
@@ -135,7 +137,7 @@ impl ExecutionPlan for InputExec {
         let schema = self.schema();
         let batches = Inputs::of(&context)?.open_leaf(self.index).map_err(wrap)?;
         let named = batches.map(move |batch| batch.and_then(|batch| adopt(batch, &schema)).map_err(wrap));
-        Ok(yielding(Box::pin(RecordBatchStreamAdapter::new(self.schema(), named))))
+        Ok(yielding(Box::pin(RecordBatchStreamAdapter::new(self.schema(), portions(named)))))
     }
 
     // Never exact, or `count(*)` would be answered from it.

@@ -4,6 +4,7 @@
 //! [`physical`] and [`encode`]s it. A worker decodes that into a [`Body`] and runs it over streams.
 
 mod body;
+mod bounds;
 mod codec;
 mod concat;
 mod deep_plans;
@@ -18,11 +19,15 @@ mod physical;
 mod postgres;
 mod run;
 mod session;
+mod steps;
+mod task;
 mod window_memory;
 mod wrapper;
 mod yielding;
 
 pub use body::{Body, RunContext};
+pub use bounds::linear;
+pub use bounds::meter::{folding, on_long_poll};
 pub use codec::encode;
 pub use concat::{concat, unordered};
 pub use error::error;

@@ -63,7 +63,7 @@ impl Memory {
                 std::fs::remove_dir_all(entry.path()).map_err(|cause| unusable(&cause))?;
             }
         }
-        let runtime = crate::session::runtime(DiskManagerMode::Directories(vec![spill_dir.clone()]))
+        let runtime = crate::task::runtime(DiskManagerMode::Directories(vec![spill_dir.clone()]))
             .map_err(|cause| unusable(&cause))?;
         let disk = rustix::fs::statvfs(&spill_dir).map_err(|cause| unusable(&cause))?;
         let spill_bytes_max = (disk.f_bavail * disk.f_frsize / 2).max(SPILL_BYTES_MIN);

@@ -4,18 +4,17 @@ use std::sync::{Arc, LazyLock};
 
 use berth_plan::UTC;
 use datafusion::config::Dialect;
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
-use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreRegistry, ObjectStoreUrl};
-use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
-use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults, TaskContext};
+use datafusion::execution::disk_manager::DiskManagerMode;
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
 use datafusion::prelude::SessionConfig;
 
+use crate::task::runtime;
+
 pub(crate) static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
-    // Unlike `with_default_features`, this leaves out file formats and table factories.
+    // Unlike `with_default_features`, this leaves out file formats, table factories and functions of lambdas.
     crate::postgres::install(SessionStateBuilder::new())
         .with_config(CONFIG.clone())
         .with_runtime_env(Arc::new(runtime(DiskManagerMode::Disabled).expect("it needs no resources")))
-        .with_higher_order_functions(SessionStateDefaults::default_higher_order_functions())
         .with_table_function_list(SessionStateDefaults::default_table_functions())
         .with_physical_optimizer_rules(crate::one_partition::rules())
         .build()
@@ -46,20 +45,4 @@ pub fn session() -> SessionState {
     let mut session = SESSION.clone();
     session.mark_start_execution();
     session
-}
-
-/// Functions were looked up when the plan was decoded, so a task needs none.
-pub(crate) fn task(config: SessionConfig, runtime: Arc<RuntimeEnv>) -> Arc<TaskContext> {
-    let (scalar, higher_order, aggregate, window) = Default::default();
-    Arc::new(TaskContext::new(None, String::new(), config, scalar, higher_order, aggregate, window, runtime))
-}
-
-/// A runtime with no object store, so that no plan can name a file.
-pub(crate) fn runtime(spill: DiskManagerMode) -> datafusion::error::Result<RuntimeEnv> {
-    let stores = DefaultObjectStoreRegistry::new();
-    stores.deregister_store(ObjectStoreUrl::local_filesystem().as_ref())?;
-    RuntimeEnvBuilder::new()
-        .with_object_store_registry(Arc::new(stores))
-        .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(spill))
-        .build()
 }

@@ -9,22 +9,34 @@ use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch, StringViewArray};
 use berth_plan::batch_bytes;
-use datafusion::common::internal_datafusion_err;
+use datafusion::common::{internal_datafusion_err, internal_err};
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::windows::BoundedWindowAggExec;
-use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary};
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use futures::StreamExt;
 use parking_lot::Mutex;
 
-use crate::session::task;
+use crate::bounds::repetition::portions;
+use crate::bounds::windows::charged;
+use crate::task::task;
 use crate::wrapper::WrapperExec;
 
 pub(crate) fn metered(window: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     let input = WrapperExec::over(window.children()[0].clone(), run_input);
-    Ok(WrapperExec::over(replace_children_if_necessary(window, vec![input])?, run_window))
+    let charged =
+        |calls: &[_]| calls.iter().map(|call| charged(call, input.schema())).collect::<Result<Vec<_>>>();
+    let window: Arc<dyn ExecutionPlan> = if let Some(window) = window.downcast_ref::<BoundedWindowAggExec>() {
+        let mode = window.input_order_mode.clone();
+        Arc::new(BoundedWindowAggExec::try_new(charged(window.window_expr())?, input, mode, false)?)
+    } else if let Some(window) = window.downcast_ref::<WindowAggExec>() {
+        Arc::new(WindowAggExec::try_new(charged(window.window_expr())?, input, false)?)
+    } else {
+        return internal_err!("{} is no window", window.name());
+    };
+    Ok(WrapperExec::over(window, run_window))
 }
 
 struct Held {
@@ -52,7 +64,7 @@ fn run_window(
     }));
     let context = task(context.session_config().clone().with_extension(held.clone()), context.runtime_env());
     let output = window.execute(partition, context)?.map(move |batch| held.lock().give(batch?));
-    Ok(Box::pin(RecordBatchStreamAdapter::new(window.schema(), output)))
+    Ok(Box::pin(RecordBatchStreamAdapter::new(window.schema(), portions(output))))
 }
 
 fn run_input(
@@ -85,7 +97,9 @@ impl Held {
         self.release(output.num_rows());
         let buffers = texts(&output).flat_map(|texts| texts.data_buffers().iter());
         let sizes: HashMap<_, _> = buffers.map(|buffer| (buffer.data_ptr(), buffer.capacity())).collect();
-        let bytes = sizes.values().sum::<usize>().max(self.text_bytes.unwrap_or(0));
+        let lists = output.columns().iter().filter(|column| column.data_type().is_nested());
+        let lists = lists.map(|column| column.to_data().get_slice_memory_size().unwrap_or(0));
+        let bytes = sizes.values().sum::<usize>().max(self.text_bytes.unwrap_or(0)) + lists.sum::<usize>();
         self.kept_alive.try_resize(bytes.saturating_sub(self.reservation.size()))?;
         Ok(output)
     }

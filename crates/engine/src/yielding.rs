@@ -27,6 +27,7 @@ use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use futures::{Stream, StreamExt};
 
+use crate::bounds::repetition::test_pairs;
 use crate::wrapper::WrapperExec;
 
 /// Long enough that a dashboard's body seldom yields, and short beside anything a user would notice.
@@ -56,7 +57,7 @@ impl Turn {
     }
 }
 
-fn turn_is_over() -> bool {
+pub(crate) fn turn_is_over() -> bool {
     TURN_ENDS.get().is_some_and(|end| Instant::now() >= end)
 }
 
@@ -67,14 +68,15 @@ pub(crate) async fn pause() {
     }
 }
 
-/// Makes `operator` yield before any batch that is asked for after the turn, and in the middle of a join.
-pub(crate) fn with_yields(operator: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
-    Ok(WrapperExec::over(with_checkpoint(operator)?, |operator, partition, context| {
+/// Makes `operator` yield before any batch that is asked for after the turn, and at its checkpoint.
+pub(crate) fn with_yields(operator: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+    WrapperExec::over(operator, |operator, partition, context| {
         Ok(yielding(operator.execute(partition, context)?))
-    }))
+    })
 }
 
-fn with_checkpoint(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
+/// Lets a join pause in its middle. It must be run [`with_yields`].
+pub(crate) fn with_checkpoint(plan: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
     if let Some(join) = plan.downcast_ref::<HashJoinExec>()
         && let Some(filter) = checkpoint(join.filter(), join.join_type())
     {
@@ -171,7 +173,7 @@ impl PhysicalExpr for Checkpoint {
         if !RESUMING.take() && turn_is_over() {
             return Err(DataFusionError::External(Box::new(Pause)));
         }
-        self.0[0].evaluate(pairs)
+        Ok(test_pairs(self.0[0].as_ref(), pairs)?.into())
     }
 
     fn children(&self) -> Vec<&Arc<dyn PhysicalExpr>> {

@@ -145,8 +145,8 @@ SELECT k || '-' || v, concat(k, '-', v), concat_ws('-', k, v), 'a' || NULL FROM 
 WITH RECURSIVE t (n, s) AS (SELECT 1, repeat('x', 1000000) UNION ALL SELECT n + 1, s || s FROM t WHERE n < 12) SELECT max(octet_length(s)) FROM t;
 
 -- A large constant is joined to every row.
--- error: 53200
-SELECT max(octet_length({concat(s, n)|concat_ws(s, n, n)})) FROM (SELECT repeat('x', 100000) AS s, n::TEXT AS n FROM generate_series(1, 8000) AS g (n)) t;
+-- rows: [(100008,)]
+SELECT max(octet_length({concat(s, n, n)|concat_ws(s, n, n)})) FROM (SELECT repeat('x', 100000) AS s, n::TEXT AS n FROM generate_series(1, 8000) AS g (n)) t;
 
 -- A LATERAL subquery is joined with USING.
 SELECT k, n FROM sparse {JOIN|LEFT JOIN} LATERAL (SELECT 3 AS k, 1 AS n) s USING (k);

@@ -22,6 +22,7 @@ use super::{
     BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, decode, decode_all, distinct, evaluate,
     evaluate_all, hand_over, parts, pass_down, renamed,
 };
+use crate::bounds::repetition::{admit_kept, in_portions, keepers, portions_for};
 use crate::codec;
 use crate::yielding::pause;
 
@@ -130,7 +131,10 @@ impl Step for Aggregate {
             return parts;
         }
         let sieves = pass_down(&sieves, |column| column_of(self.keys.get(column)?, self.input.schema()));
-        let input = self.input.clone().start(run, sieves.clone());
+        let input = match keepers(self.calls.iter().map(|call| &call.function)) {
+            0 | 1 => self.input.clone().start(run, sieves.clone()),
+            copies => portions_for(copies, self.input.clone().start(run, sieves.clone())).boxed(),
+        };
         // Groups can give way, by ending early or to operators that spill, so they get only a fair share.
         let consumer = MemoryConsumer::new("aggregate").with_can_spill(!self.keys.is_empty());
         let reservation = consumer.register(&run.runtime.memory_pool);
@@ -180,7 +184,7 @@ impl Aggregate {
         let (functions, filters) =
             self.calls.iter().map(|call| (call.function.clone(), call.filter.clone())).unzip();
         hand_over(&self.input, self.input.clone().start(run, sieves), run, |input| {
-            Ok(Arc::new(AggregateExec::try_new(
+            in_portions(Arc::new(AggregateExec::try_new(
                 self.mode,
                 keys,
                 functions,
@@ -274,7 +278,7 @@ impl Call {
                 accumulator.merge_batch(&rows.columns()[states.clone()], groups, count)
             }
             Arguments::Values(values) => {
-                let (values, wanted) = (evaluate_all(values, rows)?, self.wanted(rows)?);
+                let (values, wanted) = (self.arguments(values, rows)?, self.wanted(rows)?);
                 accumulator.update_batch(&values, groups, wanted.as_ref().map(AsArray::as_boolean), count)
             }
         }
@@ -284,13 +288,21 @@ impl Call {
         match &self.arguments {
             Arguments::States(states) => accumulator.merge_batch(&rows.columns()[states.clone()]),
             Arguments::Values(values) => match self.wanted(rows)? {
-                None => accumulator.update_batch(&evaluate_all(values, rows)?),
+                None => accumulator.update_batch(&self.arguments(values, rows)?),
                 Some(wanted) => match filter_record_batch(rows, wanted.as_boolean())? {
                     none if none.num_rows() == 0 => Ok(()),
-                    rows => accumulator.update_batch(&evaluate_all(values, &rows)?),
+                    rows => accumulator.update_batch(&self.arguments(values, &rows)?),
                 },
             },
         }
+    }
+
+    fn arguments(&self, values: &[Expr], rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let arguments = evaluate_all(values, rows)?;
+        if keepers([&self.function]) > 0 {
+            admit_kept(&arguments)?;
+        }
+        Ok(arguments)
     }
 
     fn wanted(&self, rows: &RecordBatch) -> Result<Option<ArrayRef>> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, UInt32Array, new_null_array};
 use arrow::buffer::ScalarBuffer;
-use arrow::compute::{concat_batches, take};
+use arrow::compute::concat_batches;
 use arrow::datatypes::SchemaRef;
 use berth_plan::{KeySet, Sieve, Test, batch_bytes};
 use datafusion::common::cast::as_boolean_array;
@@ -20,9 +20,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::join_table::{JoinTable, Keys, Pairs, Probe, retain, widen};
 use super::{
-    BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, compacted, decode, evaluate, evaluate_all,
-    parts, pass_down,
+    BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, compacted, decode, evaluate_all, parts,
+    pass_down,
 };
+use crate::bounds::repetition::{portions, take, test_pairs};
 use crate::yielding::pause;
 
 const LEFT: usize = 0;
@@ -149,8 +150,9 @@ impl Step for Join {
     }
 
     fn start(self: Arc<Self>, run: &Run, sieves: Vec<Sieve>) -> Flow {
-        parts::start(&self, run, &sieves)
-            .unwrap_or_else(|| stream::once(self.build(run.clone(), sieves)).try_flatten().boxed())
+        parts::start(&self, run, &sieves).unwrap_or_else(|| {
+            portions(stream::once(self.build(run.clone(), sieves)).try_flatten().boxed()).boxed()
+        })
     }
 }
 
@@ -312,7 +314,7 @@ impl Columns {
             self.sources.iter().zip(self.schema.fields()).map(|((side, column), field)| {
                 match picks.get(*side) {
                     Some(Some((rows, None))) => Ok(rows.column(*column).clone()),
-                    Some(Some((rows, Some(picked)))) => Ok(take(rows.column(*column), picked, None)?),
+                    Some(Some((rows, Some(picked)))) => take(rows.column(*column), picked),
                     Some(None) => Ok(new_null_array(field.data_type(), count)),
                     None => Ok(Arc::new(BooleanArray::from(marks.to_vec())) as _),
                 }
@@ -370,7 +372,8 @@ impl Joining {
             false => self.table.advance(probe, BATCH_ROWS),
         };
         if let Some((condition, columns)) = self.join.condition.as_ref().filter(|_| !pairs[LEFT].is_empty()) {
-            let passes = evaluate(condition, &columns.of_pairs([&self.left, right], pairs.clone())?)?;
+            let passes =
+                test_pairs(condition.as_ref(), &columns.of_pairs([&self.left, right], pairs.clone())?)?;
             let passes = as_boolean_array(&passes)?;
             retain(&mut pairs, |pair, _, _| passes.is_valid(pair) && passes.value(pair));
         }

@@ -36,6 +36,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 
+use crate::bounds::expression::room_for;
 use crate::input::execute;
 use crate::run::Run;
 use crate::yielding::with_yields;
@@ -110,7 +111,7 @@ fn hand_over(
     run: &Run,
     over: impl FnOnce(Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>>,
 ) -> Result<Flow> {
-    let plan = with_yields(over(Arc::new(InputExec::new(0, input.schema().clone(), None)))?)?;
+    let plan = with_yields(over(Arc::new(InputExec::new(0, input.schema().clone(), None)))?);
     let rows = Mutex::new(Some(rows.map_err(error).boxed()));
     let open = Arc::new(move |_| rows.lock().take().expect("a leaf opens its input once"));
     let output = execute(&*plan, Run { open, units: None, runtime: run.runtime.clone() }, Vec::new())?;
@@ -140,6 +141,7 @@ fn evaluate(expr: &Expr, rows: &RecordBatch) -> Result<ArrayRef> {
 }
 
 fn evaluate_all(exprs: &[Expr], rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+    let _room = room_for(exprs.iter().filter(|expr| !expr.is::<Column>()).count(), rows)?;
     exprs.iter().map(|expr| evaluate(expr, rows)).collect()
 }
 

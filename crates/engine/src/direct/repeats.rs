@@ -15,6 +15,7 @@ use datafusion::physical_expr::expressions::{CastExpr, Column, LikeExpr, Literal
 
 use super::groups::Groups;
 use super::{Expr, evaluate};
+use crate::bounds::repetition::are_cheap_to_repeat;
 
 const ROWS_MIN: usize = 64;
 /// Periods are numbered in a table with a slot for each, from the batch's first to its last.
@@ -53,7 +54,7 @@ impl Repeats {
         }
     }
 
-    /// `None` if these rows have too few repeats.
+    /// `None` if these rows have too few repeats, or their values are long.
     pub fn evaluate(self, expr: &Expr, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
         let mut position = None;
         reads_one(expr, &mut position);
@@ -76,6 +77,9 @@ impl Repeats {
         // The columns before it are never read, but must be there.
         let schema = Arc::new(Schema::new(vec![field; position + 1]));
         let results = evaluate(expr, &RecordBatch::try_new(schema, vec![values; position + 1])?)?;
+        if !are_cheap_to_repeat(&results, rows.num_rows()) {
+            return Ok(None);
+        }
         Ok(Some(take(&results, &UInt32Array::from(numbers), None)?))
     }
 }

@@ -18,8 +18,10 @@ use super::{
     Expr, Flow, Run, Running, Step, batch, column_of, decode, decode_all, evaluate, evaluate_all, pass_down,
     renamed, sieves,
 };
+use crate::bounds::repetition::portions;
 use crate::error::wrap;
 use crate::input::adopt;
+use crate::steps::in_steps;
 use crate::yielding::pause;
 use crate::{Batches, Request, codec};
 
@@ -80,7 +82,7 @@ impl Step for Input {
 
     fn start(self: Arc<Self>, run: &Run, sieves: Vec<Sieve>) -> Flow {
         let batches = (run.open)(Request { index: self.index, part: None, sieves });
-        Reading { batches, schema: self.schema.clone() }.flow()
+        portions(Reading { batches, schema: self.schema.clone() }.flow()).boxed()
     }
 }
 
@@ -126,7 +128,7 @@ impl Step for Filter {
     fn start(self: Arc<Self>, run: &Run, sieves: Vec<Sieve>) -> Flow {
         let sieves = [self.sieves.clone(), pass_down(&sieves, |column| Some(self.kept[column]))].concat();
         let input = self.input.clone().start(run, sieves);
-        input.try_filter_map(move |rows| ready(self.apply(&rows))).boxed()
+        in_steps(input, move |rows| self.apply(rows)).try_filter_map(|rows| ready(Ok(rows))).boxed()
     }
 }
 
@@ -153,8 +155,8 @@ impl Step for Projection {
         let sieves = pass_down(&sieves, |column| column_of(&self.values[column], self.input.schema()));
         let input = self.input.clone().start(run, sieves);
         let apply =
-            move |rows: RecordBatch| batch(&self.schema, evaluate_all(&self.values, &rows)?, rows.num_rows());
-        input.map(move |rows| apply(rows?)).boxed()
+            move |rows: &RecordBatch| batch(&self.schema, evaluate_all(&self.values, rows)?, rows.num_rows());
+        in_steps(input, apply).boxed()
     }
 }
 

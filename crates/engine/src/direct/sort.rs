@@ -22,6 +22,7 @@ use datafusion_proto::protobuf::{PhysicalExprNode, SortExecNode};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Flow, Run, Step, column_of, compacted, decode, evaluate, hand_over, whole_number};
+use crate::bounds::repetition::unshared;
 
 /// A few milliseconds' work, so it need not yield.
 const ROWS_MAX: usize = 32 << 10;
@@ -87,8 +88,10 @@ impl Sort {
             held.push(rows);
             if !fits || count > ROWS_MAX {
                 let rows = stream::iter(held).map(Ok).chain(input).boxed();
-                let sort =
-                    |input| Ok(Arc::new(SortExec::new(self.keys.clone(), input).with_fetch(self.fetch)) as _);
+                let sort = |input| {
+                    Ok(Arc::new(SortExec::new(self.keys.clone(), unshared(input)).with_fetch(self.fetch))
+                        as _)
+                };
                 return hand_over(&self.input, rows, &run, sort);
             }
         }

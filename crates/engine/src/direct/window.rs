@@ -30,6 +30,8 @@ use super::{
     BATCH_ROWS, Expr, Flow, Run, Step, batch, compacted, decode_all, evaluate, evaluate_all, hand_over,
     parts, renamed,
 };
+use crate::bounds::repetition::unshared;
+use crate::bounds::windows::charged;
 use crate::codec;
 use crate::window_memory::metered;
 use crate::yielding::pause;
@@ -162,7 +164,9 @@ impl Window {
         for (function, way) in self.functions.iter().zip(&self.ways) {
             columns.push(match way {
                 Way::Shift(value, distance) => arranged.shift(&evaluate(value, &rows)?, *distance)?,
-                Way::EachPartition => arranged.each_partition(function.as_ref(), &rows).await?,
+                Way::EachPartition => {
+                    arranged.each_partition(charged(function, schema.clone())?.as_ref(), &rows).await?
+                }
                 Way::Total(aggregate) => arranged.totals(aggregate, &rows)?,
                 rank => arranged.ranks(rank),
             });
@@ -205,7 +209,7 @@ impl Window {
         let order = LexOrdering::new(keys.chain(first.order_by().iter().cloned()));
         let window = |mut input: Arc<dyn ExecutionPlan>| {
             if let Some(order) = order {
-                input = Arc::new(SortExec::new(order, input));
+                input = Arc::new(SortExec::new(order, unshared(input)));
             }
             metered(match calls.iter().all(|call| call.uses_bounded_memory()) {
                 true => Arc::new(BoundedWindowAggExec::try_new(calls, input, InputOrderMode::Sorted, false)?),

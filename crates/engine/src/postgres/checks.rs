@@ -22,7 +22,7 @@ use super::concatenation::CONCATENATE;
 use super::interval_groups::regroup;
 use super::interval_order::{LONGEST, SHORTEST, by_spans, has_fields};
 use super::print::ITEMS_AS_TEXT;
-use super::{casts, functions, guards, regex, rewrite_node, windows};
+use super::{casts, guards, regex, rewrite_node, windows};
 
 /// Runs after coercion, when operands have their final types.
 #[derive(Debug)]
@@ -95,8 +95,6 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
 
 fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
     match call.name() {
-        // `||` on arrays is planned without a look at the session's functions.
-        "array_concat" => call.func = functions::checked(call.func),
         "array_to_string" => {
             if let DataType::List(item) = call.args[0].get_type(schema)?
                 && !item.data_type().is_string()

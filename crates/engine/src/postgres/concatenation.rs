@@ -12,9 +12,8 @@ use datafusion::logical_expr::{
     Volatility,
 };
 
-pub(super) static CONCATENATE: LazyLock<Arc<ScalarUDF>> = LazyLock::new(|| {
-    super::functions::checked(Arc::new(Concatenate(Signature::any(2, Volatility::Immutable)).into()))
-});
+pub(super) static CONCATENATE: LazyLock<Arc<ScalarUDF>> =
+    LazyLock::new(|| Arc::new(Concatenate(Signature::any(2, Volatility::Immutable)).into()));
 
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Concatenate(Signature);

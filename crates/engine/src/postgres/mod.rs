@@ -10,6 +10,7 @@ mod arithmetic;
 pub mod array_text;
 mod arrays;
 mod bits;
+mod bounding;
 mod bytea;
 mod casts;
 mod checks;
@@ -63,6 +64,8 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use datafusion::optimizer::Analyzer;
+
+use crate::bounds;
 
 pub(crate) use arithmetic::decimal::add_small;
 pub use casts::readable;
@@ -132,6 +135,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     ]);
     let families = [OWN_SCALARS, &bits::FUNCTIONS, &bytea::FUNCTIONS, &quoting::FUNCTIONS, &regex::FUNCTIONS];
     let scalars = scalars.chain(families.concat().into_iter().map(scalar::Scalar::function));
+    let scalars = scalars.chain(bounds::like_functions()).map(bounds::scalar);
     let aggregates = SessionStateDefaults::default_aggregate_functions().into_iter().map(aggregates::checked);
     let windows = SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible);
 
@@ -139,6 +143,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     let coercion = analyser.iter().position(|rule| rule.name() == "type_coercion");
     analyser.insert(coercion.unwrap_or(0), Arc::new(common_type::CommonType));
     analyser.push(Arc::new(checks::Checks));
+    analyser.push(Arc::new(bounding::Bounds));
 
     builder
         .with_type_planner(type_planner())

@@ -14,6 +14,8 @@ use datafusion::logical_expr::{
 };
 use datafusion::physical_expr::PhysicalExpr;
 
+use crate::bounds::windows::ChargedEvaluator;
+
 /// Turns a FILTER into NULLs in the first argument, which the aggregate then skips.
 pub(super) fn make_encodable(call: &mut WindowFunction) -> Result<()> {
     let is_aggregate = matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_));
@@ -59,7 +61,7 @@ impl WindowUDFImpl for Irreversible {
     }
 
     fn partition_evaluator(&self, call: PartitionEvaluatorArgs) -> Result<Box<dyn PartitionEvaluator>> {
-        self.0.partition_evaluator_factory(call)
+        Ok(Box::new(ChargedEvaluator(self.0.partition_evaluator_factory(call)?)))
     }
 
     fn field(&self, call: WindowUDFFieldArgs) -> Result<FieldRef> {

@@ -75,7 +75,7 @@ pub fn state(facts: &Arc<Facts>) -> datafusion::error::Result<SessionState> {
     state.mark_start_execution();
     state.register_udtf("pg_get_keywords", POSTGRES.pg_get_keywords.clone());
     for function in functions::all(facts) {
-        state.register_udf(Arc::new(function))?;
+        state.register_udf(Arc::new(berth_engine::linear(function)))?;
     }
     Ok(state)
 }

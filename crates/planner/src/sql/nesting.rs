@@ -56,7 +56,9 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
         let mut statements =
             parser.build().and_then(|mut parser| parser.parse_statements()).map_err(error)?;
         match (statements.pop_front(), statements.is_empty()) {
-            (Some(statement), true) => check_shape(&statement).and_then(|()| work(statement)),
+            (Some(statement), true) => {
+                check_shape(&statement).and_then(|()| berth_engine::folding(|| work(statement)))
+            }
             _ => Err(Code::Syntax.error("expected exactly one statement")),
         }
     })
