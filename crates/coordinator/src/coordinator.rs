@@ -197,10 +197,17 @@ fn compute_pool(threads: usize) -> Result<Handle> {
     let runtime = builder
         .worker_threads(threads)
         .thread_name("compute")
+        .on_thread_start(|| berth_engine::on_long_poll(hand_over_tasks))
         .thread_stack_size(STACK_BYTES)
         .enable_time()
         .build();
     Ok(Box::leak(Box::new(runtime.map_err(Error::internal)?)).handle().clone())
+}
+
+/// Another thread takes over this one's tasks, if it is given a moment to.
+fn hand_over_tasks() -> bool {
+    tokio::task::block_in_place(|| std::thread::sleep(Duration::from_millis(20)));
+    true
 }
 
 fn register_gauges(

@@ -82,6 +82,11 @@ impl Cpu {
         self.meter.lock().idle_threads()
     }
 
+    /// Whether some of its work can get no thread, and has not for long.
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        [self.foreground.get(), self.background.get()].into_iter().flatten().any(|queue| queue.is_stuck(now))
+    }
+
     pub fn slowdown(&self) -> f32 {
         self.meter.lock().slowdown()
     }
@@ -146,7 +151,7 @@ impl Cpu {
         self.foreground.get_or_init(|| self.start("foreground", FOREGROUND_NICENESS))
     }
 
-    fn start(&self, name: &str, niceness: i32) -> Arc<RunQueue> {
+    fn start(&self, name: &'static str, niceness: i32) -> Arc<RunQueue> {
         let meter = self.meter.clone();
         RunQueue::start(name, self.threads, niceness, &self.runtime, move || meter.lock().turn_ended())
     }
@@ -233,6 +238,43 @@ mod tests {
         drop(cpu.spawn(account(&cpu, 100, 0), async move { drop(held) }));
         drop(release);
         assert_eq!(urgent.await.unwrap(), 0);
+    }
+
+    #[tokio::test]
+    async fn it_is_stuck_once_every_thread_has_been_in_one_turn_for_long() {
+        let (cpu, later) = (Cpu::new(2), || Instant::now() + std::time::Duration::from_secs(11));
+        let until = async |holds: &dyn Fn() -> bool| {
+            while !holds() {
+                tokio::task::yield_now().await;
+            }
+        };
+        let (_release, _first) = occupy(&cpu);
+        cpu.spawn(account(&cpu, 0, 0), async {}).await.unwrap();
+        until(&|| !cpu.is_stuck(later())).await;
+        let (release, _second) = occupy(&cpu);
+        until(&|| cpu.is_stuck(later())).await;
+        assert!(!cpu.is_stuck(Instant::now()));
+        drop(release);
+        until(&|| !cpu.is_stuck(later())).await;
+    }
+
+    #[tokio::test]
+    async fn long_turns_step_aside_for_others_but_not_without_limit() {
+        let cpu = Cpu::new(1);
+        let (mut held, mut answers) = (Vec::new(), Vec::new());
+        while answers.last() != Some(&false) && answers.len() < 100 {
+            let ((release, released), (answer, answered)) =
+                (mpsc::channel::<()>(), tokio::sync::oneshot::channel());
+            let long = async move {
+                answer.send(crate::run_queue::step_aside()).unwrap();
+                _ = released.recv();
+            };
+            held.push((release, cpu.spawn(account(&cpu, 0, 0), long)));
+            answers.push(answered.await.unwrap());
+        }
+        assert_eq!(answers.len(), 13);
+        drop(held);
+        assert_eq!(cpu.spawn(account(&cpu, 0, 0), async { 7 }).await.unwrap(), 7);
     }
 
     #[tokio::test]

@@ -1,6 +1,7 @@
 //! What a worker shows without a login: identifiers and counts, never SQL or data.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use axum::extract::State;
 use axum::http::{StatusCode, header};
@@ -32,6 +33,9 @@ impl Worker {
 }
 
 async fn health(State(worker): State<Arc<Worker>>) -> (StatusCode, String) {
+    if worker.resources.cpu.is_stuck(Instant::now()) {
+        return (StatusCode::SERVICE_UNAVAILABLE, "all its threads for queries are stuck\n".into());
+    }
     let replicas = &worker.resources.replicas;
     if let Err(error) = replicas.check_disk() {
         return (StatusCode::SERVICE_UNAVAILABLE, error.message + "\n");

@@ -1,7 +1,13 @@
 //! Threads that take turns of work in the order in which they are due.
+//!
+//! A turn should last milliseconds, but an expression cannot yield in the middle of a batch, which may take it
+//! minutes. Its thread then **steps aside**: it starts another in its place, goes on at a low priority, and ends
+//! with its turn.
 
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use async_task::Runnable;
 use parking_lot::{Condvar, Mutex};
@@ -10,6 +16,16 @@ use tokio::runtime::Handle;
 
 /// Plans are trees, and DataFusion recurses over them.
 const STACK_BYTES: usize = 16 << 20;
+/// Each holds a batch that no limit counts.
+const ASIDE_FOR_EACH_THREAD_MAX: usize = 12;
+const ASIDE_NICENESS: i32 = 12;
+/// Well beyond the longest call that cannot be interrupted.
+const STUCK_AFTER: Duration = Duration::from_secs(10);
+
+thread_local! {
+    static SERVES: OnceCell<Arc<RunQueue>> = const { OnceCell::new() };
+    static IS_ASIDE: Cell<bool> = const { Cell::new(false) };
+}
 
 /// A job has at most one turn waiting, so its number makes the place unique.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -18,57 +34,115 @@ pub struct Place {
     pub job: u64,
 }
 
-#[derive(Default)]
 pub struct RunQueue {
-    turns: Mutex<BTreeMap<Place, Runnable>>,
+    state: Mutex<State>,
     has_turns: Condvar,
+    name: &'static str,
+    threads: usize,
+    /// Added to the process's.
+    niceness: i32,
+    runtime: Handle,
+    after_turn: Box<dyn Fn() + Send + Sync>,
+}
+
+struct State {
+    turns: BTreeMap<Place, Runnable>,
+    idle_threads: usize,
+    threads_aside: usize,
+    last_taken: Instant,
 }
 
 impl RunQueue {
-    /// The threads last as long as the process. Jobs find their timers and sockets in `runtime`.
+    /// It has its threads as long as the process lasts. Jobs find their timers and sockets in `runtime`.
     pub fn start(
-        name: &str,
+        name: &'static str,
         threads: usize,
         niceness: i32,
         runtime: &Handle,
-        after_turn: impl Fn() + Clone + Send + 'static,
+        after_turn: impl Fn() + Send + Sync + 'static,
     ) -> Arc<RunQueue> {
-        let queue = Arc::<RunQueue>::default();
-        let niceness = getpriority_process(Some(getpid())).unwrap_or(0) + niceness;
+        let state =
+            State { turns: BTreeMap::new(), idle_threads: 0, threads_aside: 0, last_taken: Instant::now() };
+        let queue = Arc::new(RunQueue {
+            state: Mutex::new(state),
+            has_turns: Condvar::new(),
+            name,
+            threads,
+            niceness,
+            runtime: runtime.clone(),
+            after_turn: Box::new(after_turn),
+        });
         for _ in 0..threads {
-            let (queue, runtime, after_turn) = (queue.clone(), runtime.clone(), after_turn.clone());
-            let serve = move || {
-                // On Linux this is the calling thread's priority alone.
-                let _ = setpriority_process(None, niceness);
-                let _entered = runtime.enter();
-                loop {
-                    queue.next().run();
-                    after_turn();
-                }
-            };
-            let thread = std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES);
-            thread.spawn(serve).expect("threads can be started");
+            queue.add_thread().expect("threads can be started");
         }
         queue
     }
 
     pub fn push(&self, place: Place, turn: Runnable) {
-        let displaced = self.turns.lock().insert(place, turn);
+        let displaced = self.state.lock().turns.insert(place, turn);
         assert!(displaced.is_none(), "job {} waits twice", place.job);
         self.has_turns.notify_one();
     }
 
     pub fn remove(&self, job: u64) -> Option<Runnable> {
-        self.turns.lock().extract_if(.., |place, _| place.job == job).next().map(|(_, turn)| turn)
+        self.state.lock().turns.extract_if(.., |place, _| place.job == job).next().map(|(_, turn)| turn)
+    }
+
+    /// Whether all its threads have been in one turn each for long.
+    pub fn is_stuck(&self, now: Instant) -> bool {
+        let state = self.state.lock();
+        state.idle_threads == 0 && now.duration_since(state.last_taken) > STUCK_AFTER
+    }
+
+    fn add_thread(self: &Arc<Self>) -> std::io::Result<()> {
+        let queue = self.clone();
+        let thread = std::thread::Builder::new().name(self.name.into()).stack_size(STACK_BYTES);
+        thread.spawn(move || queue.serve()).map(drop)
+    }
+
+    fn serve(self: Arc<Self>) {
+        lower_priority(self.niceness);
+        let _entered = self.runtime.enter();
+        SERVES.with(|serves| _ = serves.set(self.clone()));
+        berth_engine::on_long_poll(step_aside);
+        while !IS_ASIDE.get() {
+            self.next().run();
+            (self.after_turn)();
+        }
+        self.state.lock().threads_aside -= 1;
     }
 
     fn next(&self) -> Runnable {
-        let mut turns = self.turns.lock();
+        let mut state = self.state.lock();
         loop {
-            match turns.pop_first() {
-                Some((_, turn)) => return turn,
-                None => self.has_turns.wait(&mut turns),
+            if let Some((_, turn)) = state.turns.pop_first() {
+                state.last_taken = Instant::now();
+                return turn;
             }
+            state.idle_threads += 1;
+            self.has_turns.wait(&mut state);
+            state.idle_threads -= 1;
         }
     }
+}
+
+/// False if too many threads are aside already.
+pub fn step_aside() -> bool {
+    let Some(queue) = SERVES.with(|serves| serves.get().cloned()).filter(|_| !IS_ASIDE.get()) else {
+        return true;
+    };
+    let mut state = queue.state.lock();
+    // A new thread starts with this one's priority, and cannot raise it.
+    if state.threads_aside >= ASIDE_FOR_EACH_THREAD_MAX * queue.threads || queue.add_thread().is_err() {
+        return false;
+    }
+    state.threads_aside += 1;
+    IS_ASIDE.set(true);
+    lower_priority(ASIDE_NICENESS);
+    true
+}
+
+/// On Linux, of the calling thread alone.
+fn lower_priority(niceness: i32) {
+    let _ = setpriority_process(None, getpriority_process(Some(getpid())).unwrap_or(0) + niceness);
 }
