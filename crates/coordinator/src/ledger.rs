@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use berth_catalog::{Member, MemberState, Snapshot};
 use berth_placement::{Choice, Health, Home, Policy, Popularity, Problem, Solution, Unplaceable, WorkerView};
-use berth_plan::{Bucket, Version, WorkerId};
+use berth_plan::{Bucket, Version, WorkerId, Zone};
 use berth_protocol::query::Load;
 use berth_supervisor::Demand;
 use berth_supervisor::lease::TERM;
@@ -283,6 +283,14 @@ impl Ledger {
     pub fn is_silent(&self, worker: WorkerId) -> bool {
         let account = &self.book.lock().accounts[worker.index()];
         account.is_silent || account.is_unreachable || account.observed.has_failed_disk
+    }
+
+    /// Its zone, unless it has said that it is stopping, or had fallen silent before.
+    pub fn zone_if_in_service(&self, worker: WorkerId) -> Option<Zone> {
+        let book = self.book.lock();
+        let account = &book.accounts[worker.index()];
+        let was_gone = account.is_silent && account.renewed_at.elapsed() > TERM;
+        (!account.observed.is_draining && !was_gone).then(|| book.members[worker.index()].zone)
     }
 
     pub fn silence_limit(&self) -> Duration {

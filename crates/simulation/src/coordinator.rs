@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use berth_plan::{AttemptId, FragmentId, Incarnation, QueryId, WorkerId};
-use berth_protocol::query::Renew;
+use berth_protocol::query::{Failure, Renew};
 use berth_supervisor::admission::{Admission, Capacity, Claim, Class, Rules, Verdict};
 use berth_supervisor::lease::RENEW_EVERY;
 use berth_supervisor::{Action, Cause, Delivery, Event, Feeds, Order, Role, Sizes, Sources, Supervisor};
@@ -81,6 +81,8 @@ impl Coordinator {
             Message::Report { query: id, attempt, outcome } => {
                 let Some(query) = self.queries.get_mut(&id) else { return };
                 let is_kept = outcome.is_err() && network.bug == Some(Bug::UnreleasedCharge);
+                let death =
+                    query.calls.get(&attempt).and_then(|call| network.death_since(call.worker, call.sent));
                 if let Some(call) = query.calls.remove(&attempt).filter(|_| !is_kept) {
                     self.backlogs_us[call.worker.index()] -= call.cost_us;
                 }
@@ -89,6 +91,7 @@ impl Coordinator {
                         query.inline.insert(attempt, rows);
                         Event::Done(attempt, product)
                     }
+                    Err(Failure::Worker(_)) if let Some(zone) = death => Event::Died(attempt, zone),
                     Err(failure) => Event::Failed(attempt, failure),
                 };
                 self.supervise(id, event, network);

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use berth_plan::{AttemptId, Cut, QueryId, Share};
+use berth_plan::{AttemptId, Cut, QueryId, Share, WorkerId, Zone};
 use berth_protocol::query::{Failure, Product, Renew};
 use berth_supervisor::Order;
 use rand::prelude::*;
@@ -189,6 +189,13 @@ impl Network {
                 _ => (fault.cuts(node, peer) || fault.cuts(peer, node)) && lasted >= patience,
             }
         })
+    }
+
+    /// The worker's zone, if it was killed after `sent`.
+    pub fn death_since(&self, worker: WorkerId, sent: Duration) -> Option<Zone> {
+        let was_killed =
+            self.faults(Node::Worker(worker)).any(|fault| fault.harm == Harm::Kill && fault.from > sent);
+        was_killed.then(|| self.scenario.members[worker.index()].zone)
     }
 
     fn cuts(&self, from: Node, to: Node) -> impl Iterator<Item = &Fault> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_placement::{Solution, Unplaceable, Work};
-use berth_plan::{AttemptId, Error, FragmentId, GroupId, Share, WorkerId};
+use berth_plan::{AttemptId, Error, FragmentId, GroupId, Share, WorkerId, Zone};
 use berth_protocol::query::{Failure, Product};
 
 /// The workers as they are now, with every other query's load.
@@ -54,6 +54,8 @@ pub enum Event {
     Done(AttemptId, Product),
     /// Also when its worker is out of reach.
     Failed(AttemptId, Failure),
+    /// Its worker, in this zone, was alive when it was sent, and has ended without having been asked to stop.
+    Died(AttemptId, Zone),
     /// The result that this attempt holds could not be read, and none of it has gone to the client.
     Undelivered(AttemptId),
 }

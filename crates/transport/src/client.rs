@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::connection::{Connection, Dialler};
 use crate::frame::{self, Kind};
-use crate::{Call, Channel, Security, Unreachable};
+use crate::{Call, Channel, Security, Sign, Unreachable};
 
 /// One node's way to all others. Cheap to clone.
 #[derive(Clone)]
@@ -59,10 +59,13 @@ impl Peer {
         let reply = connection.call(id, frame::encode(Kind::Call, C::NUMBER, id, call), patience);
         let peer = self.address;
         async move {
-            let unreachable = |reason| Unreachable { peer, reason };
-            let body =
-                reply.await.unwrap_or_else(|_| Err("this node is stopping".into())).map_err(unreachable)?;
-            postcard::from_bytes(&body).map_err(|error| unreachable(format!("a malformed reply: {error}")))
+            let unreachable = |(sign, reason)| Unreachable { peer, reason, sign };
+            let body = reply
+                .await
+                .unwrap_or_else(|_| Err((Sign::Other, "this node is stopping".into())))
+                .map_err(unreachable)?;
+            postcard::from_bytes(&body)
+                .map_err(|error| unreachable((Sign::Other, format!("a malformed reply: {error}"))))
         }
     }
 

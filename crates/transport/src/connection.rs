@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::frame::{self, Kind};
-use crate::{Security, stream};
+use crate::{Security, Sign, stream};
 
 /// Silence is counted in ticks and not by the clock, so that a node that was itself paused or starved
 /// does not blame its peers.
@@ -28,7 +28,7 @@ const SILENCE_OF_A_PROCESS_BEFORE_HANGING_UP: Duration = Duration::from_secs(20)
 const IDLE_BEFORE_HANGING_UP: Duration = Duration::from_secs(600);
 const QUEUED_BYTES_MAX: usize = 1 << 30;
 
-type Outcome = Result<Bytes, String>;
+type Outcome = Result<Bytes, (Sign, String)>;
 
 pub(crate) struct Dialler {
     pub from: IpAddr,
@@ -87,7 +87,7 @@ impl Connection {
         let (reply, outcome) = oneshot::channel();
         let mut state = self.state.lock();
         if !self.enqueue(&mut state, frame) {
-            let _ = reply.send(Err("too much is already waiting to be sent to it".into()));
+            let _ = reply.send(Err((Sign::Other, "too much is already waiting to be sent to it".into())));
             return outcome;
         }
         if state.waiting.is_empty() {
@@ -116,15 +116,21 @@ impl Connection {
     }
 
     async fn serve(self: Arc<Self>, mut frames: mpsc::UnboundedReceiver<Vec<u8>>) {
-        let socket = OnceLock::new();
+        let (socket, mut is_open) = (OnceLock::new(), false);
         let ended = tokio::select! {
             biased;
-            ended = self.exchange(&socket, &mut frames) => ended,
+            ended = self.exchange(&socket, &mut is_open, &mut frames) => ended,
             () = self.watch(&socket) => return,
+        };
+        use io::ErrorKind::*;
+        let sign = match ended.as_ref().map_err(io::Error::kind) {
+            Err(UnexpectedEof | ConnectionReset | BrokenPipe) if is_open => Sign::Closed,
+            Err(UnexpectedEof | ConnectionReset | BrokenPipe | ConnectionRefused) => Sign::Refused,
+            _ => Sign::Other,
         };
         let reason = ended.err().map_or("the connection closed".into(), |error| error.to_string());
         for (_, waiting) in self.hang_up(&mut self.state.lock()) {
-            let _ = waiting.reply.send(Err(reason.clone()));
+            let _ = waiting.reply.send(Err((sign, reason.clone())));
         }
     }
 
@@ -136,11 +142,13 @@ impl Connection {
     async fn exchange(
         &self,
         socket: &OnceLock<RawFd>,
+        is_open: &mut bool,
         frames: &mut mpsc::UnboundedReceiver<Vec<u8>>,
     ) -> io::Result<()> {
         let tcp = stream::connect(self.dialler.from, self.address).await?;
         socket.get_or_init(|| tcp.as_raw_fd());
         let stream = self.dialler.security.introduce(tcp).await?;
+        *is_open = true;
         self.hear();
         let (source, sink) = tokio::io::split(stream);
         let read = async {
@@ -214,6 +222,6 @@ fn fail_impatient(state: &mut State, silent_ticks: u32) {
     let is_over =
         |_: &u64, waiting: &mut Waiting| waiting.patience_ticks <= silent_ticks || waiting.reply.is_closed();
     for (_, waiting) in state.waiting.extract_if(is_over) {
-        let _ = waiting.reply.send(Err(format!("silent for {:?}", TICK * silent_ticks)));
+        let _ = waiting.reply.send(Err((Sign::Other, format!("silent for {:?}", TICK * silent_ticks))));
     }
 }

@@ -41,6 +41,18 @@ pub enum Channel {
 pub struct Unreachable {
     pub peer: std::net::SocketAddr,
     pub reason: String,
+    pub sign: Sign,
+}
+
+/// What told the caller that no reply would come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Sign {
+    /// The peer's end closed or reset a connection that was in use.
+    Closed,
+    /// Nothing there takes connections.
+    Refused,
+    /// Silence, or anything else that says nothing about the peer's process.
+    Other,
 }
 
 impl From<Unreachable> for berth_plan::Error {

@@ -11,7 +11,7 @@ use berth_plan::{AttemptId, Cut, FragmentId, Head, Input, Result, Scan, Share, W
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, Trouble};
 use berth_protocol::query::{Abort, Failure, Feed, Job, Release, Report, Run, Source, Terms, Usage};
 use berth_supervisor::{Action, Cause, Event, Order, Race, Role, Sizes, Sources, Supervisor, Task};
-use berth_transport::Unreachable;
+use berth_transport::{Peer, Sign, Unreachable};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -34,6 +34,25 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 /// Giving up on a worker can cost a query all that it has done, so it waits about as long as it has run.
 /// Where workers are silent only because they are starved, its retries then slow down instead of adding to that.
 const PATIENCE_MAX: Duration = Duration::from_secs(8);
+/// For a worker that has closed its connection to refuse another, which its kernel does at once.
+const REDIAL_PATIENCE: Duration = Duration::from_millis(100);
+
+/// An attempt that got no reply.
+struct Lost {
+    cause: Unreachable,
+    /// The worker's process ended after the attempt was sent.
+    has_ended: bool,
+}
+
+impl Lost {
+    /// A worker that is paused or cut off is silent, and one that was dead already refuses the call. A connection can
+    /// also be reset under a worker that lives, so it is dialled again.
+    async fn examine(cause: Unreachable, peer: Peer, abort: Abort) -> Lost {
+        let has_ended = cause.sign == Sign::Closed
+            && peer.call(&abort, REDIAL_PATIENCE).await.is_err_and(|again| again.sign != Sign::Other);
+        Lost { cause, has_ended }
+    }
+}
 
 /// The I/O of one admitted query. Dropping it frees all that the query has on workers.
 pub struct Driver {
@@ -47,7 +66,7 @@ pub struct Driver {
     /// Kept until the last row has been read.
     permit: Permit,
     admitted: Instant,
-    calls: FuturesUnordered<BoxFuture<'static, (AttemptId, Result<Report, Unreachable>)>>,
+    calls: FuturesUnordered<BoxFuture<'static, (AttemptId, Result<Report, Lost>)>>,
     reservations: FxHashMap<AttemptId, Reservation>,
     /// The attempts that are running or whose output is held.
     on_workers: FxHashMap<AttemptId, WorkerId>,
@@ -137,7 +156,13 @@ impl Driver {
             },
         };
         let reply = reservation.peer.call(&run, self.patience(PATIENCE));
-        self.calls.push(Box::pin(async move { (attempt, reply.await) }));
+        let (peer, abort) = (reservation.peer.clone(), Abort { query: self.live.id, attempt });
+        self.calls.push(Box::pin(async move {
+            match reply.await {
+                Ok(report) => (attempt, Ok(report)),
+                Err(cause) => (attempt, Err(Box::pin(Lost::examine(cause, peer, abort)).await)),
+            }
+        }));
         self.on_workers.insert(attempt, worker);
         if cause == Cause::First {
             coordinator.races.earn(task.cost_us);
@@ -214,12 +239,18 @@ impl Driver {
     }
 
     /// Records an attempt's reply, and turns it into an event for the supervisor.
-    fn hear(&mut self, attempt: AttemptId, reply: Result<Report, Unreachable>) -> Result<Event> {
+    fn hear(&mut self, attempt: AttemptId, reply: Result<Report, Lost>) -> Result<Event> {
         let mut query = self.live.record();
         let worker = query.attempts[attempt.0 as usize].worker;
-        self.workers.coordinator.ledger.observe(worker, reply.as_ref().ok().map(|report| report.load));
-        let outcome = reply
-            .map_or_else(|unreachable| Err(Failure::Worker(unreachable.into())), |report| report.outcome);
+        let ledger = &self.workers.coordinator.ledger;
+        let death = reply
+            .as_ref()
+            .err()
+            .filter(|lost| lost.has_ended)
+            .and_then(|_| ledger.zone_if_in_service(worker));
+        ledger.observe(worker, reply.as_ref().ok().map(|report| report.load));
+        let outcome =
+            reply.map_or_else(|lost| Err(Failure::Worker(lost.cause.into())), |report| report.outcome);
         query.totals.cpu_us += outcome.as_ref().map_or(0, |done| done.usage.cpu_us);
         let record = &mut query.attempts[attempt.0 as usize];
         if self.reservations.remove(&attempt).is_some() {
@@ -229,6 +260,7 @@ impl Driver {
         }
         let done = match outcome {
             Ok(done) => done,
+            Err(_) if let Some(zone) = death => return Ok(Event::Died(attempt, zone)),
             Err(failure) => return Ok(Event::Failed(attempt, failure)),
         };
         (record.rows, record.bytes, record.usage) = (done.product.rows, done.product.bytes, done.usage);

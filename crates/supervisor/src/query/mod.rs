@@ -1,6 +1,7 @@
 //! One query, when nothing fails: each fragment is placed once its inputs are complete, and is complete
 //! once accepted attempts cover it. The modules below have the rest.
 
+mod deaths;
 mod lost_output;
 mod recovery;
 mod relaying;
@@ -62,9 +63,14 @@ impl Supervisor {
         self.now = now;
         let outcome = match event {
             Event::Tick => self.tick(cluster),
-            Event::Done(id, _) | Event::Failed(id, _) if self.attempts[id].state != State::Running => Ok(()),
+            Event::Done(id, _) | Event::Failed(id, _) | Event::Died(id, _)
+                if self.attempts[id].state != State::Running =>
+            {
+                Ok(())
+            }
             Event::Done(id, product) => self.accept(id, product, cluster),
             Event::Failed(id, failure) => self.recover(id, failure, cluster),
+            Event::Died(id, zone) => self.count_death(id, zone, cluster),
             Event::Undelivered(id) => self.read_again(id, cluster),
         };
         if let Err(error) = outcome {

@@ -6,6 +6,7 @@ use berth_placement::{Instance, Unplaceable};
 use berth_plan::{AttemptId, Code, Error, FragmentId, Result, WorkerId};
 use berth_protocol::query::Failure;
 
+use super::deaths::Death;
 use crate::attempts::{Attempt, State};
 use crate::{Cause, Cluster, Demand, Feeds, Race, Role, Supervisor, Task, cost, query};
 
@@ -36,6 +37,7 @@ pub(super) struct Trouble {
     /// The result that the coordinator has failed to read once.
     pub unread: Option<AttemptId>,
     pub losses: u32,
+    pub death: Option<Death>,
     last_error: Option<Error>,
 }
 

@@ -1,0 +1,179 @@
+"""One client's statement, however costly, ends no node and keeps no other client waiting."""
+
+import contextlib
+import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from check import FREED_WITHIN_S
+from cluster import Cluster, wait_until
+
+MEMORY_MIB, CACHE_MIB, SLACK_MIB = 256, 64, 256
+COORDINATOR_PEAK_MIB = 1024
+ROWS = 400_000
+# A query that names one of these runs on the coordinator, by another path.
+CATALOG = "(SELECT count(*) FROM pg_am) AS catalog"
+SERIES = f"generate_series(1, {ROWS}) AS s(id)"
+
+REFUSED = {
+    "centroids": ("SELECT approx_percentile_cont(id, 0.5, 1000000000000000) FROM t", "0A000"),
+    "whole_window": ("SELECT id, array_agg(body) OVER () FROM t", "53200"),
+    "running_window": (
+        "SELECT max(length(s)) FROM (SELECT string_agg(body, '') OVER (ORDER BY id) AS s FROM t) w",
+        "53200",
+    ),
+    "regex": (r"SELECT 'a' ~ repeat('\w', 5000000)", "53200"),
+    "regex_of_rows": (r"SELECT count(*) FROM t WHERE body ~ repeat('\w', 5000000)", "53200"),
+    "distance": ("SELECT max(levenshtein(repeat(body, 10000), repeat('b', 1000000))) FROM t WHERE id < 1000", "54001"),
+    "constant_distance": ("SELECT levenshtein(repeat('a', 1000000), repeat('b', 1000000))", "54001"),
+    "broadcast": ("SELECT array_agg(repeat('x', 10000000)) FROM t", "53200"),
+    "joined_array": ("SELECT id, (SELECT array_agg(body) FROM t) FROM t", "53200"),
+    "unbounded_function": ("SELECT array_resize(ARRAY[1], 2000000000)", "0A000"),
+    "catalog_window": (f"SELECT array_agg(id) OVER () FROM {SERIES}, {CATALOG}", "53200"),
+    "catalog_broadcast": (f"SELECT id, repeat('x', 10000000) FROM {SERIES}, {CATALOG}", "53200"),
+    "catalog_join": (f"SELECT id, a FROM {SERIES}, (SELECT array_agg(id) AS a FROM {SERIES}) l, {CATALOG}", "53200"),
+}
+# Each row takes a fraction of a second, and a batch of them hours.
+SLOW = "max(levenshtein(repeat(id::text, 1000), repeat('b', 20000)))"
+ENDLESS = {
+    "scan": f"SELECT {SLOW} FROM t",
+    "last_fragment": f"SELECT {SLOW} FROM (SELECT id FROM t ORDER BY id LIMIT 8000) first",
+    "window": "SELECT max(m) FROM (SELECT median(id) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS m FROM t) w",
+    "catalog": f"SELECT {SLOW} FROM {SERIES}, {CATALOG}",
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    settings = [f"memory={MEMORY_MIB}MiB", f"cache={CACHE_MIB}MiB", "threads=1"]
+    flags = [word for setting in settings for word in ("--worker-set", setting)]
+    flags += ["--coordinator-set", "work-in-flight=1h"]
+    with Cluster(tmp_path_factory.mktemp("cluster"), workers=4, flags=flags) as cluster:
+        cluster.sql("CREATE TABLE t (id BIGINT, body TEXT) WITH (buckets = 16)")
+        cluster.sql(f"INSERT INTO t SELECT id, md5(id::text) FROM {SERIES}")
+        yield cluster
+    assert not cluster.panics()
+
+
+def cpu_seconds(nodes):
+    stats = (Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split() for node in nodes)
+    return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+
+
+def is_computing(cluster):
+    """Whether a thread for queries is on a core, or waits for one, every time that we look."""
+
+    def runs(task):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            return (task / "stat").read_text().rpartition(")")[2].split()[0] == "R"
+
+    nodes = cluster.workers + cluster.coordinators
+    tasks = [task for node in nodes for task in Path(f"/proc/{node.pid}/task").iterdir()]
+    for _ in range(20):
+        tasks = [task for task in tasks if runs(task)]
+        time.sleep(0.02)
+    return bool(tasks)
+
+
+def sqlstate(db, sql):
+    try:
+        db.execute(sql)
+    except psycopg.Error as error:
+        return error.sqlstate, str(error)
+    return None, ""
+
+
+@pytest.mark.parametrize("case", REFUSED)
+def test_it_is_refused_and_every_node_keeps_to_its_limit(cluster, case):
+    sql, expected = REFUSED[case]
+    with cluster.connect() as db:
+        db.execute("SET statement_timeout = '60s'")
+        code, message = sqlstate(db, sql)
+    assert code == expected, message
+    for node in cluster.workers + cluster.coordinators:
+        limit_mib = MEMORY_MIB + CACHE_MIB + SLACK_MIB if node.role == "worker" else COORDINATOR_PEAK_MIB
+        assert node.metric("berth_process_peak_resident_bytes") / 2**20 < limit_mib, node.name
+
+
+@pytest.mark.parametrize("case", ENDLESS)
+def test_others_are_answered_beside_it_and_a_cancel_frees_the_cores(cluster, case):
+    clients = 3 if case == "catalog" else 5
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(clients) as pool:
+        sessions = [stack.enter_context(cluster.connect()) for _ in range(clients)]
+        before = cpu_seconds(cluster.nodes)
+        ended = [pool.submit(sqlstate, db, ENDLESS[case]) for db in sessions]
+        try:
+            wait_until(lambda: cpu_seconds(cluster.nodes) > before + 4, "them to be under way")
+            with cluster.connect() as db:
+                db.execute("SET statement_timeout = '10s'")
+                assert db.execute("SELECT count(*) FROM t WHERE body > ''").fetchall() == [(ROWS,)]
+            assert all(node.is_healthy() for node in cluster.workers)
+        finally:
+            for db in sessions:
+                db.cancel()
+        assert [each.result()[0] for each in ended] == ["57014"] * clients
+    wait_until(lambda: not is_computing(cluster), "the cores to be free", FREED_WITHIN_S)
+
+
+@pytest.fixture
+def everywhere(start_cluster):
+    """A cluster of its own, and the outcome of a query that is running on all its workers."""
+    cluster = start_cluster(workers=4, flags=["--worker-set", "threads=1", "--worker-set", "drain-timeout=3s"])
+    cluster.sql("CREATE TABLE t (id BIGINT) WITH (buckets = 16)")
+    cluster.sql(f"INSERT INTO t SELECT id FROM {SERIES}")
+    with cluster.connect() as db, ThreadPoolExecutor(1) as pool:
+        db.execute("SET berth.width = 'widest'")
+        outcome = pool.submit(sqlstate, db, ENDLESS["scan"])
+        try:
+            wait_until(lambda: all(node.instances() for node in cluster.workers), "it to run everywhere")
+            yield cluster, outcome
+        finally:
+            db.cancel()
+
+
+def until_given_up(cluster, gone):
+    running = "SELECT DISTINCT worker FROM system.instances WHERE state = 'running'"
+    wait_until(lambda: not {(node.name,) for node in gone} & set(cluster.sql(running)), "their attempts to end")
+    time.sleep(1)
+
+
+def test_a_query_that_meets_two_deaths_is_not_sent_to_a_third_worker(everywhere):
+    cluster, outcome = everywhere
+    first, second = cluster.workers[1:3]
+    first.kill()
+    until_given_up(cluster, [first])
+    assert not outcome.done()
+    second.kill()
+    code, message = outcome.result(FREED_WITHIN_S)
+    assert code == "58000" and "two workers died" in message
+
+
+def test_a_zone_that_goes_down_is_one_death(everywhere):
+    cluster, outcome = everywhere
+    zone = cluster.workers[::3]
+    for how in signal.SIGSTOP, signal.SIGKILL:
+        for node in zone:
+            os.kill(node.pid, how)
+    until_given_up(cluster, zone)
+    assert len(zone) == 2 and not outcome.done(), outcome.result()
+
+
+@pytest.mark.parametrize("way", ["pause", "stop", pytest.param("cut_off", marks=pytest.mark.root)])
+def test_a_pause_a_graceful_stop_or_a_partition_is_no_death(everywhere, way):
+    cluster, outcome = everywhere
+    first, second = cluster.workers[1:3]
+    with contextlib.ExitStack() as undo:
+        if way == "cut_off":
+            undo.enter_context(first.cut_off())
+        else:
+            getattr(first, way)()
+            undo.callback(first.resume if way == "pause" else first.start)
+        until_given_up(cluster, [first])
+    second.kill()
+    until_given_up(cluster, [second])
+    assert not outcome.done(), outcome.result()
