@@ -17,9 +17,11 @@ mod only_row;
 mod operators;
 mod physical;
 mod postgres;
+pub mod reference;
 mod run;
 mod session;
 mod steps;
+pub mod suffix;
 mod task;
 mod window_memory;
 mod wrapper;
@@ -30,13 +32,14 @@ pub use bounds::linear;
 pub use bounds::meter::{folding, on_long_poll};
 pub use codec::encode;
 pub use concat::{concat, unordered};
-pub use error::error;
+pub use error::{error, planning_error};
 pub use input::{InputExec, InputNode};
 pub use memory::{Memory, QueryMemory, Reservation};
 pub use only_row::only_row;
 pub use physical::physical;
 pub use postgres::{
-    array_text, follow_numbers, print, readable, respell, search, series_types, syntax, type_planner,
+    array_text, check_available, follow_numbers, print, readable, respell, search, series_types, syntax,
+    type_planner,
 };
 pub use run::{Batches, Request, Units};
 pub use session::session;

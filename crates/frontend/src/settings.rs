@@ -89,9 +89,7 @@ pub struct Settings {
 
 fn definition(name: &str) -> Result<&'static Definition> {
     let found = DEFINITIONS.iter().find(|known| known.name.eq_ignore_ascii_case(name));
-    found.ok_or_else(|| {
-        Code::UndefinedObject.error(format!("unrecognized configuration parameter \"{name}\""))
-    })
+    found.ok_or_else(|| berth_engine::reference::missing_setting(name))
 }
 
 /// The name as PostgreSQL capitalises it.

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use berth_engine::error;
+use berth_engine::planning_error;
 use berth_plan::{Graph, Result, Table, TableState};
 use datafusion::common::ScalarValue;
 use datafusion::sql::parser::Statement;
@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 use import::{Relation, import};
 pub use options::{JoinStrategy, Options};
-pub use sql::{check_size, parameter_types, with_statement};
+pub use sql::{check_size, parameter_types, unless_valid, with_statement};
 use tree::{Col, Columns};
 
 /// By name.
@@ -58,7 +58,7 @@ pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, option
 
 /// What a statement takes and gives, without planning how to run it.
 pub async fn describe(sql: &str, tables: &Tables) -> Result<Description> {
-    sql::with_statement(sql, |statement| sql::describe(statement, tables).map_err(error))
+    sql::with_statement(sql, |statement| sql::describe(statement, tables).map_err(planning_error))
 }
 
 /// A statement with its exchanges, before it is cut at them.
@@ -76,9 +76,10 @@ fn distributed(
     tables: &Tables,
     options: &Options,
 ) -> Result<Distributed> {
-    let bound = sql::bind(statement, parameters, sql::Provider::new(tables)).map_err(error)?;
+    let bound = sql::bind(statement, parameters, sql::Provider::new(tables)).map_err(planning_error)?;
     let mut columns = Columns::default();
-    let Relation { tree, columns: result } = import(&bound, &mut columns, &|_, _| None).map_err(error)?;
+    let Relation { tree, columns: result } =
+        import(&bound, &mut columns, &|_, _| None).map_err(planning_error)?;
     let root = distribute::distribute(&tree, &result, &mut columns, options);
     let names = bound.plan.schema().fields().iter().map(|field| sql::column_name(field.name()).to_owned());
     Ok(Distributed { result: result.into_iter().zip(names).collect(), bound, columns, root })

@@ -119,8 +119,7 @@ SELECT k, (SELECT count(*) FROM lines b WHERE b.k < a.n) FROM
 SELECT k, (SELECT {max((SELECT k)) FROM orders FULL JOIN lines USING (k)|count(*) FROM orders JOIN lines USING (k) WHERE EXISTS (SELECT 1 FROM (SELECT 3 AS z) s WHERE z = k)|lines.k FROM orders JOIN lines USING (k) ORDER BY (SELECT k) LIMIT 1})
 FROM sparse;
 
--- Where it cannot be told from that, it is refused.
--- error: 0A000
+-- Nor is it two subqueries down, or after a LATERAL join.
 SELECT k, (SELECT {max((SELECT (SELECT k))) FROM orders FULL JOIN lines USING (k)|max(k) FROM lines JOIN LATERAL (SELECT 3 AS k) s USING (k)})
 FROM sparse;
 
@@ -187,9 +186,9 @@ WITH t AS (SELECT k, v, CASE v WHEN 1 THEN INTERVAL '1 day' WHEN 2 THEN INTERVAL
 -- error: 0A000
 WITH t AS (SELECT k, v, CASE v WHEN 1 THEN INTERVAL '1 day' WHEN 2 THEN INTERVAL '25 hours' WHEN 3 THEN INTERVAL '24 hours' WHEN 4 THEN INTERVAL '2 hours' END AS x FROM sparse) SELECT {array_agg(DISTINCT x) FROM t|count(*) FROM t GROUP BY ROLLUP (x)|count(*) OVER (ORDER BY x RANGE INTERVAL '1 hour' PRECEDING) FROM t|count(*) OVER (ORDER BY now() + x - now() RANGE INTERVAL '1 hour' PRECEDING) FROM t};
 
--- An order could be computed from an alias or from a column.
--- error: 0A000
-{SELECT -k AS v FROM sparse ORDER BY v + 0|SELECT * FROM (SELECT -v AS v FROM sparse ORDER BY v + 0 LIMIT 2) t|SELECT k AS v FROM sparse GROUP BY k ORDER BY sum(v)};
+-- An order is computed from a column, though an alias has its name.
+-- rows: [(-1,), (-2,)]
+SELECT * FROM ({SELECT -v AS v FROM sparse ORDER BY v + 0|SELECT -v AS v FROM sparse GROUP BY sparse.v ORDER BY sum(v)} LIMIT 2) t;
 
 -- An order repeats an output whose alias hides a column.
 -- rows: [(-5,), (-4,)]

@@ -9,7 +9,7 @@ use datafusion::common::DFSchema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::split_binary;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, Operator, binary_expr, when};
+use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, when};
 
 /// For an AND or an OR.
 pub(super) fn guarded(BinaryExpr { left, op, right }: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
@@ -30,6 +30,20 @@ pub(super) fn guarded(BinaryExpr { left, op, right }: BinaryExpr, schema: &DFSch
     };
     let right = right.transform_up(guard).data()?;
     Ok(binary_expr(*left, op, right))
+}
+
+/// A filter guards the one above it too. DataFusion is about to merge them, with the upper one first.
+pub(super) fn across_filters(mut plan: LogicalPlan) -> Result<LogicalPlan> {
+    if let LogicalPlan::Filter(upper) = &mut plan
+        && let LogicalPlan::Filter(lower) = upper.input.as_ref()
+    {
+        let both =
+            BinaryExpr::new(lower.predicate.clone().into(), Operator::And, upper.predicate.clone().into());
+        if let Expr::BinaryExpr(both) = guarded(both, lower.input.schema())? {
+            upper.predicate = *both.right;
+        }
+    }
+    Ok(plan)
 }
 
 fn operand_with_domain<'a>(expr: &'a mut Expr, schema: &DFSchema) -> Option<&'a mut Expr> {

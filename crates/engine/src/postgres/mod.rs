@@ -9,6 +9,7 @@ mod aggregates;
 mod arithmetic;
 pub mod array_text;
 mod arrays;
+mod available;
 mod bits;
 mod bounding;
 mod bytea;
@@ -68,6 +69,7 @@ use datafusion::optimizer::Analyzer;
 use crate::bounds;
 
 pub(crate) use arithmetic::decimal::add_small;
+pub use available::check_available;
 pub use casts::readable;
 pub(crate) use floats::with_one_nan;
 pub use functions::series_types;

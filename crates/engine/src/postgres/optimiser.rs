@@ -10,9 +10,9 @@ use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projecti
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
 use super::dependencies::{BELIEVERS, Forget};
-use super::rewrite_node;
 use super::search::{any_expression, any_operator};
 use super::time::CompareAsDates;
+use super::{guards, rewrite_node};
 
 type Rule = Arc<dyn OptimizerRule + Send + Sync>;
 type Rewrite<'a> = &'a dyn Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>>;
@@ -33,7 +33,7 @@ pub(super) fn rules() -> Vec<Rule> {
             "eliminate_join" => keep_marks_named,
             "push_down_filter" => {
                 rules.push(Arc::new(CompareAsDates));
-                stay_above_totals
+                |plan, rewrite| stay_above_totals(guards::across_filters(plan)?, rewrite)
             }
             _ => {
                 rules.push(rule);

@@ -112,11 +112,11 @@ pub fn whole(number: u64) -> Expr {
     Expr::value(Value::Number(number.to_string(), false))
 }
 
-pub(super) fn cast(value: Expr, data_type: DataType) -> Expr {
+pub fn cast(value: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(value), data_type, array: false, format: None }
 }
 
-pub(super) fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+pub fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
     *nested(Expr::BinaryOp { left: nested(left), op, right: nested(right) })
 }
 
@@ -125,7 +125,7 @@ pub(super) fn nested(expr: Expr) -> Box<Expr> {
 }
 
 /// As a balanced tree, which stays shallow.
-pub(super) fn joined(mut terms: Vec<Expr>, op: &BinaryOperator) -> Option<Expr> {
+pub fn joined(mut terms: Vec<Expr>, op: &BinaryOperator) -> Option<Expr> {
     if terms.len() < 2 {
         return terms.pop();
     }

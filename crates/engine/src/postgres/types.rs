@@ -8,6 +8,10 @@ use datafusion::error::Result;
 use datafusion::logical_expr::planner::TypePlanner;
 use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, TimezoneInfo};
 
+use super::syntax::folded;
+use crate::error::wrap;
+use crate::reference::missing_type;
+
 /// A session does not give out its own.
 pub fn type_planner() -> Arc<dyn TypePlanner> {
     Arc::new(Types)
@@ -25,6 +29,10 @@ impl TypePlanner for Types {
             DataType::Float(_) => ColumnType::Double,
             DataType::Character(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_) => {
                 ColumnType::Text
+            }
+            DataType::Custom(name, _) => {
+                let name = name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default();
+                return Err(wrap(missing_type(&name)));
             }
             _ => return Ok(None),
         };

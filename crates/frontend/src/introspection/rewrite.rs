@@ -16,11 +16,11 @@ use crate::skim::{self, Lexeme};
 /// Ends a column's name once for each earlier column of that name, since DataFusion wants them unique.
 pub const REPEATED: char = '\u{1}';
 
-pub fn rewrite(statement: &mut Statement, state: &SessionState) {
-    if let Statement::Statement(statement) = statement {
-        respell(statement);
-        let _ = VisitMut::visit(statement, &mut Rewriter { empty: Emptiness(state) });
-    }
+pub fn rewrite(statement: &mut Statement, state: &SessionState) -> berth_plan::Result<()> {
+    let Statement::Statement(statement) = statement else { return Ok(()) };
+    respell(statement);
+    let _ = VisitMut::visit(statement, &mut Rewriter { empty: Emptiness(state) });
+    berth_engine::check_available(statement, state)
 }
 
 /// `OPERATOR(pg_catalog.~)` becomes `~`.

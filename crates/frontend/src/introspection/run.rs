@@ -93,7 +93,7 @@ fn with_plan<T>(
     drop(input);
     let work = async |mut statement| {
         let state = tables::state(&facts).map_err(Error::internal)?;
-        rewrite::rewrite(&mut statement, &state);
+        rewrite::rewrite(&mut statement, &state)?;
         for table in state.resolve_table_references(&statement).map_err(error)? {
             tables::provide(&state, &table, &facts).await?;
         }

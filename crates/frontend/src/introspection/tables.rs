@@ -86,14 +86,16 @@ struct CatalogTypes;
 
 impl TypePlanner for CatalogTypes {
     fn plan_type_field(&self, written: &ast::DataType) -> datafusion::error::Result<Option<FieldRef>> {
-        match berth_engine::type_planner().plan_type_field(written)? {
-            None => PgOidTypePlanner.plan_type_field(written),
-            ours => Ok(ours),
+        match PgOidTypePlanner.plan_type_field(written)? {
+            Some(field) if matches!(written, ast::DataType::Custom(..) | ast::DataType::Regclass) => {
+                Ok(Some(field))
+            }
+            _ => berth_engine::type_planner().plan_type_field(written),
         }
     }
 }
 
-/// Registers the table, if there is one of that name. Planning reports those that there are not.
+/// Registers the table.
 pub async fn provide(state: &SessionState, name: &TableReference, facts: &Facts) -> Result<()> {
     let Ok(schema) = state.schema_for_ref(name.clone()) else { return Ok(()) };
     let (schema_name, table) = (name.schema().unwrap_or("pg_catalog"), name.table());
@@ -118,6 +120,8 @@ pub async fn provide(state: &SessionState, name: &TableReference, facts: &Facts)
     };
     if let Some(provider) = provider {
         schema.register_table(table.to_owned(), provider).map_err(Error::internal)?;
+    } else if !super::is_table_function(name) {
+        return Err(berth_engine::reference::missing_table(name));
     }
     Ok(())
 }

@@ -8,6 +8,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use super::Statement;
 use super::query::query;
 use super::reader::{Reader, boolean, unsupported};
+use crate::skim;
 
 /// What DECIMAL means without a precision. PostgreSQL's own keeps any number of digits.
 const PLAIN_DECIMAL: ColumnType = ColumnType::Decimal { precision: 38, scale: 10 };
@@ -25,7 +26,13 @@ pub fn table(reader: &mut Reader) -> Result<Statement> {
     let mut rows_from = None;
     if spec.columns.is_empty() {
         reader.expect("as")?;
-        rows_from = Some(query(reader.rest())?);
+        let rows = reader.rest();
+        let words: Vec<_> = skim::lexemes(rows).map(|(lexeme, _)| lexeme).collect();
+        if matches!(&words[..], [.., with, data] if data.is_word("data") && (with.is_word("with") || with.is_word("no")))
+        {
+            return Err(unsupported("CREATE TABLE AS ... WITH [NO] DATA"));
+        }
+        rows_from = Some(query(rows)?);
     }
     Ok(Statement::CreateTable { spec, if_not_exists, rows_from })
 }
@@ -94,7 +101,7 @@ fn column_type(declared: &DataType) -> Result<ColumnType> {
 
 fn decimal(precision: u64, scale: i64) -> Result<ColumnType> {
     if !(1..=38).contains(&precision) || !(0..=precision as i64).contains(&scale) {
-        return Err(Code::InvalidDefinition.error(format!(
+        return Err(Code::Unsupported.error(format!(
             "DECIMAL({precision},{scale}): the precision must be 1 to 38, and the scale 0 to the precision"
         )));
     }

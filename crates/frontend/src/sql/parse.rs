@@ -11,7 +11,7 @@ use crate::skim;
 
 /// Statements that PostgreSQL has and Berth lacks, by their first word.
 const ABSENT: &str = "alter analyze call checkpoint cluster comment do execute grant import listen load lock notify \
-    prepare reassign refresh reindex revoke security table unlisten vacuum";
+    prepare reassign refresh reindex revoke security unlisten vacuum";
 
 /// Parsing takes a few hundred bytes for each word or symbol.
 const LEXEMES_MAX: usize = 2_000_000;
@@ -26,6 +26,10 @@ pub fn parse(sql: &str) -> Result<Statement> {
     if skim::starts_with(sql, "insert") {
         return Ok(Statement::Insert(Query { text: sql.to_owned(), reads: Reads::Tables, mode: Mode::Run }));
     }
+    whole_statement(sql).map_err(|error| berth_planner::unless_valid(sql, error))
+}
+
+fn whole_statement(sql: &str) -> Result<Statement> {
     let mut reader = Reader::new(sql)?;
     let statement = statement(&mut reader)?;
     if reader.at_end() { Ok(statement) } else { Err(reader.expected("the end of the statement")) }
@@ -263,7 +267,7 @@ mod tests {
             ("COPY t FROM '/etc/passwd'", Code::Unsupported),
             ("FETCH -1 FROM c", Code::Unsupported),
             ("CREATE TABLE t (a INT) WITH (bucket = 4)", Code::InvalidDefinition),
-            ("CREATE TABLE t (a DECIMAL(39, 2))", Code::InvalidDefinition),
+            ("CREATE TABLE t (a DECIMAL(39, 2))", Code::Unsupported),
             ("SELEC 1", Code::Syntax),
             ("DROP TABLE t u", Code::Syntax),
         ] {

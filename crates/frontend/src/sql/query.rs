@@ -15,6 +15,7 @@ pub fn query(sql: &str) -> Result<Query> {
 
 pub fn starts_query(sql: &str) -> bool {
     skim::lexemes(sql).next().is_some_and(|(first, _)| {
-        first == Lexeme::Symbol(b'(') || ["select", "with", "values"].iter().any(|word| first.is_word(word))
+        first == Lexeme::Symbol(b'(')
+            || ["select", "with", "values", "table"].iter().any(|word| first.is_word(word))
     })
 }

@@ -17,8 +17,8 @@ pub fn reads(sql: &str) -> Result<Reads> {
     if !skim::lexemes(sql).any(suspect) {
         return Ok(Reads::Tables);
     }
-    let (system, users): (Vec<_>, Vec<_>) = read_by(sql)?.into_iter().partition(introspection::has_table);
-    let users: Vec<_> = users.into_iter().filter(|table| !introspection::is_table_function(table)).collect();
+    let tables = read_by(sql)?.into_iter().filter(|table| !introspection::is_table_function(table));
+    let (system, users): (Vec<_>, Vec<_>) = tables.partition(introspection::has_table);
     match (system.first(), users.first()) {
         (_, None) => Ok(Reads::SystemTables),
         (None, Some(_)) => Ok(Reads::Tables),
@@ -30,7 +30,8 @@ pub fn reads(sql: &str) -> Result<Reads> {
 /// One of `tables` that the query or the INSERT reads.
 pub fn any_read(sql: &str, tables: &BTreeSet<String>) -> Result<Option<String>> {
     let inserts = skim::starts_with(sql, "insert");
-    let selects = |(lexeme, _): (Lexeme, _)| lexeme.is_word("select") || lexeme.is_word("from");
+    let selects =
+        |(lexeme, _): (Lexeme, _)| ["select", "from", "table"].iter().any(|word| lexeme.is_word(word));
     let named = |(lexeme, _): (Lexeme, _)| lexeme.name().is_some_and(|name| tables.contains(&*name));
     if (inserts && !skim::lexemes(sql).any(selects)) || !skim::lexemes(sql).any(named) {
         return Ok(None);

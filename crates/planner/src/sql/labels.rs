@@ -1,125 +1,219 @@
 //! Labels for expressions that DataFusion would give the same name.
 //!
-//! It finds groups and aggregates by their names. But it names `CAST(x AS t)` just as it names `x`, leaves the
-//! brackets out of `(a + b) * c`, and calls every `EXISTS` the same. So these are bound inside a call whose second
-//! argument tells them apart, and which the optimiser takes away again.
+//! It finds groups, aggregates, windows and sort keys by their printed names. But it prints `CAST(x AS t)` as `x`,
+//! a subquery as the name of its column or as `EXISTS`, and no brackets. So such expressions are bound inside a call
+//! that prints what tells them apart, and which the optimiser takes away again.
+//!
+//! Each expression gets two digests. The *printed* one covers no more than DataFusion prints, and the *exact* one
+//! also covers shape and subqueries. Expressions of one SELECT that agree in the first but not in the second are
+//! namesakes, and each is labelled with its exact digest. Two copies of one expression always get the same labels.
 
 use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
-use std::mem::replace;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::mem::{discriminant, replace, take};
 use std::ops::ControlFlow;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, FieldRef};
-use berth_engine::syntax::call;
-use berth_plan::hash;
+use berth_engine::syntax::{call, text};
 use datafusion::common::{Result, internal_err};
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
-use datafusion::sql::sqlparser::ast::{self, Value, VisitMut, VisitorMut};
+use datafusion::sql::sqlparser::ast::{self, Query, Select, SetExpr, Value, VisitMut, VisitorMut};
 
 pub static LABELLED: LazyLock<Arc<ScalarUDF>> =
     LazyLock::new(|| Arc::new(Labelled(Signature::any(2, Volatility::Immutable)).into()));
 
 pub fn add(statement: &mut ast::Statement) {
-    let mut labeller = Labeller { has_namesakes: has_namesakes(statement), open_calls: vec![0] };
-    let _ = statement.visit(&mut labeller);
+    let _ = statement.visit(&mut Labeller);
 }
 
-struct Labeller {
-    has_namesakes: bool,
-    /// Around the expression that is being visited, in each query from the outermost.
-    open_calls: Vec<usize>,
-}
-
-impl Labeller {
-    fn open_calls(&mut self) -> &mut usize {
-        self.open_calls.last_mut().expect("the statement has a count of its own")
-    }
-}
+struct Labeller;
 
 impl VisitorMut for Labeller {
     type Break = ();
 
-    fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
-        self.open_calls.push(0);
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        in_body(&mut query.body, &mut query.order_by);
         ControlFlow::Continue(())
     }
 
-    fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
-        self.open_calls.pop();
+    /// A cast of a value is often beside that value, so it always has a label. The binder reads types from the
+    /// casts of literals and parameters, which have one only if they need it.
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        if matches!(expr, ast::Expr::Cast { expr: operand, .. } if !is_constant(operand)) {
+            wrap(expr, None);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn in_body(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) {
+    match body {
+        SetExpr::Select(select) => in_select(select, order),
+        SetExpr::SetOperation { left, right, .. } => {
+            [left, right].into_iter().for_each(|arm| in_body(arm, &mut None))
+        }
+        _ => {}
+    }
+}
+
+/// Nothing in FROM and WHERE is found by its name.
+fn in_select(select: &mut Select, order: &mut Option<ast::OrderBy>) {
+    let unnamed = (take(&mut select.from), select.selection.take());
+    let mut namesakes = Namesakes::default();
+    let _ = (select.visit(&mut namesakes), order.visit(&mut namesakes));
+    if namesakes.exact_by_printed.values().any(Option::is_none) {
+        namesakes.is_labelling = true;
+        let _ = (select.visit(&mut namesakes), order.visit(&mut namesakes));
+    }
+    (select.from, select.selection) = unnamed;
+}
+
+#[derive(Clone, Copy, Default)]
+struct Digests {
+    printed: u64,
+    exact: u64,
+}
+
+/// Goes over a SELECT once to find the namesakes, and again to label them.
+#[derive(Default)]
+struct Namesakes {
+    /// `None` where there are several.
+    exact_by_printed: HashMap<u64, Option<u64>>,
+    is_labelling: bool,
+    /// For each open expression, the digests of its parts so far.
+    open: Vec<Vec<Digests>>,
+    open_queries: usize,
+}
+
+impl VisitorMut for Namesakes {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.open_queries += 1;
         ControlFlow::Continue(())
     }
 
-    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
-        *self.open_calls() += usize::from(matches!(expr, ast::Expr::Function(_)));
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        self.open_queries -= 1;
+        if let (0, Some(parts)) = (self.open_queries, self.open.last_mut()) {
+            parts.push(Digests { printed: 0, exact: digest(query.to_string()) });
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, _: &mut ast::Expr) -> ControlFlow<()> {
+        if self.open_queries == 0 {
+            self.open.push(Vec::new());
+        }
         ControlFlow::Continue(())
     }
 
     fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
-        match expr {
-            ast::Expr::Function(_) => *self.open_calls() -= 1,
-            // The binder reads types from the casts of literals and parameters.
-            ast::Expr::Cast { expr: operand, data_type, .. } if !matches!(**operand, ast::Expr::Value(_)) => {
-                let kind = data_type.to_string();
-                wrap(expr, kind);
+        if self.open_queries > 0 {
+            return ControlFlow::Continue(());
+        }
+        let own = digests(expr, &self.open.pop().expect("it was opened"));
+        self.open.last_mut().into_iter().for_each(|parts| parts.push(own));
+        let (exact, label) = match &*expr {
+            ast::Expr::Cast { expr, data_type, .. } if is_constant(expr) => {
+                (digest((own.exact, data_type)), Some(None))
             }
-            // Outside a call, a label could keep it from becoming a join.
-            ast::Expr::Exists { .. } | ast::Expr::InSubquery { .. } if *self.open_calls() > 0 => {
-                let digest = hash::bytes(expr.to_string().as_bytes());
-                wrap(expr, digest.to_string());
+            other => (own.exact, is_operation(other).then_some(Some(own.exact))),
+        };
+        let known = self.exact_by_printed.entry(own.printed).or_insert(Some(exact));
+        known.take_if(|known| *known != exact);
+        if self.is_labelling {
+            // The binder must see the subquery of ANY and ALL, so only the whole comparison has a label.
+            if let ast::Expr::AnyOp { right, .. } | ast::Expr::AllOp { right, .. } = expr {
+                unwrap(right);
             }
-            _ if self.has_namesakes => label_brackets(expr),
-            _ => {}
+            if let (None, Some(label)) = (known, label) {
+                wrap(expr, label);
+            }
         }
         ControlFlow::Continue(())
     }
 }
 
-/// Whether two pieces of arithmetic differ in their brackets alone.
-fn has_namesakes(statement: &ast::Statement) -> bool {
-    let (hasher, mut seen) = (RandomState::new(), HashMap::new());
-    let found = ast::visit_expressions(statement, |expr| {
-        if let ast::Expr::BinaryOp { left, right, .. } = expr
-            && precedence(expr).is_some()
-            && precedence(left).or(precedence(right)).is_some()
-            && let text = expr.to_string()
-            && let whole = hasher.hash_one(&text)
-            && *seen.entry(hasher.hash_one(text.replace(['(', ')'], ""))).or_insert(whole) != whole
-        {
-            return ControlFlow::Break(());
-        }
-        ControlFlow::Continue(())
-    });
-    found.is_break()
-}
-
-/// Only those that change the meaning, so that `(a * b) + c` is still the group `a * b + c`.
-fn label_brackets(expr: &mut ast::Expr) {
-    let (Some(outer), ast::Expr::BinaryOp { left, right, .. }) = (precedence(expr), expr) else { return };
-    if precedence(left).is_some_and(|inner| inner < outer) {
-        wrap(left, String::new());
-    }
-    if precedence(right).is_some_and(|inner| inner <= outer) {
-        wrap(right, String::new());
+fn digests(expr: &ast::Expr, parts: &[Digests]) -> Digests {
+    use ast::Expr::*;
+    let own = match expr {
+        // A cast's label tells it apart, however its type is spelt.
+        Nested(_) | Cast { .. } => return parts[0],
+        Identifier(name) => digest(&name.value),
+        CompoundIdentifier(names) => digest(names),
+        Value(constant) => digest(&constant.value),
+        TypedString(constant) => digest(&constant.value.value),
+        Function(call) => digest(call.name.to_string().to_lowercase()),
+        BinaryOp { op, .. } | AnyOp { compare_op: op, .. } | AllOp { compare_op: op, .. } => digest(op),
+        UnaryOp { op, .. } => digest(op),
+        other => digest(discriminant(other)),
+    };
+    let exact = digest((own, parts.iter().map(|part| part.exact).collect::<Vec<_>>()));
+    match expr {
+        // Not even its left side is printed.
+        InSubquery { .. } => Digests { printed: own, exact },
+        // A sum does not depend on how its terms are grouped.
+        _ => Digests { printed: parts.iter().fold(own, |sum, part| sum.wrapping_add(part.printed)), exact },
     }
 }
 
-fn precedence(arithmetic: &ast::Expr) -> Option<u8> {
-    use ast::BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus};
-    match arithmetic {
-        ast::Expr::Nested(inner) => precedence(inner),
-        ast::Expr::BinaryOp { op: Plus | Minus, .. } => Some(0),
-        ast::Expr::BinaryOp { op: Multiply | Divide | Modulo, .. } => Some(1),
-        _ => None,
-    }
+fn digest(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
 }
 
-fn wrap(expr: &mut ast::Expr, label: String) {
-    let label = ast::Expr::value(Value::SingleQuotedString(label));
+fn is_constant(expr: &ast::Expr) -> bool {
+    matches!(expr, ast::Expr::Value(_))
+}
+
+/// Whether its name could lack a bracket or a subquery.
+fn is_operation(expr: &ast::Expr) -> bool {
+    use ast::Expr::*;
+    matches!(
+        expr,
+        BinaryOp { .. }
+            | UnaryOp { .. }
+            | Between { .. }
+            | InList { .. }
+            | Like { .. }
+            | ILike { .. }
+            | IsNull(_)
+            | IsNotNull(_)
+            | IsTrue(_)
+            | IsNotTrue(_)
+            | IsFalse(_)
+            | IsNotFalse(_)
+            | IsUnknown(_)
+            | IsNotUnknown(_)
+            | IsDistinctFrom(..)
+            | IsNotDistinctFrom(..)
+            | Subquery(_)
+            | Exists { .. }
+            | InSubquery { .. }
+            | AnyOp { .. }
+            | AllOp { .. }
+    )
+}
+
+/// A cast needs no digest: see [`Labelled::schema_name`].
+fn wrap(expr: &mut ast::Expr, digest: Option<u64>) {
+    let label = text(digest.map(|digest| format!("{digest:x}")).unwrap_or_default());
     *expr = call(LABELLED.name(), [replace(expr, ast::Expr::value(Value::Null)), label]);
+}
+
+fn unwrap(expr: &mut ast::Expr) {
+    if let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = expr
+        && name.to_string() == LABELLED.name()
+        && let Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(inner))) = list.args.first_mut()
+    {
+        *expr = replace(inner, ast::Expr::value(Value::Null));
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]
@@ -132,6 +226,17 @@ impl ScalarUDFImpl for Labelled {
 
     fn signature(&self) -> &Signature {
         &self.0
+    }
+
+    /// With a cast's type as it was bound, so that `::int` and `::integer` are one group.
+    fn schema_name(&self, args: &[Expr]) -> Result<String> {
+        Ok(match args {
+            [Expr::Cast(cast), label] => {
+                format!("labelled({}, {}, {label})", cast.expr.schema_name(), cast.field.data_type())
+            }
+            [value, label] => format!("labelled({}, {label})", value.schema_name()),
+            _ => self.name().to_owned(),
+        })
     }
 
     fn return_type(&self, _: &[DataType]) -> Result<DataType> {

@@ -20,6 +20,10 @@ use datafusion::logical_expr::{
     BinaryExpr, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, binary_expr, case, lit,
     not_exists, scalar_subquery,
 };
+use datafusion::optimizer::rewrite_set_comparison::RewriteSetComparison;
+use datafusion::optimizer::{OptimizerContext, OptimizerRule};
+
+use super::SESSION;
 
 use super::subquery::{has_call, nesting};
 
@@ -48,6 +52,24 @@ pub fn spell_out_nulls(plan: LogicalPlan) -> Result<LogicalPlan> {
         })
     });
     rewritten.data()
+}
+
+/// What is left of ANY and ALL becomes EXISTS. DataFusion's rule would change the name of an aggregate or a
+/// window that holds one, so that is first fixed by an alias.
+pub fn quantifiers_as_exists(plan: LogicalPlan) -> Result<LogicalPlan> {
+    let is_quantified = |part: &Expr| matches!(part, Expr::SetComparison(_));
+    let named = plan.transform_up_with_subqueries(|plan| match plan {
+        LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) => plan.map_expressions(|expr| {
+            if matches!(expr, Expr::GroupingSet(_)) || !expr.exists(|part| Ok(is_quantified(part)))? {
+                return Ok(Transformed::no(expr));
+            }
+            let (table, name) = expr.qualified_name();
+            Ok(Transformed::yes(expr.unalias().alias_qualified(table, name)))
+        }),
+        other => Ok(Transformed::no(other)),
+    });
+    let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone());
+    RewriteSetComparison::new().rewrite(named?.data, &context).data()
 }
 
 /// DataFusion takes a scalar subquery for NOT NULL if its column is, though it may have no row.

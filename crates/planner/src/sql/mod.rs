@@ -1,17 +1,19 @@
 //! From SQL text to DataFusion's optimised logical plan.
 
+mod dialect;
 mod distinct_on;
+mod frame_bounds;
+mod grammar;
 mod grouping;
 mod inner_order;
 mod labels;
 mod lateral;
 mod membership;
 mod named_windows;
-mod names;
 mod nesting;
 mod parameters;
-mod precedence;
 mod provider;
+mod resolve;
 mod series;
 mod set_operations;
 mod shared;
@@ -19,31 +21,31 @@ mod sort_inputs;
 mod subquery;
 mod syntax;
 mod tokens;
-mod using;
 
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, Schema};
 use berth_engine::search::{any_expression, any_operator};
 use berth_plan::Table;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{Result, ScalarValue, not_impl_err};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
+use datafusion::error::DataFusionError;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::dml::InsertOp;
 use datafusion::logical_expr::expr_rewriter::coerce_plan_expr_for_schema;
 use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Values, Volatility, WriteOp};
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
-use datafusion::optimizer::rewrite_set_comparison::RewriteSetComparison;
-use datafusion::optimizer::{AnalyzerRule, OptimizerContext, OptimizerRule};
+use datafusion::optimizer::{AnalyzerRule, OptimizerContext};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast;
 
+pub use grammar::unless_valid;
 pub use lateral::Lateral;
-pub use names::column_name;
 pub use nesting::{check_size, with_statement};
 pub use parameters::parameter_types;
 pub use provider::{Provider, Source};
+pub use resolve::column_name;
 pub use shared::SharedRef;
 use subquery::Hider;
 pub use subquery::{SubqueryCall, has_call};
@@ -106,12 +108,19 @@ fn resolve(
         }
         other => return not_impl_err!("{}", other.to_string().split_whitespace().next().unwrap_or_default()),
     };
+    let ours = |cause: berth_plan::Error| DataFusionError::External(cause.into());
+    resolve::resolve_names(&mut statement, provider).map_err(ours)?;
     *provider.with_names.borrow_mut() = syntax::repair(&mut statement)?;
+    berth_engine::check_available(&statement, &SESSION).map_err(ours)?;
+    let binder =
+        SqlToRel::new_with_options(provider, ParserOptions::from(&SESSION.config_options().sql_parser));
+    frame_bounds::as_literals(&mut statement, |offset| {
+        let offset = binder.sql_to_expr(offset, &DFSchema::empty(), &mut PlannerContext::new());
+        offset.and_then(|offset| Ok(provider.computed(offset)?.as_literal().cloned())).transpose()
+    })?;
     labels::add(&mut statement);
-    let options = ParserOptions::from(&SESSION.config_options().sql_parser);
     let context = &mut PlannerContext::new().with_prepare_param_data_types(parameters::fields(parameters));
-    let plan = SqlToRel::new_with_options(provider, options)
-        .sql_statement_to_plan_with_context(*statement, context)?;
+    let plan = binder.sql_statement_to_plan_with_context(*statement, context)?;
     nesting::check_size(&plan)?;
     match plan {
         LogicalPlan::Dml(dml) => match (&dml.op, dml.target.downcast_ref::<Source>()) {
@@ -146,8 +155,7 @@ fn with_nullable_values(rows: LogicalPlan) -> Result<LogicalPlan> {
 /// Fills in the parameters, and settles what depends on their types.
 fn complete(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan> {
     // While the arguments of `grouping` are still written as its keys are.
-    let mut plan =
-        ResolveGroupingFunction::new().analyze(using::remove_markers(plan)?, SESSION.config_options())?;
+    let mut plan = ResolveGroupingFunction::new().analyze(plan, SESSION.config_options())?;
     if !parameters.is_empty() || !plan.get_parameter_names()?.is_empty() {
         plan = parameters::fill_in(plan, parameters)?;
     }
@@ -160,10 +168,7 @@ fn prepare(plan: LogicalPlan) -> Result<LogicalPlan> {
     let plan = membership::spell_out_nulls(inner_order::drop_unseen_sorts(plan)?)?;
     let plan = set_operations::count_copies(plan)?;
     let plan = distinct_on::number_rows(plan)?;
-    // What is left of ANY and ALL becomes EXISTS.
-    RewriteSetComparison::new()
-        .rewrite(plan, &OptimizerContext::new_with_config_options(SESSION.config_options().clone()))
-        .data()
+    membership::quantifiers_as_exists(plan)
 }
 
 fn analyse(plan: LogicalPlan) -> Result<LogicalPlan> {

@@ -16,7 +16,6 @@ use datafusion::sql::parser::{DFParserBuilder, Statement};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, GroupByExpr, ObjectName, Query, Select, Visit, Visitor,
 };
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
@@ -41,7 +40,7 @@ const GROUPING_SETS_MAX: usize = 4096;
 
 /// Parses one statement and calls `work` with it. What `work` returns must not be deep.
 pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -> Result<T> {
-    let dialect = PostgreSqlDialect {};
+    let dialect = super::dialect::Postgres;
     let tokens = Tokenizer::new(&dialect, sql).tokenize_with_location();
     let tokens = tokens
         .map(super::tokens::repaired)
@@ -53,8 +52,10 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
         // The parser must not reach its own limit: it would back up, and report a syntax error.
         let parser = DFParserBuilder::new(tokens).with_dialect(&dialect).with_recursion_limit(2 * DEPTH_MAX);
-        let mut statements =
-            parser.build().and_then(|mut parser| parser.parse_statements()).map_err(error)?;
+        let mut statements = parser
+            .build()
+            .and_then(|mut parser| parser.parse_statements())
+            .map_err(|cause| super::grammar::unless_valid(sql, error(cause)))?;
         match (statements.pop_front(), statements.is_empty()) {
             (Some(statement), true) => {
                 check_shape(&statement).and_then(|()| berth_engine::folding(|| work(statement)))
@@ -192,8 +193,8 @@ fn depth(tokens: &[TokenWithSpan]) -> Option<usize> {
     Some(outer.iter().map(close).sum::<usize>() + close(&level) + relations)
 }
 
-/// How many tokens the parser will read again. It first tries each argument of a call as an argument's name,
-/// so its work doubles with each call that is inside another.
+/// How many tokens the parser may read again. Where a form such as `ceil(x TO DAY)` fails, it tries a plain call,
+/// so its work can double with each call that is inside another.
 fn rereads(tokens: &[TokenWithSpan]) -> u64 {
     use Keyword::*;
     const NO_FUNCTIONS: &[Keyword] = &[

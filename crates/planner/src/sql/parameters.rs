@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef};
+use berth_plan::Code;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::error::DataFusionError;
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Union, lit};
@@ -65,7 +67,8 @@ impl Types {
         };
         let number = parameter.id.strip_prefix('$').and_then(|digits| digits.parse().ok());
         let Some(number @ 1..=PARAMETERS_MAX) = number else {
-            return plan_err!("{} is no parameter: number them from $1", parameter.id);
+            let error = Code::Syntax.error(format!("{} is no parameter: number them from $1", parameter.id));
+            return Err(DataFusionError::External(error.into()));
         };
         self.0.resize(self.0.len().max(number), None);
         let inferred = parameter.field.as_ref().map(|field| field.data_type()).filter(|kind| !kind.is_null());

@@ -1,10 +1,11 @@
 //! What DataFusion's SQL binder looks up: the catalog's tables, and the engine's functions.
 
 use std::cell::{Cell, RefCell};
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use berth_plan::{Code, Table, TableState};
+use berth_engine::reference::missing_table;
+use berth_plan::{Table, TableState};
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::TreeNode;
@@ -18,7 +19,6 @@ use datafusion::logical_expr::{AggregateUDF, Expr, HigherOrderUDF, ScalarUDF, Ta
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
 
 use super::labels::LABELLED;
-use super::using::Merger;
 use super::{SESSION, is_stable, series};
 use crate::Tables;
 
@@ -59,7 +59,15 @@ impl<'a> Provider<'a> {
         Provider { fragments: Some(fragments), ..self }
     }
 
-    /// Whether `now()` or the like was evaluated, as an argument of a table function.
+    /// A literal, if `expr` is constant. For the places where DataFusion takes nothing else.
+    pub(super) fn computed(&self, expr: Expr) -> Result<Expr> {
+        self.folded_time.set(self.folded_time.get() || expr.exists(|part| Ok(is_stable(part)))?);
+        let context = SimplifyContext::builder().with_config_options(SESSION.config_options().clone());
+        let simplifier = ExprSimplifier::new(context.with_current_time().build());
+        simplifier.simplify(simplifier.coerce(expr, &DFSchema::empty())?)
+    }
+
+    /// Whether [`computed`](Self::computed) has evaluated `now()` or the like.
     pub fn folded_time(&self) -> bool {
         self.folded_time.get()
     }
@@ -80,8 +88,7 @@ impl ContextProvider for Provider<'_> {
         let is_public =
             matches!(name.schema(), None | Some("public")) && matches!(name.catalog(), None | Some("berth"));
         let Some(state) = self.tables.get(name.table()).filter(|_| is_public) else {
-            let error = Code::UndefinedTable.error(format!("table \"{name}\" does not exist"));
-            return Err(DataFusionError::External(Box::new(error)));
+            return Err(DataFusionError::External(missing_table(&name).into()));
         };
         self.used.borrow_mut().push(state.table.clone());
         Ok(Arc::new(Source(state.clone())))
@@ -90,13 +97,8 @@ impl ContextProvider for Provider<'_> {
     fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {
         let function = SESSION.table_functions().get(name);
         let function = function.ok_or_else(|| plan_datafusion_err!("table function '{name}' not found"))?;
-        let context = SimplifyContext::builder().with_config_options(SESSION.config_options().clone());
-        let simplifier = ExprSimplifier::new(context.with_current_time().build());
-        let constant = |arg: Expr| {
-            self.folded_time.set(self.folded_time.get() || arg.exists(|part| Ok(is_stable(part)))?);
-            simplifier.simplify(simplifier.coerce(arg, &DFSchema::empty())?)
-        };
-        let args = series::with_their_types(args.into_iter().map(constant).collect::<Result<_>>()?)?;
+        let args =
+            series::with_their_types(args.into_iter().map(|arg| self.computed(arg)).collect::<Result<_>>()?)?;
         Ok(provider_as_source(
             function.create_table_provider_with_args(TableFunctionArgs::new(&args, &*SESSION))?,
         ))
@@ -107,15 +109,11 @@ impl ContextProvider for Provider<'_> {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        static PLANNERS: LazyLock<Vec<Arc<dyn ExprPlanner>>> =
-            LazyLock::new(|| [&[Arc::new(Merger) as _], SESSION.expr_planners()].concat());
-        &PLANNERS
+        SESSION.expr_planners()
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {
-        static PLANNERS: LazyLock<Vec<Arc<dyn RelationPlanner>>> =
-            LazyLock::new(|| [SESSION.relation_planners(), &[Arc::new(Merger) as _]].concat());
-        &PLANNERS
+        SESSION.relation_planners()
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {

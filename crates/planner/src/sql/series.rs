@@ -11,7 +11,7 @@ use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::{Expr as Bound, lit};
 use datafusion::sql::sqlparser::ast::{
     Expr, Function, FunctionArguments, Ident, ObjectName, Query, SelectItem, SetExpr, SetOperator,
-    SetQuantifier, TableAlias, TableAliasColumnDef, TableFactor, TableFunctionArgs, Value,
+    SetQuantifier, TableFactor, TableFunctionArgs, Value,
 };
 
 /// Each is a level of the plan.
@@ -41,17 +41,17 @@ pub fn in_expression(expr: &mut Expr) {
     }
 }
 
-/// An alias names the one column too. A call that is not constant becomes a subquery.
+/// A call that is not constant becomes a subquery.
 pub fn in_from(factor: &mut TableFactor) {
-    let (name, rows, alias) = match factor {
+    let (rows, alias) = match factor {
         TableFactor::UNNEST { alias, array_exprs, with_offset: false, .. } if array_exprs.len() == 1 => {
-            ("unnest", array_exprs[0].clone(), alias)
+            (array_exprs[0].clone(), alias)
         }
         TableFactor::Table { name, args: Some(TableFunctionArgs { args, .. }), alias, .. }
         | TableFactor::Function { name, args, alias, .. } => match plain_arguments(args) {
-            Some(arguments) if is_called(name, SERIES) => (SERIES, call(SERIES, arguments), alias),
+            Some(arguments) if is_called(name, SERIES) => (call(SERIES, arguments), alias),
             Some(arguments) if is_called(name, "unnest") && arguments.len() == 1 => {
-                ("unnest", arguments[0].clone(), alias)
+                (arguments[0].clone(), alias)
             }
             _ => return,
         },
@@ -60,12 +60,6 @@ pub fn in_from(factor: &mut TableFactor) {
     let is_parameter =
         |part: &Expr| matches!(part, Expr::Value(value) if matches!(value.value, Value::Placeholder(_)));
     let is_constant = !has_subquery(&rows) && !has_part(&rows, |part| is_name(part) || is_parameter(part));
-    if alias.is_none() && !is_constant {
-        *alias = Some(TableAlias { explicit: true, name: name.into(), columns: vec![], at: None });
-    }
-    if let Some(alias) = alias.as_mut().filter(|alias| alias.columns.is_empty()) {
-        alias.columns.push(TableAliasColumnDef { name: alias.name.clone(), data_type: None });
-    }
     if !is_constant {
         *factor = TableFactor::Derived {
             lateral: !has_subquery(&rows) && has_part(&rows, is_name),

@@ -1,6 +1,5 @@
 //! Repairs to the syntax tree, where the parser or DataFusion's binder would read it unlike PostgreSQL.
 
-use std::mem::replace;
 use std::ops::ControlFlow;
 
 use berth_engine::respell;
@@ -11,13 +10,10 @@ use datafusion::sql::sqlparser::ast::{
     Select, Statement, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
 };
 
-use super::{grouping, named_windows, names, precedence, series, using};
+use super::{grouping, named_windows, series};
 
 /// Returns the names of its WITH queries, which a bound plan no longer tells from other aliases.
 pub fn repair(statement: &mut Statement) -> Result<Vec<String>> {
-    if let Statement::Query(query) = statement {
-        names::in_answer(query);
-    }
     let mut repairs = Repairs { with_names: Vec::new() };
     if let ControlFlow::Break(feature) = statement.visit(&mut repairs) {
         return not_impl_err!("{feature}");
@@ -39,13 +35,11 @@ impl VisitorMut for Repairs {
         self.with_names.extend(with_queries.map(|with| folded(&with.alias.name)));
         fetch_as_limit(query);
         series::values_as_union(query);
-        names::qualify_outputs_in_order(query);
         ControlFlow::Continue(())
     }
 
     fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<Self::Break> {
         named_windows::in_order(query);
-        using::qualify_order(query);
         ControlFlow::Continue(())
     }
 
@@ -59,7 +53,6 @@ impl VisitorMut for Repairs {
             return ControlFlow::Break("grouping sets over two outputs that have one value");
         }
         grouping::spell_out(select);
-        names::name_columns(select, false);
         ControlFlow::Continue(())
     }
 
@@ -71,14 +64,11 @@ impl VisitorMut for Repairs {
             *lateral = false;
         }
         named_windows::in_select(select);
-        using::qualify(select);
-        select.from.iter_mut().for_each(using::bracket);
         ControlFlow::Continue(())
     }
 
     fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Self::Break> {
         match factor {
-            TableFactor::NestedJoin { table_with_joins, .. } => using::bracket(table_with_joins),
             TableFactor::Table { sample: Some(_), .. } | TableFactor::Derived { sample: Some(_), .. } => {
                 return ControlFlow::Break("TABLESAMPLE");
             }
@@ -93,7 +83,6 @@ impl VisitorMut for Repairs {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
-        *expr = precedence::regrouped(replace(expr, Expr::value(Value::Null)));
         series::in_expression(expr);
         ControlFlow::Continue(())
     }

@@ -1,40 +1,131 @@
-//! Repairs to the tokens, for what the parser would refuse.
-//!
-//! In `x>-5` the tokeniser takes the sign for a part of the operator, which PostgreSQL does only after rare symbols.
-//! And `trim(BOTH FROM x)` has to say what it trims.
+//! Repairs to the tokens, where the parser would refuse or misread valid SQL and a dialect has no say.
 
 use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
+use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Word};
 
+/// Also drops the white space.
 pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    let mut all = Vec::with_capacity(tokens.len());
-    for TokenWithSpan { token, span } in tokens {
-        if keyword(&token) == Some(Keyword::FROM) && ends_in_side_of_trim(&all) {
-            all.push(TokenWithSpan { token: Token::SingleQuotedString(" ".into()), span });
+    let mut rest = tokens.into_iter().filter(|each| !matches!(each.token, Token::Whitespace(_))).peekable();
+    let mut done = Done(Vec::new());
+    while let Some(TokenWithSpan { token, span }) = rest.next() {
+        let ahead = rest.peek();
+        let next = ahead.map_or(&Token::EOF, |next| &next.token);
+        if done.continues_string(&token, span) {
+            continue;
         }
-        match parts(&token) {
-            Some(parts) => all.extend(parts.into_iter().map(|token| TokenWithSpan { token, span })),
-            None => all.push(TokenWithSpan { token, span }),
+        let tokens = match &token {
+            Token::CustomBinaryOperator(symbols) if let Some(parts) = without_signs(symbols) => parts,
+            // The parser wants `trim(BOTH FROM x)` to say what it trims.
+            word if is_word(word, "from") && done.ends_with(&["trim", "(", "both|leading|trailing"]) => {
+                vec![Token::SingleQuotedString(" ".into()), token]
+            }
+            word if is_word(word, "from") && done.ends_with(&["trim", "("]) => vec![],
+            // It takes ONLY for a table, and the table for its alias. No table of ours has children to leave out.
+            word if is_word(word, "only")
+                && done.ends_with(&["from|join|,"])
+                && matches!(next, Token::Word(_)) =>
+            {
+                vec![]
+            }
+            // It reads `TABLE t` as three tokens, whatever they are.
+            word if is_word(word, "table") && done.expects_query() => {
+                vec![Token::make_keyword("SELECT"), Token::Mul, Token::make_keyword("FROM")]
+            }
+            // After a string that starts a frame's bound it takes no cast. In brackets, the string is any value.
+            Token::SingleQuotedString(_) if *next == Token::DoubleColon && done.expects_frame_bound() => {
+                vec![Token::LParen, token, Token::RParen]
+            }
+            Token::Word(word) if word.keyword != Keyword::NoKeyword && done.is_name(&token, next) => {
+                vec![Token::Word(Word { keyword: Keyword::NoKeyword, ..word.clone() })]
+            }
+            Token::NationalStringLiteral(text) => vec![Token::SingleQuotedString(text.clone())],
+            // It would read the name `U&"a"` as `u & a`. This makes it stop here.
+            Token::Ampersand if done.ends_with(&["u"]) && is_unicode_name(done.0.last(), span, ahead) => {
+                vec![Token::Char('&')]
+            }
+            _ => {
+                done.0.push(TokenWithSpan { token, span });
+                continue;
+            }
+        };
+        done.0.extend(tokens.into_iter().map(|token| TokenWithSpan { token, span }));
+    }
+    done.0
+}
+
+/// Whether it is this word, in any case and without quotes.
+pub fn is_word(token: &Token, wanted: &str) -> bool {
+    matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(wanted))
+}
+
+struct Done(Vec<TokenWithSpan>);
+
+impl Done {
+    /// Each of `pattern` is a token, or several to choose from with `|` between them.
+    fn ends_with(&self, pattern: &[&str]) -> bool {
+        self.has_before(0, pattern)
+    }
+
+    fn has_before(&self, last_tokens: usize, pattern: &[&str]) -> bool {
+        let Some(start) = self.0.len().checked_sub(pattern.len() + last_tokens) else { return false };
+        self.0[start..].iter().zip(pattern).all(|(each, choices)| {
+            choices.split('|').any(|choice| match &each.token {
+                Token::LParen => choice == "(",
+                Token::RParen => choice == ")",
+                Token::Comma => choice == ",",
+                other => is_word(other, choice),
+            })
+        })
+    }
+
+    /// Whether a word that the parser would take for a keyword is a name, as in `t.user` and `interval - 1`.
+    fn is_name(&self, word: &Token, next: &Token) -> bool {
+        let last = self.0.last().map(|last| &last.token);
+        match next {
+            Token::LParen => false,
+            _ if last == Some(&Token::Period) => true,
+            Token::SingleQuotedString(_) | Token::Number(..) | Token::Placeholder(_) => false,
+            Token::EscapedStringLiteral(_) | Token::DollarQuotedString(_) => false,
+            _ if is_word(word, "interval") => last != Some(&Token::DoubleColon) && !self.ends_with(&["as"]),
+            _ => ["exists", "struct", "top", "trim"].iter().any(|name| is_word(word, name)),
         }
     }
-    all
+
+    fn expects_query(&self) -> bool {
+        self.0.is_empty()
+            || self.ends_with(&["(|)|union|intersect|except|all|distinct"])
+            || self.has_before(1, &["insert", "into"])
+    }
+
+    fn expects_frame_bound(&self) -> bool {
+        self.ends_with(&["range|rows|groups"])
+            || self.ends_with(&["range|rows|groups", "between"])
+            || self.ends_with(&["preceding|following|row", "and"])
+    }
+
+    /// Two strings with a line break between them are one. The parser would take the second for an alias.
+    fn continues_string(&mut self, token: &Token, span: Span) -> bool {
+        let (Token::SingleQuotedString(more), Some(last)) = (token, self.0.last_mut()) else { return false };
+        match &mut last.token {
+            Token::SingleQuotedString(text) if last.span.end.line < span.start.line => text.push_str(more),
+            _ => return false,
+        }
+        last.span.end = span.end;
+        true
+    }
 }
 
-fn keyword(token: &Token) -> Option<Keyword> {
-    if let Token::Word(word) = token { Some(word.keyword) } else { None }
+fn is_unicode_name(letter: Option<&TokenWithSpan>, ampersand: Span, next: Option<&TokenWithSpan>) -> bool {
+    letter.is_some_and(|letter| letter.span.end == ampersand.start)
+        && next.is_some_and(|next| {
+            next.span.start == ampersand.end
+                && matches!(&next.token, Token::Word(word) if word.quote_style.is_some())
+        })
 }
 
-fn ends_in_side_of_trim(tokens: &[TokenWithSpan]) -> bool {
-    let mut back =
-        tokens.iter().rev().map(|each| &each.token).filter(|token| !matches!(token, Token::Whitespace(_)));
-    matches!(back.next().and_then(keyword), Some(Keyword::BOTH | Keyword::LEADING | Keyword::TRAILING))
-        && back.next() == Some(&Token::LParen)
-        && back.next().and_then(keyword) == Some(Keyword::TRIM)
-}
-
-fn parts(token: &Token) -> Option<Vec<Token>> {
-    let Token::CustomBinaryOperator(text) = token else { return None };
-    let (operator, signs) = text.split_at(text.trim_end_matches(['+', '-']).len());
+/// In `x>-5` the tokeniser takes the sign for a part of the operator, which PostgreSQL does only after rare symbols.
+fn without_signs(symbols: &str) -> Option<Vec<Token>> {
+    let (operator, signs) = symbols.split_at(symbols.trim_end_matches(['+', '-']).len());
     let operator = match operator {
         // That is a comment, and no double negation.
         _ if signs.contains("--") => return None,

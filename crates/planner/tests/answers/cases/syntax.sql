@@ -19,7 +19,7 @@ SELECT k, v FROM orders WHERE v > 0 AND NOT k IS {|NOT} DISTINCT FROM 3 AND v < 
 -- same as
 SELECT k, v FROM orders WHERE v > 0 AND NOT (k IS {} DISTINCT FROM 3) AND v < 4 OR (s IS DISTINCT FROM '3') AND v = 5
 
-SELECT k, k, count(*), count(*), 1, 1, CAST(k AS TEXT), (SELECT k FROM nothing) FROM orders GROUP BY k ORDER BY k
+SELECT k, k, count(*), count(*), 1, 1, CAST(k AS TEXT), (SELECT k FROM nothing) FROM orders GROUP BY k ORDER BY 1
 -- same as
 SELECT k, k AS a, count(*), count(*) AS b, 1, 1 AS c, CAST(k AS TEXT) AS d, NULL FROM orders GROUP BY k ORDER BY k
 

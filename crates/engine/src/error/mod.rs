@@ -1,5 +1,7 @@
 //! DataFusion's errors, sorted by what the caller should do about them.
 
+mod wording;
+
 use std::error::Error as StdError;
 use std::io;
 
@@ -9,35 +11,47 @@ use datafusion::common::SchemaError;
 use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::parser::ParserError;
 
-/// DataFusion tells these apart only in words. The first phrase found decides.
-const PLANNING: &[(&str, Code)] = &[
-    ("Invalid function", Code::UndefinedFunction),
-    ("table function '", Code::UndefinedFunction),
-    ("No function matches", Code::UndefinedFunction),
-    ("Cannot coerce arithmetic", Code::UndefinedFunction),
-    ("Cannot infer common argument type", Code::UndefinedFunction),
-    ("table '", Code::UndefinedTable),
-    ("No table named", Code::UndefinedTable),
-    ("not supported", Code::Unsupported),
-    ("Unsupported", Code::Unsupported),
-];
-const RUNNING: &[(&str, Code)] = &[
-    ("more than one row", Code::Cardinality),
-    ("ivide by zero", Code::DivisionByZero),
-    ("ivision by zero", Code::DivisionByZero),
-    ("square root of a negative", Code::InvalidPower),
-    ("zero raised to a negative", Code::InvalidPower),
-    ("verflow", Code::OutOfRange),
-    ("out of range", Code::OutOfRange),
-    ("too large to store", Code::OutOfRange),
-    ("too small to store", Code::OutOfRange),
-    ("Can't cast value", Code::OutOfRange),
-    ("declared as non-nullable", Code::Internal),
-];
+use crate::suffix::as_written;
 
 /// An [`Error`] that was wrapped in [`DataFusionError::External`] comes out unchanged.
 pub fn error(cause: DataFusionError) -> Error {
-    from_datafusion(&cause)
+    without_suffixes(from_datafusion(&cause))
+}
+
+/// For an error in planning SQL whose names have been resolved. Unless a value or a known mistake is to blame,
+/// DataFusion has met something that it cannot do, whatever it calls that.
+pub fn planning_error(cause: DataFusionError) -> Error {
+    let unsupported = |text: &str| Code::Unsupported.error(format!("not supported: {text}"));
+    without_suffixes(match root(&cause) {
+        DataFusionError::Plan(text) | DataFusionError::Internal(text) => {
+            wording::of_statement(text).unwrap_or_else(|| unsupported(text))
+        }
+        DataFusionError::Execution(text) => {
+            wording::of_statement(text).unwrap_or_else(|| wording::of_value(text))
+        }
+        DataFusionError::SchemaError(inner, _) => {
+            let detail = inner.to_string();
+            let first_sentence = detail.split(". ").next().unwrap_or_default();
+            unsupported(&format!(
+                "an expression in this place, where the planner loses track of it ({first_sentence})"
+            ))
+        }
+        other => from_datafusion(other),
+    })
+}
+
+fn root(cause: &DataFusionError) -> &DataFusionError {
+    match cause {
+        DataFusionError::Context(_, inner) | DataFusionError::Diagnostic(_, inner) => root(inner),
+        DataFusionError::Shared(inner) => root(inner),
+        DataFusionError::Collection(all) if !all.is_empty() => root(&all[0]),
+        other => other,
+    }
+}
+
+/// With the names that the client wrote.
+fn without_suffixes(error: Error) -> Error {
+    error.code.error(as_written(&error.message))
 }
 
 pub(crate) fn wrap(error: Error) -> DataFusionError {
@@ -45,10 +59,7 @@ pub(crate) fn wrap(error: Error) -> DataFusionError {
 }
 
 fn from_datafusion(cause: &DataFusionError) -> Error {
-    match cause {
-        DataFusionError::Context(_, inner) | DataFusionError::Diagnostic(_, inner) => from_datafusion(inner),
-        DataFusionError::Shared(inner) => from_datafusion(inner),
-        DataFusionError::Collection(all) if !all.is_empty() => from_datafusion(&all[0]),
+    match root(cause) {
         DataFusionError::External(inner) => from_other(inner.as_ref()),
         DataFusionError::ArrowError(inner, _) => from_arrow(inner),
         DataFusionError::IoError(inner) => from_io(inner),
@@ -64,12 +75,22 @@ fn from_datafusion(cause: &DataFusionError) -> Error {
             SchemaError::FieldNotFound { .. } => Code::UndefinedColumn.error(inner.to_string()),
             _ => Code::InvalidStatement.error(inner.to_string()),
         },
-        DataFusionError::NotImplemented(text) => Code::Unsupported.error(format!("not supported: {text}")),
-        DataFusionError::Plan(text) => by_phrase(text, PLANNING, Code::InvalidStatement),
+        // What follows a brace is a dump of a syntax tree or a plan.
+        DataFusionError::NotImplemented(text) => Code::Unsupported
+            .error(format!("not supported: {}", text.split(" { ").next().unwrap_or_default())),
+        DataFusionError::Plan(text) | DataFusionError::Internal(text)
+            if let Some(known) = wording::of_statement(text) =>
+        {
+            known
+        }
+        DataFusionError::Plan(text) | DataFusionError::Internal(text) if wording::says_unsupported(text) => {
+            Code::Unsupported.error(text)
+        }
+        DataFusionError::Plan(text) => Code::InvalidStatement.error(text),
         DataFusionError::Configuration(text) | DataFusionError::Substrait(text) => {
             Code::InvalidStatement.error(text)
         }
-        DataFusionError::Execution(text) => by_phrase(text, RUNNING, Code::InvalidData),
+        DataFusionError::Execution(text) => wording::of_value(text),
         DataFusionError::ResourcesExhausted(text) if text.contains("disk space") => {
             Code::DiskFull.error(text)
         }
@@ -89,7 +110,7 @@ fn from_arrow(cause: &ArrowError) -> Error {
         ArrowError::CastError(text)
         | ArrowError::ParseError(text)
         | ArrowError::ComputeError(text)
-        | ArrowError::InvalidArgumentError(text) => by_phrase(text, RUNNING, Code::InvalidData),
+        | ArrowError::InvalidArgumentError(text) => wording::of_value(text),
         other => Error::internal(other),
     }
 }
@@ -121,11 +142,6 @@ fn from_other(cause: &(dyn StdError + 'static)) -> Error {
     } else {
         Code::InvalidData.error(cause.to_string())
     }
-}
-
-fn by_phrase(text: &str, phrases: &[(&str, Code)], otherwise: Code) -> Error {
-    let found = phrases.iter().find(|(phrase, _)| text.contains(phrase));
-    found.map_or(otherwise, |(_, code)| *code).error(text)
 }
 
 #[cfg(test)]

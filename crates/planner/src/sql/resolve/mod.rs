@@ -1,0 +1,39 @@
+//! Resolves every name in a statement by PostgreSQL's rules, and writes it so that it can be read in one way only.
+//!
+//! DataFusion's binder has no scopes. It knows a column by the names of its table and itself, so an outer `t.w` is
+//! captured by an inner `t`; it prefers an output's alias to an input; and it has no merged column for `USING`.
+//! It is therefore given a statement in which
+//!
+//! - no relation is named like one of a query around it, and no WITH query like another in scope;
+//! - each column is written `relation.field`, and there is no `*`, `USING`, `NATURAL` or list of column aliases;
+//! - the outputs of a SELECT have different names, and none has the name of another value of its input.
+//!
+//! Where a name is taken, a suffix that no client sees makes it new:
+//!
+//! ```text
+//! SELECT *, (SELECT max(w) FROM t WHERE k < u.k) FROM t JOIN t u USING (k)
+//! SELECT t.k, t.w, u.w AS "w·2", (SELECT max("t·2".w) AS max FROM t AS "t·2" WHERE "t·2".k < u.k) AS max
+//!   FROM t JOIN t u ON t.k = u.k
+//! ```
+
+mod expression;
+mod from;
+mod insert;
+mod query;
+mod scope;
+mod select;
+
+use berth_plan::Result;
+use datafusion::logical_expr::planner::ContextProvider;
+use datafusion::sql::sqlparser::ast::Statement;
+
+pub use scope::column_name;
+
+pub fn resolve_names(statement: &mut Statement, tables: &dyn ContextProvider) -> Result<()> {
+    let mut resolver = scope::Resolver::new(tables);
+    match statement {
+        Statement::Query(query) => resolver.query(query).map(drop),
+        Statement::Insert(insert) => resolver.insert(insert),
+        _ => Ok(()),
+    }
+}
