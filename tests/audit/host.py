@@ -9,7 +9,6 @@ import shutil
 import signal
 import subprocess
 import time
-import tomllib
 import urllib.request
 from pathlib import Path
 
@@ -42,8 +41,12 @@ def ends_within(node, seconds):
         return True
 
 
-def witness(node):
-    return Path(tomllib.loads(Path(node["argv"][-1]).read_text())["witness"])
+def overwrite(folder, old):
+    """As a snapshot of the device would: a file that is in both keeps its inode, and no time is set back."""
+    for path in filter(Path.is_file, list(folder.rglob("*"))):
+        if not (old / path.relative_to(folder)).exists():
+            path.unlink()
+    shutil.copytree(old, folder, copy_function=shutil.copyfile, dirs_exist_ok=True)
 
 
 def start(node):
@@ -91,8 +94,6 @@ class Host:
             with self.fault("pause", [node]):
                 time.sleep(0.1)
                 shutil.copytree(node["data_dir"], self.old_disk(node))
-                if node["role"] == "catalog":
-                    node["old witness"] = witness(node).read_bytes()
 
     @contextlib.contextmanager
     def paused(self, nodes):
@@ -115,9 +116,9 @@ class Host:
         for node in nodes:
             if how.endswith("disk"):
                 shutil.rmtree(node["data_dir"])
-            if how == "old witness and disk":
-                witness(node).write_bytes(node["old witness"])
-            if how.startswith("old"):
+            if how == "old disk in place":
+                overwrite(Path(node["data_dir"]), self.old_disk(node))
+            if how == "old disk":
                 shutil.copytree(self.old_disk(node), node["data_dir"])
             if how == "damage":
                 self.damage(node)

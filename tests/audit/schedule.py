@@ -120,13 +120,13 @@ def with_etcd(host):
         tempt(host, "catalog", how)
     for how in ["empty disk", "old disk"] * 2:
         interrupt_a_return(host, how)
-    host.hold("old witness and disk", host.pick("catalog"))
+    host.hold("old disk in place", host.pick("catalog"))
     # Copies from a member's present run are the hardest to tell from its true disk.
     host.keep_old_disks(host.all("catalog"))
     for node in host.all("catalog"):
-        host.hold("old witness and disk", [node])
+        host.hold("old disk in place", [node])
     host.keep_old_disks(host.all("catalog"))
-    tempt(host, "catalog", "old disk")
+    tempt(host, "catalog", "old disk in place")
 
 
 def interrupt_a_return(host, how):

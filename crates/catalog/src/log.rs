@@ -135,6 +135,7 @@ impl Log {
 
     /// Appends `change` if `version` is still the newest. Either way the cached snapshot moves on.
     pub async fn append(&self, version: Version, change: &Change) -> Result<Swap> {
+        self.store.wait_for_room().await?;
         let base = self.newest.load_full();
         if base.position.version != version {
             return Ok(Swap::Lost);

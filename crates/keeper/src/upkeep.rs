@@ -16,7 +16,8 @@ const FLOOR_SLACK_ROUNDS: usize = 3;
 /// A new floor makes every worker look at its disk again.
 const FLOOR_EVERY_ROUNDS: u64 = 3;
 const CHECKPOINT_EVERY_ROUNDS: u64 = 5;
-const RECLAIM_EVERY_ROUNDS: u64 = 300;
+/// etcd holds on to every entry and checkpoint that was deleted since the last time but one.
+const RECLAIM_EVERY_ROUNDS: u64 = 5;
 
 impl Keeper {
     pub(crate) async fn keep_up(&self) {

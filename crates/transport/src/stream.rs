@@ -39,7 +39,7 @@ impl Security {
         Ok(Security { tls: Some(tls), ..Security::plain(build) })
     }
 
-    pub(crate) async fn introduce(&self, tcp: TcpStream) -> io::Result<Box<dyn Stream>> {
+    pub async fn introduce(&self, tcp: TcpStream) -> io::Result<Box<dyn Stream>> {
         tcp.set_nodelay(true)?;
         let name = ServerName::try_from(Self::NODE_NAME).expect("a valid name");
         self.greet(match &self.tls {
@@ -49,7 +49,7 @@ impl Security {
         .await
     }
 
-    pub(crate) async fn accept(&self, tcp: TcpStream) -> io::Result<Box<dyn Stream>> {
+    pub async fn accept(&self, tcp: TcpStream) -> io::Result<Box<dyn Stream>> {
         tcp.set_nodelay(true)?;
         self.greet(match &self.tls {
             Some((_, acceptor)) => Box::new(acceptor.accept(tcp).await?),
@@ -80,7 +80,7 @@ impl Security {
     }
 }
 
-pub(crate) async fn connect(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
+pub async fn connect(from: IpAddr, to: SocketAddr) -> io::Result<TcpStream> {
     let socket = if to.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     if !from.is_unspecified() {
         socket.bind(SocketAddr::new(from, 0))?;

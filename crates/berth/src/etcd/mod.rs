@@ -1,41 +1,59 @@
 //! `berth catalog`: one etcd member that never votes with a disk that has forgotten something.
 //!
-//! Raft is safe only while members remember their votes and acknowledgements, and etcd cannot tell an old
-//! disk from a slow one. So this runs first, and then becomes etcd:
+//! Raft is safe only while members remember their votes and acknowledgements, and nothing on a machine can tell
+//! that its disk was put back to a snapshot. So every start is taken for one with an old disk. Before it becomes
+//! etcd, this process hears from *all* other members, running or starting, and [catches up](catch_up):
 //!
-//! - If the other members have a quorum, they have just committed an entry without this one, and so hold all
-//!   that it could have forgotten. It keeps a disk that the [`witness`] accepts and that passes a [`trial`].
-//!   Otherwise it leaves, joins again as a learner under a new identity, and is promoted once it has caught up.
-//! - If they have none, as after a restart of the whole cluster, it starts from its disk only if the
-//!   witness shows that disk to be the one that it last ran on. Otherwise it waits for them, unless
-//!   they cannot have a quorum without it and one of them provably has every commit.
+//! ```text
+//!              log                term
+//! e1  waits    1 2 3       ─┐     4       e1 lost entry 4 with its disk's last minute, and e3 never had it.
+//! e2  down     1 2 3 4      │     5       They are a majority, but wait. When e2 starts, both copy
+//! e3  waits    1 2 3       ─┘     4       entry 4 from it, and take term 5 with their vote used.
+//! ```
+//!
+//! **Invariant:** when etcd starts, its log has every committed entry, and it can vote in no term in which it may
+//! have voted before. With one bad disk, a committed entry is still on another, and so in the newest of all logs.
+//! A vote that could count went to a candidate, which had saved its term before it asked.
+//!
+//! Members keep their ids for good, so there is no change of membership for a second fault to interrupt. A crash
+//! while catching up leaves the disk no worse than before. A database that was kept also has to pass a [`trial`].
 
+mod catch_up;
+pub mod disk;
+mod donor;
 mod members;
 mod probe;
+mod raft;
 mod relay;
+mod space;
 mod trial;
-pub mod witness;
+mod wal;
+mod wire;
 
 use std::net::{SocketAddr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
 
+use self::catch_up::{Database, Survey};
+use self::disk::{Disk, Vouch};
 pub use self::members::RELAYED_HOST;
 use self::members::{Member, Members};
+use self::probe::Probe;
 use self::trial::Verdict;
-use self::witness::{Disk, Trust, Witness};
 use crate::files;
 use crate::node::Node;
 
 const RETRY: Duration = Duration::from_millis(200);
-/// Members that answer but have no leader elect one within this, if they can.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(3);
-/// While a member replays its log it lists only some of the members, and etcd would refuse to join those.
-const REPLAY_PATIENCE: Duration = Duration::from_secs(3);
+/// A member that waits asks again after a tenth of the time that it has waited, within these bounds.
+const ASK_AGAIN_AFTER_MIN: Duration = Duration::from_millis(30);
+const ASK_AGAIN_AFTER_MAX: Duration = Duration::from_secs(1);
+/// Members that start together wait for each other this long without a word in the log.
+const FIRST_REMINDER: Duration = Duration::from_secs(2);
 const REMINDER: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
@@ -51,18 +69,24 @@ pub struct Args {
     /// For other members, the same on every member
     #[arg(long, default_value_t = 2380)]
     node_port: u16,
+    /// For other members while they start, the same on every member
+    #[arg(long, default_value_t = 2381)]
+    catch_up_port: u16,
     /// For /healthz and /metrics
     #[arg(long, default_value_t = 7420)]
     http_port: u16,
     /// Where etcd itself serves the metrics that are passed on
     #[arg(long, default_value_t = 7421)]
     metrics_port: u16,
-    /// A file outside the data folder, best on another disk, that records which disk the member last ran on
+    /// Give the member your word, whether it is waiting or yet to start, and exit
     #[arg(long)]
-    witness: PathBuf,
-    /// Let the member start once without its checks, and exit
-    #[arg(long)]
-    vouch: Option<Trust>,
+    vouch: Option<Vouch>,
+    /// etcd refuses writes while its database is larger
+    #[arg(long, default_value = "8GiB")]
+    quota: ByteSize,
+    /// etcd keeps this many entries in memory, and ours can be large
+    #[arg(long, default_value_t = 10_000, hide = true)]
+    entries_between_snapshots: u64,
     /// How long members wait for a silent leader
     #[arg(long, default_value = "600ms", value_parser = humantime::parse_duration)]
     election_timeout: Duration,
@@ -77,16 +101,10 @@ pub struct Args {
     probe: bool,
 }
 
-enum Start {
-    FromDisk,
-    /// With an empty disk, under the identity that these members have on record for it.
-    Joining(Vec<Member>),
-}
-
 pub async fn run(args: Args) -> Result<()> {
-    let witness = Witness::new(&args.witness, &args.node.data_dir);
-    if let Some(trust) = args.vouch {
-        return witness.vouch(trust);
+    let disk = Disk(args.node.data_dir.clone());
+    if let Some(vouch) = args.vouch {
+        return disk.vouch(vouch);
     }
     args.node.begin(if args.probe { "catalog probe" } else { "catalog" })?;
     let members = Members::new(&args)?;
@@ -95,23 +113,26 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let binary = args.etcd_binary.clone().map_or_else(find_binary, Ok)?;
     ensure!(binary.is_file(), "{} is missing: install etcd, or correct --etcd-binary", binary.display());
-    // A second copy must fail here, before it can remove the first from the cluster.
-    let _only_copy = args.node.bind(args.metrics_port, "--metrics-port")?;
-    drop((args.node.bind(args.port, "--port")?, args.node.bind(args.node_port, "--node-port")?));
-    let relay = probe::spawn(args.relay)?;
-    let proxy = relay.map(|address| ("HTTPS_PROXY", format!("http://{address}")));
-    let etcd = |start, client_port| -> Result<Command> {
-        let mut etcd = command(&binary, &args, &members, start, client_port)?;
-        etcd.envs(proxy.clone());
+    for (port, flag) in [
+        (args.port, "--port"),
+        (args.node_port, "--node-port"),
+        (args.metrics_port, "--metrics-port"),
+        (args.catch_up_port, "--catch-up-port"),
+    ] {
+        args.node.bind(port, flag)?;
+    }
+    let lock = disk.lock()?;
+    let probe = Probe::spawn(args.relay)?;
+    let etcd = |client_port| -> Result<Command> {
+        let mut etcd = command(&binary, &args, &members, client_port)?;
+        etcd.envs(probe.relay.map(|address| ("HTTPS_PROXY", format!("http://{address}"))));
+        // So etcd holds the lock, and no second copy of this process can write to its log.
+        etcd.stdin(lock.try_clone()?);
         Ok(etcd)
     };
-    let start = choose_start(&args, &members, &witness, &etcd).await?;
-    if matches!(start, Start::Joining(_)) {
-        witness.set_disk_aside()?;
-    }
-    witness.record_run()?;
-    let metrics = SocketAddr::new(args.node.listen, args.metrics_port);
-    let error = etcd(start, args.port)?.arg(format!("--listen-metrics-urls=http://{metrics}")).exec();
+    prepare(&args, &members, &disk, &probe, &etcd).await?;
+    disk.forget_vouch()?;
+    let error = etcd(args.port)?.exec();
     bail!("cannot run {}: {error}", binary.display())
 }
 
@@ -131,77 +152,56 @@ pub fn data_dir_argument(data_dir: &Path) -> String {
     format!("--data-dir={}", data_dir.display())
 }
 
-async fn choose_start(
+/// Returns once the disk is fit to vote and to answer with, however long that takes.
+async fn prepare(
     args: &Args,
     members: &Members,
-    witness: &Witness,
-    etcd: impl Fn(Start, u16) -> Result<Command>,
-) -> Result<Start> {
-    let mut is_tried = false;
+    disk: &Disk,
+    probe: &Probe,
+    etcd: impl Fn(u16) -> Result<Command>,
+) -> Result<()> {
     let began = Instant::now();
-    let mut reminder = began;
-    loop {
-        let disk = witness.examine()?;
-        match disk {
-            Disk::Vouched(Trust::Disk) => return Ok(Start::FromDisk),
-            Disk::Vouched(Trust::Empty) => {
-                members.wait_for_another().await;
-                tokio::time::sleep(REPLAY_PATIENCE).await;
-                return Ok(Start::Joining(args.members.clone()));
-            }
-            Disk::LastRunOn | Disk::InDoubt => {}
-        }
-        if let Some(mut quorum) = members.quorum_of_others().await {
-            // A learner leaves only two voters, of which neither may then lose its disk.
-            if disk == Disk::LastRunOn && !std::mem::replace(&mut is_tried, true) {
-                witness.record_run()?;
+    let (mut verdict, mut reminder) = (None, began + FIRST_REMINDER);
+    while verdict != Some(Verdict::Sound) {
+        let needs_trial = async {
+            let survey = Survey::take(members, disk).await?;
+            let wanted = match verdict {
+                Some(Verdict::Damaged) => Database::Fresh,
+                Some(Verdict::Unproven) if survey.others_have_quorum => Database::Fresh,
+                _ => Database::Own,
+            };
+            anyhow::Ok(survey.catch_up(wanted).await? == Database::Own && survey.others_have_quorum)
+        };
+        match needs_trial.await {
+            Ok(false) => break,
+            Ok(true) => {
+                probe.explain("the member is comparing its database with the others'")?;
                 let port = TcpListener::bind((args.node.listen, 0))?.local_addr()?.port();
-                let verdict = trial::run(etcd(Start::FromDisk, port)?, port, members).await?;
-                tracing::info!(?verdict, "tried the disk last run on");
-                match verdict {
-                    Verdict::Sound => return Ok(Start::FromDisk),
-                    Verdict::Damaged => witness.forget()?,
-                    Verdict::Unproven => {}
+                verdict = Some(trial::run(etcd(port)?, port, members).await?);
+                tracing::info!(?verdict, "tried the database");
+            }
+            Err(reason) => {
+                let reason = format!("{reason:#}");
+                probe.explain(&reason)?;
+                if Instant::now() >= reminder {
+                    reminder = Instant::now() + REMINDER;
+                    tracing::warn!(reason, "the member cannot start yet");
                 }
-                continue;
+                tokio::time::sleep((began.elapsed() / 10).clamp(ASK_AGAIN_AFTER_MIN, ASK_AGAIN_AFTER_MAX))
+                    .await;
             }
-            tracing::info!("the other members have a quorum: joining them again as a learner");
-            // From here on the old identity may be gone, so its disk must never start again.
-            witness.forget()?;
-            match members.replace_self_with_learner(&mut quorum).await {
-                Ok(joined) => return Ok(Start::Joining(joined)),
-                Err(error) => tracing::warn!(error = format!("{error:#}"), "cannot join yet"),
-            }
-        } else if disk == Disk::LastRunOn {
-            if began.elapsed() > ELECTION_PATIENCE || !members.others_could_elect().await {
-                tracing::info!("the other members have no quorum: starting from the disk last run on");
-                return Ok(Start::FromDisk);
-            }
-        } else if members.only_other_voter_has_everything().await {
-            tracing::info!("the only other voter has every commit: starting with an empty disk, to copy it");
-            return Ok(Start::Joining(args.members.clone()));
-        } else if Instant::now() >= reminder {
-            reminder += REMINDER;
-            tracing::warn!(
-                "this disk may be old or empty, so the member waits for a quorum of the others; for a new \
-                 cluster, or if they are lost for good, see `berth catalog --help` on --vouch"
-            );
         }
-        tokio::time::sleep(RETRY).await;
     }
+    Ok(())
 }
 
-fn command(binary: &Path, args: &Args, members: &Members, start: Start, client_port: u16) -> Result<Command> {
+fn command(binary: &Path, args: &Args, members: &Members, client_port: u16) -> Result<Command> {
     let (node, own) = (&args.node, members.own());
     let listen = |port| format!("{}://{}", members.scheme(), SocketAddr::new(node.listen, port));
-    let (state, cluster) = match &start {
-        Start::FromDisk => ("new", &args.members),
-        Start::Joining(joined) => ("existing", joined),
-    };
     let cluster: Vec<_> =
-        cluster.iter().map(|member| format!("{}={}", member.name, members.peer_url(member))).collect();
+        args.members.iter().map(|member| format!("{}={}", member.name, members.peer_url(member))).collect();
     let mut etcd = Command::new(binary);
-    etcd.env_clear().stdin(Stdio::null()).args([
+    etcd.env_clear().args([
         format!("--name={}", node.name),
         data_dir_argument(&node.data_dir),
         format!("--listen-client-urls={}", listen(client_port)),
@@ -209,20 +209,18 @@ fn command(binary: &Path, args: &Args, members: &Members, start: Start, client_p
         format!("--advertise-client-urls={}", members.client_url(own)),
         format!("--initial-advertise-peer-urls={}", members.peer_url(own)),
         format!("--initial-cluster={}", cluster.join(",")),
-        format!("--initial-cluster-state={state}"),
+        format!("--listen-metrics-urls=http://{}", SocketAddr::new(node.listen, args.metrics_port)),
+        format!("--quota-backend-bytes={}", args.quota.as_u64()),
+        format!("--snapshot-count={}", args.entries_between_snapshots),
         format!("--election-timeout={}", args.election_timeout.as_millis()),
         format!("--heartbeat-interval={}", args.election_timeout.as_millis() / 10),
     ]);
     etcd.args([
         // A member that was cut off does not depose the leader when it returns.
         "--pre-vote=true",
-        // The check would hold up a learner for five seconds, and a learner counts toward no quorum.
-        "--strict-reconfig-check=false",
+        // Coordinators compact more often. This is for when none is running.
         "--auto-compaction-mode=periodic",
         "--auto-compaction-retention=10m",
-        "--quota-backend-bytes=8589934592",
-        // etcd keeps this many entries in memory, and ours can be large.
-        "--snapshot-count=10000",
         "--logger=zap",
         "--log-outputs=stderr",
         "--log-level=warn",

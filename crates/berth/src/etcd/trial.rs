@@ -1,5 +1,5 @@
-//! Runs etcd once on a disk that seems good, to see whether it is, while the wrapper can still choose otherwise.
-//! It votes meanwhile, but listens for clients on a port that no coordinator knows.
+//! Runs etcd once on a database that was kept, to see whether it is damaged, while the wrapper can still replace it.
+//! The member's log has caught up by then. It listens for clients on a port that no coordinator knows.
 
 use std::os::unix::process::CommandExt;
 use std::process::Command;
@@ -10,17 +10,18 @@ use rustix::process::{Signal, set_parent_process_death_signal};
 use tokio::time::{sleep, timeout};
 
 use super::members::{Members, in_time};
+use super::space::is_full;
 
 const POLL: Duration = Duration::from_millis(50);
 const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
-    /// It caught up, and then held the same data as another member.
+    /// It holds the same data as another member, or etcd is too full to compare them.
     Sound,
     /// Its data differs from the others', or etcd stopped.
     Damaged,
-    /// It is a learner, or did not catch up in time.
+    /// It could not be compared in time.
     Unproven,
 }
 
@@ -46,8 +47,8 @@ pub async fn run(mut etcd: Command, client_port: u16, members: &Members) -> Resu
 
 async fn judge(client_port: u16, members: &Members) -> Result<Verdict> {
     let mut client = members.connect_to_port(members.own(), client_port).await?;
-    if in_time(client.status()).await?.is_learner() {
-        return Ok(Verdict::Unproven);
+    if is_full(&in_time(client.status()).await?) {
+        return Ok(Verdict::Sound);
     }
     // A new revision, because etcd will not hash one that has been compacted.
     let revision =

@@ -46,7 +46,7 @@ impl Addresses {
         let is_free = |port| TcpListener::bind((Ipv4Addr::new(127, block, 0, 1), port)).is_ok();
         let first = std::iter::repeat_with(|| rand::random_range(PORTS))
             .take(PORTS.len())
-            .find(|&first| (first..first + 5).all(is_free))
+            .find(|&first| (first..first + 6).all(is_free))
             .context("cannot listen on loopback addresses beyond 127.0.0.1, which Berth's nodes need")?;
         let [sql_port, http_port, node_port, client_port, metrics_port] =
             std::array::from_fn(|n| first + n as u16);
@@ -62,10 +62,20 @@ impl Addresses {
         Ipv4Addr::new(127, self.block, subnet, host)
     }
 
+    pub fn catch_up_port(&self) -> u16 {
+        self.metrics_port + 1
+    }
+
     pub fn ports(&self, role: Role) -> Vec<u16> {
         match role {
             Role::Coordinator => vec![self.sql_port, self.http_port, self.node_port],
-            Role::Catalog => vec![self.http_port, self.node_port, self.client_port, self.metrics_port],
+            Role::Catalog => vec![
+                self.http_port,
+                self.node_port,
+                self.client_port,
+                self.metrics_port,
+                self.catch_up_port(),
+            ],
             Role::Worker => vec![self.http_port, self.node_port],
         }
     }

@@ -46,14 +46,14 @@ fn settings_of(layout: &Layout, node: &Node) -> Result<Table> {
     settings.set("http-port", layout.addresses.http_port);
     settings.set("node-port", layout.addresses.node_port);
     match node.role {
-        Role::Catalog => catalog(layout, node, &mut settings)?,
+        Role::Catalog => catalog(layout, &mut settings)?,
         Role::Coordinator => coordinator(layout, &mut settings)?,
         Role::Worker => worker(layout, node, &mut settings)?,
     }
     Ok(settings.0)
 }
 
-fn catalog(layout: &Layout, node: &Node, settings: &mut Settings) -> Result<()> {
+fn catalog(layout: &Layout, settings: &mut Settings) -> Result<()> {
     settings.list(
         "members",
         layout.nodes_of(Role::Catalog).map(|member| format!("{}={}", member.name, member.host)),
@@ -61,7 +61,7 @@ fn catalog(layout: &Layout, node: &Node, settings: &mut Settings) -> Result<()> 
     settings.set("port", layout.addresses.client_port);
     settings.set("metrics-port", layout.addresses.metrics_port);
     settings.set("relay", layout.node_tls);
-    settings.set("witness", node.witness().display());
+    settings.set("catch-up-port", layout.addresses.catch_up_port());
     settings.set("etcd-binary", etcd::find_binary()?.display());
     Ok(())
 }

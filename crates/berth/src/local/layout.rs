@@ -55,10 +55,6 @@ impl Node {
     pub fn arguments(&self) -> [String; 3] {
         [self.role.name().into(), "--config".into(), self.config.display().to_string()]
     }
-
-    pub fn witness(&self) -> PathBuf {
-        self.config.with_extension("witness")
-    }
 }
 
 /// Takes turns with any other `up` or `down` of the folder. Returns its real path, and the lock.

@@ -13,7 +13,7 @@ use super::layout::{self, CATALOG_MEMBERS, CatalogKind, Layout, Node};
 use super::role::Role;
 use crate::client::output;
 use crate::etcd::RELAYED_HOST;
-use crate::etcd::witness::{Trust, Witness};
+use crate::etcd::disk::{Disk, Vouch};
 
 /// What is not given stays as it was. Changed settings reach a node when it next starts.
 #[derive(clap::Args)]
@@ -48,9 +48,6 @@ pub struct Args {
     /// from 127.0.0.1, so a firewall cannot part them
     #[arg(long)]
     no_node_tls: bool,
-    /// The folder is a whole copy of a stopped cluster, so its etcd members may trust their disks
-    #[arg(long)]
-    restored: bool,
     /// How long the nodes may take to be ready
     #[arg(long, default_value = "120s", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -77,7 +74,6 @@ impl Args {
             coordinator_set: Vec::new(),
             pin_workers: false,
             no_node_tls: false,
-            restored: false,
             timeout: Duration::from_secs(120),
             attached: true,
         }
@@ -115,10 +111,8 @@ pub async fn start(args: Args) -> Result<Layout> {
     if !layout.credentials().is_made() {
         layout.credentials().make(certified_hosts(&layout.addresses))?;
     }
-    if claim.is_some() || args.restored {
-        for member in layout.nodes_of(Role::Catalog).filter(|member| !launch.found_running(member)) {
-            Witness::new(&member.witness(), &member.data_dir).vouch(Trust::Disk)?;
-        }
+    if claim.is_some() {
+        layout.nodes_of(Role::Catalog).try_for_each(|member| Disk(member.data_dir).vouch(Vouch::New))?;
     }
     layout.save()?;
     launch.run(&layout).await?;

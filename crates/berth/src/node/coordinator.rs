@@ -114,7 +114,10 @@ async fn open_catalog(args: &Args) -> Result<Catalog> {
     let began = Instant::now();
     loop {
         match Catalog::etcd(etcd.clone()).await {
-            Err(error) if error.code == Code::Unavailable && began.elapsed() < ETCD_WAIT_MAX => {
+            Err(error)
+                if error.code == Code::DiskFull
+                    || error.code == Code::Unavailable && began.elapsed() < ETCD_WAIT_MAX =>
+            {
                 tracing::warn!(%error, "waiting for etcd");
                 tokio::time::sleep(Duration::from_secs(1)).await;
             }

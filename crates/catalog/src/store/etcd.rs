@@ -15,7 +15,8 @@ use etcd_client::{
 };
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep_until};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 
 use super::{Reply, Store, Transaction, Write, seal, unseal};
@@ -23,6 +24,8 @@ use super::{Reply, Store, Transaction, Write, seal, unseal};
 const PREFIX: &str = "/berth/";
 /// Long enough for an election with etcd's default timing.
 const WAIT_MAX: Duration = Duration::from_secs(4);
+/// A full etcd often makes room within this.
+const WAIT_FOR_ROOM_MAX: Duration = Duration::from_secs(2);
 const REPEAT_AFTER_FIRST: Duration = Duration::from_millis(100);
 const REPEAT_AFTER_MAX: Duration = Duration::from_millis(250);
 const REPEAT_AFTER_REFUSAL: Duration = Duration::from_millis(20);
@@ -30,7 +33,12 @@ const REPEAT_AFTER_REFUSAL: Duration = Duration::from_millis(20);
 const PING_EVERY: Duration = Duration::from_secs(6);
 const SILENCE_MAX: Duration = Duration::from_secs(2);
 const REPLY_BYTES_MAX: usize = 256 << 20;
-const DAMAGED: &str = "a value in this etcd member fails its checksum: restart it, so that it joins afresh";
+const DAMAGED: &str =
+    "a value in this etcd member fails its checksum: restart it, so that it copies another's";
+/// In etcd's refusal while its NOSPACE alarm is raised.
+const NO_SPACE: &str = "database space exceeded";
+const FULL: &str = "the catalog's etcd is full. Members that `berth catalog` runs make room by themselves, so try \
+                    again; if this lasts, raise their `quota` and restart them one at a time";
 
 #[derive(Clone, Default)]
 pub struct EtcdConfig {
@@ -55,6 +63,8 @@ pub(crate) struct Etcd {
     preferred: AtomicUsize,
     highest_revision: AtomicI64,
     revision_at_last_reclaim: AtomicI64,
+    /// Whether the last put that etcd answered was refused for lack of space. Every beat is one.
+    is_full: watch::Sender<bool>,
 }
 
 impl Etcd {
@@ -74,6 +84,7 @@ impl Etcd {
             members,
             highest_revision: AtomicI64::new(0),
             revision_at_last_reclaim: AtomicI64::new(0),
+            is_full: watch::Sender::new(false),
         })
     }
 
@@ -109,6 +120,7 @@ impl Etcd {
 #[async_trait]
 impl Store for Etcd {
     async fn transact(&self, transaction: Transaction) -> Result<Reply> {
+        let has_put = transaction.writes.iter().any(|write| matches!(write, Write::Put(..)));
         let request = request(transaction);
         let mut failures = vec!["no answer".to_owned(); self.members.len()];
         let mut asked = FuturesUnordered::new();
@@ -125,9 +137,18 @@ impl Store for Etcd {
                 Some((member, response)) = asked.next() => match response {
                     Ok(reply) => {
                         self.preferred.store(member, Relaxed);
+                        if has_put {
+                            self.is_full.send_replace(false);
+                        }
                         return Ok(reply);
                     }
                     Err(failure) => {
+                        if failure.contains(NO_SPACE) {
+                            self.is_full.send_replace(true);
+                            if waited >= WAIT_FOR_ROOM_MAX {
+                                return Err(Code::DiskFull.error(FULL));
+                            }
+                        }
                         failures[member] = failure;
                         repeat_at = repeat_at.min(Instant::now() + REPEAT_AFTER_REFUSAL);
                     }
@@ -144,6 +165,12 @@ impl Store for Etcd {
         Err(self.out_of_reach(&failures))
     }
 
+    async fn wait_for_room(&self) -> Result<()> {
+        let mut is_full = self.is_full.subscribe();
+        let room = timeout(WAIT_FOR_ROOM_MAX, is_full.wait_for(|is_full| !is_full)).await;
+        room.map(drop).map_err(|_| Code::DiskFull.error(FULL))
+    }
+
     fn is_exclusive(&self) -> bool {
         false
     }
@@ -153,7 +180,7 @@ impl Store for Etcd {
         let revision = self.revision_at_last_reclaim.swap(self.highest_revision.load(Relaxed), Relaxed);
         let mut client = self.members[self.preferred.load(Relaxed)].1.clone();
         if revision > 0 {
-            let compacted = tokio::time::timeout(WAIT_MAX, client.compact(revision, None)).await;
+            let compacted = timeout(WAIT_MAX, client.compact(revision, None)).await;
             let failed = |error: String| Code::Unavailable.error(format!("cannot compact etcd: {error}"));
             compacted
                 .map_err(|error| failed(error.to_string()))?

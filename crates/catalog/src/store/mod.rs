@@ -18,10 +18,15 @@ pub(crate) trait Store: Send + Sync {
     /// it may still take effect later.
     async fn transact(&self, transaction: Transaction) -> Result<Reply>;
 
+    /// Fails if the store is known to refuse writes for lack of space. One that is not sent has no doubtful outcome.
+    async fn wait_for_room(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Whether this process is the only one that can write.
     fn is_exclusive(&self) -> bool;
 
-    /// Gives back the space of overwritten values. Called every few minutes.
+    /// Gives back the space of overwritten values. Called every few seconds.
     async fn reclaim(&self) -> Result<()>;
 }
 

@@ -1,0 +1,158 @@
+//! Brings a member's disk up to date while its etcd is not running. The [parent](super) says why that is enough.
+
+use std::fs::File;
+use std::io::Write;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use futures::future::join_all;
+
+use super::disk::{Disk, Vouch};
+use super::members::{Member, Members};
+use super::raft::{self, Entry, HardState, Identity, SnapshotFile, Summary};
+use super::wal::Wal;
+use super::wire::{Report, Request, Wire};
+
+/// That of the entries which list a new cluster's members. Leaders have later ones.
+const FOUNDING_TERM: u64 = 1;
+const OVERRIDE: &str = "`berth catalog --config FILE --vouch present`";
+
+/// What all members had on their disks, at some time since this one stopped.
+pub struct Survey<'a> {
+    members: &'a Members,
+    disk: &'a Disk,
+    own: Option<Summary>,
+    others: Vec<(&'a Member, Summary)>,
+    /// Nobody has any data, and the operator has said that the cluster is new.
+    is_founding: bool,
+    pub others_have_quorum: bool,
+}
+
+/// Whose database the member has after catching up.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Database {
+    Own,
+    Fresh,
+}
+
+impl<'a> Survey<'a> {
+    /// Fails with the reason why the member must wait.
+    pub async fn take(members: &'a Members, disk: &'a Disk) -> Result<Survey<'a>> {
+        let vouch = disk.vouched()?;
+        let reports = join_all(members.others().iter().map(|member| ask_for_report(members, member))).await;
+        let (mut others, mut others_have_quorum) = (Vec::new(), false);
+        for (member, report) in members.others().iter().zip(reports) {
+            match report {
+                Ok(Report { log, has_quorum }) => {
+                    others.extend(log.map(|log| (member, log)));
+                    others_have_quorum |= has_quorum;
+                }
+                Err(_) if vouch == Some(Vouch::Present) => {}
+                Err(error) => bail!(
+                    "this disk may be old or empty, so the member waits to hear from {} ({error:#}). If that one is \
+                     gone for good, see {OVERRIDE}",
+                    member.name
+                ),
+            }
+        }
+        let own = Wal::read_end(&disk.files().wal())?.map(|wal| wal.summary());
+        let logs: Vec<Summary> = others.iter().map(|(_, log)| *log).chain(own).collect();
+        let is_unused = logs.iter().all(|log| log.last.term <= FOUNDING_TERM);
+        let is_founding = is_unused && own.is_none() && vouch == Some(Vouch::New);
+        ensure!(
+            logs.iter().all(|log| log.identity.cluster == logs[0].identity.cluster),
+            "the members' disks are of different clusters: empty the one that does not belong"
+        );
+        ensure!(
+            is_founding || !logs.is_empty(),
+            "no member has any data. Put their disks back, or for a new cluster run `berth catalog --config FILE \
+             --vouch new`"
+        );
+        ensure!(
+            is_unused || 2 * logs.len() > members.others().len() + 1 || vouch == Some(Vouch::Present),
+            "most members have lost their disks, and with them perhaps some commits. If the disks are gone for good, \
+             see {OVERRIDE}"
+        );
+        Ok(Survey { members, disk, own, others, is_founding, others_have_quorum })
+    }
+
+    /// Afterwards the member's log is as new as any that was seen, and it has used its vote in every term seen.
+    pub async fn catch_up(&self, wanted: Database) -> Result<Database> {
+        if self.is_founding {
+            return Ok(Database::Fresh);
+        }
+        let newest = self.others.iter().max_by_key(|(_, log)| log.last);
+        if let Some(own) = self.own.filter(|_| wanted == Database::Own) {
+            let fetched = match newest.filter(|(_, log)| log.last > own.last) {
+                Some((donor, _)) => {
+                    let mut wire = self.members.ask(donor, &Request::EntriesAfter(own.commit)).await?;
+                    self.receive_entries(&mut wire, own.commit).await?
+                }
+                None => Some((own, Vec::new())),
+            };
+            if let Some((log, entries)) = fetched
+                && let Some(wal) = Wal::read_from(&self.disk.files().wal(), own.commit)?
+            {
+                let log = Summary { commit: log.commit.max(own.commit), ..log };
+                wal.append(&entries, self.hard_state(own.identity, log))?;
+                tracing::info!(from = ?own.last, to = ?log.last, "the log has caught up");
+                return Ok(Database::Own);
+            }
+        }
+        let (donor, _) = newest.context("no other member has a log to copy")?;
+        self.copy_everything(donor)
+            .await
+            .with_context(|| format!("cannot copy the data of {}", donor.name))?;
+        tracing::info!(donor = donor.name, "copied another member's data");
+        Ok(Database::Fresh)
+    }
+
+    async fn copy_everything(&self, donor: &Member) -> Result<()> {
+        let copy = self.disk.begin_copy()?;
+        let mut wire = self.members.ask(donor, &Request::Everything).await?;
+        let snapshot: Option<SnapshotFile> = wire.receive().await?;
+        snapshot.iter().try_for_each(|file| copy.save_snapshot(file))?;
+        let mut database = File::create_new(copy.database())?;
+        while let Some(chunk) = Some(wire.receive::<Bytes>().await?).filter(|chunk| !chunk.is_empty()) {
+            database.write_all(&chunk)?;
+        }
+        let base = snapshot.as_ref().map(|file| file.position).unwrap_or_default();
+        let received = self.receive_entries(&mut wire, base.index).await?;
+        let (log, entries) = received.context("its log does not reach back to its snapshot")?;
+        database.sync_all()?;
+        let own_url = self.members.peer_url(self.members.own());
+        let member = raft::member_id(&own_url, snapshot.as_ref(), &entries)
+            .with_context(|| format!("its cluster has no member at {own_url}: check --members"))?;
+        let identity = Identity { member, ..log.identity };
+        Wal::create(&copy.wal(), identity, base)?.append(&entries, self.hard_state(identity, log))?;
+        self.disk.install(copy)
+    }
+
+    /// None if the donor's log does not reach back to `after`.
+    async fn receive_entries(&self, wire: &mut Wire, after: u64) -> Result<Option<(Summary, Vec<Entry>)>> {
+        let Some(log): Option<Summary> = wire.receive().await? else { return Ok(None) };
+        ensure!(self.logs().all(|seen| seen.last <= log.last), "its log is not the newest");
+        let mut entries = Vec::new();
+        for index in after + 1..=log.last.index {
+            let entry: Entry = wire.receive().await?;
+            ensure!(entry.index == index, "entry {} came in the place of {index}", entry.index);
+            entries.push(entry);
+        }
+        Ok(Some((log, entries)))
+    }
+
+    /// The member may have forgotten a vote in the last term, and a vote for itself keeps it from giving another.
+    fn hard_state(&self, own: Identity, log: Summary) -> HardState {
+        let term = self.logs().map(|seen| seen.term).fold(log.term, u64::max);
+        HardState { term, vote: own.member, commit: log.commit }
+    }
+
+    fn logs(&self) -> impl Iterator<Item = Summary> {
+        self.others.iter().map(|(_, log)| *log).chain(self.own)
+    }
+}
+
+async fn ask_for_report(members: &Members, member: &Member) -> Result<Report> {
+    let report: Result<Report, String> = members.ask(member, &Request::Report).await?.receive().await?;
+    report.map_err(|why| anyhow!(why))
+}
