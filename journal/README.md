@@ -41,7 +41,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Transactional DDL](transactional-ddl.md): tables that have buckets before they have a name, and commits that can be cancelled.
 - [Competing commits](competing-commits.md): a queue for commits to the same buckets, so that a slow writer is not starved.
 - [Loads and moves](loads-and-moves.md): loads larger than memory, while buckets move.
-- [etcd members](etcd-members.md): keeping a member with an old or empty disk from voting.
+- [etcd members](etcd-members.md): why every start catches up from all the others, after a witness file lost commits; and a full etcd.
 
 ## Nodes and clients
 

@@ -2,72 +2,72 @@
 
 **The problem.** Raft is safe only while members remember what they acknowledged. If A and B hold a commit, and B
 returns with an old or empty disk, B and C can elect a leader that lacks it. etcd notices only if a leader remembers
-more of B than B does. `tests/test_etcd.py` builds this case. With our check switched off, the two elected a
+more of B than B does. `tests/test_etcd.py` builds this case. With no check, the two elected a
 leader in a second, and the commit was gone from the catalog.
 
-## Telling an old disk from a good one
+## The first design, and how it failed
+
+We tried to tell an old disk from a good one. A *witness* file outside the data folder recorded a token, and its inode and time of change. A disk that
+failed this left the cluster and joined again as a learner. It was mended three times, and each time we took the case for the cause:
+
+- At first every restart rejoined. But a learner leaves two voters and cannot be promoted without both. In a storm of faults, one member was killed and half a second later the leader
+  came back with an old disk: the catalog stayed down for good. So a disk that the witness accepted was kept, and voted while it was checked.
+- A restore that copies only the files that differ, as `rsync` does, left the token alone, and lost a commit. So we compared files' times as well.
+- Members save that a promotion is committed only along with the next entry. Three that crashed just after one came back without the new voter.
+
+Then a check from outside took a snapshot of the *block device*, which keeps token, inode and times. It lost confirmed commits in 3 runs of 3.
+**Nothing on a machine can tell that its disk was rolled back**, and the guarantees had been worded around that.
+
+## Every start catches up
 
 | Option | Why not, or why |
 |---|---|
-| Compare the member's log with the leader's record of it | Not built. The record is reset by every election, and we would have to read etcd's log files. |
-| Always leave, and join again as a learner | Needs no judgement of the disk, but needs a quorum of the others, so a whole cluster could not restart. |
-| A witness file outside the disk | Works without a quorum, but is fooled by a snapshot that rolls back both. |
+| A better witness, such as one that is written with every entry | Not built. It is one more sync for each commit, and a snapshot of the machine rolls it back too |
+| Ask the workers, which remember versions | Not built. They learn a version up to 2 s late, and may be down |
+| Always rejoin as a learner, and compare logs only if all three are starting | Not built. It brings back the lost quorum above, and two paths with the cases between them |
+| Compare logs, and start only the newest and one other | Not built. It is safe, but the other votes before it has caught up |
+| Start the newest with `--force-new-cluster` | It cuts the log at the commit index that was last saved. When we used it for recovery, a test found 1,000 rows of 1,001 |
+| **Before etcd starts, hear from both others, and copy what is missing** | One path for a restart, an old disk, an empty one and a cold start. Membership never changes |
 
-We use the witness, and a trial run where the others have a quorum. A disk that fails either joins again as a learner.
-At first every restart did that, which was a mistake: see [below](#a-restart-must-not-cost-a-disk).
+This is the recovery protocol of Viewstamped Replication, which assumes that a node that restarts remembers nothing. With one bad disk, every committed entry is
+on another, and so in the newest of the three logs. A forgotten vote went to a candidate that had saved its term, so the member takes the highest term, with its vote used.
+The entries are appended to its own log. If the disk is empty or too far behind, it copies the donor's database as well, and switches folders in one step.
 
-`berth catalog` replaces itself with etcd, so that signals to its pid reach etcd. A child process does what is left:
-it has the learner promoted, and serves `/healthz`, which etcd 3.4 lacks.
+Two things are easy to miss:
 
-## What went wrong
+- A leader sends entries before it writes them. If it stalls between the two, its disk lacks an entry for which it holds the asker's acknowledgement. So a leader
+  answers only after it has committed another entry. We found this by reasoning, and no test reaches it.
+- A log with a rotten bit in its last file is simply one that has forgotten its end, and is mended like any other.
 
-- **A promotion was forgotten.** We restarted a member, killed all three as soon as it was healthy, and wiped another.
-  The two with good disks never elected a leader. Members save their commit index only along with the next entry, and
-  the promotion had been the last entry. The health check was a read then. It now sends an empty delete through the log,
-  and the case passes.
-- **`--force-new-cluster` lost a confirmed commit,** though the surviving member had been the leader: the test found
-  1,000 rows of 1,001. It cuts the log at that same saved index. Recovery from one disk now lets one lost member vote
-  under its old identity with an empty disk (`--vouch empty`), which keeps the survivor's whole log.
-- That member first failed with "member count is unequal": it had asked the survivor while that was still replaying its log.
-  With the third member not running at all, this recovery took 26 s; we have not found out why.
+**The price** is that a member cannot restart while another is down. Nobody could do better: with B restarted and A down, the case
+above looks to B and C exactly like a harmless one. The other price is that we read and write etcd's log files, which we had avoided. That is about 250 lines, for etcd 3.4.
 
-## A restart must not cost a disk
+The database has no checksums, so a member that kept its own runs etcd once as a child, and compares hashes with the others, if they have a quorum. Its log is complete by then.
+We do not copy the database at every start, because one rotten copy would then spread to all. A member that needs a copy does take the donor's unchecked.
 
-We had reasoned that a learner leaves two voters, which tolerate no failure, "just as two of three do". But two of three recover
-when the third returns, and a learner cannot be promoted without a quorum. In a storm of faults on 600 workers, one member was killed, and half a second later the leader
-came back with an old disk. The catalog stayed down until an operator would have come. No commit was lost, but our own caution had turned a restart into a second lost disk.
+On a busy host, under 100 commits a second, a member was healthy again 0.8 s after a restart and 0.6 s after a wipe. The first design took 0.7 s and 6.5 s (two tries each).
 
-| Option | What came of it |
-|---|---|
-| With two voters each has every commit, so let the one in doubt start empty and copy the other (`591462d`) | Safe only while the learner provably has not been promoted, which ends when it first answers. We thought that the rest was a few hundredths of a second. The same seed landed in it at once. It stays, for a second disk that is lost while the first is replaced |
-| **Keep a disk that the witness accepts** | The same seed passes that round |
+A script that is not kept killed members at random under commits, gave one an old or empty disk, and killed some again while they started. In 278 rounds no confirmed commit was
+missing, and all three always came back by themselves. The slowest return took 6 s in three runs, and 28 to 30 s in three that ran side by side while the host's disk stalled.
 
-Keeping it is safe even if the witness was fooled. The member first has the others commit an empty entry without it, so each of them then has everything that it could
-have forgotten, and any leader needs the vote of one of them. What rejoining had also done was cure a damaged database. So the wrapper first runs etcd as a child, and
-compares its hash with another member's. If that differs, or etcd stops, it rejoins as before. The price is that etcd starts twice.
+`berth catalog` replaces itself with etcd, so that signals to its pid reach etcd. A child process does what is left: it answers members that are starting, and
+serves `/healthz`, which etcd 3.4 lacks. No test has five members.
 
-A second reader found that the first form of the trial served coordinators before its data was checked, forgot a failed trial, and failed good disks on a slow hash or an
-idle cluster. Those are mended. No test has five members.
+## A full etcd
 
-## Why a member may vote in its trial
+At its quota etcd raises an alarm and refuses writes until somebody clears it, and nobody did: commits failed for good, and coordinators would not start. Now the leader's
+child process compacts, defragments one member at a time, and clears it. It takes no lock, since a full etcd could not store one.
 
-A third reader asked whether the trial could do without its vote, and found no way that keeps the quorum. None of these was built.
+A commit first got `40003` there. etcd can apply the write that crosses the quota and still report an error, so that is right for a write that was sent. A coordinator
+now sends none while its last one was refused, and says `53100`.
 
-| Option | Why not |
-|---|---|
-| A trial without peers | It cannot catch up, and hashes compare only at a revision that the others have not compacted. A member that was away for longer would have to be a learner again. And an old disk has the right hash for its revision |
-| etcd's own check before it starts Raft | The same limit. It also stops a good member if any one peer differs |
-| An election timeout so long that it never stands | If the leader fails just after the two of them committed an entry, it is the only one that can be elected |
+History was compacted every 5 minutes, up to the time before, so etcd held as much as 10 minutes of deleted entries and checkpoints. That is now 10 s. At 100 small commits a second
+the database stays at 4 MiB from 75 s on. Before, it had reached 9 MiB when we stopped at 150 s, and was still growing.
 
-The vote is harmless. A *damaged* member has its log and its votes, which have checksums of their own, so they are as good as anyone's. Its database reaches no coordinator. It
-reaches another member only as a snapshot, for one that is thousands of entries behind, and both others have just committed an entry. So that takes a second lost disk within the trial, and a changed value
-still fails its checksum. An *old* member that fooled the witness has forgotten only entries from before that one. Both others hold them all, any majority includes one of the two,
-and neither votes for a shorter log. `test_etcd.py` kills the one member that shared a commit with it as the trial starts.
+## An emptied catalog beside emptied workers
 
-**The same reading did find a way to lose a commit.** The witness looked only at its own token. A restore that copies just the files that differ, as `rsync` does, leaves
-the token alone if the copy is from the same run. In the first case on this page, the old member and the lagging one then elected a leader without the commit. Such tools
-set a file's time of modification, which leaves it before its time of change. If that is so of both the log and the database, the disk is now in doubt. One that writes old
-bytes in place, and sets no times, still fools the witness, as a snapshot of both does.
+Those two look exactly like a new cluster, and a table that was created then made it one for good. Workers with data were turned away and deleted nothing, but queries said that
+their tables did not exist. No disk can settle this, so the coordinator's settings do: `established`. `berth up` sets it after its first success.
 
 ## Cutting a member off
 
@@ -75,6 +75,6 @@ etcd 3.4 cannot bind its outgoing connections, so on one host all members sent f
 address could not stop the connections that it dials. Go's proxy settings apply to all but loopback addresses. So `up`
 gives members made-up addresses, and the child process is their proxy. Real machines do not use it.
 
-They were names at first (79719b1). A member that joins compares its peers' URLs by resolving them, and asked DNS
-for 30 s before it gave up and went on. The test that restarts three members in turn took 115 s. With `0.0.0.0` and a
-port for each member, it takes 4.7 s.
+They were names at first (79719b1). A member that joined compared its peers' URLs by resolving them, and asked DNS
+for 30 s before it gave up and went on. The test that replaced three members in turn took 115 s. With `0.0.0.0` and a
+port for each member, it took 4.7 s.

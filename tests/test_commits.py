@@ -318,7 +318,11 @@ def test_a_worker_that_was_emptied_with_the_catalog_does_not_make_it_a_new_clust
         node.kill()
     for node in (coordinator, emptied):
         node.wipe()
-        node.start()
+        node.start(wait=node is coordinator)
+    wait_until(lambda: emptied.is_healthy() or "catalog is empty" in emptied.log.read_text(), "it to check in")
+    for statement in ["SELECT * FROM notes", "CREATE TABLE IF NOT EXISTS notes (id BIGINT)"]:
+        with pytest.raises(psycopg.errors.SystemError, match="catalog is empty"):
+            cluster.sql(statement)
     whole.start(wait=False)
     wait_until(lambda: "another cluster" in whole.log.read_text(), "the worker to be turned away")
     with pytest.raises(psycopg.Error, match="catalog is empty"):

@@ -29,10 +29,10 @@ pub(crate) struct Desk {
 }
 
 impl Desk {
-    pub fn new(catalog: Catalog) -> Desk {
+    pub fn new(catalog: Catalog, is_established: bool) -> Desk {
         let (applications, queue) = mpsc::channel(JOINERS_MAX);
         Desk {
-            witnesses: Witnesses::new(catalog.clone()),
+            witnesses: Witnesses::new(catalog.clone(), is_established),
             catalog,
             assigner: Assigner::default(),
             applications,
@@ -128,7 +128,7 @@ mod tests {
         let catalog = Catalog::embedded(dir.path()).await.unwrap();
         catalog.change(|_| Ok(Some(Change::Join((0..workers).map(joiner).collect())))).await.unwrap();
         let snapshot = catalog.cached();
-        (Desk::new(catalog), Some((snapshot.cluster, snapshot.version)))
+        (Desk::new(catalog, false), Some((snapshot.cluster, snapshot.version)))
     }
 
     #[tokio::test]

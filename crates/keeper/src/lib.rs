@@ -30,6 +30,8 @@ pub struct Config {
     pub moving_buckets_max: usize,
     /// How many bytes of one group may be on their way to one worker. One bucket always may.
     pub moving_bytes_per_worker: u64,
+    /// The cluster has had workers, so a catalog without any has lost its disk.
+    pub is_established: bool,
 }
 
 impl Default for Config {
@@ -38,6 +40,7 @@ impl Default for Config {
             replace_after: Duration::from_secs(60),
             moving_buckets_max: 1024,
             moving_bytes_per_worker: 256 << 20,
+            is_established: false,
         }
     }
 }
@@ -53,7 +56,8 @@ pub struct Keeper {
 impl Keeper {
     /// From here on, an embedded catalog serves nothing until its workers have vouched for it.
     pub fn new(catalog: Catalog, network: Network, incarnation: Incarnation, config: Config) -> Arc<Keeper> {
-        Arc::new(Keeper { desk: check_in::Desk::new(catalog.clone()), catalog, network, incarnation, config })
+        let desk = check_in::Desk::new(catalog.clone(), config.is_established);
+        Arc::new(Keeper { desk, catalog, network, incarnation, config })
     }
 
     pub fn route(self: &Arc<Self>, router: &mut Router) {

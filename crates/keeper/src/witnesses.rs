@@ -1,4 +1,5 @@
-//! What workers remember is the only evidence that a catalog has been wiped or rolled back.
+//! What workers remember is the evidence that a catalog has been wiped or rolled back. A worker that was wiped
+//! along with it remembers nothing, so the coordinator's settings also say whether the cluster is new.
 
 use berth_catalog::{Catalog, Snapshot, Trust};
 use berth_plan::{Code, Error, Result, TableId};
@@ -8,17 +9,18 @@ use rustc_hash::FxHashMap;
 
 pub(crate) struct Witnesses {
     catalog: Catalog,
+    is_established: bool,
     /// The workers that have had no objection, and whether each remembered anything when it first came.
     heard: Mutex<FxHashMap<String, bool>>,
 }
 
 impl Witnesses {
-    pub fn new(catalog: Catalog) -> Witnesses {
+    pub fn new(catalog: Catalog, is_established: bool) -> Witnesses {
         // etcd's members check each other. A single file has nobody else to do that.
         if catalog.is_embedded() && !catalog.cached().workers.is_empty() {
             catalog.set_trust(Trust::Unconfirmed);
         }
-        Witnesses { catalog, heard: Mutex::default() }
+        Witnesses { catalog, is_established, heard: Mutex::default() }
     }
 
     /// Refuses a worker of another cluster, and stops the catalog if the worker has seen further.
@@ -38,6 +40,15 @@ impl Witnesses {
                     snapshot.version, worker.name
                 ));
             }
+        } else if self.is_established
+            && snapshot.workers.is_empty()
+            && self.catalog.sync().await?.workers.is_empty()
+        {
+            self.refuse(
+                "the catalog is empty, but this cluster is `established`; put its catalog back and restart. To \
+                 start a new cluster, empty the workers' data directories and take that setting back"
+                    .into(),
+            );
         }
         if self.catalog.trust() == Trust::Unconfirmed {
             self.count(&snapshot, worker);

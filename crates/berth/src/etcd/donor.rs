@@ -7,11 +7,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use berth_transport::{Pending, Unauthenticated};
 use bytes::Bytes;
 use etcd_client::Client;
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 
 use super::RETRY;
@@ -21,7 +21,6 @@ use super::wal::Wal;
 use super::wire::{Report, Request, Wire};
 use crate::http;
 
-const CONNECTIONS_MAX: usize = 64;
 const CHUNK_BYTES: usize = 1 << 20;
 
 pub struct Donor {
@@ -34,31 +33,30 @@ pub struct Donor {
 
 impl Donor {
     pub async fn serve(self, listener: TcpListener) {
-        let (donor, slots) = (Arc::new(self), Arc::new(Semaphore::new(CONNECTIONS_MAX)));
-        while let Ok(slot) = slots.clone().acquire_owned().await {
-            let Ok((tcp, _)) = listener.accept().await else {
+        let (donor, unauthenticated) = (Arc::new(self), Unauthenticated::default());
+        loop {
+            let Ok((tcp, caller)) = listener.accept().await else {
                 tokio::time::sleep(RETRY).await;
                 continue;
             };
-            let donor = donor.clone();
+            let (donor, pending) = (donor.clone(), unauthenticated.admit(caller.ip()).await);
             tokio::spawn(async move {
-                if let Err(error) = donor.answer(tcp).await {
-                    tracing::info!(
-                        error = format!("{error:#}"),
-                        "could not answer a member that is starting"
-                    );
+                if let Err(error) = donor.answer(tcp, pending).await {
+                    tracing::debug!(%caller, error = format!("{error:#}"), "could not answer");
                 }
-                drop(slot);
             });
         }
     }
 
-    async fn answer(&self, tcp: TcpStream) -> Result<()> {
-        let mut wire = self.members.accept(tcp).await?;
+    async fn answer(&self, tcp: TcpStream, pending: Pending) -> Result<()> {
+        let mut wire = pending.unless_evicted(self.members.accept(tcp)).await.context("evicted")??;
+        pending.authenticated();
         match wire.receive().await? {
             Request::Report => wire.send(&self.report().await.map_err(|error| format!("{error:#}"))).await,
             Request::EntriesAfter(index) => self.send_entries(&mut wire, index).await,
-            Request::Everything => self.send_everything(&mut wire).await,
+            Request::Everything => self.send_everything(&mut wire).await.inspect_err(|error| {
+                tracing::warn!(error = format!("{error:#}"), "could not give a copy to another member");
+            }),
         }
     }
 

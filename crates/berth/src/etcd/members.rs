@@ -19,7 +19,7 @@ use super::wire::{PROTOCOL, Request, Wire};
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Of all the addresses that `relay` makes up, which differ in their ports. The nodes' certificate must cover it. A name would
-/// not do: a new member asks DNS for it, for 30 s.
+/// not do: etcd may ask DNS for it, for 30 s.
 pub const RELAYED_HOST: &str = "0.0.0.0";
 
 #[derive(Clone)]

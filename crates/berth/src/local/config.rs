@@ -69,6 +69,7 @@ fn catalog(layout: &Layout, settings: &mut Settings) -> Result<()> {
 fn coordinator(layout: &Layout, settings: &mut Settings) -> Result<()> {
     let (count, etcd_port) = (usize::from(layout.coordinators), layout.addresses.client_port);
     settings.set("port", layout.addresses.sql_port);
+    settings.set("established", !layout.is_new);
     settings
         .list("etcd", layout.nodes_of(Role::Catalog).map(|member| format!("{}:{etcd_port}", member.host)));
     settings.set("threads", (host::cores() / count).max(2));

@@ -24,6 +24,9 @@ pub struct Layout {
     pub catalog: CatalogKind,
     pub node_tls: bool,
     pub pin_workers: bool,
+    /// Until `up` has first succeeded.
+    #[serde(default)]
+    pub is_new: bool,
     pub addresses: Addresses,
     /// Settings that replace those that `up` would choose.
     pub worker_settings: BTreeMap<String, String>,

@@ -100,7 +100,7 @@ Stop with:     berth down --dir {dir}
 pub async fn start(args: Args) -> Result<Layout> {
     std::fs::create_dir_all(&args.dir).with_context(|| format!("cannot make {}", args.dir.display()))?;
     let (dir, _turn) = layout::lock(&args.dir)?;
-    let (mut layout, claim) = match Layout::load(&dir)? {
+    let (mut layout, _claim) = match Layout::load(&dir)? {
         Some(layout) => (layout, None),
         None => new_layout(&dir, &args).map(|(layout, claim)| (layout, Some(claim)))?,
     };
@@ -111,11 +111,15 @@ pub async fn start(args: Args) -> Result<Layout> {
     if !layout.credentials().is_made() {
         layout.credentials().make(certified_hosts(&layout.addresses))?;
     }
-    if claim.is_some() {
+    if layout.is_new {
         layout.nodes_of(Role::Catalog).try_for_each(|member| Disk(member.data_dir).vouch(Vouch::New))?;
     }
     layout.save()?;
     launch.run(&layout).await?;
+    if std::mem::take(&mut layout.is_new) {
+        layout.save()?;
+        config::write_all(&layout)?;
+    }
     Ok(layout)
 }
 
@@ -133,6 +137,7 @@ fn new_layout(dir: &Path, args: &Args) -> Result<(Layout, Claim)> {
         }),
         node_tls: !args.no_node_tls,
         pin_workers: args.pin_workers,
+        is_new: true,
         addresses,
         worker_settings: BTreeMap::new(),
         coordinator_settings: BTreeMap::new(),

@@ -46,6 +46,9 @@ pub struct Args {
     /// How long a worker may be away before its buckets are copied to others
     #[arg(long, default_value_t = berth_keeper::Config::default().replace_after.into())]
     replace_after: Span,
+    /// The cluster has had workers, so an empty catalog is a lost one. Set it once the first worker has joined
+    #[arg(long)]
+    established: bool,
     /// How many buckets of co-located tables may be moving at once
     #[arg(long, default_value_t = positive(berth_keeper::Config::default().moving_buckets_max))]
     moving_buckets_max: NonZeroUsize,
@@ -74,6 +77,7 @@ impl Args {
             replace_after: Duration::from(self.replace_after),
             moving_buckets_max: self.moving_buckets_max.get(),
             moving_bytes_per_worker: self.moving_bytes_per_worker as u64,
+            is_established: self.established,
         }
     }
 }
