@@ -38,6 +38,7 @@ coordinators = 1
 catalog = "etcd"
 node_tls = true
 pin_workers = false
+is_new = true
 addresses = { block = 255, sql_port = 9900, http_port = 9901, node_port = 9902, client_port = 9903, metrics_port = 9904 }
 worker_settings = {}
 coordinator_settings = {}
@@ -98,7 +99,7 @@ def make(archive, catalog):
         if catalog == "etcd":
             (Path(folder) / "config").mkdir()
             (Path(folder) / "config/layout.toml").write_text(ETCD_LAYOUT)
-        with Cluster(folder, workers=3, flags=["--restored"]) as cluster, cluster.connect() as db:
+        with Cluster(folder, workers=3) as cluster, cluster.connect() as db:
             rows = fill(cluster, db)
             assert all(worker.metric("berth_links") > worker.metric("berth_replicas") for worker in cluster.workers)
             for node in cluster.nodes:

@@ -30,7 +30,7 @@ def test_old_data_is_read_added_to_compacted_and_read_again(archive, tmp_path):
     with tarfile.open(archive) as files:
         files.extractall(tmp_path)
     recorded = json.loads((tmp_path / "rows.json").read_text())
-    with Cluster(tmp_path, workers=3, flags=["--restored"]) as cluster:
+    with Cluster(tmp_path, workers=3) as cluster:
         check(cluster, recorded)
 
         cluster.sql("CREATE TABLE later (id BIGINT) WITH (bucket_by = 'id', buckets = 2, colocate_with = 'pair')")
