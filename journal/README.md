@@ -59,6 +59,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Dashboard SQL](dashboard-sql.md): what was wrong or slow in SQL that no generator or benchmark had written.
 - [Kinds of numbers](kinds-of-numbers.md): dividing and rounding as PostgreSQL does, while keeping cheaper types.
 - [Answers](answers.md): tests that passed on ten digits or on no rows, and regular expressions and variances of our own.
+- [Literals and time zones](literals-and-zones.md): one parser in place of repairs, and a session's zone written into its plans.
 - [Faults](faults.md): checking the guarantees from outside, on real processes, and what that found.
 - [Starved workers](starved-workers.md): why 600 workers on too few cores failed queries, and what mended that.
 - [The check from outside](outside-check.md): every promise, held against a record made without reading the code.

@@ -76,6 +76,27 @@ public class JdbcClient {
         expect(numbers.next(), "false");
     }
 
+    /** The driver sends its machine's zone at login, which is Tokyo's. It writes an offset in POSIX's form. */
+    static void timeZone(Connection db) throws SQLException {
+        db.createStatement().execute("CREATE TABLE sailed (at TIMESTAMPTZ)");
+        PreparedStatement insert = db.prepareStatement("INSERT INTO sailed VALUES (?)");
+        insert.setTimestamp(1, Timestamp.valueOf("2026-03-01 01:00:00"));
+        insert.executeUpdate();
+        PreparedStatement select =
+            db.prepareStatement("SELECT at, at::date AS day, at::text AS shown FROM sailed WHERE at >= ?");
+        for (int i = 0; i < 8; i++) {
+            select.setObject(1, LocalDate.of(2026, 3, 1));
+            ResultSet found = select.executeQuery();
+            expect(found.next(), "true");
+            expect(found.getTimestamp("at") + ", " + found.getDate("day") + ", " + found.getString("shown"),
+                "2026-03-01 01:00:00.0, 2026-03-01, 2026-03-01 01:00:00+09");
+        }
+        TimeZone.setDefault(TimeZone.getTimeZone("GMT+02:00"));
+        try (Connection east = DriverManager.getConnection(System.getenv("JDBC_URL"))) {
+            expect(rows(east.createStatement().executeQuery("SELECT at::text FROM sailed"), "at"), "[2026-02-28 18:00:00+02]");
+        }
+    }
+
     static void timeout(Connection db) throws SQLException {
         Statement slow = db.createStatement();
         slow.setQueryTimeout(1);

@@ -83,7 +83,7 @@ def test_settings_follow_the_transaction(cluster):
         assert timeout_after("COMMIT") == "8s"
         assert timeout_after("RESET ALL") == "9s"
         with pytest.raises(errors.FeatureNotSupported):
-            db.execute("SET TIME ZONE 'Europe/Oslo'")
+            db.execute("SET DateStyle = 'ISO, DMY'")
         with pytest.raises(errors.ReadOnlySqlTransaction):
             db.execute("BEGIN READ ONLY; INSERT INTO a VALUES (1)")
 

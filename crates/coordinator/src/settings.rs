@@ -3,6 +3,7 @@
 use std::str::FromStr;
 use std::time::Duration;
 
+use berth_literals::Zone;
 use berth_plan::{Code, Error, Result};
 use berth_supervisor::Routing;
 
@@ -122,6 +123,14 @@ impl Settings {
     /// An override can make a query cost forty times as much, so only admins may set one.
     pub fn is_override(name: &str) -> bool {
         name != "berth.query_memory" && name.starts_with("berth.")
+    }
+
+    pub fn time_zone(&self) -> &Zone {
+        &self.planner.time_zone
+    }
+
+    pub fn set_time_zone(&mut self, zone: Zone) {
+        self.planner.time_zone = zone;
     }
 
     /// False if the name is none of ours.

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use berth_coordinator::parse_duration;
+use berth_literals::{Zone, boolean};
 use berth_plan::{Code, Result};
 
 use crate::users::{Login, Role};
-use crate::values::text;
 
 const READ_ONLY: &str = "default_transaction_read_only";
 /// A session may lower it, but nobody can keep staged rows or a query alive for longer by doing nothing.
@@ -23,6 +23,7 @@ enum Accepts {
     Only(&'static [&'static str]),
     Boolean,
     IdleTimeout,
+    TimeZone,
 }
 
 struct Definition {
@@ -42,14 +43,13 @@ const fn reported(name: &'static str, default: &'static str, accepts: Accepts) -
 }
 
 const SERVER_VERSION: &str = concat!("15.0 (Berth ", env!("CARGO_PKG_VERSION"), ")");
-const UTC: &[&str] = &["utc", "gmt", "etcutc", "etcgmt", "z", "zulu", "0", "00", "0000", "local"];
 const ISOLATION: &[&str] = &["readcommitted", "readuncommitted"];
 const DEFINITIONS: &[Definition] = &[
     reported("application_name", "", Accepts::Anything),
     setting("bytea_output", "hex", Accepts::Only(&["hex"])),
     reported("client_encoding", "UTF8", Accepts::Only(&["utf8", "unicode", "sqlascii"])),
     setting("client_min_messages", "notice", Accepts::Anything),
-    reported("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "isomdy", "isodmy", "isoymd"])),
+    reported("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "isomdy"])),
     setting("default_table_access_method", "heap", Accepts::Nothing),
     setting("default_transaction_isolation", "read committed", Accepts::Only(ISOLATION)),
     reported(READ_ONLY, "off", Accepts::Boolean),
@@ -73,7 +73,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("server_version_num", "150000", Accepts::Nothing),
     reported("session_authorization", "", Accepts::Nothing),
     reported("standard_conforming_strings", "on", Accepts::Only(&["on", "true"])),
-    reported("TimeZone", "UTC", Accepts::Only(UTC)),
+    reported("TimeZone", "UTC", Accepts::TimeZone),
     setting("transaction_isolation", "read committed", Accepts::Only(ISOLATION)),
 ];
 
@@ -153,7 +153,11 @@ impl Settings {
                 return Err(Code::Unsupported
                     .error(format!("{name} '{value}' is not supported: it is always '{default}'")));
             }
-            Accepts::Boolean => if text::boolean(value)? { "on" } else { "off" }.to_owned(),
+            Accepts::Boolean => if boolean(value)? { "on" } else { "off" }.to_owned(),
+            Accepts::TimeZone => {
+                self.query.set_time_zone(Zone::of_session(value)?);
+                self.time_zone().name().to_owned()
+            }
             Accepts::IdleTimeout => {
                 let timeout = parse_duration(value).map_err(|_| invalid("must be a time, such as '30s'"))?;
                 self.idle_timeout =
@@ -172,6 +176,10 @@ impl Settings {
     pub fn all(&self) -> impl Iterator<Item = (&'static str, String)> {
         let names = DEFINITIONS.iter().map(|known| known.name).chain(berth_coordinator::Settings::names());
         names.filter_map(|name| Some((name, self.get(name).ok()?)))
+    }
+
+    pub fn time_zone(&self) -> &Zone {
+        self.query.time_zone()
     }
 
     pub fn idle_timeout(&self) -> Duration {

@@ -76,7 +76,8 @@ fn distributed(
     tables: &Tables,
     options: &Options,
 ) -> Result<Distributed> {
-    let bound = sql::bind(statement, parameters, sql::Provider::new(tables)).map_err(planning_error)?;
+    let bound = sql::bind(statement, parameters, sql::Provider::new(tables).in_zone(&options.time_zone))
+        .map_err(planning_error)?;
     let mut columns = Columns::default();
     let Relation { tree, columns: result } =
         import(&bound, &mut columns, &|_, _| None).map_err(planning_error)?;

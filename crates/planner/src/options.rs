@@ -3,6 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
+use berth_literals::Zone;
 use berth_plan::{Code, Error};
 use serde::{Deserialize, Serialize};
 
@@ -18,11 +19,20 @@ pub struct Options {
     pub join_filters: Option<bool>,
     /// The bodies will be written as SQL, which has no way to name buckets.
     pub for_export: bool,
+    /// The session's.
+    pub time_zone: Zone,
 }
 
 impl Default for Options {
     fn default() -> Options {
-        Options { workers: 1, join: None, always_split: false, join_filters: None, for_export: false }
+        Options {
+            workers: 1,
+            join: None,
+            always_split: false,
+            join_filters: None,
+            for_export: false,
+            time_zone: Zone::default(),
+        }
     }
 }
 

@@ -194,7 +194,8 @@ impl Arguments<'_> {
     }
 
     fn series_items(&self) -> Result<f64> {
-        let columns = self.values.iter().map(|value| numbers(&value.to_array(self.rows)?));
+        // A time zone may come fourth.
+        let columns = self.values.iter().take(3).map(|value| numbers(&value.to_array(self.rows)?));
         let columns = columns.collect::<Result<Vec<_>>>()?;
         let items = |row: usize| match &columns[..] {
             [start, _, step] if step[row] == f64::MIN_POSITIVE && !start[row].is_nan() => f64::INFINITY,

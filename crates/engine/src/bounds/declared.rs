@@ -14,14 +14,15 @@ const SCALARS: &[(Bound, &str)] = &[
         "+ - * / % negate abs ceil floor round round_as_numeric round_to_even float_to_numeric trunc signum div gcd lcm
          factorial power sqrt cbrt exp ln log log2 log10 pi random degrees radians isnan iszero nanvl
          sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh
-         now current_date current_time
+         now current_date current_time round_timestamp
          age date_pli duration_in_days interval_div interval_mul interval_span interval_larger interval_smaller",
     ),
     (
         Bound::Linear,
         "coalesce nullif nvl nvl2 only_row arrow_typeof version uuid struct named_struct get_field
          || concat ascii chr bit_length octet_length character_length left right substr overlay reverse ends_with
-         lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape readable_as
+         lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape read_as
+         try_read_as wide_number date_add
          make_date make_time date_bin date_part date_trunc from_unixtime timezone to_local_time width_bucket
          make_array array_append array_prepend array_concat array_element subscript array_slice array_pop_back
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims

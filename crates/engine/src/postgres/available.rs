@@ -78,9 +78,7 @@ impl Available<'_> {
         let is_window = self.0.window_functions().contains_key(&name);
         let has_arguments = matches!(&call.args, FunctionArguments::List(list) if !list.args.is_empty());
         Some(match &*name {
-            "current_timestamp" | "current_time" if has_arguments => {
-                unsupported(&format!("a precision for {name}"))
-            }
+            "current_time" if has_arguments => unsupported(&format!("a precision for {name}")),
             _ if is_aggregate => return None,
             _ if is_window && call.over.is_some() => return None,
             _ if is_window && !call.within_group.is_empty() => {

@@ -22,7 +22,7 @@ use super::concatenation::CONCATENATE;
 use super::interval_groups::regroup;
 use super::interval_order::{LONGEST, SHORTEST, by_spans, has_fields};
 use super::print::ITEMS_AS_TEXT;
-use super::{casts, guards, regex, rewrite_node, windows};
+use super::{casts, guards, reading, regex, rewrite_node, windows};
 
 /// Runs after coercion, when operands have their final types.
 #[derive(Debug)]
@@ -75,10 +75,13 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             _ => Expr::Negative(operand),
         },
         Expr::Cast(Cast { expr, field }) => casts::checked(*expr, field, schema)?,
-        Expr::TryCast(TryCast { expr, field }) => Expr::TryCast(TryCast {
-            expr: Box::new(casts::prepared(*expr, field.data_type(), schema)?),
-            field,
-        }),
+        Expr::TryCast(TryCast { expr, field }) => {
+            let value = reading::read_or_null(*expr, field.data_type(), None, schema)?;
+            Expr::TryCast(TryCast {
+                expr: Box::new(casts::prepared(value, field.data_type(), None, schema)?),
+                field,
+            })
+        }
         Expr::InList(mut list) => {
             merge_zeros(list.list.iter_mut().chain([list.expr.as_mut()]), schema)?;
             without_choices(list)

@@ -14,7 +14,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
 use datafusion::logical_expr::{
-    Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, case, cast, lit,
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, case, cast, lit,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
@@ -22,6 +22,8 @@ use datafusion::scalar::ScalarValue;
 
 use super::interval_order::has_range_of_intervals;
 use super::intervals::SPAN;
+use super::reading::is_huge;
+use super::zone::is_instant;
 use super::{bytea, quoted, rewrite_node};
 
 /// Runs before DataFusion's own coercion, which then has nothing to do.
@@ -36,13 +38,17 @@ impl AnalyzerRule for CommonType {
     fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
         let mut changed = false;
         plan.transform_up_with_subqueries(|node| {
-            let node =
-                rewrite_node(node, rewrite)?.transform_data(quoted::in_union)?.transform_data(unify_arms)?;
+            let node = rewrite_node(node, typed_and_rewritten)?.transform_data(unify_arms)?;
             changed |= node.transformed;
             if changed { node.map_data(LogicalPlan::recompute_schema) } else { Ok(node) }
         })
         .data()
     }
+}
+
+fn typed_and_rewritten(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let had_quoted = quoted::in_expression(&mut expr, schema)?;
+    Transformed::new_transformed(expr, had_quoted).transform_data(|expr| rewrite(expr, schema))
 }
 
 fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
@@ -60,7 +66,7 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             if element.is_floating() && value.is_decimal() {
                 *test.expr = cast(std::mem::take(&mut test.expr), DataType::Float64);
             } else if element.is_decimal() && value.is_floating() {
-                *set = with_doubles(set, &[true])?;
+                *set = with_types(set, &[Some(DataType::Float64)])?;
             } else {
                 return Ok(Transformed::no(expr));
             }
@@ -74,6 +80,14 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
         Expr::ScalarFunction(call) if call.name() == "round" => {
             let changed = call.args.get_mut(1).map(|digits| fold_digits(digits, schema)).transpose()?;
             Ok(Transformed::new_transformed(expr, changed == Some(true)))
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op, right })
+            if compares(*op) && is_huge(left) != is_huge(right) =>
+        {
+            for side in [left, right] {
+                **side = cast(std::mem::take(side), DataType::Float64);
+            }
+            Ok(Transformed::yes(expr))
         }
         Expr::WindowFunction(call) if has_range_of_intervals(&call.params, schema) => {
             not_impl_err!("RANGE with an offset over intervals; order by extract(epoch FROM ...)")
@@ -101,8 +115,7 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
 fn with_common_type(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
     let is_comparison = matches!(expr, Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_));
     let is_choice = matches!(&expr, Expr::ScalarFunction(call) if call.name() != "coalesce");
-    let is_case = matches!(expr, Expr::Case(_));
-    let mut peers: Vec<&mut Expr> = match &mut expr {
+    let peers: Vec<&mut Expr> = match &mut expr {
         Expr::BinaryExpr(binary) if compares(binary.op) => vec![&mut binary.left, &mut binary.right],
         Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
         Expr::InList(list) => list.list.iter_mut().chain([list.expr.as_mut()]).collect(),
@@ -116,10 +129,6 @@ fn with_common_type(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
         _ => Vec::new(),
     };
     let kinds: Vec<_> = peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
-    let arms: Vec<_> = peers.iter().filter(|_| is_case).map(|peer| Some(&**peer)).collect();
-    let numbers = quoted::as_numbers(&arms, &kinds);
-    let is_retyped = !numbers.is_empty();
-    numbers.into_iter().for_each(|(arm, number)| *peers[arm] = number);
     // What is chosen keeps its months, unless a duration is among the choices.
     let is_span = |kind: &DataType| match kind {
         DataType::Duration(_) => is_comparison || is_choice,
@@ -127,15 +136,20 @@ fn with_common_type(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Exp
         _ => false,
     };
     let changed = if kinds.iter().any(is_span) { as_spans(peers, &kinds) } else { unify(peers, &kinds) };
-    Ok(Transformed::new_transformed(expr, changed || is_retyped))
+    Ok(Transformed::new_transformed(expr, changed))
 }
 
 /// DataFusion casts the default of `lag` and `lead` to the type of their value, whatever it loses.
 fn make_room_for_default(arguments: &mut [Expr], schema: &DFSchema) -> Result<bool> {
     let [value, _, default] = arguments else { return Ok(false) };
     let (kind, other) = (value.get_type(schema)?, default.get_type(schema)?);
+    // That cast would also be in UTC, whatever the session's zone.
+    if is_instant(&kind) && other != kind {
+        *default = cast(std::mem::take(default), kind);
+        return Ok(true);
+    }
     let wider = match (&kind, &other) {
-        (DataType::Date32, DataType::Timestamp(..)) => Some(other),
+        (DataType::Date32 | DataType::Timestamp(..), DataType::Timestamp(..)) => Some(other),
         (DataType::Duration(_), DataType::Interval(_)) => Some(other),
         (_, DataType::Float64) if kind.is_numeric() => Some(other),
         _ if kind.is_floating() || !kind.is_numeric() => None,
@@ -176,24 +190,28 @@ fn fold_digits(digits: &mut Expr, schema: &DFSchema) -> Result<bool> {
 
 fn unify_arms(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let LogicalPlan::Union(union) = &plan else { return Ok(Transformed::no(plan)) };
-    let any = |column, test: fn(&DataType) -> bool| {
-        union.inputs.iter().any(|arm| test(arm.schema().field(column).data_type()))
+    let common = |column| {
+        let kinds = || union.inputs.iter().map(move |arm| arm.schema().field(column).data_type());
+        match common_timestamp(kinds()) {
+            Some(timestamp) => kinds().any(|kind| *kind == DataType::Date32).then(|| timestamp.clone()),
+            None => (kinds().any(DataType::is_floating) && kinds().any(DataType::is_decimal))
+                .then_some(DataType::Float64),
+        }
     };
-    let mixed = (0..union.schema.fields().len())
-        .map(|column| any(column, DataType::is_floating) && any(column, DataType::is_decimal));
-    let mixed: Vec<bool> = mixed.collect();
-    if !mixed.contains(&true) {
+    let kinds: Vec<_> = (0..union.schema.fields().len()).map(common).collect();
+    if kinds.iter().all(Option::is_none) {
         return Ok(Transformed::no(plan));
     }
-    let arms = union.inputs.iter().map(|arm| with_doubles(arm, &mixed)).collect::<Result<_>>()?;
+    let arms = union.inputs.iter().map(|arm| with_types(arm, &kinds)).collect::<Result<_>>()?;
     Ok(Transformed::yes(LogicalPlan::Union(Union::try_new_with_loose_types(arms)?)))
 }
 
-fn with_doubles(plan: &Arc<LogicalPlan>, which: &[bool]) -> Result<Arc<LogicalPlan>> {
-    let columns = plan.schema().columns().into_iter().zip(which).map(|(column, double)| match double {
-        true => cast(Expr::Column(column.clone()), DataType::Float64)
-            .alias_qualified(column.relation, column.name),
-        false => Expr::Column(column),
+fn with_types(plan: &Arc<LogicalPlan>, kinds: &[Option<DataType>]) -> Result<Arc<LogicalPlan>> {
+    let columns = plan.schema().columns().into_iter().zip(kinds).map(|(column, kind)| match kind {
+        Some(kind) => {
+            cast(Expr::Column(column.clone()), kind.clone()).alias_qualified(column.relation, column.name)
+        }
+        None => Expr::Column(column),
     });
     Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), plan.clone())?)))
 }
@@ -208,9 +226,16 @@ fn as_spans(peers: Vec<&mut Expr>, kinds: &[DataType]) -> bool {
     others.map(|(peer, _)| *peer = SPAN.call(vec![std::mem::take(peer)])).count() > 0
 }
 
+/// With a zone if any has one.
+fn common_timestamp<'a>(kinds: impl Iterator<Item = &'a DataType>) -> Option<&'a DataType> {
+    kinds
+        .filter(|kind| matches!(kind, DataType::Timestamp(TimeUnit::Microsecond, _)))
+        .max_by_key(|kind| is_instant(kind))
+}
+
 fn unify(peers: Vec<&mut Expr>, kinds: &[DataType]) -> bool {
     let has_float = kinds.iter().any(DataType::is_floating);
-    let timestamp = kinds.iter().find(|kind| matches!(kind, DataType::Timestamp(TimeUnit::Microsecond, _)));
+    let timestamp = common_timestamp(kinds.iter());
     let mut changed = false;
     for (peer, kind) in peers.into_iter().zip(kinds) {
         let to = match timestamp {

@@ -11,6 +11,8 @@ use datafusion::error::Result;
 use datafusion::logical_expr::utils::split_binary;
 use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, when};
 
+use super::reading::READ;
+
 /// For an AND or an OR.
 pub(super) fn guarded(BinaryExpr { left, op, right }: BinaryExpr, schema: &DFSchema) -> Result<Expr> {
     let guard = |mut part: Expr| {
@@ -48,9 +50,11 @@ pub(super) fn across_filters(mut plan: LogicalPlan) -> Result<LogicalPlan> {
 
 fn operand_with_domain<'a>(expr: &'a mut Expr, schema: &DFSchema) -> Option<&'a mut Expr> {
     match expr {
-        Expr::ScalarFunction(call) if ["/", "%", "ln", "log", "sqrt"].contains(&call.name()) => {
-            call.args.last_mut()
-        }
+        Expr::ScalarFunction(call) => match call.name() {
+            "/" | "%" | "ln" | "log" | "sqrt" => call.args.last_mut(),
+            name if name == READ.name => call.args.first_mut(),
+            _ => None,
+        },
         Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => {
             Some(right.as_mut())
         }

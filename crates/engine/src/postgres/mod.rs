@@ -38,18 +38,21 @@ pub mod print;
 mod quoted;
 mod quotient;
 mod quoting;
+mod reading;
 mod refusals;
 mod regex;
 mod respell;
 mod rows;
 mod scalar;
 pub mod search;
+mod session_zone;
 mod statistics;
 mod subscripts;
 mod sum;
 pub mod syntax;
 mod templates;
 mod time;
+mod time_series;
 mod truncate;
 mod types;
 mod windows;
@@ -70,11 +73,12 @@ use crate::bounds;
 
 pub(crate) use arithmetic::decimal::add_small;
 pub use available::check_available;
-pub use casts::readable;
 pub(crate) use floats::with_one_nan;
 pub use functions::series_types;
 pub use numbers::follow_numbers;
+pub use reading::is_relative_time;
 pub use respell::respell;
+pub use session_zone::set_time_zone;
 pub use types::type_planner;
 
 /// The casts make values of any Arrow type, of any size, and `array_dims` is not PostgreSQL's. The rest have
@@ -87,7 +91,6 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     arrays::OVERLAPS,
     arrays::REMOVE,
     arrays::REPLACE,
-    casts::READABLE,
     digits::ROUND_AS_NUMERIC,
     digits::TO_DECIMAL,
     distributions::INTERPOLATE,
@@ -106,10 +109,16 @@ const OWN_SCALARS: &[scalar::Scalar] = &[
     print::AS_TEXT,
     print::ITEMS_AS_TEXT,
     quotient::DIV,
+    reading::READ,
+    reading::READ_OR_NULL,
+    reading::WIDE_NUMBER,
     subscripts::SUBSCRIPT,
     templates::PARSE,
     templates::TO_CHAR,
     time::FROM_EPOCH,
+    time::ROUND,
+    zone::ADD,
+    zone::AT_ZONE,
 ];
 
 pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
@@ -127,8 +136,11 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     // Of two functions with one name, the later wins.
     let scalars = SessionStateDefaults::default_scalar_functions().into_iter().map(functions::checked);
     let scalars = scalars.filter(|function| !LEFT_OUT.contains(&function.name()));
-    let scalars =
-        scalars.chain(arithmetic::functions()).chain([time::now(), zone::function(), crate::only_row()]);
+    let scalars = scalars.chain(arithmetic::functions()).chain([
+        time::now(),
+        time_series::function(),
+        crate::only_row(),
+    ]);
     let scalars = scalars.chain([
         concatenation::CONCATENATE.clone(),
         coalesce::function(),
@@ -144,6 +156,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     let mut analyser = Analyzer::new().rules;
     let coercion = analyser.iter().position(|rule| rule.name() == "type_coercion");
     analyser.insert(coercion.unwrap_or(0), Arc::new(common_type::CommonType));
+    analyser.push(Arc::new(session_zone::SessionZone));
     analyser.push(Arc::new(checks::Checks));
     analyser.push(Arc::new(bounding::Bounds));
 

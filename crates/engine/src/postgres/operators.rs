@@ -8,7 +8,7 @@ use datafusion::logical_expr::expr::{WindowFunction, WindowFunctionParams};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr,
 };
-use datafusion::logical_expr::{Expr, ExprSchemable, WindowFunctionDefinition, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, WindowFunctionDefinition, cast, lit};
 use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
@@ -16,6 +16,8 @@ use super::aggregates::{SQL_SUM, SUM};
 use super::arithmetic::Arithmetic;
 use super::bits;
 use super::intervals::{ADD_DAYS, DIVIDE, INTERVAL, MULTIPLY, is_interval};
+use super::quoted;
+use super::reading::WIDE_NUMBER;
 use super::scalar::Scalar;
 
 #[derive(Debug)]
@@ -86,16 +88,18 @@ impl ExprPlanner for Operators {
     }
 }
 
-/// A quoted constant takes the type of what it is compared with. DataFusion does that for all but these.
-fn with_typed_text(mut raw: RawBinaryExpr, schema: &DFSchema) -> RawBinaryExpr {
-    if raw.right.as_literal().is_some_and(|value| value.data_type().is_string()) {
-        match raw.left.get_type(schema) {
-            Ok(DataType::Boolean) => raw.right = cast(raw.right, DataType::Boolean),
-            Ok(DataType::Duration(_)) => raw.right = cast(raw.right, INTERVAL),
-            _ => {}
-        }
+/// A quoted constant takes the type of what it is compared with. The binder would refuse it beside these.
+fn with_typed_text(RawBinaryExpr { op, left, right }: RawBinaryExpr, schema: &DFSchema) -> RawBinaryExpr {
+    let wanted = |value: &Expr, other: &Expr| {
+        value.as_literal().filter(|constant| constant.data_type().is_string())?;
+        let kind = other.get_type(schema).ok()?;
+        if is_interval(&kind) { Some(INTERVAL) } else { Some(kind).filter(|kind| *kind == DataType::Boolean) }
+    };
+    match (wanted(&left, &right), wanted(&right, &left)) {
+        (Some(kind), _) => RawBinaryExpr { op, left: cast(left, kind), right },
+        (_, Some(kind)) => RawBinaryExpr { op, left, right: cast(right, kind) },
+        _ => RawBinaryExpr { op, left, right },
     }
-    raw
 }
 
 fn planned(function: Scalar, raw: RawBinaryExpr) -> Result<PlannerResult<RawBinaryExpr>> {
@@ -147,6 +151,15 @@ fn operand(expr: Expr, kind: DataType, other: &DataType, operation: Arithmetic) 
         }
         (_, DataType::Float32, _) if other.is_numeric() && *other != kind => DataType::Float64,
         // A quoted constant is what the other operand calls for.
+        (Expr::Literal(ScalarValue::Utf8(Some(text)), _), _, DataType::Decimal128(..)) => {
+            match quoted::numeric(text) {
+                Ok(number) => return (lit(number.clone()), number.data_type()),
+                Err(_) => return (WIDE_NUMBER.call(vec![expr]), (WIDE_NUMBER.gives)(&[])),
+            }
+        }
+        (Expr::Literal(ScalarValue::Utf8(_), _), _, DataType::Interval(_) | DataType::Duration(_)) => {
+            INTERVAL
+        }
         (Expr::Literal(ScalarValue::Utf8(_), _), _, _) if other.is_integer() || other.is_floating() => {
             other.clone()
         }
@@ -166,7 +179,8 @@ fn operand(expr: Expr, kind: DataType, other: &DataType, operation: Arithmetic) 
         // PostgreSQL has no unsigned numbers, whose differences could not be negative.
         (_, DataType::UInt64, _) => DataType::Int64,
         (_, DataType::Date32, DataType::Interval(_) | DataType::Duration(_)) => ColumnType::Timestamp.arrow(),
-        (_, DataType::Date32, DataType::Timestamp(..)) => other.clone(),
+        (_, DataType::Date32, DataType::Timestamp(..))
+        | (_, DataType::Timestamp(_, None), DataType::Timestamp(_, Some(_))) => other.clone(),
         _ => return (expr, kind),
     };
     (cast(expr, to.clone()), to)

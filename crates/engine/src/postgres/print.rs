@@ -7,10 +7,12 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, StringViewArray, StringViewBuilder};
 use arrow::compute::cast;
 use arrow::datatypes::{
-    ArrowPrimitiveType, DataType, DurationMicrosecondType, Float32Type, Float64Type, IntervalMonthDayNano,
-    IntervalMonthDayNanoType, TimestampMicrosecondType,
+    ArrowPrimitiveType, DataType, Date32Type, DurationMicrosecondType, Float32Type, Float64Type,
+    IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit,
+    TimestampMicrosecondType,
 };
 use arrow::temporal_conversions::MICROSECONDS_IN_DAY as DAY_US;
+use berth_literals::Zone;
 use berth_plan::ColumnType;
 use chrono::{Datelike, NaiveDate, TimeDelta};
 use datafusion::error::Result;
@@ -18,14 +20,16 @@ use datafusion::error::Result;
 use super::arrays::{Items, lists};
 use super::intervals::{DURATION, INTERVAL};
 use super::scalar::Scalar;
-use super::{array_text, bytea};
+use super::{array_text, bytea, zone};
 
-/// It takes the types that Arrow's cast would print otherwise.
+/// It takes the types that Arrow's cast would print otherwise, and perhaps a zone.
 pub(super) const AS_TEXT: Scalar = Scalar {
     name: "as_text",
     takes: |kinds| {
-        Some(vec![match kinds {
-            [kind @ (DataType::Float32 | DataType::Float64)] => kind.clone(),
+        let (kinds, zone) = zone::optional(kinds, 1)?;
+        let own = match kinds {
+            [kind @ (DataType::Float32 | DataType::Float64 | DataType::Date32)] => kind.clone(),
+            [DataType::Time64(_)] => DataType::Time64(TimeUnit::Microsecond),
             [DataType::Timestamp(_, None)] => ColumnType::Timestamp.arrow(),
             [DataType::Timestamp(..)] => ColumnType::TimestampTz.arrow(),
             [DataType::Interval(_)] => INTERVAL,
@@ -33,7 +37,8 @@ pub(super) const AS_TEXT: Scalar = Scalar {
             [kind] if kind.is_binary() => DataType::Binary,
             [list @ DataType::List(_)] => list.clone(),
             _ => return None,
-        }])
+        };
+        Some([own].into_iter().chain(zone).collect())
     },
     gives: |_| DataType::Utf8View,
     compute: |arguments| {
@@ -41,11 +46,17 @@ pub(super) const AS_TEXT: Scalar = Scalar {
         Ok(match column.data_type() {
             DataType::Float32 => texts::<Float32Type>(column, real),
             DataType::Float64 => texts::<Float64Type>(column, double),
-            DataType::Timestamp(_, zone) => {
-                texts::<TimestampMicrosecondType>(column, |us, out| timestamp(us, zone.is_some(), out))
+            DataType::Date32 => texts::<Date32Type>(column, date),
+            DataType::Time64(_) => {
+                texts::<Time64MicrosecondType>(column, |us, out| clock(us.unsigned_abs(), out))
+            }
+            DataType::Timestamp(_, None) => texts::<TimestampMicrosecondType>(column, timestamp),
+            DataType::Timestamp(..) => {
+                let zone = zone::constant(arguments.get(1))?;
+                texts::<TimestampMicrosecondType>(column, |us, out| timestamptz(us, &zone, out))
             }
             DataType::Binary => bytea::as_text(column),
-            DataType::List(_) => arrays_as_text(column)?,
+            DataType::List(_) => arrays_as_text(arguments)?,
             DataType::Interval(_) => texts::<IntervalMonthDayNanoType>(column, interval),
             _ => texts::<DurationMicrosecondType>(column, duration),
         })
@@ -55,13 +66,13 @@ pub(super) const AS_TEXT: Scalar = Scalar {
 /// An array of what its items look like in it.
 pub(super) const ITEMS_AS_TEXT: Scalar = Scalar {
     name: "items_as_text",
-    takes: |kinds| matches!(kinds, [DataType::List(_)]).then(|| kinds.to_vec()),
+    takes: |kinds| matches!(zone::optional(kinds, 1)?, ([DataType::List(_)], _)).then(|| kinds.to_vec()),
     gives: |_| DataType::new_list(DataType::Utf8View, true),
     compute: |arguments| {
         let Items { values, offsets } = Items::of(&arguments[0]);
         let letter = |truth: Option<bool>| truth.map(|truth| if truth { "t" } else { "f" });
         let texts = match ((AS_TEXT.takes)(&[values.data_type().clone()]), values.as_boolean_opt()) {
-            (Some(taken), _) => (AS_TEXT.compute)(&[cast(&values, &taken[0])?])?,
+            (Some(taken), _) => (AS_TEXT.compute)(&[&[cast(&values, &taken[0])?], &arguments[1..]].concat())?,
             (_, Some(truths)) => Arc::new(truths.iter().map(letter).collect::<StringViewArray>()),
             _ => cast(&values, &DataType::Utf8View)?,
         };
@@ -69,8 +80,8 @@ pub(super) const ITEMS_AS_TEXT: Scalar = Scalar {
     },
 };
 
-fn arrays_as_text(column: &ArrayRef) -> Result<ArrayRef> {
-    let is_nested = column.as_list::<i32>().value_type().is_list();
+fn arrays_as_text(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+    let is_nested = arguments[0].as_list::<i32>().value_type().is_list();
     let text = |items: ArrayRef| {
         let mut out = vec![b'{'];
         for (position, item) in items.as_string_view().iter().enumerate() {
@@ -82,7 +93,7 @@ fn arrays_as_text(column: &ArrayRef) -> Result<ArrayRef> {
         }
         String::from_utf8_lossy(&out).into_owned() + "}"
     };
-    let items = (ITEMS_AS_TEXT.compute)(std::slice::from_ref(column))?;
+    let items = (ITEMS_AS_TEXT.compute)(arguments)?;
     Ok(Arc::new(items.as_list::<i32>().iter().map(|items| items.map(text)).collect::<StringViewArray>()))
 }
 
@@ -154,13 +165,22 @@ fn dated(days: i64, time: impl FnOnce(&mut Vec<u8>), out: &mut Vec<u8>) {
     }
 }
 
-pub fn timestamp(us: i64, zoned: bool, out: &mut Vec<u8>) {
+pub fn timestamp(us: i64, out: &mut Vec<u8>) {
+    local_time(us, "", out);
+}
+
+pub fn timestamptz(us: i64, zone: &Zone, out: &mut Vec<u8>) {
+    match zone.east_s(us) {
+        0 => local_time(us, "+00", out),
+        east_s => local_time(us.saturating_add(east_s * 1_000_000), &Zone::offset_text(east_s), out),
+    }
+}
+
+fn local_time(us: i64, offset: &str, out: &mut Vec<u8>) {
     let time = |out: &mut Vec<u8>| {
         out.push(b' ');
         clock(us.rem_euclid(DAY_US) as u64, out);
-        if zoned {
-            out.extend(b"+00");
-        }
+        out.extend(offset.as_bytes());
     };
     dated(us.div_euclid(DAY_US), time, out);
 }

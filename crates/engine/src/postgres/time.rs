@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use arrow::array::AsArray;
-use arrow::datatypes::{DataType, Float64Type, TimeUnit, TimestampMicrosecondType};
-use arrow::temporal_conversions::MICROSECONDS_IN_DAY;
+use arrow::compute::binary;
+use arrow::datatypes::{DataType, Float64Type, Int64Type, TimeUnit, TimestampMicrosecondType};
+use berth_literals::calendar::{DAY_US, Date, rounded_us};
+use berth_literals::{Unit, Zone};
 use berth_plan::{Code, ColumnType, UTC};
-use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveTime};
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, internal_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
@@ -18,8 +19,8 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 use datafusion::scalar::ScalarValue;
 
-use super::rewrite_node;
 use super::scalar::Scalar;
+use super::{rewrite_node, truncate};
 use crate::error::wrap;
 
 pub(super) fn now() -> Arc<ScalarUDF> {
@@ -77,8 +78,31 @@ pub(super) const FROM_EPOCH: Scalar = Scalar {
     },
 };
 
+/// For a cast to `timestamp(digits)`. PostgreSQL counts from 2000, and a half goes away from then.
+pub(super) const ROUND: Scalar = Scalar {
+    name: "round_timestamp",
+    takes: |kinds| {
+        let [DataType::Timestamp(_, zone), _] = kinds else { return None };
+        Some(vec![DataType::Timestamp(TimeUnit::Microsecond, zone.clone()), DataType::Int64])
+    },
+    gives: |kinds| kinds[0].clone(),
+    compute: |arguments| {
+        let origin = Date::new_year(2000).days() * DAY_US;
+        let round = |us: i64, digits: i64| {
+            let rounded = us.checked_sub(origin).and_then(|us| rounded_us(us, digits.clamp(0, 6) as u32));
+            rounded.and_then(|us| us.checked_add(origin)).unwrap_or(us)
+        };
+        let (times, digits) = (
+            arguments[0].as_primitive::<TimestampMicrosecondType>(),
+            arguments[1].as_primitive::<Int64Type>(),
+        );
+        let rounded = binary::<_, _, _, TimestampMicrosecondType>(times, digits, round)?;
+        Ok(Arc::new(rounded.with_data_type(arguments[0].data_type().clone())))
+    },
+};
+
 /// Takes the cast off the column in `day < DATE '...' + INTERVAL '...'` and in `instant::date = '...'`, and
-/// `date_trunc` likewise, so that scans can skip by it.
+/// `date_trunc` and `timezone` likewise, so that scans can skip by it.
 #[derive(Debug)]
 pub(super) struct CompareAsDates;
 
@@ -95,11 +119,45 @@ impl OptimizerRule for CompareAsDates {
         if !matches!(plan, LogicalPlan::Filter(_) | LogicalPlan::Join(_)) {
             return Ok(Transformed::no(plan));
         }
-        rewrite_node(plan, |expr, schema| {
-            let bare = without_truncation(&expr, schema).or_else(|| without_cast(&expr, schema));
-            Ok(bare.map_or(Transformed::no(expr), Transformed::yes))
-        })
+        rewrite_node(plan, bare)
     }
+}
+
+fn bare(comparison: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let peeled = without_truncation(&comparison, schema)
+        .or_else(|| without_cast(&comparison, schema))
+        .or_else(|| without_zone(&comparison));
+    let Some(peeled) = peeled else { return Ok(Transformed::no(comparison)) };
+    Ok(Transformed::yes(peeled.transform_up(|part| bare(part, schema))?.data))
+}
+
+/// Moves the constant into the zone of the column, and not the column into that of the constant.
+fn without_zone(comparison: &Expr) -> Option<Expr> {
+    use Operator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    let Expr::BinaryExpr(binary) = comparison else { return None };
+    let (call, operator, bound) = match (binary.left.as_ref(), binary.right.as_ref()) {
+        (Expr::ScalarFunction(call), Expr::Literal(bound, _)) => (call, binary.op, bound),
+        (Expr::Literal(bound, _), Expr::ScalarFunction(call)) => (call, binary.op.swap()?, bound),
+        _ => return None,
+    };
+    let ("timezone", [Expr::Literal(zone, _), time], Eq | NotEq | Lt | LtEq | Gt | GtEq) =
+        (call.name(), &call.args[..], operator)
+    else {
+        return None;
+    };
+    let zone = Zone::named(zone.try_as_str()??).ok()?;
+    let (instant, moved, label) = match *bound {
+        ScalarValue::TimestampMicrosecond(Some(instant), Some(_)) => {
+            (instant, zone.local(instant).ok()?, None)
+        }
+        ScalarValue::TimestampMicrosecond(Some(local), None) => {
+            let instant = zone.instant(local).ok()?;
+            (instant, instant, Some(UTC.into()))
+        }
+        _ => return None,
+    };
+    let moved = lit(ScalarValue::TimestampMicrosecond(Some(moved), label));
+    zone.keeps_order_at(instant).then(|| binary_expr(time.clone(), operator, moved))
 }
 
 fn without_truncation(comparison: &Expr, schema: &DFSchema) -> Option<Expr> {
@@ -112,15 +170,15 @@ fn without_truncation(comparison: &Expr, schema: &DFSchema) -> Option<Expr> {
     let Expr::ScalarFunction(call) = uncast(truncated) else { return None };
     let ("date_trunc", [Expr::Literal(unit, _), time]) = (call.name(), &call.args[..]) else { return None };
     let micros = match bound {
-        ScalarValue::Date32(day) => i64::from((*day)?).checked_mul(MICROSECONDS_IN_DAY)?,
+        ScalarValue::Date32(day) => i64::from((*day)?).checked_mul(DAY_US)?,
         ScalarValue::TimestampMicrosecond(micros, zone) if is_utc(zone) => (*micros)?,
         ScalarValue::TimestampNanosecond(Some(nanos), zone) if is_utc(zone) && nanos % 1000 == 0 => {
             nanos / 1000
         }
         _ => return None,
     };
-    let (start, end) = period_around(&unit.try_as_str()??.to_ascii_lowercase(), micros)?;
-    let is_cut_again = bound.data_type() == DataType::Date32 && end - start < MICROSECONDS_IN_DAY;
+    let (start, end) = period_around(Unit::named(unit.try_as_str()??)?, micros)?;
+    let is_cut_again = bound.data_type() == DataType::Date32 && end - start < DAY_US;
     let (time, kind) = (uncast(time), time.get_type(schema).ok()?);
     if is_cut_again || time.is_volatile() || !matches!(&kind, DataType::Timestamp(_, zone) if is_utc(zone)) {
         return None;
@@ -161,26 +219,13 @@ fn uncast(expr: &Expr) -> &Expr {
 }
 
 /// The start of the period that holds an instant, and of the next.
-fn period_around(unit: &str, micros: i64) -> Option<(i64, i64)> {
-    let fixed = |length: i64, origin: i64| {
-        let start = micros.checked_sub(micros.checked_sub(origin)?.rem_euclid(length))?;
-        Some((start, start.checked_add(length)?))
+fn period_around(unit: Unit, micros: i64) -> Option<(i64, i64)> {
+    let start = truncate::start(unit, micros);
+    let end = match unit.months() {
+        Some(months) => Date::of(start / DAY_US).plus_months(months).days().checked_mul(DAY_US)?,
+        None => start.checked_add(unit.length_us().unwrap_or(7 * DAY_US))?,
     };
-    let months = match unit {
-        "minute" => return fixed(MICROSECONDS_IN_DAY / 1440, 0),
-        "hour" => return fixed(MICROSECONDS_IN_DAY / 24, 0),
-        "day" => return fixed(MICROSECONDS_IN_DAY, 0),
-        // 1970 began on a Thursday.
-        "week" => return fixed(7 * MICROSECONDS_IN_DAY, 4 * MICROSECONDS_IN_DAY),
-        "month" => 1,
-        "quarter" => 3,
-        "year" => 12,
-        _ => return None,
-    };
-    let day = DateTime::from_timestamp_micros(micros)?.date_naive();
-    let start = NaiveDate::from_ymd_opt(day.year(), day.month0() / months * months + 1, 1)?;
-    let midnight = |day: NaiveDate| day.and_time(NaiveTime::MIN).and_utc().timestamp_micros();
-    Some((midnight(start), midnight(start.checked_add_months(Months::new(months))?)))
+    Some((start, end))
 }
 
 fn is_utc(zone: &Option<Arc<str>>) -> bool {
@@ -208,12 +253,8 @@ fn without_cast(comparison: &Expr, schema: &DFSchema) -> Option<Expr> {
 }
 
 fn as_instants(instant: &Expr, operator: Operator, day: i32, zone: &Option<Arc<str>>) -> Option<Expr> {
-    let midnight = |day: i64| {
-        Some(lit(ScalarValue::TimestampMicrosecond(
-            Some(day.checked_mul(MICROSECONDS_IN_DAY)?),
-            zone.clone(),
-        )))
-    };
+    let midnight =
+        |day: i64| Some(lit(ScalarValue::TimestampMicrosecond(Some(day.checked_mul(DAY_US)?), zone.clone())));
     let (start, end, instant) = (midnight(day.into())?, midnight(i64::from(day) + 1)?, instant.clone());
     Some(match operator {
         Operator::Eq if !instant.is_volatile() => instant.clone().gt_eq(start).and(instant.lt(end)),
@@ -226,13 +267,13 @@ fn as_instants(instant: &Expr, operator: Operator, day: i32, zone: &Option<Arc<s
 }
 
 fn as_dates(date: &Expr, operator: Operator, micros: i64) -> Option<Expr> {
-    let at_midnight = micros % MICROSECONDS_IN_DAY == 0;
+    let at_midnight = micros % DAY_US == 0;
     let operator = match operator {
         Operator::Eq | Operator::NotEq | Operator::Lt | Operator::GtEq if at_midnight => operator,
         Operator::Lt | Operator::LtEq => Operator::LtEq,
         Operator::Gt | Operator::GtEq => Operator::Gt,
         _ => return None,
     };
-    let day = ScalarValue::Date32(Some(micros.div_euclid(MICROSECONDS_IN_DAY) as i32));
+    let day = ScalarValue::Date32(Some(micros.div_euclid(DAY_US) as i32));
     Some(binary_expr(date.clone(), operator, Expr::Literal(day, None)))
 }

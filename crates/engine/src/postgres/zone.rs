@@ -1,90 +1,122 @@
-//! `AT TIME ZONE`, between an instant and what a zone's clocks show. DataFusion only relabels the instant.
+//! Functions that take a time zone. DataFusion's `AT TIME ZONE` only relabels the instant.
+//!
+//! A `timestamptz` is always labelled UTC. So whatever depends on another zone names it in an argument, and a
+//! worker needs to know nothing of the session.
 
 use std::sync::Arc;
 
-use arrow::array::timezone::Tz;
-use arrow::array::{AsArray, TimestampMicrosecondArray};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, TimestampMicrosecondType};
-use berth_plan::{Code, ColumnType};
-use chrono::{DateTime, Offset, TimeDelta, TimeZone};
-use datafusion::common::plan_err;
+use arrow::array::{Array, ArrayRef, AsArray, TimestampMicrosecondArray};
+use arrow::compute::try_binary;
+use arrow::datatypes::{DataType, IntervalMonthDayNano, IntervalMonthDayNanoType, TimestampMicrosecondType};
+use arrow::error::ArrowError;
+use berth_literals::{Interval, Zone};
+use berth_plan::ColumnType;
 use datafusion::error::Result;
-use datafusion::logical_expr::{
-    ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
-};
+use datafusion::logical_expr::{Expr, lit};
+use datafusion::scalar::ScalarValue;
 
+use super::intervals::INTERVAL;
+use super::scalar::{Scalar, is_untyped};
 use crate::error::wrap;
 
-/// `timezone(zone, time)`, as in PostgreSQL.
-pub(super) fn function() -> Arc<ScalarUDF> {
-    Arc::new(AtZone(Signature::user_defined(Volatility::Immutable)).into())
+/// `timezone(zone, time)`: an instant's local time, or a local time's instant.
+pub(super) const AT_ZONE: Scalar = Scalar {
+    name: "timezone",
+    takes: |kinds| {
+        let [zone, time] = kinds else { return None };
+        let zone = match zone {
+            DataType::Interval(_) => INTERVAL,
+            _ => is_untyped(zone).then_some(DataType::Utf8View)?,
+        };
+        let time = match time {
+            DataType::Timestamp(_, None) => ColumnType::Timestamp,
+            DataType::Timestamp(..) | DataType::Date32 => ColumnType::TimestampTz,
+            _ => is_untyped(time).then_some(ColumnType::TimestampTz)?,
+        };
+        Some(vec![zone, time.arrow()])
+    },
+    gives: |kinds| {
+        if is_instant(&kinds[1]) { ColumnType::Timestamp } else { ColumnType::TimestampTz }.arrow()
+    },
+    compute: |arguments| {
+        let kind = (AT_ZONE.gives)(&[DataType::Null, arguments[1].data_type().clone()]);
+        let shift = if is_instant(&kind) { Zone::instant } else { Zone::local };
+        Ok(Arc::new(in_zones(&arguments[1], &arguments[0], shift)?.with_data_type(kind)))
+    },
+};
+
+/// `timestamptz + interval` by the calendar of a zone, which comes third.
+pub(super) const ADD: Scalar = Scalar {
+    name: "date_add",
+    takes: |kinds| {
+        (kinds.len() == 3).then(|| vec![ColumnType::TimestampTz.arrow(), INTERVAL, DataType::Utf8View])
+    },
+    gives: |kinds| kinds[0].clone(),
+    compute: |arguments| {
+        let zone = constant(arguments.get(2))?;
+        let sums: TimestampMicrosecondArray = try_binary(
+            arguments[0].as_primitive::<TimestampMicrosecondType>(),
+            arguments[1].as_primitive::<IntervalMonthDayNanoType>(),
+            |us, step| zone.add(us, interval(step)).map_err(|error| ArrowError::ExternalError(error.into())),
+        )?;
+        Ok(Arc::new(sums.with_data_type(arguments[0].data_type().clone())))
+    },
+};
+
+pub(super) fn is_instant(kind: &DataType) -> bool {
+    matches!(kind, DataType::Timestamp(_, Some(_)))
 }
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct AtZone(Signature);
-
-fn is_local(time: &DataType) -> bool {
-    matches!(time, DataType::Timestamp(_, None))
+pub(super) fn interval(IntervalMonthDayNano { months, days, nanoseconds }: IntervalMonthDayNano) -> Interval {
+    Interval { months, days, us: nanoseconds / 1000 }
 }
 
-impl ScalarUDFImpl for AtZone {
-    fn name(&self) -> &str {
-        "timezone"
-    }
+/// Names a session's zone. The colon keeps `CET` from being taken for the abbreviation.
+pub(super) fn argument(session: &Zone) -> Expr {
+    lit(ScalarValue::Utf8View(Some(format!(":{}", session.name()))))
+}
 
-    fn signature(&self) -> &Signature {
-        &self.0
-    }
+/// The zone of an [`argument`], which is UTC if there is none.
+pub(super) fn constant(argument: Option<&ArrayRef>) -> Result<Zone> {
+    let name = argument.and_then(|names| names.as_string_view_opt()?.iter().next()?);
+    name.map_or_else(|| Ok(Zone::default()), |name| Zone::named(name).map_err(wrap))
+}
 
-    fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
-        let [_, time] = kinds else { return plan_err!("timezone takes a zone and a time") };
-        let time = if is_local(time) { ColumnType::Timestamp } else { ColumnType::TimestampTz };
-        Ok(vec![DataType::Utf8View, time.arrow()])
+/// For a function that may be given an [`argument`] after its `count` own.
+pub(super) fn optional(kinds: &[DataType], count: usize) -> Option<(&[DataType], Option<DataType>)> {
+    match kinds.split_at_checked(count)? {
+        (own, []) => Some((own, None)),
+        (own, [DataType::Utf8View]) => Some((own, Some(DataType::Utf8View))),
+        _ => None,
     }
+}
 
-    fn return_type(&self, kinds: &[DataType]) -> Result<DataType> {
-        Ok(if kinds.get(1).is_some_and(is_local) { ColumnType::TimestampTz } else { ColumnType::Timestamp }
-            .arrow())
-    }
-
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
-        let arguments = ColumnarValue::values_to_arrays(&call.args)?;
-        let (zones, to_instant) =
-            (cast(&arguments[0], &DataType::Utf8View)?, is_local(arguments[1].data_type()));
-        let times = arguments[1].as_primitive::<TimestampMicrosecondType>();
-        let mut known: Option<(&str, Tz)> = None;
-        let moved = zones.as_string_view().iter().zip(times).map(|row| {
-            let (Some(zone), Some(micros)) = row else { return Ok(None) };
-            let out_of_range = || wrap(Code::OutOfRange.error("timestamp out of range"));
-            let (_, zone) = *match known {
-                Some(ref same) if same.0 == zone => same,
-                _ => known.insert((zone, named(zone)?)),
+/// Maps each time with its row's zone, which is a name or an interval.
+pub(super) fn in_zones(
+    times: &ArrayRef,
+    zones: &ArrayRef,
+    each: impl Fn(&Zone, i64) -> berth_plan::Result<i64>,
+) -> Result<TimestampMicrosecondArray> {
+    fn by_row<Key: PartialEq + Copy>(
+        rows: impl Iterator<Item = (Option<i64>, Option<Key>)>,
+        look_up: fn(Key) -> berth_plan::Result<Zone>,
+        each: impl Fn(&Zone, i64) -> berth_plan::Result<i64>,
+    ) -> berth_plan::Result<TimestampMicrosecondArray> {
+        let mut last: Option<(Key, Zone)> = None;
+        rows.map(|row| {
+            let (Some(us), Some(key)) = row else { return Ok(None) };
+            let (_, zone) = match &mut last {
+                Some(same) if same.0 == key => same,
+                other => other.insert((key, look_up(key)?)),
             };
-            shift(micros, zone, to_instant).map(Some).ok_or_else(out_of_range)
-        });
-        let moved = moved.collect::<Result<TimestampMicrosecondArray>>()?;
-        Ok(ColumnarValue::Array(Arc::new(moved.with_data_type(call.return_type().clone()))))
+            each(zone, us).map(Some)
+        })
+        .collect()
     }
-}
-
-/// PostgreSQL reads offsets with the opposite sign, and abbreviations from a table of its own.
-fn named(zone: &str) -> Result<Tz> {
-    let is_utc = ["utc", "gmt"].iter().any(|name| zone.eq_ignore_ascii_case(name));
-    let known = if is_utc { "UTC".parse().ok() } else { zone.parse().ok().filter(|_| zone.contains('/')) };
-    let message =
-        || format!("the time zone '{zone}' is not supported: use 'UTC' or a name such as 'Europe/Oslo'");
-    known.ok_or_else(|| wrap(Code::Unsupported.error(message())))
-}
-
-/// A time that the clocks show twice is the later. One that they skip is read as before the change.
-fn shift(micros: i64, zone: Tz, to_instant: bool) -> Option<i64> {
-    let time = DateTime::from_timestamp_micros(micros)?.naive_utc();
-    let seconds = if to_instant {
-        let before = zone.offset_from_utc_datetime(&time.checked_sub_signed(TimeDelta::days(1))?);
-        zone.offset_from_local_datetime(&time).latest().unwrap_or(before).fix().utc_minus_local()
-    } else {
-        zone.offset_from_utc_datetime(&time).fix().local_minus_utc()
-    };
-    Some(micros + i64::from(seconds) * 1_000_000)
+    let times = times.as_primitive::<TimestampMicrosecondType>().iter();
+    match zones.as_primitive_opt::<IntervalMonthDayNanoType>() {
+        Some(offsets) => by_row(times.zip(offsets), |east| Zone::of_interval(interval(east)), each),
+        None => by_row(times.zip(zones.as_string_view()), Zone::named, each),
+    }
+    .map_err(wrap)
 }

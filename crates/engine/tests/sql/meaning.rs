@@ -115,8 +115,8 @@ async fn functions_have_domains() {
         &["SELECT (-v) ^ 0.5 FROM t", "SELECT sqrt(-v) FROM t", "SELECT power(0, -1)"],
     )
     .await;
-    let cases =
-        ["v ^ 400", "exp(v * 100)", "acos(v)", "v * 1e308"].map(|case| format!("SELECT {case} FROM t"));
+    let cases = ["v ^ 400", "exp(v * 100)", "acos(v)", "v * 1e308::float"]
+        .map(|case| format!("SELECT {case} FROM t"));
     check_fails(Code::OutOfRange, &cases.each_ref().map(String::as_str)).await;
 }
 
@@ -149,16 +149,16 @@ async fn floats_have_one_zero_and_one_nan() {
 async fn a_float_beside_a_decimal_stays_a_float() {
     check(&[
         (
-            "SELECT v * 1e40 BETWEEN 0.5 AND 1e50, v * 1e-40 > 0.0, 0.1::float = 0.1 FROM t WHERE k = 1",
+            "SELECT v * 1e40::float BETWEEN 0.5 AND 1e50::float, v * 1e-40::float > 0.0, 0.1::float = 0.1 FROM t WHERE k = 1",
             "true,true,true",
         ),
         (
-            "SELECT sum(CASE WHEN k = 1 THEN 1e40 ELSE 0.0 END), max(coalesce(v * 1e40, 0.5)) FROM t",
+            "SELECT sum(CASE WHEN k = 1 THEN 1e40::float ELSE 0.0 END), max(coalesce(v * 1e40::float, 0.5)) FROM t",
             "1e40,4e41",
         ),
-        ("SELECT 1e40 * 1.5, 1e40 + 0.5, 1e40 / 0.5", "1.5e40,1e40,2e40"),
-        ("SELECT 1e40 UNION ALL SELECT 0.5", "1e40; 0.5"),
-        ("SELECT k FROM t WHERE v * 1e40 IN (SELECT v * 0.5 FROM t)", ""),
+        ("SELECT 1e40::float * 1.5, 1e40::float + 0.5, 1e40::float / 0.5", "1.5e40,1e40,2e40"),
+        ("SELECT 1e40::float UNION ALL SELECT 0.5", "1e40; 0.5"),
+        ("SELECT k FROM t WHERE v * 1e40::float IN (SELECT v * 0.5 FROM t)", ""),
     ])
     .await;
 }

@@ -1,16 +1,21 @@
 //! Arrow columns to a table's column types, where that keeps their meaning.
 
+use std::sync::Arc;
+
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
 use arrow::compute::kernels::cmp::distinct;
 use arrow::compute::{CastOptions, cast, cast_with_options};
-use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, TimeUnit};
+use arrow::datatypes::{
+    DataType, Decimal128Type, Float32Type, Float64Type, TimeUnit, TimestampMicrosecondType,
+};
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
+use berth_literals::{Zone, excerpt};
 use berth_plan::{Code, Column, ColumnType, Error};
 
 use super::null_refused;
 use super::text_column::text_column;
-use crate::values::{pg_type, sql_name, text};
+use crate::values::{pg_type, sql_name};
 
 /// Why a column does not fit, and the first row that does not.
 #[derive(Debug)]
@@ -20,8 +25,8 @@ pub struct Misfit {
 }
 
 /// Strings are read as COPY reads text. Numbers round to a float or a decimal, but never to an integer.
-pub fn convert(values: &ArrayRef, column: &Column) -> Result<ArrayRef, Misfit> {
-    let converted = to_type(values, column.kind)?;
+pub fn convert(values: &ArrayRef, column: &Column, zone: &Zone) -> Result<ArrayRef, Misfit> {
+    let converted = to_type(values, column.kind, zone)?;
     let forbidden_nulls = converted.nulls().filter(|_| !column.nullable);
     match forbidden_nulls.and_then(|nulls| nulls.iter().position(|valid| !valid)) {
         Some(row) => Err(Misfit { row, error: null_refused() }),
@@ -33,7 +38,7 @@ fn whole_column(error: ArrowError) -> Misfit {
     Misfit { row: 0, error: Code::InvalidData.error(error.to_string()) }
 }
 
-fn to_type(values: &ArrayRef, kind: ColumnType) -> Result<ArrayRef, Misfit> {
+fn to_type(values: &ArrayRef, kind: ColumnType, zone: &Zone) -> Result<ArrayRef, Misfit> {
     use DataType::*;
     let to = kind.arrow();
     let strictly = |to: &DataType| {
@@ -42,21 +47,28 @@ fn to_type(values: &ArrayRef, kind: ColumnType) -> Result<ArrayRef, Misfit> {
     };
     match (values.data_type(), &to) {
         (Null, _) => strictly(&to),
-        (Dictionary(_, plain), _) if plain.is_string() => to_type(&strictly(&Utf8View)?, kind),
-        (Dictionary(_, plain), _) => to_type(&strictly(plain)?, kind),
+        (Dictionary(_, plain), _) if plain.is_string() => to_type(&strictly(&Utf8View)?, kind, zone),
+        (Dictionary(_, plain), _) => to_type(&strictly(plain)?, kind, zone),
         (Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView, Utf8View) => strictly(&to),
         (Utf8 | LargeUtf8 | Utf8View, _) => {
-            let mut column = text_column(kind);
+            let mut column = text_column(kind, zone);
             for (row, value) in strictly(&Utf8View)?.as_string_view().iter().enumerate() {
                 column.push(value).map_err(|error| Misfit { row, error })?;
             }
             Ok(column.finish())
         }
-        // Sessions are in UTC, so an instant keeps its number whichever side has a zone.
-        (Timestamp(unit, Some(_)), _) => to_type(&relabel(values, Timestamp(*unit, None))?, kind),
-        (Timestamp(..) | Date32 | Date64, Timestamp(..)) => {
-            relabel(&cast_rounding(values, &Timestamp(TimeUnit::Microsecond, None))?, to)
+        (Timestamp(unit, Some(_)), Timestamp(_, Some(_))) => {
+            in_microseconds(&relabel(values, Timestamp(*unit, None))?, to)
         }
+        (Timestamp(unit, Some(_)), Timestamp(..) | Date32) => {
+            let instants =
+                in_microseconds(&relabel(values, Timestamp(*unit, None))?, ColumnType::Timestamp.arrow())?;
+            to_type(&shift(instants, zone, Zone::local)?, kind, zone)
+        }
+        (Timestamp(..) | Date32 | Date64, Timestamp(_, Some(_))) => {
+            shift(in_microseconds(values, to)?, zone, Zone::instant)
+        }
+        (Timestamp(..) | Date32 | Date64, Timestamp(..)) => in_microseconds(values, to),
         (Timestamp(..) | Date64, Date32) => cast_exactly(values, &to),
         (Decimal128(..), Decimal128(precision, _)) => {
             // Nothing has checked that the sender's values keep to the precision it declared.
@@ -74,6 +86,26 @@ fn to_type(values: &ArrayRef, kind: ColumnType) -> Result<ArrayRef, Misfit> {
             Err(Misfit { row: 0, error: Code::InvalidData.error(message) })
         }
     }
+}
+
+/// `times` have no zone, and `to` only labels them.
+fn in_microseconds(times: &ArrayRef, to: DataType) -> Result<ArrayRef, Misfit> {
+    relabel(&cast_rounding(times, &DataType::Timestamp(TimeUnit::Microsecond, None))?, to)
+}
+
+/// Between instants and local times, under the same type.
+fn shift(
+    times: ArrayRef,
+    zone: &Zone,
+    each: fn(&Zone, i64) -> Result<i64, Error>,
+) -> Result<ArrayRef, Misfit> {
+    if zone.is_utc() {
+        return Ok(times);
+    }
+    let shifted = times
+        .as_primitive::<TimestampMicrosecondType>()
+        .try_unary::<_, TimestampMicrosecondType, _>(|us| each(zone, us));
+    Ok(Arc::new(shifted.map_err(|error| Misfit { row: 0, error })?.with_data_type(times.data_type().clone())))
 }
 
 /// The same numbers under another type.
@@ -107,7 +139,7 @@ fn cast_rounding(values: &ArrayRef, to: &DataType) -> Result<ArrayRef, Misfit> {
 
 fn refuse_first(misfits: &BooleanArray, values: &ArrayRef, to: &DataType) -> Result<(), Misfit> {
     let Some(row) = misfits.iter().position(|misfit| misfit == Some(true)) else { return Ok(()) };
-    let value = text::excerpt(&array_value_to_string(values, row).unwrap_or_default());
+    let value = excerpt(&array_value_to_string(values, row).unwrap_or_default());
     let message = format!("value {value} does not fit a column of type {}", sql_name(&pg_type(to)));
     Err(Misfit { row, error: Code::OutOfRange.error(message) })
 }

@@ -1,6 +1,7 @@
 //! Reads PostgreSQL's CSV and text formats. CSV libraries do not tell `""` from an empty field, which is NULL.
 
 use arrow::array::RecordBatch;
+use berth_literals::excerpt;
 use berth_plan::{Error, Result};
 
 use super::text_column::{TextColumn, text_column};
@@ -8,7 +9,7 @@ use super::{
     BATCH_BYTES, BATCH_ROWS, Decoder, Dialect, END_MARKER, ESCAPES, Header, Quoting, Target, malformed,
     null_refused,
 };
-use crate::values::text;
+use crate::values::utf8;
 
 const RECORD_BYTES_MAX: usize = 64 << 20;
 
@@ -66,7 +67,7 @@ impl Decoder for Delimited {
 impl Delimited {
     pub fn new(target: Target, dialect: Dialect) -> Delimited {
         Delimited {
-            columns: target.columns().map(|column| text_column(column.kind)).collect(),
+            columns: target.columns().map(|column| text_column(column.kind, &target.zone)).collect(),
             target,
             dialect,
             input: Vec::new(),
@@ -129,10 +130,9 @@ impl Delimited {
         for (column, values) in self.target.columns().zip(&mut self.columns) {
             let pushed = field(&self.dialect, &mut rest, &mut self.unescaped).and_then(|value| match value {
                 _ if header == Header::Checked && value == Some(&column.name) => Ok(()),
-                _ if header == Header::Checked => Err(malformed(format!(
-                    "the header says \"{}\"",
-                    text::excerpt(value.unwrap_or_default())
-                ))),
+                _ if header == Header::Checked => {
+                    Err(malformed(format!("the header says \"{}\"", excerpt(value.unwrap_or_default()))))
+                }
                 None if !column.nullable => Err(null_refused()),
                 value => values.push(value),
             });
@@ -182,7 +182,7 @@ fn field<'a: 'b, 'b>(
         (plain, &bytes[..plain])
     };
     *rest = bytes.get(len + 1..);
-    if bytes[..len] == *dialect.null.as_bytes() { Ok(None) } else { text::utf8(value).map(Some) }
+    if bytes[..len] == *dialect.null.as_bytes() { Ok(None) } else { utf8(value).map(Some) }
 }
 
 /// Returns the length of the field as written.

@@ -96,7 +96,7 @@ impl Ipc {
         loop {
             let columns = self.target.columns().map(|column| {
                 let values = rows.column_by_name(&column.name).expect("the schema was checked").slice(0, len);
-                convert(&values, column).map_err(|misfit| {
+                convert(&values, column, &self.target.zone).map_err(|misfit| {
                     let place =
                         format_args!("row {}, column {}", self.rows_done + misfit.row + 1, column.name);
                     self.target.error_at(place, misfit.error)

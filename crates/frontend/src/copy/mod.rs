@@ -10,6 +10,7 @@ mod text_column;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, new_null_array};
+use berth_literals::Zone;
 use berth_plan::{Code, Column, Error, Result, Table};
 
 use crate::values::Form;
@@ -82,10 +83,12 @@ impl Dialect {
 pub struct Target {
     table: Arc<Table>,
     given: Vec<usize>,
+    /// The session's.
+    zone: Zone,
 }
 
 impl Target {
-    pub fn new(table: Arc<Table>, names: &[String]) -> Result<Target> {
+    pub fn new(table: Arc<Table>, names: &[String], zone: Zone) -> Result<Target> {
         let mut given = Vec::new();
         for name in names {
             let unknown =
@@ -105,7 +108,7 @@ impl Target {
                 Code::NotNullViolation.error(format!("column {} is NOT NULL: give it too", column.name))
             );
         }
-        Ok(Target { table, given })
+        Ok(Target { table, given, zone })
     }
 
     pub fn columns(&self) -> impl ExactSizeIterator<Item = &Column> {

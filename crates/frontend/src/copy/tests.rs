@@ -27,7 +27,7 @@ fn rows() -> RecordBatch {
 }
 
 fn decode(format: &Format, input: &[u8], piece_len: usize) -> Result<RecordBatch> {
-    let mut decoder = decoder(Target::new(table(), &[])?, format);
+    let mut decoder = decoder(Target::new(table(), &[], Default::default())?, format);
     let mut batches = Vec::new();
     for piece in input.chunks(piece_len).map(Some).chain([None]) {
         match piece {
@@ -56,8 +56,11 @@ fn what_is_written_reads_back_however_it_is_cut() {
         if output.has_header() {
             output.header(&rows().schema(), &mut bytes);
         }
-        let columns: Vec<_> =
-            rows().columns().iter().map(|column| Encoder::new(column, Form::Text).unwrap()).collect();
+        let columns: Vec<_> = rows()
+            .columns()
+            .iter()
+            .map(|column| Encoder::new(column, Form::Text, &Default::default()).unwrap())
+            .collect();
         (0..rows().num_rows()).for_each(|row| output.row(&columns, row, &mut bytes));
         for piece_len in 1..=bytes.len() {
             assert_eq!(decode(&Format::Delimited(dialect.clone()), &bytes, piece_len), Ok(rows()));

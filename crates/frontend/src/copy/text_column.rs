@@ -2,30 +2,32 @@
 
 use arrow::array::*;
 use arrow::datatypes::*;
+use berth_literals::{self as literals, Zone};
 use berth_plan::{ColumnType, Result};
-
-use crate::values::text;
 
 pub trait TextColumn: Send {
     fn push(&mut self, value: Option<&str>) -> Result<()>;
     fn finish(&mut self) -> ArrayRef;
 }
 
-pub fn text_column(kind: ColumnType) -> Box<dyn TextColumn> {
+pub fn text_column(kind: ColumnType, zone: &Zone) -> Box<dyn TextColumn> {
     match kind {
         ColumnType::Boolean => Box::new(BooleanBuilder::new()),
         ColumnType::Text => Box::new(StringViewBuilder::new()),
-        ColumnType::SmallInt => parsed::<Int16Type>(kind, |value| text::integer("smallint", value)),
-        ColumnType::Integer => parsed::<Int32Type>(kind, |value| text::integer("integer", value)),
-        ColumnType::BigInt => parsed::<Int64Type>(kind, |value| text::integer("bigint", value)),
-        ColumnType::Real => parsed::<Float32Type>(kind, |value| text::float("real", value)),
-        ColumnType::Double => parsed::<Float64Type>(kind, |value| text::float("double precision", value)),
+        ColumnType::SmallInt => parsed::<Int16Type>(kind, |value| literals::integer("smallint", value)),
+        ColumnType::Integer => parsed::<Int32Type>(kind, |value| literals::integer("integer", value)),
+        ColumnType::BigInt => parsed::<Int64Type>(kind, |value| literals::integer("bigint", value)),
+        ColumnType::Real => parsed::<Float32Type>(kind, |value| literals::float("real", value)),
+        ColumnType::Double => parsed::<Float64Type>(kind, |value| literals::float("double precision", value)),
         ColumnType::Decimal { precision, scale } => {
-            parsed::<Decimal128Type>(kind, move |value| text::decimal(value, precision, scale))
+            parsed::<Decimal128Type>(kind, move |value| literals::decimal(value, precision, scale))
         }
-        ColumnType::Date => parsed::<Date32Type>(kind, text::date),
-        ColumnType::Timestamp => parsed::<TimestampMicrosecondType>(kind, text::timestamp),
-        ColumnType::TimestampTz => parsed::<TimestampMicrosecondType>(kind, text::timestamptz),
+        ColumnType::Date => parsed::<Date32Type>(kind, literals::date),
+        ColumnType::Timestamp => parsed::<TimestampMicrosecondType>(kind, literals::timestamp),
+        ColumnType::TimestampTz => {
+            let zone = zone.clone();
+            parsed::<TimestampMicrosecondType>(kind, move |value| literals::timestamptz(value, &zone))
+        }
     }
 }
 
@@ -54,7 +56,7 @@ impl<T: ArrowPrimitiveType, F: Fn(&str) -> Result<T::Native> + Send> TextColumn 
 
 impl TextColumn for BooleanBuilder {
     fn push(&mut self, value: Option<&str>) -> Result<()> {
-        self.append_option(value.map(text::boolean).transpose()?);
+        self.append_option(value.map(literals::boolean).transpose()?);
         Ok(())
     }
 

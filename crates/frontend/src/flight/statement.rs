@@ -5,6 +5,7 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow_flight::FlightData;
 use arrow_flight::sql::server::PeekableFlightDataStream as Upload;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
+use berth_literals::Zone;
 use berth_plan::{Code, Error, Result};
 use berth_writer::TableSpec;
 use bytes::Bytes;
@@ -129,7 +130,7 @@ async fn run(session: &mut Session, statement: &Statement, parameters: &[Paramet
 fn values(parameters: &[Parameter]) -> Result<Vec<ScalarValue>> {
     let value = |(oid, text): &Parameter| {
         let pg = Type::from_oid(*oid).ok_or_else(|| malformed("a parameter's type is unknown"))?;
-        parameter(&pg, text.as_ref().map(String::as_bytes), Form::Text)
+        parameter(&pg, text.as_ref().map(String::as_bytes), Form::Text, &Zone::default())
     };
     parameters.iter().map(value).collect()
 }
@@ -137,7 +138,7 @@ fn values(parameters: &[Parameter]) -> Result<Vec<ScalarValue>> {
 fn row_as_text(batch: &RecordBatch, row: usize) -> Result<Vec<Parameter>> {
     let mut values = Vec::new();
     for column in batch.columns() {
-        let encoder = Encoder::new(&column.slice(row, 1), Form::Text)?;
+        let encoder = Encoder::new(&column.slice(row, 1), Form::Text, &Zone::default())?;
         let text = encoder.value(0, &mut Vec::new()).map(|text| String::from_utf8_lossy(text).into_owned());
         values.push((pg_type(column.data_type()).oid(), text));
     }

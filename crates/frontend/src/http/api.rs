@@ -9,6 +9,7 @@ use axum::extract::{self, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use berth_coordinator::{Charge, Mode};
+use berth_literals::Zone;
 use berth_plan::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
@@ -66,7 +67,11 @@ pub async fn sql(
         }
     } else {
         let prepared = Prepared::new(&request.sql, &[]).await?;
-        let values = parameters(prepared.parameter_types(&reply.session).await?, &request.parameters)?;
+        let values = parameters(
+            prepared.parameter_types(&reply.session).await?,
+            &request.parameters,
+            reply.session.settings.time_zone(),
+        )?;
         reply.run(prepared.statement.as_ref().ok_or_else(|| malformed("sql is empty"))?, &values).await?;
     }
     Ok(reply.finish().await?)
@@ -94,7 +99,7 @@ fn malformed(why: impl Into<String>) -> Error {
     Code::ProtocolViolation.error(why)
 }
 
-fn parameters(types: &[Type], values: &[Value]) -> Result<Vec<ScalarValue>> {
+fn parameters(types: &[Type], values: &[Value], zone: &Zone) -> Result<Vec<ScalarValue>> {
     if types.len() != values.len() {
         return Err(malformed(format!(
             "the statement needs {} parameters, not {}",
@@ -103,9 +108,11 @@ fn parameters(types: &[Type], values: &[Value]) -> Result<Vec<ScalarValue>> {
         )));
     }
     let read = |(pg, value): (&Type, &Value)| match value {
-        Value::Null => parameter(pg, None, Form::Text),
-        Value::String(text) => parameter(pg, Some(text.as_bytes()), Form::Text),
-        Value::Bool(_) | Value::Number(_) => parameter(pg, Some(value.to_string().as_bytes()), Form::Text),
+        Value::Null => parameter(pg, None, Form::Text, zone),
+        Value::String(text) => parameter(pg, Some(text.as_bytes()), Form::Text, zone),
+        Value::Bool(_) | Value::Number(_) => {
+            parameter(pg, Some(value.to_string().as_bytes()), Form::Text, zone)
+        }
         _ => Err(malformed("a parameter must be null, true, false, a number or a string")),
     };
     types.iter().zip(values).map(read).collect()
@@ -150,7 +157,10 @@ impl Reply {
         while left > 0 {
             let Some(batch) = interrupt.guard(rows.next(left.min(ROWS_BETWEEN_YIELDS))).await? else { break };
             left -= batch.num_rows() as u64;
-            let encoders = batch.columns().iter().map(|column| Encoder::new(column, Form::Text));
+            let encoders = batch
+                .columns()
+                .iter()
+                .map(|column| Encoder::new(column, Form::Text, self.session.settings.time_zone()));
             let encoders = encoders.collect::<Result<Vec<_>>>()?;
             for row in 0..batch.num_rows() {
                 self.comma();

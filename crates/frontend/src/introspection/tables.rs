@@ -73,6 +73,7 @@ pub fn state(facts: &Arc<Facts>) -> datafusion::error::Result<SessionState> {
         .with_type_planner(Arc::new(CatalogTypes))
         .build();
     state.mark_start_execution();
+    berth_engine::set_time_zone(state.config_mut().options_mut(), facts.settings.time_zone());
     state.register_udtf("pg_get_keywords", POSTGRES.pg_get_keywords.clone());
     for function in functions::all(facts) {
         state.register_udf(Arc::new(berth_engine::linear(function)))?;

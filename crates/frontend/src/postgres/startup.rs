@@ -151,7 +151,7 @@ async fn ask(wire: &mut Wire, question: Authentication) -> Result<PasswordMessag
     }
 }
 
-/// Drivers send settings of their own accord, such as JDBC the time zone of its machine. Those that cannot
+/// Drivers send settings of their own accord, such as the encoding of their machine. Those that cannot
 /// be had are passed over, and the client is told the real values. What the user put in `options` must hold.
 fn apply(parameters: &BTreeMap<String, String>, settings: &mut Settings) -> Result<()> {
     for (name, value) in parameters {

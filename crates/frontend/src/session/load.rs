@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use berth_coordinator::Charge;
+use berth_literals::Zone;
 use berth_plan::{Error, Result, Table};
 
 use super::Session;
@@ -30,8 +31,8 @@ pub struct Load {
 }
 
 impl Load {
-    pub(super) fn new(table: Arc<Table>, columns: &[String], format: &Format) -> Result<Load> {
-        let target = Target::new(table.clone(), columns)?;
+    pub(super) fn new(table: Arc<Table>, columns: &[String], format: &Format, zone: Zone) -> Result<Load> {
+        let target = Target::new(table.clone(), columns, zone)?;
         let columns = target.columns().len();
         Ok(Load {
             table,

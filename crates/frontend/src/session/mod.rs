@@ -123,7 +123,8 @@ impl Session {
             }
             Statement::DropTables { names, if_exists } => self.drop_tables(names, *if_exists).await?,
             Statement::CopyFrom { table, columns, format } => {
-                Outcome::Load(Load::new(self.table_to_write(table).await?, columns, format)?)
+                let zone = self.settings.time_zone().clone();
+                Outcome::Load(Load::new(self.table_to_write(table).await?, columns, format, zone)?)
             }
             Statement::Control(control) => self.control(control, interrupt).await?,
             Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,

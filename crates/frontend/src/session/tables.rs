@@ -82,7 +82,7 @@ impl Session {
         let (schema, mut count) = (table.schema(), 0);
         while let Some(batch) = rows.next(u64::MAX).await? {
             let columns = batch.columns().iter().zip(&table.columns).map(|(values, column)| {
-                convert(values, column).map_err(|misfit| {
+                convert(values, column, self.settings.time_zone()).map_err(|misfit| {
                     misfit.error.at(format_args!("column {} of {}", column.name, table.name))
                 })
             });

@@ -187,7 +187,15 @@ fn set(reader: &mut Reader) -> Result<Statement> {
     if !reader.eat("to") {
         reader.eat_token(Token::Eq);
     }
-    let value = if reader.eat("default") { None } else { Some(reader.list(Reader::value)?.join(", ")) };
+    let value = if reader.eat("default") || name == "timezone" && reader.eat("local") {
+        None
+    } else if name == "timezone" && reader.eat("interval") {
+        let length = reader.value()?;
+        reader.eat("hour to minute");
+        Some(format!("interval '{length}'"))
+    } else {
+        Some(reader.list(Reader::value)?.join(", "))
+    };
     Ok(Statement::Set { name, value, local })
 }
 

@@ -102,7 +102,7 @@ impl<'a> Reader<'a> {
 
     /// A string, a number or a word, as text.
     pub fn value(&mut self) -> Result<String> {
-        let sign = if self.eat_token(Token::Minus) { "-" } else { "" };
+        let sign = if !self.eat_token(Token::Plus) && self.eat_token(Token::Minus) { "-" } else { "" };
         let value = match self.peek() {
             Token::Word(_) if sign.is_empty() => return self.name(),
             Token::Number(number, _) => format!("{sign}{number}"),
@@ -187,6 +187,6 @@ impl<'a> Reader<'a> {
 }
 
 pub fn boolean(option: &str, value: &str) -> Result<bool> {
-    crate::values::text::boolean(value)
+    berth_literals::boolean(value)
         .map_err(|_| Code::InvalidSetting.error(format!("{option} must be true or false, not '{value}'")))
 }

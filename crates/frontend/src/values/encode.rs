@@ -6,7 +6,10 @@ use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use berth_engine::array_text;
-use berth_engine::print::{clock, date, decimal, double, duration, interval, real, show, timestamp};
+use berth_engine::print::{
+    clock, date, decimal, double, duration, interval, real, show, timestamp, timestamptz,
+};
+use berth_literals::Zone;
 use berth_plan::{Code, Error, Result};
 use bytes::BufMut;
 use pgwire::api::Type;
@@ -23,13 +26,14 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    pub fn new(column: &ArrayRef, form: Form) -> Result<Encoder> {
+    /// A `timestamptz` in text is shown in `zone`.
+    pub fn new(column: &ArrayRef, form: Form, zone: &Zone) -> Result<Encoder> {
         let strict = CastOptions { safe: false, ..CastOptions::default() };
         let column =
             cast_with_options(column, &canonical(column.data_type()), &strict).map_err(unsendable)?;
         let write = match form {
-            Form::Text => text_form(&column)?,
-            Form::Binary => binary_form(&column)?,
+            Form::Text => text_form(&column, zone)?,
+            Form::Binary => binary_form(&column, zone)?,
         };
         Ok(Encoder { column, write })
     }
@@ -68,7 +72,7 @@ fn each<T: ArrowPrimitiveType>(
     Box::new(move |row, out| write(values[row], out))
 }
 
-fn text_form(column: &ArrayRef) -> Result<WriteValue> {
+fn text_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
     Ok(match column.data_type().clone() {
         DataType::Boolean => {
             let values = column.as_boolean().clone();
@@ -94,12 +98,14 @@ fn text_form(column: &ArrayRef) -> Result<WriteValue> {
         }
         DataType::Date32 => each::<Date32Type>(column, date),
         DataType::Time64(_) => each::<Time64MicrosecondType>(column, |us, out| clock(us.unsigned_abs(), out)),
-        DataType::Timestamp(_, zone) => {
-            each::<TimestampMicrosecondType>(column, move |us, out| timestamp(us, zone.is_some(), out))
+        DataType::Timestamp(_, None) => each::<TimestampMicrosecondType>(column, timestamp),
+        DataType::Timestamp(..) => {
+            let zone = zone.clone();
+            each::<TimestampMicrosecondType>(column, move |us, out| timestamptz(us, &zone, out))
         }
         DataType::Interval(_) => each::<IntervalMonthDayNanoType>(column, interval),
         DataType::Duration(_) => each::<DurationMicrosecondType>(column, duration),
-        DataType::List(_) => text_array(column.as_list().clone())?,
+        DataType::List(_) => text_array(column.as_list().clone(), zone)?,
         _ => {
             let values = strings(column)?;
             Box::new(move |row, out| out.extend(values.value(row).as_bytes()))
@@ -107,7 +113,7 @@ fn text_form(column: &ArrayRef) -> Result<WriteValue> {
     })
 }
 
-fn binary_form(column: &ArrayRef) -> Result<WriteValue> {
+fn binary_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
     let put_interval = |months: i32, days: i32, us: i64, out: &mut Vec<u8>| {
         out.put_i64(us);
         out.put_i32(days);
@@ -124,7 +130,7 @@ fn binary_form(column: &ArrayRef) -> Result<WriteValue> {
         DataType::Float32 => each::<Float32Type>(column, |value, out| out.put_f32(value)),
         DataType::Float64 => each::<Float64Type>(column, |value, out| out.put_f64(value)),
         DataType::Decimal128(..) | DataType::Decimal256(..) => {
-            let text = text_form(column)?;
+            let text = text_form(column, zone)?;
             Box::new(move |row, out| {
                 let mut digits = Vec::new();
                 text(row, &mut digits);
@@ -149,8 +155,8 @@ fn binary_form(column: &ArrayRef) -> Result<WriteValue> {
         DataType::Duration(_) => each::<DurationMicrosecondType>(column, move |us, out| {
             put_interval(0, (us / DAY_US) as i32, us % DAY_US, out)
         }),
-        DataType::List(_) => binary_array(column.as_list().clone())?,
-        _ => text_form(column)?,
+        DataType::List(_) => binary_array(column.as_list().clone(), zone)?,
+        _ => text_form(column, zone)?,
     })
 }
 
@@ -166,8 +172,8 @@ fn item_range(lists: &ListArray, row: usize) -> std::ops::Range<usize> {
     lists.value_offsets()[row] as usize..lists.value_offsets()[row + 1] as usize
 }
 
-fn text_array(lists: ListArray) -> Result<WriteValue> {
-    let items = Encoder::new(lists.values(), Form::Text)?;
+fn text_array(lists: ListArray, zone: &Zone) -> Result<WriteValue> {
+    let items = Encoder::new(lists.values(), Form::Text, zone)?;
     Ok(Box::new(move |row, out| {
         let mut buffer = Vec::new();
         out.push(b'{');
@@ -184,12 +190,12 @@ fn text_array(lists: ListArray) -> Result<WriteValue> {
     }))
 }
 
-fn binary_array(lists: ListArray) -> Result<WriteValue> {
+fn binary_array(lists: ListArray, zone: &Zone) -> Result<WriteValue> {
     let (item_type, form) = match lists.value_type() {
         DataType::List(_) => (Type::TEXT, Form::Text),
         scalar => (pg_type(&scalar), Form::Binary),
     };
-    let items = Encoder::new(lists.values(), form)?;
+    let items = Encoder::new(lists.values(), form, zone)?;
     Ok(Box::new(move |row, out| {
         let range = item_range(&lists, row);
         let dimensions = i32::from(!range.is_empty());
@@ -214,7 +220,11 @@ mod tests {
     use crate::values::parameter;
 
     fn encoded(value: &ScalarValue, form: Form) -> Vec<u8> {
-        Encoder::new(&value.to_array().unwrap(), form).unwrap().value(0, &mut Vec::new()).unwrap().to_vec()
+        Encoder::new(&value.to_array().unwrap(), form, &Zone::default())
+            .unwrap()
+            .value(0, &mut Vec::new())
+            .unwrap()
+            .to_vec()
     }
 
     /// Each text is as PostgreSQL prints it.
@@ -237,9 +247,11 @@ mod tests {
         ];
         for (pg, texts) in cases {
             for text in texts {
-                let value = parameter(&pg, Some(text.as_bytes()), Form::Text).unwrap();
+                let value = parameter(&pg, Some(text.as_bytes()), Form::Text, &Zone::default()).unwrap();
                 assert_eq!(pg_type(&value.data_type()), pg);
-                let value = parameter(&pg, Some(&encoded(&value, Form::Binary)), Form::Binary).unwrap();
+                let value =
+                    parameter(&pg, Some(&encoded(&value, Form::Binary)), Form::Binary, &Zone::default())
+                        .unwrap();
                 assert_eq!(String::from_utf8(encoded(&value, Form::Text)).unwrap(), *text);
             }
         }
@@ -247,6 +259,9 @@ mod tests {
 
     #[test]
     fn an_unsigned_value_past_bigint_is_an_error() {
-        assert!(Encoder::new(&ScalarValue::from(u64::MAX).to_array().unwrap(), Form::Text).is_err());
+        assert!(
+            Encoder::new(&ScalarValue::from(u64::MAX).to_array().unwrap(), Form::Text, &Zone::default())
+                .is_err()
+        );
     }
 }

@@ -4,8 +4,9 @@ mod encode;
 mod numeric;
 mod parameter;
 mod portable;
-pub mod text;
 mod types;
+
+use berth_plan::{Code, Result};
 
 pub use encode::Encoder;
 pub use parameter::parameter;
@@ -22,3 +23,8 @@ const DAY_US: i64 = 86_400_000_000;
 /// From 1970, where Arrow counts from, to 2000, where PostgreSQL does.
 const EPOCH_DAYS: i32 = 10_957;
 const EPOCH_US: i64 = EPOCH_DAYS as i64 * DAY_US;
+
+pub fn utf8(bytes: &[u8]) -> Result<&str> {
+    let text = std::str::from_utf8(bytes).ok().filter(|_| !bytes.contains(&0));
+    text.ok_or_else(|| Code::InvalidData.error("text must be UTF-8, without zero bytes"))
+}

@@ -71,7 +71,7 @@ mod tests {
                 "{text}"
             );
             let back = to_text(&binary).unwrap();
-            assert_eq!(crate::values::text::exact_decimal(&back), crate::values::text::exact_decimal(text));
+            assert_eq!(berth_literals::exact_decimal(&back), berth_literals::exact_decimal(text));
         }
     }
 }

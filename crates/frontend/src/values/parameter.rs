@@ -1,30 +1,30 @@
 //! A bound parameter's bytes to a value.
 
-use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
-use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, IntervalMonthDayNano, IntervalUnit};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use berth_engine::array_text::{self, ITEMS_MAX};
-use berth_engine::readable;
+use berth_literals::{self as literals, Decimal, Interval, Qualifier, Zone};
 use berth_plan::{Code, Error, Result, UTC};
 use bytes::Buf;
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 
 use super::types::{arrow_type, item_type};
-use super::{EPOCH_DAYS, EPOCH_US, Form, numeric, text};
+use super::{EPOCH_DAYS, EPOCH_US, Form, numeric, utf8};
 
-pub fn parameter(pg: &Type, bytes: Option<&[u8]>, form: Form) -> Result<ScalarValue> {
+/// A `timestamptz` in text without an offset is in `zone`.
+pub fn parameter(pg: &Type, bytes: Option<&[u8]>, form: Form, zone: &Zone) -> Result<ScalarValue> {
     let unsupported = || Code::Unsupported.error(format!("a parameter of type {pg} is not supported"));
     let data_type = arrow_type(pg).ok_or_else(unsupported)?;
     let Some(bytes) = bytes else {
         return ScalarValue::try_new_null(&data_type).map_err(berth_engine::error);
     };
     if let Some(item) = item_type(pg) {
-        return array(&item, bytes, form);
+        return array(&item, bytes, form, zone);
     }
     match (form, data_type) {
-        (Form::Text, _) | (Form::Binary, DataType::Utf8View) => from_text(pg, text::utf8(bytes)?),
+        (Form::Text, _) | (Form::Binary, DataType::Utf8View) => from_text(pg, utf8(bytes)?, zone),
         (Form::Binary, DataType::Decimal128(..)) => {
-            from_text(pg, &numeric::to_text(bytes).ok_or_else(|| malformed(pg))?)
+            from_text(pg, &numeric::to_text(bytes).ok_or_else(|| malformed(pg))?, zone)
         }
         (Form::Binary, _) => from_binary(pg, bytes).ok_or_else(|| malformed(pg)),
     }
@@ -34,26 +34,29 @@ fn malformed(pg: &Type) -> Error {
     Code::InvalidData.error(format!("malformed or out-of-range value of type {pg}"))
 }
 
-fn from_text(pg: &Type, value: &str) -> Result<ScalarValue> {
+fn from_text(pg: &Type, value: &str, zone: &Zone) -> Result<ScalarValue> {
     Ok(match *pg {
-        Type::BOOL => text::boolean(value)?.into(),
-        Type::INT2 => text::integer::<i16>("smallint", value)?.into(),
-        Type::INT4 => text::integer::<i32>("integer", value)?.into(),
-        Type::INT8 | Type::OID => text::integer::<i64>("bigint", value)?.into(),
-        Type::FLOAT4 => text::float::<f32>("real", value)?.into(),
-        Type::FLOAT8 => text::float::<f64>("double precision", value)?.into(),
+        Type::BOOL => literals::boolean(value)?.into(),
+        Type::INT2 => literals::integer::<i16>("smallint", value)?.into(),
+        Type::INT4 => literals::integer::<i32>("integer", value)?.into(),
+        Type::INT8 | Type::OID => literals::integer::<i64>("bigint", value)?.into(),
+        Type::FLOAT4 => literals::float::<f32>("real", value)?.into(),
+        Type::FLOAT8 => literals::float::<f64>("double precision", value)?.into(),
         Type::NUMERIC => {
-            let (value, precision, scale) = text::exact_decimal(value)?;
-            ScalarValue::Decimal128(Some(value), precision, scale)
+            let Decimal { unscaled, precision, scale } = literals::exact_decimal(value)?;
+            ScalarValue::Decimal128(Some(unscaled), precision, scale)
         }
-        Type::BYTEA => ScalarValue::Binary(Some(hex(value).ok_or_else(|| text::invalid("bytea", value))?)),
-        Type::DATE => ScalarValue::Date32(Some(text::date(value)?)),
-        Type::TIME => ScalarValue::Time64Microsecond(Some(text::time_of_day(value)?)),
-        Type::TIMESTAMP => timestamp(pg, text::timestamp(value)?),
-        Type::TIMESTAMPTZ => timestamp(pg, text::timestamptz(value)?),
-        Type::INTERVAL => ScalarValue::IntervalMonthDayNano(Some(
-            interval(value).ok_or_else(|| text::invalid("interval", value))?,
-        )),
+        Type::BYTEA => {
+            ScalarValue::Binary(Some(hex(value).ok_or_else(|| literals::invalid("bytea", value))?))
+        }
+        Type::DATE => ScalarValue::Date32(Some(literals::date(value)?)),
+        Type::TIME => ScalarValue::Time64Microsecond(Some(literals::time(value)?)),
+        Type::TIMESTAMP => timestamp(pg, literals::timestamp(value)?),
+        Type::TIMESTAMPTZ => timestamp(pg, literals::timestamptz(value, zone)?),
+        Type::INTERVAL => {
+            let Interval { months, days, us } = literals::interval(value, Qualifier::NONE)?;
+            ScalarValue::new_interval_mdn(months, days, us * 1000)
+        }
         _ => ScalarValue::Utf8View(Some(value.to_owned())),
     })
 }
@@ -91,22 +94,20 @@ fn hex(text: &str) -> Option<Vec<u8>> {
     (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok()).collect()
 }
 
-fn interval(text: &str) -> Option<IntervalMonthDayNano> {
-    parse_interval_month_day_nano(&readable(text, &DataType::Interval(IntervalUnit::MonthDayNano))).ok()
-}
-
-fn array(item: &Type, bytes: &[u8], form: Form) -> Result<ScalarValue> {
+fn array(item: &Type, bytes: &[u8], form: Form, zone: &Zone) -> Result<ScalarValue> {
     let items = match form {
-        Form::Text => array_text::items(text::utf8(bytes)?),
+        Form::Text => array_text::items(utf8(bytes)?),
         Form::Binary => binary_items(bytes),
     };
     let items = items.ok_or_else(|| {
         Code::InvalidData
             .error(format!("malformed array: it must have one dimension, of {ITEMS_MAX} items at most"))
     })?;
-    let values =
-        items.iter().map(|bytes| parameter(item, bytes.as_deref(), form)).collect::<Result<Vec<_>>>()?;
-    let data_type = match parameter(item, None, form)?.data_type() {
+    let values = items
+        .iter()
+        .map(|bytes| parameter(item, bytes.as_deref(), form, zone))
+        .collect::<Result<Vec<_>>>()?;
+    let data_type = match parameter(item, None, form, zone)?.data_type() {
         DataType::Decimal128(..) => narrowest_decimal(&values),
         other => other,
     };

@@ -29,6 +29,7 @@ use berth_engine::search::{any_expression, any_operator};
 use berth_plan::Table;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
+use datafusion::config::ConfigOptions;
 use datafusion::error::DataFusionError;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::dml::InsertOp;
@@ -76,11 +77,12 @@ pub fn bind(statement: Statement, parameters: &[ScalarValue], provider: Provider
 pub fn optimise(plan: LogicalPlan, insert_into: Option<Arc<Table>>, provider: Provider) -> Result<Bound> {
     let reusable = !provider.folded_time() && !is_folded_too_early(&plan)?;
     let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone());
-    let finish = |plan| SESSION.optimizer().optimize(analyse(plan)?, &context, |_, _| {});
+    let finish = |plan| SESSION.optimizer().optimize(analyse(plan, &provider.analysis)?, &context, |_, _| {});
     let hider = Hider::new(&finish);
     let optimise = |plan| finish(hider.hide(prepare(plan)?)?.data);
     let (plan, shared) = shared::extract(plan, &provider.with_names.take(), &optimise)?;
-    Ok(Bound { plan: optimise(plan)?, shared, tables: provider.into_tables(), insert_into, reusable })
+    let plan = optimise(plan)?;
+    Ok(Bound { plan, shared, tables: provider.into_tables(), insert_into, reusable })
 }
 
 pub fn describe(statement: Statement, tables: &Tables) -> Result<Description> {
@@ -88,6 +90,7 @@ pub fn describe(statement: Statement, tables: &Tables) -> Result<Description> {
     let parameters = parameter_types(&plan)?;
     let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
     let plan = prepare(complete(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?)?;
+    let analyse = |plan| analyse(plan, SESSION.config_options());
     let plan = analyse(Hider::new(&analyse).hide(plan)?.data)?;
     let fields = plan.schema().fields().iter();
     let fields = fields.map(|field| Field::new(column_name(field.name()), field.data_type().clone(), true));
@@ -171,8 +174,8 @@ fn prepare(plan: LogicalPlan) -> Result<LogicalPlan> {
     membership::quantifiers_as_exists(plan)
 }
 
-fn analyse(plan: LogicalPlan) -> Result<LogicalPlan> {
-    SESSION.analyzer().execute_and_check(plan, SESSION.config_options(), |_, _| {})
+fn analyse(plan: LogicalPlan, config: &ConfigOptions) -> Result<LogicalPlan> {
+    SESSION.analyzer().execute_and_check(plan, config, |_, _| {})
 }
 
 /// Whether planning will compute a value that the next run must compute again.
@@ -184,7 +187,8 @@ fn is_folded_too_early(plan: &LogicalPlan) -> Result<bool> {
     })
 }
 
-/// Whether it is a call of a function that is constant for one statement only, as `now()` is.
+/// Whether it is constant for one statement only, as `now()` and `'today'` are.
 fn is_stable(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable)
+        || berth_engine::is_relative_time(expr)
 }

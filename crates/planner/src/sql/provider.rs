@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
 use berth_engine::reference::missing_table;
+use berth_literals::Zone;
 use berth_plan::{Table, TableState};
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::TreeNode;
-use datafusion::common::{DFSchema, Result, TableReference, plan_datafusion_err};
+use datafusion::common::{Result, TableReference, plan_datafusion_err};
 use datafusion::config::ConfigOptions;
-use datafusion::datasource::provider_as_source;
+use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::planner::{ContextProvider, ExprPlanner, RelationPlanner, TypePlanner};
 use datafusion::logical_expr::simplify::SimplifyContext;
@@ -40,6 +41,8 @@ pub struct Provider<'a> {
     fragments: Option<Fragments<'a>>,
     used: RefCell<Vec<Arc<Table>>>,
     folded_time: Cell<bool>,
+    /// For the analyser, with the session's time zone.
+    pub(super) analysis: Arc<ConfigOptions>,
     /// The names of the statement's WITH queries.
     pub(super) with_names: RefCell<Vec<String>>,
 }
@@ -51,8 +54,16 @@ impl<'a> Provider<'a> {
             fragments: None,
             used: RefCell::default(),
             folded_time: Cell::new(false),
+            analysis: SESSION.config_options().clone(),
             with_names: RefCell::default(),
         }
+    }
+
+    pub fn in_zone(mut self, zone: &Zone) -> Provider<'a> {
+        if *zone != Zone::default() {
+            berth_engine::set_time_zone(Arc::make_mut(&mut self.analysis), zone);
+        }
+        self
     }
 
     pub fn with_fragments(self, fragments: Fragments<'a>) -> Provider<'a> {
@@ -61,10 +72,19 @@ impl<'a> Provider<'a> {
 
     /// A literal, if `expr` is constant. For the places where DataFusion takes nothing else.
     pub(super) fn computed(&self, expr: Expr) -> Result<Expr> {
-        self.folded_time.set(self.folded_time.get() || expr.exists(|part| Ok(is_stable(part)))?);
+        Ok(self.arguments("", vec![expr])?.swap_remove(0))
+    }
+
+    /// Those of a table function, [`computed`](Self::computed).
+    fn arguments(&self, function: &str, arguments: Vec<Expr>) -> Result<Vec<Expr>> {
+        let is_timed = arguments.iter().any(|each| each.exists(|part| Ok(is_stable(part))).unwrap_or(true));
+        self.folded_time.set(self.folded_time.get() || is_timed);
         let context = SimplifyContext::builder().with_config_options(SESSION.config_options().clone());
         let simplifier = ExprSimplifier::new(context.with_current_time().build());
-        simplifier.simplify(simplifier.coerce(expr, &DFSchema::empty())?)
+        series::analysed(function, arguments, &self.analysis)?
+            .into_iter()
+            .map(|each| simplifier.simplify(each))
+            .collect()
     }
 
     /// Whether [`computed`](Self::computed) has evaluated `now()` or the like.
@@ -97,8 +117,11 @@ impl ContextProvider for Provider<'_> {
     fn get_table_function_source(&self, name: &str, args: Vec<Expr>) -> Result<Arc<dyn TableSource>> {
         let function = SESSION.table_functions().get(name);
         let function = function.ok_or_else(|| plan_datafusion_err!("table function '{name}' not found"))?;
-        let args =
-            series::with_their_types(args.into_iter().map(|arg| self.computed(arg)).collect::<Result<_>>()?)?;
+        let args = self.arguments(name, args)?;
+        if let Some(rows) = series::by_the_calendar(name, &args)? {
+            return Ok(provider_as_source(Arc::new(ViewTable::new(rows, None))));
+        }
+        let args = series::with_their_types(args)?;
         Ok(provider_as_source(
             function.create_table_provider_with_args(TableFunctionArgs::new(&args, &*SESSION))?,
         ))

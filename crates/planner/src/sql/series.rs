@@ -7,12 +7,15 @@ use std::mem::replace;
 use berth_engine::syntax::{
     call, folded, has_part, has_subquery, is_name, plain_arguments, query, query_over, text,
 };
-use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{Expr as Bound, lit};
+use datafusion::common::{Result, ScalarValue, UnnestOptions};
+use datafusion::config::ConfigOptions;
+use datafusion::logical_expr::{Expr as Bound, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::sql::sqlparser::ast::{
     Expr, Function, FunctionArguments, Ident, ObjectName, Query, SelectItem, SetExpr, SetOperator,
     SetQuantifier, TableFactor, TableFunctionArgs, Value,
 };
+
+use super::{SESSION, analyse};
 
 /// Each is a level of the plan.
 const UNION_ROWS_MAX: usize = 50;
@@ -102,13 +105,55 @@ fn select(items: Vec<SelectItem>) -> Box<Query> {
     query
 }
 
+/// The arguments of a table function. DataFusion evaluates them as it binds, and no analyser rule would see them.
+pub fn analysed(name: &str, arguments: Vec<Bound>, config: &ConfigOptions) -> Result<Vec<Bound>> {
+    // As a call, they also get the types that they have in common, and the session's zone if they need it.
+    let is_call = name == SERIES && arguments.len() == 3;
+    let values = if is_call { vec![SESSION.scalar_functions()[SERIES].call(arguments)] } else { arguments };
+    let values = values.into_iter().enumerate().map(|(position, value)| value.alias(position.to_string()));
+    let plan = analyse(LogicalPlanBuilder::empty(true).project(values)?.build()?, config)?;
+    let values = plan.expressions().into_iter().map(|value| value.unalias_nested().data);
+    Ok(values
+        .flat_map(|value| match value {
+            Bound::ScalarFunction(call) if is_call => call.args,
+            other => vec![other],
+        })
+        .collect())
+}
+
+/// The rows of a series of timestamps that DataFusion's table function would get wrong: one that steps by days
+/// or months, or leaves the years that nanoseconds can count. The engine makes it as an array.
+pub fn by_the_calendar(name: &str, arguments: &[Bound]) -> Result<Option<LogicalPlan>> {
+    let (SERIES, [start, stop, Bound::Literal(ScalarValue::IntervalMonthDayNano(step), _), ..]) =
+        (name, arguments)
+    else {
+        return Ok(None);
+    };
+    let fits = |end: &Bound| matches!(end, Bound::Literal(ScalarValue::TimestampMicrosecond(Some(us), _), _) if us.checked_mul(1000).is_some());
+    if fits(start)
+        && fits(stop)
+        && step.is_some_and(|step| (step.months, step.days) == (0, 0) && step.nanoseconds != 0)
+    {
+        return Ok(None);
+    }
+    let array = SESSION.scalar_functions()[SERIES].call(arguments.to_vec()).alias("value");
+    let without_null = UnnestOptions::new().with_preserve_nulls(false);
+    LogicalPlanBuilder::empty(true)
+        .project([array])?
+        .unnest_column_with_options("value", without_null)?
+        .build()
+        .map(Some)
+}
+
 /// The constants of a series, in the only types that DataFusion takes.
-pub fn with_their_types(arguments: Vec<Bound>) -> Result<Vec<Bound>> {
+pub fn with_their_types(mut arguments: Vec<Bound>) -> Result<Vec<Bound>> {
+    // A step of hours is the same in any zone.
+    arguments.truncate(3);
     let kinds: Option<Vec<_>> = arguments.iter().map(|each| Some(each.as_literal()?.data_type())).collect();
     let Some(kinds) = kinds.as_deref().and_then(berth_engine::series_types) else { return Ok(arguments) };
     let values = arguments.iter().filter_map(Bound::as_literal);
     let typed = |(value, kind): (&ScalarValue, _)| match value {
-        ScalarValue::Null => Ok(lit(ScalarValue::Null)),
+        _ if value.is_null() => Ok(lit(ScalarValue::Null)),
         _ => value.cast_to(kind).map(lit),
     };
     values.zip(&kinds).map(typed).collect()

@@ -19,8 +19,8 @@ use datafusion::logical_expr::{
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 
-use super::analyse;
 use super::lateral::Lateral;
+use super::{SESSION, analyse};
 
 /// DataFusion's checks of a plan take time that doubles with each subquery inside another.
 const SHOWN_NESTING_MAX: usize = 3;
@@ -167,7 +167,7 @@ fn belongs_to_outer_query(call: &Expr) -> bool {
 
 /// Arguments need their final types, and a union or a CASE has that only after coercion.
 fn coerced_schema(inputs: &[&LogicalPlan]) -> Result<DFSchema> {
-    let coerce = |input: &&LogicalPlan| analyse((*input).clone());
+    let coerce = |input: &&LogicalPlan| analyse((*input).clone(), SESSION.config_options());
     let inputs = inputs.iter().map(coerce).collect::<Result<Vec<_>>>()?;
     Ok(merge_schema(&inputs.iter().collect::<Vec<_>>()))
 }

@@ -82,7 +82,7 @@ async fn check_query(
                 .unwrap(),
             always_split: rng.random_bool(0.3),
             join_filters: *[None, Some(true)].choose(rng).unwrap(),
-            for_export: false,
+            ..Options::default()
         };
         let mut outlines = String::new();
         let answer = async {

@@ -2,12 +2,17 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, TimeUnit};
+use berth_plan::ColumnType;
 use datafusion::common::tree_node::Transformed;
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::coerce_plan_expr_for_schema;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, RecursiveQuery};
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, RecursiveQuery, cast,
+};
+
+use crate::postgres::zone::is_instant;
 
 /// That of a plain `numeric`.
 const PLAIN_SCALE: i8 = 10;
@@ -24,6 +29,27 @@ pub(super) fn without_early_casts(mut plan: LogicalPlan) -> Result<Transformed<L
         {
             (*cell, changed) = (std::mem::take(to.expr.as_mut()), true);
         }
+    }
+    // Beside a date, a timestamp was cast to nanoseconds without a zone, a type that no statement can name.
+    for (column, field) in rows.schema.fields().iter().enumerate() {
+        if !matches!(field.data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _)) {
+            continue;
+        }
+        let mut kind = ColumnType::Timestamp;
+        for cell in rows.values.iter_mut().map(|row| &mut row[column]) {
+            if let Expr::Cast(to) = cell
+                && to.field.data_type() == field.data_type()
+            {
+                *cell = std::mem::take(&mut to.expr);
+            }
+            if cell.get_type(&DFSchema::empty()).is_ok_and(|own| is_instant(&own)) {
+                kind = ColumnType::TimestampTz;
+            }
+        }
+        rows.values
+            .iter_mut()
+            .for_each(|row| row[column] = cast(std::mem::take(&mut row[column]), kind.arrow()));
+        changed = true;
     }
     Ok(Transformed::new_transformed(plan, changed))
 }

@@ -25,7 +25,7 @@ use datafusion::scalar::ScalarValue;
 use super::aggregates::{SQL_SUM, SUM};
 use super::arithmetic::Arithmetic;
 use super::digits::ROUND_AS_NUMERIC;
-use super::{bits, rewrite_node};
+use super::{bits, quoted, rewrite_node};
 use early_types::{check_digits_kept, with_types_kept, without_early_casts};
 
 /// Of two that meet, the later wins.
@@ -67,7 +67,7 @@ impl Follower {
             inputs.push(numbers);
             Ok(input)
         })?;
-        let plan = plan.transform_data(without_early_casts)?;
+        let plan = plan.transform_data(without_early_casts)?.transform_data(quoted::in_set_operation)?;
         let this = RefCell::new(&mut *self);
         let mut plan = plan
             .transform_data(|node| rewrite_node(node, |expr, schema| this.borrow_mut().expr(expr, schema)))?;
@@ -141,7 +141,8 @@ impl Follower {
             subquery.subquery = Arc::new(plan.data);
             let is_value = matches!(expr, Expr::ScalarSubquery(_));
             self.pending.push(numbers.first().copied().filter(|_| is_value).unwrap_or(Number::Other));
-            return Ok(Transformed::new_transformed(expr, plan.transformed));
+            let was_quoted = quoted::before_subquery(&mut expr)?;
+            return Ok(Transformed::new_transformed(expr, plan.transformed || was_quoted));
         }
         let number = match &expr {
             Expr::Column(column) => self.scope().get(column).copied(),

@@ -13,6 +13,7 @@ use crate::postgres::syntax::{
     plain_arguments, quoted, text, whole,
 };
 use crate::postgres::templates::PARSE;
+use crate::postgres::time::ROUND;
 use crate::postgres::{arrays, patterns, refusals, regex};
 
 /// PostgreSQL's name for a function, and DataFusion's.
@@ -30,13 +31,17 @@ const REWRITTEN: &[&str] = &[
     "age",
     "array_agg",
     "array_length",
+    "current_date",
+    "current_time",
+    "current_timestamp",
     "date",
-    "date_trunc",
     "format",
     "lag",
     "lead",
+    "localtime",
     "localtimestamp",
     "make_timestamp",
+    "make_timestamptz",
     "mod",
     "mode",
     "percentile_cont",
@@ -46,6 +51,7 @@ const REWRITTEN: &[&str] = &[
     "string_agg",
     "to_date",
     "to_timestamp",
+    "today",
     "unnest",
 ];
 
@@ -74,18 +80,11 @@ pub(super) fn respelt_call(mut function: Function) -> Expr {
 /// A call of one of [`REWRITTEN`], in other terms.
 fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
     let timestamp = DataType::Timestamp(None, TimezoneInfo::None);
+    let timestamptz = DataType::Timestamp(None, TimezoneInfo::Tz);
+    let today = || cast(call("now", []), DataType::Date);
     match (name, &arguments[..], &function.within_group[..]) {
         ("array_agg" | "string_agg", _, []) => {
             sorted_set(&function, &arguments).unwrap_or(Expr::Function(function))
-        }
-        ("date_trunc", [unit, instant, zone], [])
-            if quoted(zone).is_some() && quoted(unit).is_some_and(is_day_or_longer) =>
-        {
-            let instant = cast(instant.clone(), DataType::Timestamp(None, TimezoneInfo::Tz));
-            call(
-                "timezone",
-                [zone.clone(), call("date_trunc", [unit.clone(), call("timezone", [zone.clone(), instant])])],
-            )
         }
         ("format", [template, values @ ..], []) => {
             quoted(template).and_then(|template| patterns::formatted(template, values)).unwrap_or_else(|| {
@@ -110,12 +109,34 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
         {
             with_own_default(function, [value, offset, default].map(Expr::clone))
         }
+        ("make_timestamptz", _, []) if matches!(arguments.len(), 6 | 7) => {
+            let local = rewritten("make_timestamp", arguments[..6].to_vec(), function);
+            match arguments.get(6).map(|zone| (zone, quoted(zone))) {
+                None => cast(local, timestamptz),
+                // Here, unlike after AT TIME ZONE, `+01` would be east of Greenwich.
+                Some((zone, Some(name))) if name.starts_with(char::is_alphabetic) => {
+                    call("timezone", [zone.clone(), local])
+                }
+                Some(_) => refusals::refusal("make_timestamptz with a zone that is not a constant name"),
+            }
+        }
+        // DataFusion's own would not be in the session's zone.
+        ("current_date" | "today", [], []) => today(),
+        ("current_time" | "localtime", [], []) => {
+            cast(call("now", []), DataType::Time(None, TimezoneInfo::None))
+        }
+        ("current_timestamp", [digits], []) => call(ROUND.name, [call("now", []), digits.clone()]),
+        ("localtimestamp", [digits], []) => {
+            call(ROUND.name, [cast(call("now", []), timestamp), digits.clone()])
+        }
         ("localtimestamp", [], []) => cast(call("now", []), timestamp),
         ("date", [value], []) => cast(value.clone(), DataType::Date),
-        ("age", [since], []) => call("age", [call("current_date", []), since.clone()]),
+        ("age", [since], []) => call("age", [today(), since.clone()]),
         ("array_length", [_, _], []) => call("nullif", [Expr::Function(function), whole(0)]),
         ("mod", [left, right], []) => binary(left.clone(), BinaryOperator::Modulo, right.clone()),
-        ("to_timestamp", [text, template], []) => call(PARSE.name, [text.clone(), template.clone()]),
+        ("to_timestamp", [text, template], []) => {
+            cast(call(PARSE.name, [text.clone(), template.clone()]), timestamptz)
+        }
         ("to_date", [text, template], []) => {
             cast(call(PARSE.name, [text.clone(), template.clone()]), DataType::Date)
         }
@@ -212,11 +233,6 @@ fn made_interval(arguments: &[FunctionArg]) -> Option<Expr> {
         Some(binary(interval(&format!("1 {unit}")), BinaryOperator::Multiply, count.clone()))
     };
     joined(arguments.iter().enumerate().map(part).collect::<Option<_>>()?, &BinaryOperator::Plus)
-}
-
-/// Below a day, an hour that the clocks show twice would be ambiguous.
-fn is_day_or_longer(unit: &str) -> bool {
-    ["day", "week", "month", "quarter", "year"].contains(&&*unit.to_ascii_lowercase())
 }
 
 /// Those that an ordered-set aggregate is given, as an array.

@@ -12,8 +12,8 @@ use berth_plan::{Code, ColumnType};
 use datafusion::error::Result;
 
 use super::arithmetic::decimal;
-use super::print;
 use super::scalar::{Scalar, is_untyped};
+use super::{print, zone};
 use crate::error::wrap;
 
 /// It bounds a result too, which no memory pool sees.
@@ -22,6 +22,7 @@ const TEMPLATE_BYTES_MAX: usize = 1000;
 pub(super) const TO_CHAR: Scalar = Scalar {
     name: "to_char",
     takes: |kinds| {
+        let (kinds, zone) = zone::optional(kinds, 2)?;
         let value = match kinds {
             [DataType::Timestamp(_, None) | DataType::Null, _] => ColumnType::Timestamp.arrow(),
             [DataType::Timestamp(..) | DataType::Date32, _] => ColumnType::TimestampTz.arrow(),
@@ -29,17 +30,17 @@ pub(super) const TO_CHAR: Scalar = Scalar {
             [kind, _] => decimal::holding(kind)?,
             _ => return None,
         };
-        is_untyped(&kinds[1]).then(|| vec![value, DataType::Utf8View])
+        is_untyped(&kinds[1]).then(|| [value, DataType::Utf8View].into_iter().chain(zone).collect())
     },
     gives: |_| DataType::Utf8View,
     compute: to_char,
 };
 
-/// `to_timestamp` and `to_date` with a template.
+/// The local time for `to_timestamp` and `to_date` with a template.
 pub(super) const PARSE: Scalar = Scalar {
     name: "parse_timestamp",
     takes: |kinds| (kinds.len() == 2 && kinds.iter().all(is_untyped)).then(|| vec![DataType::Utf8View; 2]),
-    gives: |_| ColumnType::TimestampTz.arrow(),
+    gives: |_| ColumnType::Timestamp.arrow(),
     compute: |arguments| {
         let mut templates = Templates::new(time::Template::new);
         let parse = |row| match row {
@@ -47,8 +48,7 @@ pub(super) const PARSE: Scalar = Scalar {
             _ => Ok(None),
         };
         let rows = arguments[0].as_string_view().iter().zip(arguments[1].as_string_view());
-        let instants: TimestampMicrosecondArray = rows.map(parse).collect::<Result<_>>()?;
-        Ok(Arc::new(instants.with_data_type(ColumnType::TimestampTz.arrow())))
+        Ok(Arc::new(rows.map(parse).collect::<Result<TimestampMicrosecondArray>>()?))
     },
 };
 
@@ -80,10 +80,11 @@ impl<'a, T> Templates<'a, T> {
 fn to_char(arguments: &[ArrayRef]) -> Result<ArrayRef> {
     let (values, templates) = (&arguments[0], &arguments[1]);
     match *values.data_type() {
-        DataType::Timestamp(_, ref zone) => {
+        DataType::Timestamp(_, ref label) => {
+            let zone = label.as_ref().map(|_| zone::constant(arguments.get(2))).transpose()?;
             let instants = values.as_primitive::<TimestampMicrosecondType>().iter();
             format(instants, templates, time::Template::new, |us, template, out| {
-                template.format(us, zone.is_some(), out)
+                template.format(us, zone.as_ref(), out)
             })
         }
         DataType::Decimal128(_, scale) => {

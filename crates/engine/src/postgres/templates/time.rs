@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use arrow::temporal_conversions::timestamp_us_to_datetime;
+use berth_literals::Zone;
 use berth_plan::Code;
 use chrono::{Datelike, Month, NaiveDate, NaiveDateTime, Timelike};
 use datafusion::common::not_impl_err;
@@ -17,11 +18,19 @@ const NAME_WIDTH: usize = 9;
 #[derive(Clone, Copy)]
 enum Field {
     /// With its width. A wider value is cut to it if `wraps`, as the year in `YY`.
-    Number { width: usize, wraps: bool, of: fn(NaiveDateTime) -> u32 },
+    Number {
+        width: usize,
+        wraps: bool,
+        of: fn(NaiveDateTime) -> u32,
+    },
     /// It takes its case from the template.
-    Word { width: usize, of: fn(NaiveDateTime) -> &'static str },
-    /// What stands for UTC.
-    Zone(&'static str),
+    Word {
+        width: usize,
+        of: fn(NaiveDateTime) -> &'static str,
+    },
+    /// Of the seconds east of UTC.
+    Offset(fn(i64) -> String),
+    ZoneName,
 }
 
 const fn number(width: usize, of: fn(NaiveDateTime) -> u32) -> Field {
@@ -92,10 +101,13 @@ const FIELDS: &[(&str, Field)] = &[
     ("PM", MERIDIEM),
     ("A.M.", DOTTED),
     ("P.M.", DOTTED),
-    ("OF", Field::Zone("+00")),
-    ("TZH", Field::Zone("+00")),
-    ("TZM", Field::Zone("00")),
-    ("TZ", Field::Zone("UTC")),
+    ("OF", Field::Offset(|east_s| Zone::offset_text(east_s / 60 * 60))),
+    (
+        "TZH",
+        Field::Offset(|east_s| format!("{}{:02}", if east_s < 0 { '-' } else { '+' }, east_s.abs() / 3600)),
+    ),
+    ("TZM", Field::Offset(|east_s| format!("{:02}", east_s.abs() / 60 % 60))),
+    ("TZ", Field::ZoneName),
 ];
 /// PostgreSQL knows these too, so they must not be taken for plain text.
 const REFUSED: &[&str] =
@@ -158,9 +170,12 @@ impl Template {
         Ok(Template(items))
     }
 
-    pub fn format(&self, us: i64, is_zoned: bool, out: &mut String) -> Result<()> {
+    /// `us` is an instant if there is a `zone`, and else a local time.
+    pub fn format(&self, us: i64, zone: Option<&Zone>, out: &mut String) -> Result<()> {
         let out_of_range = || wrap(Code::OutOfRange.error("timestamp out of range"));
-        let time = timestamp_us_to_datetime(us).ok_or_else(out_of_range)?;
+        let east_s = zone.map_or(0, |zone| zone.east_s(us));
+        let time =
+            timestamp_us_to_datetime(us.saturating_add(east_s * 1_000_000)).ok_or_else(out_of_range)?;
         for item in &self.0 {
             let (name, field, written, padding, ordinal) = match item {
                 Item::Plain(character) => {
@@ -179,8 +194,8 @@ impl Template {
                     out.extend(ordinal.as_ref().map(|case| cased_like(case, ordinal_suffix(value))));
                 }
                 Field::Word { width, of } => write!(out, "{:width$}", of(time), width = width * padding)?,
-                Field::Zone(text) if is_zoned || name != "TZ" => out.push_str(text),
-                Field::Zone(_) => {}
+                Field::Offset(text) => out.push_str(&text(east_s)),
+                Field::ZoneName => out.extend(zone.map(|zone| zone.abbreviation(us))),
             }
             match field {
                 Field::Number { .. } => {}

@@ -112,7 +112,8 @@ impl Connection {
         let formats = Formats(bind.parameter_format_codes);
         formats.check(types.len())?;
         let parameters = types.iter().zip(&bind.parameters).enumerate().map(|(index, (pg, bytes))| {
-            let value = parameter(pg, bytes.as_deref(), formats.form(index));
+            let value =
+                parameter(pg, bytes.as_deref(), formats.form(index), self.session.settings.time_zone());
             value.map_err(|error| error.at(format_args!("parameter ${}", index + 1)))
         });
         let (parameters, formats) =

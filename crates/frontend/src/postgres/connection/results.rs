@@ -2,6 +2,7 @@
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
+use berth_literals::Zone;
 use berth_plan::{Code, Result};
 use bytes::BufMut;
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW as DATA_ROW, RowDescription};
@@ -60,12 +61,12 @@ pub fn column_count(schema: &Schema) -> Result<i16> {
     }
 }
 
-fn encoders(batch: &RecordBatch, formats: &Formats) -> Result<Vec<Encoder>> {
+fn encoders(batch: &RecordBatch, formats: &Formats, zone: &Zone) -> Result<Vec<Encoder>> {
     batch
         .columns()
         .iter()
         .enumerate()
-        .map(|(index, column)| Encoder::new(column, formats.form(index)))
+        .map(|(index, column)| Encoder::new(column, formats.form(index), zone))
         .collect()
 }
 
@@ -111,7 +112,7 @@ impl Connection {
         let mut sent = 0;
         while sent < most {
             let Some(batch) = self.wire.watch(interrupt.guard(rows.next(most - sent))).await? else { break };
-            let columns = encoders(&batch, formats)?;
+            let columns = encoders(&batch, formats, self.session.settings.time_zone())?;
             for row in 0..batch.num_rows() {
                 self.wire.send_with(kind, |out| body(&columns, row, out))?;
                 if self.wire.is_full() {

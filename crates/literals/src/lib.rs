@@ -1,0 +1,36 @@
+//! Reads values from text as PostgreSQL 15 does, with `DateStyle` at `ISO, MDY`.
+//!
+//! Every way in which text becomes a value comes here: typed literals, quoted constants, casts, parameters and
+//! COPY. A text gives PostgreSQL's value or an error. `tests/spellings.rs` holds it to that.
+//!
+//! Dates are days since 1970, and timestamps microseconds since then. An *instant* is counted in UTC, and a
+//! *local time* is what the clocks of some [`Zone`] show, counted as if that were UTC.
+
+pub mod calendar;
+mod datetime;
+mod fields;
+mod interval;
+mod keyword;
+mod number;
+mod unit;
+mod zone;
+
+use berth_plan::{Code, Error};
+
+pub use datetime::{date, time, timestamp, timestamptz};
+pub use interval::{Interval, Qualifier, interval};
+pub use number::{Decimal, boolean, decimal, exact_decimal, float, integer};
+pub use unit::Unit;
+pub use zone::Zone;
+
+pub fn invalid(kind: &str, text: &str) -> Error {
+    Code::InvalidData.error(format!("invalid input for type {kind}: \"{}\"", excerpt(text)))
+}
+
+/// As much of a text as an error quotes.
+pub fn excerpt(text: &str) -> String {
+    match text.char_indices().nth(80) {
+        Some((end, _)) => format!("{}...", &text[..end]),
+        None => text.to_owned(),
+    }
+}
