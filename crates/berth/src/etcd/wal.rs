@@ -18,6 +18,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use prost::Message;
+use rustix::fs::{FallocateFlags, fallocate};
 
 use super::raft::{Entry, HardState, Identity, Position, Summary};
 
@@ -27,7 +28,8 @@ const STATE: i64 = 3;
 const CHECKSUM: i64 = 4;
 const SNAPSHOT: i64 = 5;
 const LENGTH_BITS: u32 = 56;
-/// etcd's own limit.
+/// These two are etcd's own.
+const FILE_BYTES: u64 = 64_000_000;
 const RECORD_BYTES_MAX: u64 = 10 << 20;
 
 #[derive(Message)]
@@ -140,6 +142,8 @@ impl Wal {
             self.last_file_bytes += 8 + record.len() as u64;
         }
         frames.flush()?;
+        // Only to make etcd's syncs cheaper, so a file system may refuse.
+        let _ = fallocate(&file, FallocateFlags::empty(), 0, FILE_BYTES);
         Ok(file.sync_all()?)
     }
 
@@ -252,7 +256,8 @@ mod tests {
         wal.append(&own, state).unwrap();
         let Wal { last_file, last_file_bytes, .. } = read();
         read().append(&newer, state).unwrap();
-        let whole = fs::read(&last_file).unwrap();
+        let mut whole = fs::read(&last_file).unwrap();
+        whole.truncate(read().last_file_bytes as usize);
         for crashed_at in last_file_bytes as usize..=whole.len() {
             fs::write(&last_file, &whole[..crashed_at]).unwrap();
             assert!([&own, &newer].contains(&&read().entries), "at byte {crashed_at}");
