@@ -41,7 +41,7 @@ commit or a leak.
 | 600 | 12 | 300 | 146,531 | 8,673 | 0 of 44,869 | all held; of `d54e05f` |
 
 The runs that were cut short took no census, and did not look for leaks. The last five on 600 workers had 8,192 buckets. Two of them found
-[a flaw in how etcd members restart](etcd-members.md#a-restart-must-not-cost-a-disk), and the same seed held once that was mended, on a host that also ran
+[a flaw in how etcd members restart](etcd-members.md#the-first-design-and-how-it-failed), and the same seed held once that was mended, on a host that also ran
 the test suite. It freed a cancelled query in 0.24 s at worst, a timed-out one in 1.02 s, and a lost coordinator's in 4.8 s.
 
 The first two on 600 workers were starved, which [has an entry of its own](starved-workers.md). In the first run every query that failed with one worker down
