@@ -52,7 +52,7 @@ pub(super) enum Bound {
     Matches,
     /// It gives the groups of that match.
     Captures,
-    /// It finds all matches.
+    /// It finds all matches. That can be quadratic, so it asks the meter between them.
     MatchesAll,
     /// It finds all matches, and each becomes the third argument, which may name its groups.
     ReplacesMatches,
@@ -123,8 +123,7 @@ impl Bound {
         bytes += pattern.atoms.min(1e6) * groups * SLOT * 8.0;
         steps += text * pattern.atoms * (16.0 + groups);
         if matches!(self, Bound::MatchesAll | Bound::ReplacesMatches) {
-            steps +=
-                text * (100.0 + if pattern.reads_ahead { call.widest(0) * pattern.atoms / 2.0 } else { 0.0 });
+            steps += text * 100.0;
         }
         let made = match self {
             Bound::Captures => (text + rows * SLOT) * (groups + 1.0),

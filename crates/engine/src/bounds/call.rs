@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::compute::{concat, take};
 use arrow::datatypes::{DataType, FieldRef};
 use berth_plan::Code;
@@ -132,6 +132,10 @@ impl Bounded {
                 constant => constant.into_array(rows.len())?,
             };
             part.shrink_to_fit();
+            // A few short views would keep each part's own copy of a constant alive.
+            if let Some(texts) = part.as_string_view_opt() {
+                part = Arc::new(texts.gc());
+            }
             let part_bytes = sizes::all_bytes(&part);
             bytes += part_bytes;
             if bytes > RESULT_BYTES_MAX {
@@ -146,10 +150,12 @@ impl Bounded {
         Ok(concat(&parts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
     }
 
-    /// Charges for a result of no fixed width.
+    /// Charges for a result of no fixed width, which may keep a copy of the constants that it was given.
     fn keep(&self, result: &ColumnarValue, given_bytes: usize) -> Result<()> {
         let (array, bytes) = match result {
-            ColumnarValue::Array(array) => (Some(array), sizes::all_bytes(array) + array.len() * SLOT_BYTES),
+            ColumnarValue::Array(array) => {
+                (Some(array), sizes::all_bytes(array).max(given_bytes) + array.len() * SLOT_BYTES)
+            }
             ColumnarValue::Scalar(value) => (None, sizes::scalar_bytes(value)),
         };
         if bytes > RESULT_BYTES_MAX { Err(self.too_large()) } else { meter::hold(array, bytes, given_bytes) }

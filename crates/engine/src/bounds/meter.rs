@@ -30,6 +30,8 @@ const FOLDING_BYTES_MAX: usize = 96 << 20;
 const FOLDED_BYTES_MAX: usize = 1 << 20;
 /// For all the calls of one statement, but the trivial ones, which its length bounds.
 const FOLDING_STEPS_MAX: f64 = 2e9;
+/// For the loops that no bound counts.
+const FOLDING_TIME_MAX: Duration = Duration::from_secs(4);
 const TRIVIAL_STEPS: f64 = 1e4;
 
 thread_local! {
@@ -39,7 +41,7 @@ thread_local! {
 
 pub(crate) enum Meter {
     Running(Running),
-    Folding { bytes_left: usize, steps_left: f64 },
+    Folding { bytes_left: usize, steps_left: f64, began: Instant },
 }
 
 pub(crate) struct Running {
@@ -151,8 +153,12 @@ fn if_running(change: impl FnOnce(&mut Running)) {
 }
 
 /// For a loop that cannot yield. An error if its query was cancelled.
-pub(super) fn check() -> Result<()> {
-    with_meter(|meter| if let Meter::Running(running) = meter { running.check() } else { Ok(()) })
+pub(crate) fn check() -> Result<()> {
+    with_meter(|meter| match meter {
+        Meter::Running(running) => running.check(),
+        Meter::Folding { began, .. } if began.elapsed() > FOLDING_TIME_MAX => Err(too_large_to_fold()),
+        Meter::Folding { .. } => Ok(()),
+    })
 }
 
 fn with_meter(ask: impl FnOnce(&mut Meter) -> Result<()>) -> Result<()> {
@@ -188,7 +194,7 @@ impl Meter {
     }
 
     fn for_folding() -> Meter {
-        Meter::Folding { bytes_left: FOLDED_BYTES_MAX, steps_left: FOLDING_STEPS_MAX }
+        Meter::Folding { bytes_left: FOLDED_BYTES_MAX, steps_left: FOLDING_STEPS_MAX, began: Instant::now() }
     }
 }
 

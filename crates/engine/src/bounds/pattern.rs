@@ -22,8 +22,6 @@ pub(super) struct Pattern {
     /// With each counted repetition written out. The slowest search visits each at every byte of the text.
     pub atoms: f64,
     pub groups: f64,
-    /// Whether a search can read far past its match, so that finding all matches is quadratic, as with `.*x|a`.
-    pub reads_ahead: bool,
     pub compile_bytes: f64,
     pub compile_steps: f64,
 }
@@ -45,15 +43,12 @@ impl Pattern {
     /// It errs on the high side: in doubt a sign is an atom, and a count repeats all of its group so far.
     pub fn of_regex(text: &str) -> Pattern {
         let (mut whole, mut last, mut outer) = (Part::default(), Part::default(), Vec::new());
-        let (mut classes, mut wide_classes, mut groups, mut has_loop, mut has_choice) =
-            (0.0, 0.0, 0.0, false, false);
+        let (mut classes, mut wide_classes, mut groups) = (0.0, 0.0, 0.0);
         // A parenthesis in a class or a comment is no group, and could hide what a count repeats.
         let (mut in_class, mut is_doubtful) = (false, text.contains('#'));
         let is_wide = !text.is_ascii() || ["\\x", "\\u", "\\U"].iter().any(|escape| text.contains(escape));
         let (mut signs, mut previous) = (text.char_indices(), ' ');
         while let Some((at, sign)) = signs.next() {
-            has_choice |= sign == '|' || previous == ')' && "*+?{".contains(sign);
-            has_loop |= "*+".contains(sign) || previous == ',' && sign == '}';
             is_doubtful |= in_class && "()[".contains(sign) || "[^".contains(previous) && sign == ']';
             previous = sign;
             let escaped = if sign == '\\' { signs.next().map(|(_, escaped)| escaped) } else { None };
@@ -74,8 +69,6 @@ impl Pattern {
                     whole = whole.plus(last, times - 1.0);
                     last = Part::default().plus(last, times);
                     signs.find(|(_, sign)| *sign == '}');
-                    has_loop |=
-                        text[at..].split('}').next().is_some_and(|count| count.trim_end().ends_with(','));
                 }
                 '*' | '+' | '?' => whole.atoms += 1.0,
                 ']' if in_class => in_class = false,
@@ -102,7 +95,6 @@ impl Pattern {
         Pattern {
             atoms: atoms + 1.0,
             groups,
-            reads_ahead: has_loop && has_choice,
             compile_bytes: letters * LETTER_BYTES
                 + classes * CLASS_BYTES
                 + (atoms * LETTER_BYTES * 4.0 + repeated * CLASS_BYTES * 8.0).min(AUTOMATA_BYTES_MAX),
@@ -118,7 +110,6 @@ impl Pattern {
         Pattern {
             atoms: self.atoms.max(other.atoms),
             groups: self.groups.max(other.groups),
-            reads_ahead: self.reads_ahead || other.reads_ahead,
             compile_bytes: self.compile_bytes.max(other.compile_bytes),
             compile_steps: self.compile_steps.max(other.compile_steps),
         }
@@ -158,12 +149,5 @@ mod tests {
             let atoms = Pattern::of_regex(pattern).atoms;
             assert!((at_least..=at_most).contains(&atoms), "{pattern} has {atoms}");
         }
-    }
-
-    #[test]
-    fn only_a_loop_with_a_choice_reads_ahead() {
-        let reads_ahead = |pattern| Pattern::of_regex(pattern).reads_ahead;
-        assert!([".*x|a", "a(.*x)?", "a(.{2,}x)?"].into_iter().all(reads_ahead));
-        assert!(![r"\s+", "a|b", "(a.*)x"].into_iter().any(reads_ahead));
     }
 }

@@ -22,7 +22,7 @@ use crate::values::TABLE;
 const LIMIT_BYTES: usize = 64 << 20;
 /// What a thread holds without a reservation, and a buffer that has just doubled but is not yet written to.
 const SLACK_BYTES: usize = 80 << 20;
-const CANCEL_AFTER: Duration = Duration::from_millis(40);
+const CANCEL_AFTER: Duration = Duration::from_millis(150);
 /// The promise. It is held against CPU time, which a busy machine does not stretch.
 const FREED_WITHIN: Duration = Duration::from_secs(10);
 const THREADS: usize = 8;

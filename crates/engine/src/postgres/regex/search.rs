@@ -10,11 +10,12 @@ use quick_cache::sync::Cache;
 use super::automaton::Scratch;
 use super::pattern::{Pattern, Span};
 use super::syntax::Flags;
-use crate::error::wrap;
+use crate::bounds::meter;
+use crate::error::{error, wrap};
 
 /// Compiling costs more than searching a batch. A pattern can take 10 MB, so few are kept.
 static COMPILED: LazyLock<Cache<(String, Flags), Arc<Pattern>>> = LazyLock::new(|| Cache::new(16));
-/// Of all that one call gives for a batch. No memory pool sees it.
+/// Of all that one call gives for a batch.
 const RESULT_BYTES_MAX: usize = 256 << 20;
 const BYTES_PER_PIECE: usize = 16;
 
@@ -49,6 +50,7 @@ pub(super) struct Search<'a> {
     pub options: Options<'a>,
     /// Where the next match may start. Past the text's end when there is none.
     from: usize,
+    unchecked_bytes: usize,
     scratch: &'a mut Scratch,
     result_bytes: &'a mut usize,
 }
@@ -90,6 +92,7 @@ pub(super) fn for_rows(
             pattern,
             options,
             from,
+            unchecked_bytes: 0,
             scratch: &mut scratch,
             result_bytes: &mut result_bytes,
         }))
@@ -145,6 +148,12 @@ impl<'a> Search<'a> {
         while self.from <= self.text.len()
             && let Some(span) = self.pattern.find(self.text, self.from, self.scratch)?
         {
+            // Each search may read all the rest, as that for `.*x|a` does.
+            self.unchecked_bytes += self.text.len() - self.from;
+            if self.unchecked_bytes > self.text.len() + 1024 {
+                self.unchecked_bytes = 0;
+                meter::check().map_err(error)?;
+            }
             let next_character = self.text[span.end..].chars().next().map_or(1, char::len_utf8);
             self.from = span.end + if span.is_empty() { next_character } else { 0 };
             match self.options.skipped_matches.checked_sub(1) {

@@ -1,0 +1,63 @@
+# Bounds on functions
+
+## The problem
+
+From outside, at 5970c6f, one statement ended every worker (`approx_percentile_cont` with 10¹⁵ centroids, spread by
+retries), one took workers with limits of 768 MiB past 2,500 (`array_agg(body) OVER ()`), and one ran on 30 s after its
+cancel (`levenshtein` of long texts) while `/healthz` said ok. We guarded about a dozen functions by name, and every other was free.
+
+## Options
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| The allocator refuses | A failed allocation aborts a Rust process, and an allocator must not unwind |
+| A process for each query | Workers share their cache and their decoded bodies between queries that last milliseconds. Planning, which shares little, [does run so](../docs/sql.md#limits-of-planning) |
+| Our own interruptible copy of each function | About 200 of them, and the next one is unguarded again |
+| A declared bound, without which a function is refused | |
+
+## How it works
+
+[`engine/src/bounds`](../crates/engine/src/bounds/mod.rs) sorts functions into under twenty kinds, each with a formula for bytes and steps.
+The formulas are pessimistic. That is affordable because a batch that could cost too much is halved, down to one row, and only
+what a part really gave stays charged. The cancel is looked at between parts.
+
+Functions of fixed-width values, such as arithmetic, are not wrapped at all. The others pay a pass over their arguments' lengths for each batch, as
+do text columns that come from a scan or a join. A thread may hold 16 MiB without touching the query's pool. What this
+costs a dashboard has not been measured.
+
+Stopping is not enough: a batch of slow calls holds its thread until the timeout. An expression cannot yield, so after about 60 ms
+in one poll the thread [starts another in its place](../crates/worker/src/run_queue.rs) and goes on at a low priority.
+
+## What the enumeration found
+
+`engine/tests/extremes` takes the functions from the session, finds their signatures by trying types, and calls them with extreme
+constants and columns, under a limit of 64 MiB and a counting allocator. We thought that bounding the calls would be most of it.
+With every call bounded, it still found these:
+
+| Statement | Peak | Cause |
+|---|---|---|
+| `ROW(s, repeat('a', 1000000))` | 1,961 MiB | Our own shortcut computed it once for each value of `s`, within the bound, and then copied it to every row |
+| `string_agg(s, ... ORDER BY ...)` by group | 1,953 MiB | A batch of views of one long text is small until something copies it. Inputs and joins now give portions of 8 MiB |
+| `array_element(range(200000, 400000), n)` | 937 MiB | Each part's result kept the room that its builder had reserved |
+| A window with `ORDER BY` over repeated text | 261 MiB | DataFusion's sort counts shared buffers once, and copies each value when it spills |
+| `unnest(range(200000))` beside a small array | over 3 GiB asked for | Arrow's `take` makes room by the average row, and counts the items that a slice has left out |
+| `substr(repeat('a', 1000000), n)` | 171 MiB in 40 ms | Empty views kept each part's copy of the constant alive. Only a run of 1,000 calls a function met it; the default is 40 |
+
+Two wrong guesses:
+
+- At first a batch whose results did not fit failed the query. That refused `INSERT ... SELECT repeat(md5(n), 2000)` of 1,500 rows
+  on a small worker, which had worked by overshooting. So a select list now takes fewer rows at a time.
+- Finding all matches of a pattern such as `.*x|a` is quadratic, and the first bound said so. It would have refused to trim
+  a text of some tens of KB. The search now looks at the cancel between matches.
+
+## Two deaths
+
+If all that fails, a query must not be passed from one worker to the next as they die. The hard part is to tell a death. A
+paused or cut-off worker is silent, one that was dead before refuses the connection, and one that stops has said so. A death
+closes an open connection, and a second dial is then refused. A machine that loses power looks like a partition, and is not counted.
+
+Counting every death would fail all queries in flight when a zone goes down. So deaths in one zone within a second count once,
+but only for attempts that were sent before the first: otherwise a query could work its way through a cluster of one zone. The price
+is that a long query fails if two workers are killed under it for reasons of their own. It also cannot save the workers that got its first attempts.
