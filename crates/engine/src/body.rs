@@ -66,7 +66,7 @@ impl Body {
     }
 }
 
-fn supervised(output: Flow, context: &RunContext) -> Batches {
+pub(crate) fn supervised(output: Flow, context: &RunContext) -> Batches {
     let mut output = Some(portions(output));
     let mut meter = Some(Meter::new(&context.memory, context.cancel.clone()));
     let mut turn = Turn::default();

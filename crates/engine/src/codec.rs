@@ -66,6 +66,14 @@ pub(crate) fn decode(
     Decoder::Mixed(substitute).proto_to_execution_plan(node, &context).map_err(error)
 }
 
+/// As DataFusion's operators alone, with the functions of `task`.
+pub(crate) fn decode_with(
+    node: &PhysicalPlanNode,
+    task: &TaskContext,
+) -> berth_plan::Result<Arc<dyn ExecutionPlan>> {
+    Decoder::Plain.proto_to_execution_plan(node, &PhysicalPlanDecodeContext::new(task, &Codec)).map_err(error)
+}
+
 pub(crate) fn decode_expr(
     node: &protobuf::PhysicalExprNode,
     schema: &Schema,

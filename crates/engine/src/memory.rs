@@ -74,6 +74,16 @@ impl Memory {
         Ok(Memory { budget: Arc::new(Budget::new(worker_limit_bytes)), runtime: Arc::new(runtime) })
     }
 
+    /// For a process that has nowhere to spill.
+    pub fn without_disk(limit_bytes: usize) -> Memory {
+        Memory {
+            budget: Arc::new(Budget::new(limit_bytes)),
+            runtime: Arc::new(
+                crate::task::runtime(DiskManagerMode::Disabled).expect("it needs no resources"),
+            ),
+        }
+    }
+
     pub fn used_bytes(&self) -> usize {
         self.budget.used_bytes.load(Relaxed)
     }

@@ -31,8 +31,7 @@ enum Template {
 impl Operators {
     pub(crate) fn new(node: &PhysicalPlanNode) -> Result<Operators> {
         let plan = codec::decode(node, directly)?;
-        let mut reread = Vec::new();
-        find_reread(&plan, false, &mut reread);
+        let reread = reread_inputs(&plan);
         let template = if can_be_reset(&plan) {
             Template::Decoded(plan)
         } else {
@@ -64,6 +63,12 @@ fn can_be_reset(plan: &Arc<dyn ExecutionPlan>) -> bool {
     !plan.is::<RecursiveQueryExec>()
         && !plan.is::<ScalarSubqueryExec>()
         && plan.children().into_iter().all(can_be_reset)
+}
+
+pub(crate) fn reread_inputs(plan: &Arc<dyn ExecutionPlan>) -> Vec<usize> {
+    let mut found = Vec::new();
+    find_reread(plan, false, &mut found);
+    found
 }
 
 fn find_reread(plan: &Arc<dyn ExecutionPlan>, in_rounds: bool, found: &mut Vec<usize>) {

@@ -8,13 +8,12 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use berth_coordinator::Introspector;
-use berth_engine::error;
+use berth_engine::{Memory, RunContext, error};
 use berth_plan::{Code, Error, Result};
 use berth_planner::Description;
 use bytes::Bytes;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_plan::execute_stream;
 use datafusion::prelude::SQLOptions;
 use datafusion::scalar::ScalarValue;
 use futures::TryStreamExt;
@@ -22,10 +21,12 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
 use super::facts::{Facts, Relation};
-use super::tables::BYTES_MAX;
 use super::{rewrite, tables};
 use crate::settings::Settings;
 use crate::users::Login;
+
+/// For a query's operators, and again for its result.
+const BYTES_MAX: usize = 256 << 20;
 
 pub const INTROSPECTOR: Introspector = Introspector { describe, query };
 
@@ -70,9 +71,14 @@ fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Byte
         let plan =
             plan.with_param_values(parameters).and_then(berth_engine::follow_numbers).map_err(error)?;
         let plan = state.create_physical_plan(&plan).await.map_err(error)?;
-        let mut stream = execute_stream(plan, state.task_ctx()).map_err(error)?;
-        let mut writer = writer(&with_plain_names(&stream.schema()))?;
-        while let Some(batch) = stream.try_next().await.map_err(error)? {
+        let mut writer = writer(&with_plain_names(&plan.schema()))?;
+        // A cancel kills this process.
+        let context = RunContext {
+            memory: Memory::without_disk(BYTES_MAX).query(BYTES_MAX),
+            cancel: Default::default(),
+        };
+        let mut stream = berth_engine::run_locally(plan, state.task_ctx(), &context)?;
+        while let Some(batch) = stream.try_next().await? {
             writer.write(&batch).map_err(Error::internal)?;
             if writer.get_ref().len() > BYTES_MAX {
                 return Err(Code::OutOfMemory.error("a result from system tables may take 256 MiB at most"));

@@ -16,7 +16,6 @@ use datafusion::catalog::{
     MemorySchemaProvider, TableProvider,
 };
 use datafusion::common::TableReference;
-use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::logical_expr::planner::TypePlanner;
 use datafusion::sql::sqlparser::ast;
@@ -27,9 +26,6 @@ use datafusion_pg_catalog::pg_catalog::{PG_CATALOG_TABLES, PgCatalogSchemaProvid
 use super::facts::{DATABASE, Facts, POSTGRES, SCHEMAS};
 use super::functions;
 use crate::skim;
-
-/// For a query's operators, and again for its result.
-pub const BYTES_MAX: usize = 256 << 20;
 
 /// By schema and name.
 static VIEWS: LazyLock<HashMap<(&str, &str), &str>> = LazyLock::new(|| {
@@ -64,11 +60,9 @@ pub fn state(facts: &Arc<Facts>) -> datafusion::error::Result<SessionState> {
     }
     catalogs.register_catalog(DATABASE.to_owned(), Arc::new(catalog));
     let base = berth_engine::session();
-    let runtime = RuntimeEnvBuilder::from_runtime_env(base.runtime_env()).with_memory_limit(BYTES_MAX, 1.0);
     let config = base.config().clone().with_default_catalog_and_schema(DATABASE, "pg_catalog");
     let mut state = SessionStateBuilder::new_from_existing(base)
         .with_config(config.with_create_default_catalog_and_schema(false))
-        .with_runtime_env(runtime.build_arc()?)
         .with_catalog_list(Arc::new(catalogs))
         .with_type_planner(Arc::new(CatalogTypes))
         .build();
