@@ -27,6 +27,23 @@ When there are too many spans, the two shortest neighbours merge. Three more thi
 
 ## Measured
 
+Three workers, two coordinators and three etcd members in memory-backed folders, on a 32-core host that other work kept at a load of
+30 to 130. A cursor over a million rows fetched one row every 20 s, while commits of one row of 20 random `BIGINT`s came at 100 to 200 a
+second. Sizes are in MiB, at the end of each run: etcd's largest database file, and the largest resident memory of each role.
+
+| Build | Commits | Time | etcd | Coordinator | Worker | The cursor's rows |
+|---|---|---|---|---|---|---|
+| 5970c6f | 15,000 | 144 s | 1,065 | 746 | 432 | right |
+| Spans, with the cursor still pinning | about 322,000 | 1,907 s | 89 | 76 | 1,505 | not checked |
+| Spans, and the pin ends with the query | 47,797 | 450 s | 35 | 142 | 315 | right |
+
+In the second run etcd reached 86 MiB after 600 s, when its own compaction sets in, and stayed at 89 from 1,000 s on. It was meant to reach 360,000
+commits, but another program exhausted the host's memory, etcd stalled for 10 s, and the script ended at the first `58000`.
+
+We had taken the catalog for the whole problem. That run showed that workers grow too, by about 4 KiB for each commit, since they keep every link above
+the floor. Ending the cursor's pin mends that for cursors: in the third run a worker had 1,604 links at most. A query that really runs
+for an hour still makes workers keep them.
+
 `crates/catalog/tests/fold.rs` folds 360,000 commits over a floor that stands still, and fails if the snapshot grows.
 
 ## Formats
