@@ -16,6 +16,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
 use datafusion::logical_expr::{Expr, ExprSchemable, cast};
+use datafusion::scalar::ScalarValue;
 use datafusion::sql::sqlparser::ast::BinaryOperator;
 
 use super::scalar::{Scalar, is_untyped};
@@ -114,13 +115,21 @@ fn look_up(arguments: &[ArrayRef], judge: fn(usize, usize) -> bool) -> Result<Ar
     Ok(Arc::new(answers.collect::<BooleanArray>()))
 }
 
-/// `@>`, `<@` and `&&`.
+/// `@>`, `<@`, `&&`, and `||` with a bare NULL, which is an array where DataFusion takes it for an item.
 #[derive(Debug)]
-pub(super) struct Containment;
+pub(super) struct ArrayOperators;
 
-impl ExprPlanner for Containment {
+impl ExprPlanner for ArrayOperators {
     fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let is_null = |operand: &Expr| matches!(operand, Expr::Literal(ScalarValue::Null, _));
+        let is_array = |operand: &Expr| operand.get_type(schema).is_ok_and(|kind| kind.is_list());
         let (test, whole, part) = match raw.op {
+            BinaryOperator::StringConcat if is_null(&raw.right) && is_array(&raw.left) => {
+                return Ok(PlannerResult::Planned(raw.left));
+            }
+            BinaryOperator::StringConcat if is_null(&raw.left) && is_array(&raw.right) => {
+                return Ok(PlannerResult::Planned(raw.right));
+            }
             BinaryOperator::AtArrow => (CONTAINS, &raw.left, &raw.right),
             BinaryOperator::ArrowAt => (CONTAINS, &raw.right, &raw.left),
             BinaryOperator::PGOverlap => (OVERLAPS, &raw.left, &raw.right),

@@ -59,6 +59,11 @@ pub(super) fn prepared(
         _ if from.is_string() && to.is_binary() => {
             bytea::FROM_TEXT.call(vec![value.cast_to(&DataType::Utf8View, schema)?])
         }
+        // Arrow would give a number's bytes in memory, and those of an item's text.
+        _ if from.is_numeric() && to.is_binary() => return not_impl_err!("a cast of a number to bytea"),
+        (_, DataType::List(item)) if from.is_string() && item.data_type().is_binary() => {
+            return not_impl_err!("text as an array of bytea");
+        }
         (_, DataType::List(_)) if from.is_string() => reading::read(array(&value)?, to, session, schema)?,
         _ => reading::read(value, to, session, schema)?,
     })

@@ -243,7 +243,10 @@ fn keys(order: &mut [SortExpr]) -> impl Iterator<Item = &mut Expr> {
 
 /// For the arguments of a call with DISTINCT.
 fn distinct_spans(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
-    if function == "count" {
+    if function == "regr_count" {
+        // DataFusion would pass over the word.
+        return not_impl_err!("regr_count(DISTINCT ...); use SELECT DISTINCT in a subquery");
+    } else if function == "count" {
         by_spans(arguments, schema);
     } else if !["min", "max"].contains(&function) && arguments.iter().any(|value| has_fields(value, schema)) {
         return not_impl_err!("{function}(DISTINCT ...) of intervals; use SELECT DISTINCT in a subquery");

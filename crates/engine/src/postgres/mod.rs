@@ -127,7 +127,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
         ..0,
         [
             Arc::new(refusals::Refusals) as _,
-            Arc::new(arrays::Containment) as _,
+            Arc::new(arrays::ArrayOperators) as _,
             Arc::new(subscripts::Subscripts) as _,
         ],
     );

@@ -23,7 +23,12 @@ pub fn other_kind(own: &DataType, other: &DataType) -> Option<DataType> {
         _ if own.is_integer() && other.is_decimal() => binary_numeric_coercion(own, other),
         _ if (own.is_integer() || own.is_decimal()) && other.is_floating() => Some(other.clone()),
         // Only a quoted constant may stand beside another type.
-        _ if own.is_string() && (other.is_integer() || other.is_floating() || other.is_temporal()) => {
+        _ if own.is_string()
+            && (other.is_integer()
+                || other.is_floating()
+                || other.is_temporal()
+                || *other == DataType::Boolean) =>
+        {
             Some(other.clone())
         }
         _ => None,

@@ -29,8 +29,9 @@ pub(super) fn comparison(test: Expr) -> Expr {
     }
     let opposite = match compare_op {
         _ if is_all || matches!(**right, Expr::Subquery(_)) => return test,
-        // A constant array becomes a list, which is right and by which scans skip.
-        Eq if !has_part(right, is_name) => return test,
+        // A constant array becomes a list, which is right and by which scans skip. Beside a constant it is
+        // folded first.
+        Eq if !has_part(right, is_name) && has_part(&test, is_variable) => return test,
         Eq => NotEq,
         NotEq => Eq,
         Lt => GtEq,
@@ -66,6 +67,10 @@ pub(super) fn like(mut test: Expr) -> Expr {
         one
     };
     joined(patterns.into_iter().map(one).collect(), &Or).expect("there is a pattern")
+}
+
+fn is_variable(part: &Expr) -> bool {
+    is_name(part) || matches!(part, Expr::Value(value) if matches!(value.value, Value::Placeholder(_)))
 }
 
 fn can_copy(value: &Expr, elements: &[Expr]) -> bool {
