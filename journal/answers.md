@@ -16,6 +16,9 @@ The cases are now [sqllogictest files](../tests/slt/README.md), the format that 
 use. The `sqllogictest` crate parses and runs them. Two of its habits had to be turned off: its comparison ignores spaces,
 and its rewriting replaces a SQLSTATE with a message. PostgreSQL is needed only to record, so CI does not install it.
 
+The cases of distribution had a format of their own, and DuckDB for their judge. Written out and put to PostgreSQL, none showed
+a wrong value; those that differ in their digits are marked `onlyif berth`. What was lost is the `{a|b}` that made many queries of one line.
+
 ## Regular expressions
 
 `regexp_replace('5 minutes', 'min|mins|minutes', '')` gave `5 utes`. Rust's regex takes the first alternative that

@@ -12,7 +12,7 @@ use datafusion::config::ConfigOptions;
 use datafusion::logical_expr::{Expr as Bound, LogicalPlan, LogicalPlanBuilder, lit};
 use datafusion::sql::sqlparser::ast::{
     Expr, Function, FunctionArguments, Ident, ObjectName, Query, SelectItem, SetExpr, SetOperator,
-    SetQuantifier, TableFactor, TableFunctionArgs, Value,
+    SetQuantifier, TableAlias, TableFactor, TableFunctionArgs, Value,
 };
 
 use super::{SESSION, analyse};
@@ -20,6 +20,7 @@ use super::{SESSION, analyse};
 /// Each is a level of the plan.
 const UNION_ROWS_MAX: usize = 50;
 const SERIES: &str = "generate_series";
+const REGEX_ROWS: [&str; 2] = ["regexp_matches", "regexp_split_to_table"];
 
 fn is_called(name: &ObjectName, wanted: &str) -> bool {
     matches!(&name.0[..], [only] if only.as_ident().is_some_and(|name| folded(name) == wanted))
@@ -56,6 +57,11 @@ pub fn in_from(factor: &mut TableFactor) {
             Some(arguments) if is_called(name, "unnest") && arguments.len() == 1 => {
                 (arguments[0].clone(), alias)
             }
+            // These give rows only in a select list.
+            Some(arguments) if let Some(name) = REGEX_ROWS.iter().find(|each| is_called(name, each)) => {
+                *factor = subquery(call(name, arguments), alias.take());
+                return;
+            }
             _ => return,
         },
         _ => return,
@@ -64,12 +70,16 @@ pub fn in_from(factor: &mut TableFactor) {
         |part: &Expr| matches!(part, Expr::Value(value) if matches!(value.value, Value::Placeholder(_)));
     let is_constant = !has_subquery(&rows) && !has_part(&rows, |part| is_name(part) || is_parameter(part));
     if !is_constant {
-        *factor = TableFactor::Derived {
-            lateral: !has_subquery(&rows) && has_part(&rows, is_name),
-            subquery: select(vec![SelectItem::UnnamedExpr(call("unnest", [rows]))]),
-            alias: alias.take(),
-            sample: None,
-        };
+        *factor = subquery(call("unnest", [rows]), alias.take());
+    }
+}
+
+fn subquery(rows: Expr, alias: Option<TableAlias>) -> TableFactor {
+    TableFactor::Derived {
+        lateral: !has_subquery(&rows) && has_part(&rows, is_name),
+        subquery: select(vec![SelectItem::UnnamedExpr(rows)]),
+        alias,
+        sample: None,
     }
 }
 
