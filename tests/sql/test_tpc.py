@@ -75,12 +75,17 @@ class Warehouse:
             )
             cluster.load(file.stem, file)
 
+    def compare(self, sql):
+        expected = self.duckdb.execute(sql).fetchall()
+        assert not reference.difference(expected, self.cluster.sql(sql), ordered=True), sql
+        return expected
+
     def check(self, number, looser=None):
         """The query as it was published and, if there are `looser` conditions, with those. The last must find rows."""
-        published = self.queries[number - 1]
-        for sql in [published, loosened(published, looser)] if looser else [published]:
-            expected = self.duckdb.execute(sql).fetchall()
-            assert not reference.difference(expected, self.cluster.sql(sql), ordered=True), sql
+        sql = self.queries[number - 1]
+        expected = self.compare(sql)
+        if looser:
+            expected = self.compare(loosened(sql, looser, width=len(self.duckdb.description)))
         assert not reference.is_empty(expected), "the reference finds nothing, so the comparison proves little"
 
 

@@ -9,7 +9,6 @@ ANY_STORE = {"s_store_name = 'ese'": "s_store_name <> ''"}
 ANY_MAKER = {r"i_manufact_id (= \d+|IN \(.*?\))": "i_manufact_id > 0"}
 SHIPPED_TWO_WAYS = {"warehouse_sk": "ship_mode_sk", r"(ca_state|cc_county|web_company_name) = '.*?'": r"\1 <> ''"}
 ANY_DATE = {r"d_moy (= \d+|BETWEEN \d+ AND \d+( \+ 3)?)": "d_moy > 0", r"d_year (= \d+|IN \(.*?\))": "d_year > 0"}
-ALL_21_COLUMNS = "ORDER BY " + ", ".join(map(str, range(1, 22)))
 
 # For each query, patterns and their replacements.
 TPCDS = {
@@ -29,10 +28,9 @@ TPCDS = {
         "ca_state = s_": "ca_state <> s_",
     },
     58: {r"0\.9 \*": "0.1 *", r"1\.1 \*": "10 *"},
-    # Its own order leaves ties among so many rows.
-    64: {"i_color IN": "i_color NOT IN", r"BETWEEN 64( \+ 1)? AND": "BETWEEN 0 AND", "ORDER BY.*": ALL_21_COLUMNS},
+    64: {"i_color IN": "i_color NOT IN", r"BETWEEN 64( \+ 1)? AND": "BETWEEN 0 AND"},
     65: {r"0\.1 \*": "0.9 *"},
-    73: {"cnt BETWEEN 1 AND 5": "cnt BETWEEN 1 AND 10", "ORDER BY": "ORDER BY ss_ticket_number,"},
+    73: {"cnt BETWEEN 1 AND 5": "cnt BETWEEN 1 AND 10"},
     82: ANY_MAKER,
     83: {r"d_date IN \('2000-06-30'.*?\)": "d_year = 2000"},
     85: {r"_status = ('.*?'|cd2\.\w+)": "_status <> ''", "ca_state IN": "ca_state NOT IN"},
@@ -47,8 +45,10 @@ TPCDS = {
 }
 
 
-def loosened(sql, changes):
+def loosened(sql, changes, width):
+    """Among more rows the published order leaves ties, which all `width` columns then break."""
     for pattern, replacement in changes.items():
         sql, count = re.subn(pattern.replace(" ", r"\s+"), replacement, sql, flags=re.DOTALL)
         assert count, f"the query has no {pattern}"
-    return sql
+    body, end = re.fullmatch(r"(.*?)(\s*(?:LIMIT 100)?\s*;\s*)", sql, flags=re.DOTALL).groups()
+    return body + "".join(f", {column + 1}" for column in range(width) if "ORDER BY" in body) + end

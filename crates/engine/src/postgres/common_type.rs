@@ -194,8 +194,10 @@ fn unify_arms(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
         let kinds = || union.inputs.iter().map(move |arm| arm.schema().field(column).data_type());
         match common_timestamp(kinds()) {
             Some(timestamp) => kinds().any(|kind| *kind == DataType::Date32).then(|| timestamp.clone()),
-            None => (kinds().any(DataType::is_floating) && kinds().any(DataType::is_decimal))
-                .then_some(DataType::Float64),
+            None if !kinds().any(DataType::is_decimal) => None,
+            None => {
+                kinds().filter(|kind| kind.is_floating()).max_by_key(|kind| kind.primitive_width()).cloned()
+            }
         }
     };
     let kinds: Vec<_> = (0..union.schema.fields().len()).map(common).collect();
