@@ -16,7 +16,7 @@ from cluster import Cluster, wait_until
 MEMORY_MIB, CACHE_MIB, SLACK_MIB = 256, 64, 256
 COORDINATOR_PEAK_MIB = 1024
 ROWS = 400_000
-# A query that names one of these runs on the coordinator, by another path.
+# A query that names one of these runs in a planner process.
 CATALOG = "(SELECT count(*) FROM pg_am) AS catalog"
 SERIES = f"generate_series(1, {ROWS}) AS s(id)"
 
@@ -60,24 +60,36 @@ def cluster(tmp_path_factory):
     assert not cluster.panics()
 
 
-def cpu_seconds(nodes):
-    stats = (Path(f"/proc/{node.pid}/stat").read_text().rpartition(")")[2].split() for node in nodes)
-    return sum(int(fields[11]) + int(fields[12]) for fields in stats) / os.sysconf("SC_CLK_TCK")
+def thread_stats(cluster):
+    """The fields of `stat` after the name, for each thread of the nodes and of their planner processes."""
+    stats, pids = {}, [node.pid for node in cluster.workers + cluster.coordinators]
+    while pids:
+        for thread in Path(f"/proc/{pids.pop()}/task").glob("*"):
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                pids += (thread / "children").read_text().split()
+                stats[thread] = (thread / "stat").read_text().rpartition(")")[2].split()
+    assert stats
+    return stats
+
+
+def cpu_seconds(cluster):
+    return {
+        thread: (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+        for thread, fields in thread_stats(cluster).items()
+    }
+
+
+def cpu_seconds_since(cluster, before):
+    return sum(seconds - before.get(thread, 0) for thread, seconds in cpu_seconds(cluster).items())
 
 
 def is_computing(cluster):
-    """Whether a thread for queries is on a core, or waits for one, every time that we look."""
-
-    def runs(task):
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            return (task / "stat").read_text().rpartition(")")[2].split()[0] == "R"
-
-    nodes = cluster.workers + cluster.coordinators
-    tasks = [task for node in nodes for task in Path(f"/proc/{node.pid}/task").iterdir()]
+    """Whether some thread is on a core, or waits for one, every time that we look."""
+    running = set(thread_stats(cluster))
     for _ in range(20):
-        tasks = [task for task in tasks if runs(task)]
+        running &= {thread for thread, fields in thread_stats(cluster).items() if fields[0] == "R"}
         time.sleep(0.02)
-    return bool(tasks)
+    return bool(running)
 
 
 def sqlstate(db, sql):
@@ -105,10 +117,10 @@ def test_others_are_answered_beside_it_and_a_cancel_frees_the_cores(cluster, cas
     clients = 3 if case == "catalog" else 5
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(clients) as pool:
         sessions = [stack.enter_context(cluster.connect()) for _ in range(clients)]
-        before = cpu_seconds(cluster.nodes)
+        before = cpu_seconds(cluster)
         ended = [pool.submit(sqlstate, db, ENDLESS[case]) for db in sessions]
         try:
-            wait_until(lambda: cpu_seconds(cluster.nodes) > before + 4, "them to be under way")
+            wait_until(lambda: cpu_seconds_since(cluster, before) > 4, "them to be under way")
             with cluster.connect() as db:
                 db.execute("SET statement_timeout = '10s'")
                 assert db.execute("SELECT count(*) FROM t WHERE body > ''").fetchall() == [(ROWS,)]

@@ -65,8 +65,11 @@ impl Dice {
 
 /// The lists of types that it takes, as positions in [`CONSTANTS`]. Of those that it casts alike, only the nearest.
 fn signatures(function: &impl UDFCoercionExt) -> Vec<Vec<usize>> {
-    let field =
-        |kind: &usize| Arc::new(Field::new("", TABLE[column(*kind, 0).as_str()].data_type().clone(), true));
+    // A quoted constant's type, which is cast to any other text.
+    let field = |kind: &usize| match TABLE[column(*kind, 0).as_str()].data_type() {
+        DataType::Utf8View => Arc::new(Field::new("", DataType::Utf8, true)),
+        other => Arc::new(Field::new("", other.clone(), true)),
+    };
     let mut found = BTreeMap::new();
     for length in 0..=ARGUMENTS_MAX {
         for number in 0..CONSTANTS.len().pow(length) {
