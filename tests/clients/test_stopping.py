@@ -16,7 +16,7 @@ from cluster import wait_until
 @pytest.fixture(scope="module")
 def large(cluster):
     """A query with some 200 MB of rows, far more than sockets hold."""
-    cluster.sql("CREATE TABLE numbers AS SELECT * FROM generate_series(1, 200000)")
+    cluster.sql("CREATE TABLE numbers AS SELECT * FROM generate_series(1, 200000) AS s (value)")
     return "SELECT repeat('x', 1000) || value AS {} FROM numbers"
 
 
