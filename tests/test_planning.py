@@ -136,6 +136,11 @@ def test_fifty_subqueries_are_answered(cluster, db, kind):
     assert db.execute(f"{statement} ORDER BY 1").fetchall() == rows
 
 
+def test_a_filter_is_not_written_out_through_a_chain_of_queries(db):
+    chain = nested("SELECT CASE WHEN k > 0 THEN k + 1 END AS k FROM (@) t", 50, "SELECT k FROM b")
+    assert db.execute(f"SELECT k FROM ({chain}) t WHERE k > 51").fetchall() == [(52,)]
+
+
 @pytest.mark.parametrize("way", ["cancel", "timeout", "disconnect", "disconnect_in_describe"])
 def test_planning_stops_with_its_statement(cluster, way):
     node = cluster.coordinators[0]

@@ -18,7 +18,7 @@ use datafusion::logical_expr::{
 
 use self::domain::Outer;
 use crate::prune;
-use crate::sql::{Bound, Lateral, SharedRef, Source, SubqueryCall, has_call};
+use crate::sql::{Bound, Fence, Lateral, SharedRef, Source, SubqueryCall, has_call};
 use crate::tree::{
     Aggregate, Col, Columns, GroupingSets, Join, Node, Op, Scan, SortKey, Tree, Window, recurses,
     takes_rows_in_order,
@@ -119,6 +119,11 @@ impl Importer<'_> {
             }
             LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_) | LogicalPlan::RecursiveQuery(_) => {
                 self.opaque(plan)
+            }
+            LogicalPlan::Extension(extension)
+                if let Some(fence) = extension.node.as_any().downcast_ref::<Fence>() =>
+            {
+                self.relation(&fence.input)
             }
             LogicalPlan::Extension(extension)
                 if let Some(lateral) = extension.node.as_any().downcast_ref::<Lateral>() =>

@@ -2,6 +2,7 @@
 
 mod dialect;
 mod distinct_on;
+mod fence;
 mod frame_bounds;
 mod grammar;
 mod grouping;
@@ -41,6 +42,7 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast;
 
+pub use fence::Fence;
 pub use grammar::unless_valid;
 pub use lateral::Lateral;
 pub use nesting::{check_size, with_statement};
@@ -77,7 +79,10 @@ pub fn bind(statement: Statement, parameters: &[ScalarValue], provider: Provider
 pub fn optimise(plan: LogicalPlan, insert_into: Option<Arc<Table>>, provider: Provider) -> Result<Bound> {
     let reusable = !provider.folded_time() && !is_folded_too_early(&plan)?;
     let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone());
-    let finish = |plan| SESSION.optimizer().optimize(analyse(plan, &provider.analysis)?, &context, |_, _| {});
+    let finish = |plan| {
+        let plan = fence::add(analyse(plan, &provider.analysis)?)?;
+        SESSION.optimizer().optimize(plan, &context, |_, _| {})
+    };
     let hider = Hider::new(&finish);
     let optimise = |plan| finish(hider.hide(prepare(plan)?)?.data);
     let (plan, shared) = shared::extract(plan, &provider.with_names.take(), &optimise)?;

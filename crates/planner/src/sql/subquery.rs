@@ -115,7 +115,12 @@ impl<'a> Hider<'a> {
             {
                 false
             }
-            (true, LogicalPlan::Filter(_)) if tested.is_some() => !is_correlated(&subquery.subquery)?,
+            // Under an OR, DataFusion's join can take a column without a table's name twice.
+            (true, LogicalPlan::Filter(filter)) if tested.is_some() => {
+                !is_correlated(&subquery.subquery)?
+                    && (subquery.subquery.schema().qualified_field(0).0.is_some()
+                        || split_conjunction(&filter.predicate).contains(&&expr))
+            }
             (true, LogicalPlan::Filter(_)) => is_simple_test(&subquery.subquery, schema)?,
             (false, LogicalPlan::Filter(_)) => is_simple_aggregate(&subquery.subquery, schema)?,
             _ => false,
