@@ -35,6 +35,10 @@ shapes would never be complete.
 We chose the fourth (`coordinator/src/planners`). Queries on the catalog go there whole, since they take the same way through
 DataFusion. The budget is CPU time and resident memory as the kernel counts them, so it knows nothing of shapes.
 
+One parse stays in the coordinator, to tell a query on the catalog from the rest. The parser backtracks: thirty `ARRAY[` around
+a syntax error got no answer in 3 s, on an I/O thread. We had counted the rereading of function calls alone. Now every question
+that the parser asks its dialect is a step, and the steps are bounded by the statement's length. A long statement is only skimmed.
+
 ## What it costs
 
 A plan from the cache costs nothing more. For one that is not, we ran `EXPLAIN` of 1,500 different one-table statements, three

@@ -179,6 +179,18 @@ def test_what_outgrows_the_budget_is_refused(cluster, db, statement):
     assert db.execute("SELECT count(*) FROM b").fetchall() == [(2,)]
 
 
+@pytest.mark.parametrize(
+    "statement",
+    [
+        *(f"SELECT {nested(part, 40, '1 +')} FROM pg_class" for part in ["ARRAY[@]", "CAST(@ AS int)", "NOT (@)"]),
+        "SELECT * FROM " + nested("((SELECT * FROM @) a JOIN pg_class b ON true)", 30, "pg_class"),
+    ],
+    ids=["array", "cast", "not", "from"],
+)
+def test_the_parser_does_not_backtrack_for_ever(db, statement):
+    assert sqlstate(db, statement) in ("42601", "54001")
+
+
 def test_slow_statements_leave_room_for_others(cluster, db):
     with contextlib.ExitStack() as stack:
         for _ in range(30):

@@ -12,16 +12,23 @@ use super::Reads;
 use crate::introspection;
 use crate::skim::{self, Lexeme};
 
+/// Parsing takes hundreds of bytes for each word or symbol, and here no budget watches it.
+const PARSED_LEXEMES_MAX: usize = 20_000;
+
 pub fn reads(sql: &str) -> Result<Reads> {
     let suspect = |(lexeme, _)| matches!(lexeme, Lexeme::Word(word) | Lexeme::Quoted(word) if introspection::knows_word(word));
     if !skim::lexemes(sql).any(suspect) {
         return Ok(Reads::Tables);
     }
-    let tables = read_by(sql)?.into_iter().filter(|table| !introspection::is_table_function(table));
+    let is_long = skim::lexemes(sql).nth(PARSED_LEXEMES_MAX).is_some();
+    let tables = if is_long { first_after_from(sql) } else { read_by(sql)? };
+    let tables = tables.into_iter().filter(|table| !introspection::is_table_function(table));
     let (system, users): (Vec<_>, Vec<_>) = tables.partition(introspection::has_table);
     match (system.first(), users.first()) {
         (_, None) => Ok(Reads::SystemTables),
         (None, Some(_)) => Ok(Reads::Tables),
+        // The other names may be those of WITH queries.
+        (Some(_), Some(_)) if is_long => Ok(Reads::SystemTables),
         (Some(system), Some(users)) => Err(Code::Unsupported
             .error(format!("reading {system} and a table such as {users} in one query is not supported"))),
     }
@@ -38,6 +45,22 @@ pub fn any_read(sql: &str, tables: &BTreeSet<String>) -> Result<Option<String>> 
     }
     let mut read = read_by(sql)?.into_iter().map(|table| table.table().to_owned());
     Ok(read.find(|table| tables.contains(table)))
+}
+
+/// The name after each FROM and JOIN. A wrong guess from these makes the query fail, as each kind of query knows
+/// only its own tables.
+fn first_after_from(sql: &str) -> Vec<TableReference> {
+    let mut lexemes = skim::lexemes(sql).map(|(lexeme, _)| lexeme).peekable();
+    let mut tables = Vec::new();
+    while lexemes.any(|lexeme| lexeme.is_word("from") || lexeme.is_word("join")) {
+        let Some(first) = lexemes.next().and_then(|lexeme| lexeme.name()) else { continue };
+        let second = lexemes.next_if_eq(&Lexeme::Symbol(b'.')).and_then(|_| lexemes.next()?.name());
+        tables.push(match second {
+            Some(table) => TableReference::partial(&*first, &*table),
+            None => TableReference::bare(&*first),
+        });
+    }
+    tables
 }
 
 fn read_by(sql: &str) -> Result<Vec<TableReference>> {
@@ -64,6 +87,16 @@ mod tests {
             Ok(Reads::SystemTables)
         );
         assert_eq!(reads("SELECT * FROM system.workers, builds").unwrap_err().code, Code::Unsupported);
+    }
+
+    #[test]
+    fn a_long_query_is_told_without_parsing() {
+        let list = ", 1".repeat(PARSED_LEXEMES_MAX);
+        assert_eq!(reads(&format!("SELECT version FROM builds WHERE id IN (1{list}")), Ok(Reads::Tables));
+        assert_eq!(
+            reads(&format!("SELECT 1 FROM system.workers WHERE id IN (1{list}")),
+            Ok(Reads::SystemTables)
+        );
     }
 
     #[test]

@@ -1,6 +1,8 @@
 //! sqlparser's dialect for PostgreSQL, mended where it reads valid SQL wrongly or not at all.
 
 use std::any::TypeId;
+use std::cell::Cell;
+use std::panic::resume_unwind;
 
 use berth_engine::reference::has_type;
 use berth_engine::syntax::{binary, call, cast, whole};
@@ -14,13 +16,34 @@ use super::tokens::is_word;
 
 type Parsed = Result<Expr, ParserError>;
 
+/// The parser tries one reading after another, and so can take twice as long for each bracket. It asks its dialect
+/// something at every turn, and each question is counted as a step.
 #[derive(Debug)]
-pub struct Postgres;
+pub struct Postgres {
+    steps_left: Cell<usize>,
+}
+
+/// What the parser unwinds with. It would take an error as a reason to try another reading.
+pub struct OutOfSteps;
+
+impl Postgres {
+    pub fn with_steps(steps: usize) -> Postgres {
+        Postgres { steps_left: Cell::new(steps) }
+    }
+
+    fn step(&self) {
+        match self.steps_left.get().checked_sub(1) {
+            Some(left) => self.steps_left.set(left),
+            None => resume_unwind(Box::new(OutOfSteps)),
+        }
+    }
+}
 
 /// Passes on what sqlparser's own dialect says.
 macro_rules! as_in_sqlparser {
     ($($question:ident($($argument:ident: $kind:ty)?) -> $answer:ty;)*) => {
         $(fn $question(&self $(, $argument: $kind)?) -> $answer {
+            self.step();
             PostgreSqlDialect {}.$question($($argument)?)
         })*
     };
@@ -63,6 +86,7 @@ impl Dialect for Postgres {
     /// sqlparser also reserves the words of other databases, such as `sample`, `top` and `view`.
     fn is_table_alias(&self, word: &Keyword, _: &mut Parser) -> bool {
         use Keyword::*;
+        self.step();
         !ends_clause(word)
             && !matches!(
                 word,
@@ -99,6 +123,7 @@ impl Dialect for Postgres {
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Parsed> {
+        self.step();
         match &parser.peek_token_ref().token {
             // sqlparser reads `-x ^ 2` as `-(x ^ 2)`, and `@x + 1` as `(@x) + 1`.
             Token::Minus => {
@@ -186,7 +211,7 @@ fn ends_clause(word: &Keyword) -> bool {
 }
 
 fn operand(parser: &mut Parser, tighter_than: Precedence) -> Result<Box<Expr>, ParserError> {
-    parser.parse_subexpr(Postgres.prec_value(tighter_than)).map(Box::new)
+    parser.parse_subexpr(PostgreSqlDialect {}.prec_value(tighter_than)).map(Box::new)
 }
 
 fn prefixed(parser: &mut Parser) -> Parsed {

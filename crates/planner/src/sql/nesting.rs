@@ -3,8 +3,9 @@
 //! The parser's own limit counts brackets only: `1 + 1 + ...` and `UNION` chains are read in a loop into a
 //! tree as deep as they are long, and merely dropping that overflows the stack. So tokens are counted first.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::ops::ControlFlow;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use berth_engine::error;
 use berth_engine::search::any_operator;
@@ -19,11 +20,14 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
+use super::dialect::{OutOfSteps, Postgres};
+
 /// About 1,500 terms joined by OR, or 1,000 arms of a union.
 const DEPTH_MAX: usize = 5000;
 const BRACKETS_MAX: usize = 120;
-/// About 20 calls, each inside the last.
-const REREADS_MAX: u64 = 1 << 22;
+/// For the parser, which also runs outside a planner's budget, to tell which tables a query reads.
+const STEPS_PER_TOKEN: usize = 100;
+const STEPS_MIN: usize = 200_000;
 /// Apart from AND and OR. Typing a chain of additions takes time by the cube of its length.
 const EXPRESSION_DEPTH_MAX: usize = 128;
 /// A relation adds several levels to a plan, wherever in the text it stands.
@@ -40,22 +44,15 @@ const GROUPING_SETS_MAX: usize = 4096;
 
 /// Parses one statement and calls `work` with it. What `work` returns must not be deep.
 pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -> Result<T> {
-    let dialect = super::dialect::Postgres;
+    let dialect = Postgres::with_steps(usize::MAX);
     let tokens = Tokenizer::new(&dialect, sql).tokenize_with_location();
     let tokens = tokens
         .map(super::tokens::repaired)
         .map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))?;
-    let depth = depth(&tokens)
-        .filter(|depth| *depth <= DEPTH_MAX && rereads(&tokens) <= REREADS_MAX)
-        .ok_or_else(too_deep)?;
+    let depth = depth(&tokens).filter(|depth| *depth <= DEPTH_MAX).ok_or_else(too_deep)?;
     let stack_bytes = STACK_BYTES_MIN + depth * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
-        // The parser must not reach its own limit: it would back up, and report a syntax error.
-        let parser = DFParserBuilder::new(tokens).with_dialect(&dialect).with_recursion_limit(2 * DEPTH_MAX);
-        let mut statements = parser
-            .build()
-            .and_then(|mut parser| parser.parse_statements())
-            .map_err(|cause| super::grammar::unless_valid(sql, error(cause)))?;
+        let mut statements = parse(tokens).map_err(|cause| super::grammar::unless_valid(sql, cause))?;
         match (statements.pop_front(), statements.is_empty()) {
             (Some(statement), true) => {
                 check_shape(&statement).and_then(|()| berth_engine::folding(|| work(statement)))
@@ -63,6 +60,18 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
             _ => Err(Code::Syntax.error("expected exactly one statement")),
         }
     })
+}
+
+fn parse(tokens: Vec<TokenWithSpan>) -> Result<VecDeque<Statement>> {
+    let words = tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_))).count();
+    let dialect = Postgres::with_steps(STEPS_MIN + STEPS_PER_TOKEN * words);
+    // The parser must not reach its own limit: it would back up, and report a syntax error.
+    let parser = DFParserBuilder::new(tokens).with_dialect(&dialect).with_recursion_limit(2 * DEPTH_MAX);
+    match catch_unwind(AssertUnwindSafe(|| parser.build()?.parse_statements())) {
+        Ok(statements) => statements.map_err(error),
+        Err(cause) if cause.is::<OutOfSteps>() => Err(too_deep()),
+        Err(panic) => resume_unwind(panic),
+    }
 }
 
 fn too_deep() -> Error {
@@ -191,30 +200,6 @@ fn depth(tokens: &[TokenWithSpan]) -> Option<usize> {
         }
     }
     Some(outer.iter().map(close).sum::<usize>() + close(&level) + relations)
-}
-
-/// How many tokens the parser may read again. Where a form such as `ceil(x TO DAY)` fails, it tries a plain call,
-/// so its work can double with each call that is inside another.
-fn rereads(tokens: &[TokenWithSpan]) -> u64 {
-    use Keyword::*;
-    const NO_FUNCTIONS: &[Keyword] = &[
-        ALL, AND, AS, BY, CAST, ELSE, EXISTS, FROM, HAVING, IN, JOIN, NOT, ON, OR, SELECT, THEN, UNION, WHEN,
-        WHERE,
-    ];
-    let mut reads = vec![1u64];
-    let (mut total, mut after_name) = (0u64, false);
-    for token in
-        tokens.iter().map(|token| &token.token).filter(|token| !matches!(token, Token::Whitespace(_)))
-    {
-        let current = reads[reads.len() - 1];
-        match token {
-            Token::LParen => reads.push(if after_name { current.saturating_mul(2) } else { current }),
-            Token::RParen if reads.len() > 1 => reads.truncate(reads.len() - 1),
-            _ => total = total.saturating_add(current - 1),
-        }
-        after_name = matches!(token, Token::Word(word) if !NO_FUNCTIONS.contains(&word.keyword));
-    }
-    total
 }
 
 pub fn check_size(plan: &LogicalPlan) -> datafusion::common::Result<()> {
