@@ -136,6 +136,11 @@ def test_fifty_subqueries_are_answered(cluster, db, kind):
     assert db.execute(f"{statement} ORDER BY 1").fetchall() == rows
 
 
+def test_a_chain_of_full_joins_is_answered(db):
+    joins = "".join(f" FULL JOIN b b{n} USING (k)" for n in range(30))
+    assert db.execute(f"SELECT k FROM b{joins} ORDER BY k").fetchall() == [(1,), (2,)]
+
+
 def test_a_filter_is_not_written_out_through_a_chain_of_queries(db):
     chain = nested("SELECT CASE WHEN k > 0 THEN k + 1 END AS k FROM (@) t", 50, "SELECT k FROM b")
     assert db.execute(f"SELECT k FROM ({chain}) t WHERE k > 51").fetchall() == [(52,)]

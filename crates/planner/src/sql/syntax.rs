@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use berth_engine::respell;
-use berth_engine::syntax::{folded, has_part};
+use berth_engine::syntax::{folded, has_part, plain_arguments};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::sql::sqlparser::ast::{
     Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Join, JoinOperator, LimitClause, Query,
@@ -84,7 +84,31 @@ impl VisitorMut for Repairs {
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
         series::in_expression(expr);
+        flatten_coalesce(expr);
         ControlFlow::Continue(())
+    }
+}
+
+/// DataFusion writes out the first argument twice, so a `coalesce` there, as a chain of FULL JOIN USING makes, would
+/// double the work with each level.
+fn flatten_coalesce(expr: &mut Expr) {
+    fn arguments(expr: &mut Expr) -> Option<&mut Vec<FunctionArg>> {
+        let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else {
+            return None;
+        };
+        let is_coalesce =
+            matches!(&name.0[..], [only] if only.as_ident().is_some_and(|only| folded(only) == "coalesce"));
+        is_coalesce.then_some(&mut list.args)
+    }
+    let Some(outer) = arguments(expr) else { return };
+    let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(first))) = outer.first_mut() else { return };
+    // A quoted constant takes its type from the arguments beside it.
+    let is_quoted = |part: &Expr| matches!(part, Expr::Value(value) if !matches!(value.value, Value::Number(..) | Value::Null));
+    let is_typed = |inner: &&mut Vec<FunctionArg>| {
+        plain_arguments(inner).is_some_and(|all| !all.is_empty() && !all.iter().any(is_quoted))
+    };
+    if let Some(inner) = arguments(first).filter(is_typed).map(std::mem::take) {
+        outer.splice(..1, inner);
     }
 }
 
