@@ -37,6 +37,8 @@ const SLOW_CPU: Duration = Duration::from_secs(5);
 /// On top of that, so that a long list of values has the time that it needs.
 const SLOW_CPU_PER_BYTE: Duration = Duration::from_micros(50);
 const SLOW_CPU_MAX: Duration = Duration::from_secs(60);
+/// A query on the system tables is run there too.
+const INTROSPECTION_CPU: Duration = Duration::from_secs(20);
 const SLOW_BYTES_MIN: usize = 128 << 20;
 const SLOW_BYTES_MAX: usize = 2 << 30;
 /// Each lane may use this part of the coordinator's memory.
@@ -111,7 +113,7 @@ impl Planners {
             let pid = process.pid();
             let outcome = tokio::select! {
                 outcome = process.ask(job, tables) => outcome,
-                stop = self.watch(pid, &mut place) => Err(stop),
+                stop = self.watch(pid, &mut place, slow_cpu(job)) => Err(stop),
             };
             match outcome {
                 Ok(reply) => {
@@ -147,8 +149,7 @@ impl Planners {
     }
 
     /// Returns when the planner must stop. Most statements are planned before its first look.
-    async fn watch(&self, pid: u32, place: &mut Place<'_>) -> Stop {
-        let slow_cpu = SLOW_CPU_MAX.min(SLOW_CPU + SLOW_CPU_PER_BYTE.mul_f64(place.text_bytes as f64));
+    async fn watch(&self, pid: u32, place: &mut Place<'_>, slow_cpu: Duration) -> Stop {
         let mut reservation = None;
         let mut cpu_before = None;
         loop {
@@ -174,6 +175,11 @@ impl Planners {
             }
         }
     }
+}
+
+fn slow_cpu(job: &Job) -> Duration {
+    let least = if matches!(job, Job::Introspect { .. }) { INTROSPECTION_CPU } else { SLOW_CPU };
+    SLOW_CPU_MAX.min(least + SLOW_CPU_PER_BYTE.mul_f64(job.text().len() as f64))
 }
 
 fn too_complex(budget: &str) -> Error {
