@@ -22,7 +22,7 @@ const SCALARS: &[(Bound, &str)] = &[
         "coalesce nullif nvl nvl2 only_row arrow_typeof version uuid struct named_struct get_field
          || concat ascii chr bit_length octet_length character_length left right substr overlay reverse ends_with
          lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape read_as
-         try_read_as wide_number date_add
+         try_read_as wide_number add_in_zone
          make_date make_time date_bin date_part date_trunc from_unixtime timezone to_local_time width_bucket
          make_array array_append array_prepend array_concat array_element subscript array_slice array_pop_back
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims

@@ -3,7 +3,7 @@
 //!
 //! ```text
 //! at::date                  timezone(':Europe/Oslo', at)::date
-//! at + INTERVAL '1 day'     date_add(at, INTERVAL '1 day', ':Europe/Oslo')
+//! at + INTERVAL '1 day'     add_in_zone(at, INTERVAL '1 day', ':Europe/Oslo')
 //! ```
 //!
 //! It runs after coercion, when every cast is written out. A session in UTC has its plan left as it is.

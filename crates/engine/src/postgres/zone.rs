@@ -47,7 +47,7 @@ pub(super) const AT_ZONE: Scalar = Scalar {
 
 /// `timestamptz + interval` by the calendar of a zone, which comes third.
 pub(super) const ADD: Scalar = Scalar {
-    name: "date_add",
+    name: "add_in_zone",
     takes: |kinds| {
         (kinds.len() == 3).then(|| vec![ColumnType::TimestampTz.arrow(), INTERVAL, DataType::Utf8View])
     },
