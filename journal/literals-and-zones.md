@@ -68,6 +68,8 @@ Rules come from `jiff`, built into the binary. `chrono-tz` was already there, bu
   apart by then, and `VALUES`, which the binder has cast. Each is now done at the last stage that can still see it.
 - The arguments of `generate_series` in `FROM` are evaluated while binding, and no analyser rule saw them.
 - sqlparser reads any quoted offset of a frame as an interval, even `RANGE '1.5' PRECEDING` over numbers.
+- In São Paulo, a step of `1 day -23:30` goes back when the clocks go forward. PostgreSQL ran that series until its disk was
+  full, and ours ran into the planner's time limit. A step that does not advance is now refused at once.
 - `SET DateStyle = 'ISO, DMY'` was accepted and ignored. That was harmless only while `01/02/2024` was refused. It is now `0A000`.
 
 ## Left

@@ -7,6 +7,7 @@ use arrow::array::{ArrayRef, AsArray, ListBuilder, TimestampMicrosecondBuilder};
 use arrow::datatypes::{DataType, IntervalMonthDayNanoType, TimestampMicrosecondType};
 use berth_literals::calendar::DAY_US;
 use berth_plan::{Code, ColumnType};
+use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 use datafusion::functions_nested::range::gen_series_udf;
 use datafusion::logical_expr::{ColumnarValue, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature};
@@ -15,7 +16,7 @@ use super::intervals::{DAYS_IN_MONTH, INTERVAL};
 use super::{functions, zone};
 use crate::error::wrap;
 
-/// For one batch, since no memory pool sees a function's result. It also ends a series that goes round in circles.
+/// For one batch, since no memory pool sees a function's result.
 const ITEMS_MAX: usize = 1 << 23;
 
 pub(super) fn function() -> Arc<ScalarUDF> {
@@ -82,7 +83,12 @@ fn series(arguments: &[ArrayRef]) -> Result<ArrayRef> {
                 ));
             }
             lists.values().append_value(time);
-            time = zone.add(time, step).map_err(wrap)?;
+            let next = zone.add(time, step).map_err(wrap)?;
+            // PostgreSQL may go round in circles for ever.
+            if next.cmp(&time) != direction {
+                return not_impl_err!("a series whose step does not always go the same way");
+            }
+            time = next;
         }
         lists.append(true);
     }

@@ -4,7 +4,7 @@
 use berth_literals::{Decimal, Interval, Qualifier, Unit, exact_decimal, interval};
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArguments,
-    TimezoneInfo, TypedString, UnaryOperator, Value, ValueWithSpan, Values, WindowFrameBound, WindowType,
+    TimezoneInfo, TypedString, UnaryOperator, Value, ValueWithSpan, Values, WindowFrameBound, WindowSpec,
 };
 
 use crate::postgres::print;
@@ -176,8 +176,7 @@ fn read_interval(value: &str, qualifier: Qualifier) -> Expr {
 }
 
 /// The parser takes any quoted offset of a window's frame for an interval, even in `RANGE '1.5' PRECEDING`.
-pub(super) fn unquote_offsets(function: &mut Function) {
-    let Some(WindowType::WindowSpec(window)) = &mut function.over else { return };
+pub(super) fn unquote_offsets(window: &mut WindowSpec) {
     let frames = window.window_frame.iter_mut();
     for bound in frames.flat_map(|frame| frame.end_bound.iter_mut().chain([&mut frame.start_bound])) {
         if let WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) = bound

@@ -7,8 +7,8 @@ mod quantified;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CharacterLength, DataType, Expr, Query, Select, SetExpr, Statement, TableFactor, Value,
-    ValueWithSpan, VisitMut, VisitorMut,
+    BinaryOperator, CharacterLength, DataType, Expr, Function, NamedWindowDefinition, NamedWindowExpr, Query,
+    Select, SetExpr, Statement, TableFactor, Value, ValueWithSpan, VisitMut, VisitorMut, WindowType,
 };
 
 use super::regex::{SUBSTRING, TO_REGEX};
@@ -46,6 +46,11 @@ impl VisitorMut for Respeller {
 
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
         select.selection.iter_mut().for_each(rows::in_condition);
+        for NamedWindowDefinition(_, definition) in &mut select.named_window {
+            if let NamedWindowExpr::WindowSpec(window) = definition {
+                literals::unquote_offsets(window);
+            }
+        }
         ControlFlow::Continue(())
     }
 
@@ -57,8 +62,8 @@ impl VisitorMut for Respeller {
     }
 
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        if let Expr::Function(function) = expr {
-            literals::unquote_offsets(function);
+        if let Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) = expr {
+            literals::unquote_offsets(window);
         }
         ControlFlow::Continue(())
     }
