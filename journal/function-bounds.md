@@ -43,7 +43,7 @@ With every call bounded, it still found these:
 | `array_element(range(200000, 400000), n)` | 937 MiB | Each part's result kept the room that its builder had reserved |
 | A window with `ORDER BY` over repeated text | 261 MiB | DataFusion's sort counts shared buffers once, and copies each value when it spills |
 | `unnest(range(200000))` beside a small array | over 3 GiB asked for | Arrow's `take` makes room by the average row, and counts the items that a slice has left out |
-| `substr(repeat('a', 1000000), n)` | 171 MiB in 40 ms | Empty views kept each part's copy of the constant alive. Only a run of 1,000 calls a function met it; the default is 40 |
+| `substr(repeat('a', 1000000), n)` | 171 MiB in 40 ms | Empty views kept each part's copy of the constant alive. Only a run of 1,000 calls a function met it; the default is 40. A later run of 400 met the same inside arrays, so there may be more |
 
 Two wrong guesses:
 

@@ -136,7 +136,13 @@ impl Bounded {
             if let Some(texts) = part.as_string_view_opt() {
                 part = Arc::new(texts.gc());
             }
-            let part_bytes = sizes::all_bytes(&part);
+            let part_bytes = match part.data_type().is_nested() {
+                // So may views inside an array, which are left as they are.
+                true => {
+                    sizes::all_bytes(&part).max(Arguments { values: &call.args, rows: 1 }.constant_bytes())
+                }
+                false => sizes::all_bytes(&part),
+            };
             bytes += part_bytes;
             if bytes > RESULT_BYTES_MAX {
                 return Err(self.too_large());

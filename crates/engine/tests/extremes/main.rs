@@ -213,6 +213,7 @@ fn what_multiplies_is_refused_or_cancelled() {
         "SELECT 'a' ~ repeat('\\pL', 1000000)".into(),
         "SELECT regexp_count(repeat('a', 1000000 + value), '.*b|a') FROM range(8)".into(),
         "SELECT substr(repeat('a', 1000000), value + 999999) FROM range(8000)".into(),
+        "SELECT array_replace_all(c5_0, c0_9, repeat('a', 7000000)) FROM x".into(),
         format!("SELECT {nested}"),
         format!("SELECT {}", many("repeat('a', 3000000 + #) AS c#", 300)),
         format!("SELECT {}", many("levenshtein(repeat('a', 10000 + #), repeat('b', 10000)) AS c#", 300)),
