@@ -67,7 +67,3 @@ def main() -> None:
             rows.append(row)
     lab.report(options.out, f"fanout-{len(cluster.workers)}", rows, draw)
     print(fit(rows))
-
-
-if __name__ == "__main__":
-    main()

@@ -29,7 +29,6 @@ def workload(data: Path) -> dict:
     return json.loads((data / "workload.json").read_text())
 
 
-def answer(cursor: duckdb.DuckDBPyConnection, sql: str) -> list[list]:
+def cells(rows: list[tuple]) -> list[list]:
     """Floats stay numbers, since they are compared within a tolerance. All else is text."""
-    rows = cursor.execute(sql).fetchall()
     return [[cell if cell is None or isinstance(cell, float) else str(cell) for cell in row] for row in rows]

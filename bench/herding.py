@@ -260,7 +260,3 @@ def main() -> None:
         for name in options.experiments:
             clients.use({})
             experiments[name](cluster, clients, options)
-
-
-if __name__ == "__main__":
-    main()

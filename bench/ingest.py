@@ -97,7 +97,3 @@ def main() -> None:
             rows += [phase("and a slow reader"), phase("the same, later")]
             unread.close()
     lab.report(options.out, "ingest", rows)
-
-
-if __name__ == "__main__":
-    main()

@@ -7,7 +7,6 @@ import json
 import os
 import selectors
 import shutil
-import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -18,8 +17,8 @@ import duckdb
 import numpy as np
 from psycopg import pq as libpq
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests"))
-from cluster import Cluster, Node, berth  # noqa: E402
+import programs
+from programs import Cluster, Node, berth
 
 HOT_KEY = 0
 SKEW = 50
@@ -37,16 +36,11 @@ def arguments(description: str) -> argparse.ArgumentParser:
 
 def found_at(urls: list[str], folder: Path) -> Cluster:
     """HTTP ports must be as by default: 7400 on coordinators, and one below the node port on workers."""
-
-    def node(role: str, host: str, port: int, url: str | None = None) -> Node:
-        return Node(host, role, 0, host, f"http://{host}:{port}", folder, [], folder, url)
-
     folder.mkdir(parents=True, exist_ok=True)
-    running = Cluster(folder)
-    running.nodes = [node("coordinator", urlsplit(url).hostname, 7400, url) for url in urls]
+    running = Cluster(folder, [Node("coordinator", f"http://{urlsplit(url).hostname}:7400", url) for url in urls], [])
     for (address,) in running.sql("SELECT address FROM system.workers"):
         host, _, port = address.rpartition(":")
-        running.nodes.append(node("worker", host, int(port) - 1))
+        running.workers.append(Node("worker", f"http://{host}:{int(port) - 1}"))
     return running
 
 
@@ -61,7 +55,7 @@ def cluster(options: argparse.Namespace, workers: int, coordinators: int):
         if options.url:
             yield found_at(options.url.split(","), folder)
         else:
-            with Cluster(folder, workers, coordinators, flags) as running:
+            with programs.running(folder, "--workers", workers, "--coordinators", coordinators, *flags) as running:
                 yield running
     finally:
         if not options.dir:

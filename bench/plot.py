@@ -1,14 +1,12 @@
 """Draws the reports that `berth-bench run --json` wrote. Each file is one series, named by its stem.
 
-usage: plot.py load|timeline|workers OUTPUT.png REPORT.json...
-
-  load      p95 against queries a second, for a sweep of rates
-  timeline  p95 of each second, with the faults marked
-  workers   each worker's CPU over the mean, busiest first
+load      p95 against queries a second, for a sweep of rates
+timeline  p95 of each second, with the faults marked
+workers   each worker's CPU over the mean, busiest first
 """
 
+import argparse
 import json
-import sys
 from pathlib import Path
 
 from matplotlib.axes import Axes
@@ -56,22 +54,21 @@ def workers(axes: Axes, label: str, runs: list[dict], colour: str) -> None:
 PLOTS = {"load": load, "timeline": timeline, "workers": workers}
 
 
-def main(kind: str, output: str, reports: list[Path]) -> None:
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("kind", choices=PLOTS)
+    parser.add_argument("output", help="a PNG file")
+    parser.add_argument("reports", nargs="+", type=Path)
+    options = parser.parse_args()
     figure = Figure(figsize=(8, 4), layout="constrained")
     axes = figure.subplots()
-    for number, path in enumerate(reports):
-        PLOTS[kind](axes, path.stem, json.loads(path.read_text()), f"C{number}")
-    if kind == "workers":
+    for number, path in enumerate(options.reports):
+        PLOTS[options.kind](axes, path.stem, json.loads(path.read_text()), f"C{number}")
+    if options.kind == "workers":
         axes.set_ylim(bottom=0)
     else:
         axes.axhline(TARGET_S, color="firebrick", linewidth=0.8, label="target")
         axes.yaxis.set_major_formatter("{x:g}")
     axes.spines[["top", "right"]].set_visible(False)
     figure.legend(loc="outside lower center", ncols=3, frameon=False)
-    figure.savefig(output, dpi=130)
-
-
-if __name__ == "__main__":
-    if len(sys.argv) < 4 or sys.argv[1] not in PLOTS:
-        sys.exit(__doc__)
-    main(sys.argv[1], sys.argv[2], [Path(argument) for argument in sys.argv[3:]])
+    figure.savefig(options.output, dpi=130)

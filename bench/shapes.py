@@ -6,16 +6,16 @@ import datetime
 import hashlib
 import random
 import re
-import sys
 import tempfile
 import time
 import uuid
 from pathlib import Path
 
-import lab
+import duckdb
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests/sql"))
-import reference  # noqa: E402
+import lab
+from comparison import difference, in_order
+from programs import berth
 
 DRAWS = 6
 CLIENTS = 4
@@ -48,7 +48,9 @@ def with_parameters(sql: str, seed: int) -> str:
 
 
 def generate(scale: float, schemas: str):
-    db = reference.connect(threads=4)
+    db = duckdb.connect(config={"threads": 4})
+    # PostgreSQL's division, and its place for NULLs.
+    db.execute("SET integer_division = true; SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
     db.execute("SET TimeZone = 'UTC'")
     db.execute("CREATE MACRO pick(i, salt, n) AS (hash(hash(i) + salt::UBIGINT) % n::UBIGINT)::BIGINT")
     db.execute("CREATE MACRO popular(i, salt, n) AS floor(pow(n, pick(i, salt, 1000000) / 1e6))::BIGINT - 1")
@@ -73,7 +75,7 @@ def load(running: lab.Cluster, db, buckets: int, schemas: str) -> None:
         for start, end in zip([0, *ends], ends):
             with tempfile.NamedTemporaryFile(suffix=".parquet") as file:
                 db.execute(f"COPY (FROM {name} WHERE rowid >= {start} AND rowid < {end}) TO '{file.name}'")
-                running.load(name, file.name)
+                berth("load", "--url", running.coordinators[0].url, "--table", name, file.name)
 
 
 def cpu_s(nodes) -> float:
@@ -107,12 +109,8 @@ def main() -> None:
             answers = [db.execute(text).fetchall() for text in texts]
             duckdb_ms = (time.process_time() - began) * 1000 / DRAWS
             for text, expected in zip(texts, answers):
-                wrong = reference.difference(expected, running.sql(text), ordered=False)
+                wrong = difference(in_order(expected), in_order(running.sql(text)))
                 assert not wrong, f"{wrong}\n{text}"
             workers_ms, coordinator_ms = measure(running, clients, texts, options.seconds)
             rows.append({"query": name, "workers": workers_ms, "coordinator": coordinator_ms, "DuckDB": duckdb_ms})
     lab.report(options.out, "shapes", rows)
-
-
-if __name__ == "__main__":
-    main()

@@ -163,7 +163,3 @@ def main() -> None:
             rows += [compare(connection, name, shape, answers, options.rounds) for name in names]
         rows.sort(key=lambda row: names.index(row["query"]))
     lab.report(options.out, "skew", rows, draw)
-
-
-if __name__ == "__main__":
-    main()

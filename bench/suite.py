@@ -1,30 +1,27 @@
 """The runs behind docs/performance.md, each summed up in a line or two.
 
-usage: suite.py SEED STEP...
-
   host, small     150 waiting clients; `host` also holds 2,200 idle connections
   stress          `host`, then a sweep of rates, faults at 70% of the highest that held, and heavy clients
-  tight           `small` with a quarter of the stored bytes as the workers' memory and cache
+  quarter         `small` with a quarter of the stored bytes as the workers' memory and cache
   duckdb, trino   the peers
 
-A step may end in :WARM_UP+DURATION, in seconds. It measures the binaries in ./target/release, so it can be run from
-another commit's checkout. Files go under $BERTH_BENCH_DIR (target/bench).
+A step may end in :WARM_UP+DURATION, in seconds.
 """
 
+import argparse
 import json
 import math
-import os
 import shutil
 import subprocess
-import sys
 import threading
 import time
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-WORK = Path(os.environ.get("BERTH_BENCH_DIR", "target/bench")).resolve()
+import answers
+from programs import BERTH, BERTH_BENCH, ROOT, WORK
+
 CLUSTER = WORK / "suite-cluster"
-BERTH, BENCH = "target/release/berth", "target/release/berth-bench"
 TARGETS_MS = {"account": 3000, "network": 3000, "adhoc": 30_000}
 FAILED_PART_MAX = 0.001
 FAULTS = "5:kill:busiest,22:pause:busiest,39:cut:busiest,56:kill:coordinator"
@@ -94,7 +91,7 @@ def report(name: str, *command: object, limit_s: int) -> dict | None:
 
 
 def traffic(name: str, seed: str, times: tuple[int, int], *options: object) -> dict | None:
-    command = [BENCH, "run", "--cluster", CLUSTER, "--answers", WORK / f"answers-1-{seed}.json"]
+    command = [BERTH_BENCH, "run", "--cluster", CLUSTER, "--answers", answers.kept(1, int(seed))]
     command += ["--warm-up", times[0], "--duration", times[1], "--patience", 30]
     return report(name, *command, *options, limit_s=sum(times) + 70)
 
@@ -111,9 +108,9 @@ def waiting(name: str, seed: str, times: tuple[int, int], *options: object) -> d
 def cluster(seed: str, workers: int, coordinators: int):
     try:
         call(BERTH, "up", "--dir", CLUSTER, "--workers", workers, "--coordinators", coordinators)
-        call(BENCH, "create", "--cluster", CLUSTER, "--buckets", 8192)
+        call(BERTH_BENCH, "create", "--cluster", CLUSTER, "--buckets", 8192)
         began = time.monotonic()
-        call(BENCH, "load", "--cluster", CLUSTER, "--scale", 1, "--seed", seed)
+        call(BERTH_BENCH, "load", "--cluster", CLUSTER, "--scale", 1, "--seed", seed)
         say(f"load_s={time.monotonic() - began:.0f}")
         yield
     finally:
@@ -141,22 +138,22 @@ def stress(seed: str, saturated: dict) -> None:
     traffic(f"faults{rate}", seed, (5, 70), "--rate", rate, "--fault", FAULTS)
 
 
-def tight(seed: str, times: tuple[int, int]) -> None:
+def quarter(seed: str, times: tuple[int, int]) -> None:
     stored_mib = sum(path.stat().st_size for path in CLUSTER.rglob("*") if path.is_file()) >> 20
     limit = f"{stored_mib // 4 // 4 // 2}MiB"
     say(f"stored_mib={stored_mib} memory=cache={limit}")
     call(BERTH, "down", "--dir", CLUSTER)
     call(BERTH, "up", "--dir", CLUSTER, "--worker-set", f"memory={limit}", "--worker-set", f"cache={limit}")
-    waiting("tight", seed, times)
+    waiting("quarter", seed, times)
 
 
 def step(name: str, seed: str, times: tuple[int, int]) -> None:
     if name in ("duckdb", "trino"):
-        command = ["scripts/bench", name, "--no-build", "--seed", seed, "--warm-up", times[0]]
+        command = [ROOT / "bench/run", name, "--no-build", "--seed", seed, "--warm-up", times[0]]
         report(name, *command, "--duration", times[1], limit_s=sum(times) + 150)
-    elif name in ("small", "tight"):
+    elif name in ("small", "quarter"):
         with cluster(seed, 4, 1):
-            waiting(name, seed, times) if name == "small" else tight(seed, times)
+            waiting(name, seed, times) if name == "small" else quarter(seed, times)
     else:
         with cluster(seed, 600, 3):
             run = waiting("host", seed, times, "--idle", 2200)
@@ -167,19 +164,13 @@ def step(name: str, seed: str, times: tuple[int, int]) -> None:
                 stress(seed, run)
 
 
-def main(seed: str, steps: list[str]) -> None:
-    WORK.mkdir(parents=True, exist_ok=True)
-    if not (answers := WORK / f"answers-1-{seed}.json").exists():
-        data = WORK / f"data-1-{seed}"
-        call(BENCH, "generate", "--scale", 1, "--seed", seed, "--dir", data, limit_s=300)
-        call(sys.executable, Path(__file__).parent / "answers.py", data, answers, limit_s=600)
-    for each in steps:
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("seed")
+    parser.add_argument("steps", nargs="+")
+    options = parser.parse_args()
+    answers.kept(1, int(options.seed))
+    for each in options.steps:
         name, _, times = each.partition(":")
         warm_up_s, duration_s = map(int, (times or "20+60").split("+"))
-        step(name, seed, (warm_up_s, duration_s))
-
-
-if __name__ == "__main__":
-    if len(sys.argv) < 2:
-        sys.exit(__doc__)
-    main(sys.argv[1], sys.argv[2:])
+        step(name, options.seed, (warm_up_s, duration_s))

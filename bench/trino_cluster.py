@@ -1,7 +1,5 @@
 """Trino as a peer: installs, starts and loads a cluster on loopback, runs a command, and stops it.
 
-usage: trino_cluster.py WORK_DIR DATA_DIR WORKERS BUCKETS COMMAND...
-
 The command gets the cluster's --url and process ids as further arguments. It needs Maven, and a JDK of
 version 24 or later in JAVA_HOME or /usr/lib/jvm.
 """
@@ -126,7 +124,7 @@ def load(table: dict, buckets: int) -> None:
     sql(f"ANALYZE {name}")
 
 
-def main(work: Path, data: Path, workers: int, buckets: int, command: list[str]) -> int:
+def run(work: Path, data: Path, workers: int, buckets: int, command: list) -> int:
     install(work / "server")
     shutil.rmtree(work / "run", ignore_errors=True)
     tables = json.loads((data / "workload.json").read_text())["tables"]
@@ -148,10 +146,3 @@ def main(work: Path, data: Path, workers: int, buckets: int, command: list[str])
         pids = [str(node.pid) for node in nodes]
         meters = ["--coordinator-metrics", pids[0], "--worker-metrics", ",".join(pids[1:])]
         return subprocess.run([*command, "--url", URL, *meters], check=False).returncode
-
-
-if __name__ == "__main__":
-    if len(sys.argv) < 6:
-        sys.exit(__doc__)
-    work_dir, data_dir = (Path(argument).resolve() for argument in sys.argv[1:3])
-    sys.exit(main(work_dir, data_dir, int(sys.argv[3]), int(sys.argv[4]), sys.argv[5:]))

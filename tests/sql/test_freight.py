@@ -1,8 +1,8 @@
 """The freight queries, through the benchmark's own loader and checker. BERTH_TEST_SCALE=1 is the full size."""
 
 import json
+import os
 import subprocess
-import sys
 
 import pytest
 
@@ -15,8 +15,8 @@ DATA = ["--scale", SCALE, "--seed", 7]
 @pytest.fixture(scope="module")
 def answers(tmp_path_factory):
     folder = tmp_path_factory.mktemp("freight")
-    bench("generate", *DATA, "--dir", folder)
-    subprocess.run([sys.executable, ROOT / "bench/answers.py", folder, folder / "answers.json"], check=True)
+    command = [ROOT / "bench/run", "answers", *map(str, DATA), folder / "answers.json"]
+    subprocess.run(command, env=os.environ | {"BERTH_BENCH_DIR": str(folder)}, check=True)
     for name, variants in json.loads((folder / "answers.json").read_text())["queries"].items():
         assert any(variant["rows"] for variant in variants), f"{name} finds nothing, so its check proves little"
     return folder / "answers.json"

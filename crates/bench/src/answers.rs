@@ -30,7 +30,7 @@ pub struct Variant {
     rows: Vec<Vec<Cell>>,
 }
 
-/// What bench/answers.py writes.
+/// What `bench/run answers` writes.
 #[derive(Deserialize)]
 struct File {
     scale: f64,
@@ -53,7 +53,7 @@ pub struct Answers {
 
 impl Answers {
     pub fn read(path: &Path) -> Result<Self> {
-        let advice = || format!("cannot use {}: make it with bench/answers.py", path.display());
+        let advice = || format!("cannot use {}: make it with `bench/run answers`", path.display());
         let mut file: File =
             serde_json::from_slice(&fs::read(path).with_context(advice)?).with_context(advice)?;
         let generator = Generator::new(file.scale, file.seed);

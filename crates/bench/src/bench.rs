@@ -16,7 +16,7 @@ use crate::http::Http;
 pub struct Common {
     #[command(flatten)]
     cluster: cluster::Options,
-    /// The file that bench/answers.py made, which also gives the scale and the seed.
+    /// The file that `bench/run answers` made, which also gives the scale and the seed.
     #[arg(long)]
     answers: PathBuf,
     /// NAME=VALUE, set in every session.

@@ -11,7 +11,7 @@ pub struct Options {
     /// The folder of a cluster that `berth up` started.
     #[arg(long)]
     cluster: Option<PathBuf>,
-    /// Coordinators: postgres://..., or http://... for Trino and bench/duckdb_server.py.
+    /// Coordinators: postgres://..., or http://... for Trino.
     #[arg(long, value_delimiter = ',', env = "BERTH_URL", hide_env_values = true)]
     url: Vec<String>,
     /// HOST:PORT of each coordinator's /metrics, or the id of a local process.

@@ -44,12 +44,15 @@ pub fn generate(options: &Options) -> Result<()> {
             Ok(())
         })?;
     }
-    let variants = |query: berth_freight::Query| (query.name.to_owned(), json!(query.variants(&generator)));
+    let list = |query: &berth_freight::Query| {
+        let (class, variants) = (query.class.name(), query.variants(&generator));
+        json!({ "name": query.name, "class": class, "weight": query.weight, "variants": variants })
+    };
     let workload = json!({
         "scale": options.data.scale,
         "seed": options.data.seed,
         "tables": tables().iter().map(describe).collect::<Vec<_>>(),
-        "queries": queries().into_iter().map(variants).collect::<serde_json::Map<_, _>>(),
+        "queries": queries().iter().map(list).collect::<Vec<_>>(),
     });
     Ok(fs::write(options.dir.join("workload.json"), workload.to_string())?)
 }

@@ -28,7 +28,7 @@ use clap::{Args, Parser};
 #[derive(Parser)]
 #[command(name = "berth-bench", about = "The freight benchmark")]
 enum Command {
-    /// Write the data as Parquet, and the queries, for bench/answers.py and for the peers.
+    /// Write the data as Parquet, and the queries, for `bench/run answers` and for the peers.
     Generate(generate::Options),
     /// Create the tables.
     Create(load::CreateOptions),

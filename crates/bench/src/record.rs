@@ -43,6 +43,7 @@ pub struct Errors {
 }
 
 #[derive(Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Events {
     pub samples: Vec<Sample>,
     pub faults: Vec<FaultMark>,
@@ -54,6 +55,7 @@ pub struct Events {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Setup {
     pub scale: f64,
     pub seed: u64,

@@ -1,4 +1,4 @@
-//! Trino's client protocol, in which bench/duckdb_server.py answers too.
+//! Trino's client protocol.
 
 use hyper::Request;
 use serde::Deserialize;
