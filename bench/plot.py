@@ -13,7 +13,7 @@ from matplotlib.axes import Axes
 from matplotlib.figure import Figure
 
 TARGET_S = 3
-CLASSES = {"network": "-", "account": ":"}
+CLASSES = {"freight": {"network": "-", "account": ":"}, "history": {"recent": "-", "drill": "--", "lookup": ":"}}
 
 
 def p95_s(classes: list[dict], name: str) -> float:
@@ -24,7 +24,7 @@ def p95_s(classes: list[dict], name: str) -> float:
 
 def load(axes: Axes, label: str, runs: list[dict], colour: str) -> None:
     rates = [run["queries_per_s"] for run in runs]
-    for name, style in CLASSES.items():
+    for name, style in CLASSES[runs[-1]["setup"].get("workload", "freight")].items():
         times = [p95_s(run["classes"], name) for run in runs]
         axes.plot(rates, times, style, marker="o", color=colour, label=f"{label}, {name}")
     axes.set(xlabel="queries answered a second", ylabel="p95 (s)", yscale="log")
@@ -32,7 +32,7 @@ def load(axes: Axes, label: str, runs: list[dict], colour: str) -> None:
 
 def timeline(axes: Axes, label: str, runs: list[dict], colour: str) -> None:
     seconds = runs[-1]["timeline"]
-    for name, style in CLASSES.items():
+    for name, style in CLASSES[runs[-1]["setup"].get("workload", "freight")].items():
         axes.plot([p95_s(s["classes"], name) for s in seconds], style, color=colour, label=f"{label}, {name}")
     edge = axes.get_xaxis_transform()
     failed = [time for time, second in enumerate(seconds) if any(row["failed"] for row in second["classes"])]

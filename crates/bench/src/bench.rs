@@ -1,4 +1,4 @@
-//! What `check` and `run` both start from: the cluster, and the answers to expect of it.
+//! What `check` and `run` both start from: the cluster, and the workload.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -7,18 +7,24 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 
-use crate::answers::Answers;
 use crate::client::Target;
 use crate::cluster::{self, Node};
+use crate::data::{Data, Name};
+use crate::freight::Freight;
+use crate::history::History;
 use crate::http::Http;
+use crate::record::Listed;
+use crate::workload::Workload;
 
 #[derive(clap::Args)]
 pub struct Common {
     #[command(flatten)]
     cluster: cluster::Options,
-    /// The file that `bench/run answers` made, which also gives the scale and the seed.
+    #[command(flatten)]
+    data: Data,
+    /// For freight: the file that `bench/run answers` made, which also gives the scale and the seed.
     #[arg(long)]
-    answers: PathBuf,
+    answers: Option<PathBuf>,
     /// NAME=VALUE, set in every session.
     #[arg(long, value_parser = setting)]
     pub set: Vec<(String, String)>,
@@ -36,7 +42,8 @@ fn setting(text: &str) -> Result<(String, String)> {
 }
 
 pub struct Bench {
-    pub answers: Arc<Answers>,
+    pub data: Data,
+    pub workload: Arc<dyn Workload>,
     pub target: Arc<Target>,
     /// A node that a fault has killed comes back with another process id.
     pub nodes: Mutex<Vec<Node>>,
@@ -47,14 +54,17 @@ impl Common {
         let cluster = self.cluster.cluster()?;
         let patience = Duration::from_secs(self.patience);
         let target = Target { urls: cluster.urls, settings: self.set.clone(), patience, http: Http::new() };
-        Ok(Bench {
-            answers: Answers::read(&self.answers)?.into(),
-            target: target.into(),
-            nodes: cluster.nodes.into(),
-        })
+        let (data, workload): (_, Arc<dyn Workload>) = match self.data.workload {
+            Name::Freight => {
+                let freight = Freight::read(self.answers.as_ref().context("freight needs --answers")?)?;
+                (Data { scale: freight.scale, seed: freight.seed, ..self.data }, Arc::new(freight))
+            }
+            Name::History => (self.data, Arc::new(History::new(self.data.history())?)),
+        };
+        Ok(Bench { data, workload, target: target.into(), nodes: cluster.nodes.into() })
     }
 
-    pub fn wants(&self, query: &berth_freight::Query) -> bool {
-        self.only.is_empty() || self.only.iter().any(|only| only == query.name || only == query.class.name())
+    pub fn wants(&self, query: &Listed) -> bool {
+        self.only.is_empty() || self.only.iter().any(|only| *only == query.name || *only == query.class)
     }
 }

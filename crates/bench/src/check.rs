@@ -1,11 +1,14 @@
 //! `berth-bench check`: each query by itself, against its answer.
 
-use std::time::Instant;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 
 use crate::bench::Common;
 use crate::client::Client;
+use crate::record::{Answer, Record, Recorder};
+use crate::trickle::Trickle;
+use crate::verify::verify;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -13,26 +16,39 @@ pub struct Options {
     common: Common,
     /// Sets of parameters to try for each query.
     #[arg(long, default_value_t = 3)]
-    variants: usize,
+    variants: u64,
 }
 
 pub async fn check(options: &Options) -> Result<()> {
     let bench = options.common.bench()?;
-    let mut client = Client::open(&bench.target, 0).await?;
-    let mut problems = Vec::new();
-    for dashboard in bench.answers.dashboards.iter().filter(|each| options.common.wants(&each.query)) {
-        print!("{:<22}", dashboard.query.name);
-        for variant in dashboard.variants.iter().take(options.variants) {
-            let began = Instant::now();
-            let result = client.read(&variant.sql).await;
-            let took_ms = began.elapsed().as_secs_f64() * 1e3;
-            let problem =
-                result.map_or_else(|error| Some(error.to_string()), |rows| variant.difference(&rows));
-            print!("{took_ms:>9.1} ms{}", if problem.is_some() { " FAILED" } else { "" });
-            problems.extend(problem.map(|problem| format!("{}: {problem}", dashboard.query.name)));
+    let (mut client, recorder) = (Client::open(&bench.target, 0).await?, Recorder::new(Duration::ZERO, 0.0));
+    if bench.target.speaks_postgres() {
+        Trickle::open(&bench.target, &bench.workload).await?.record_earlier(&recorder);
+    }
+    for (listed, query) in
+        bench.workload.queries().iter().zip(0..).filter(|(each, _)| options.common.wants(each))
+    {
+        print!("{:<22}", listed.name);
+        for variant in 0..options.variants {
+            let (sql, sent_s) = (bench.workload.sql(query, variant), recorder.now_s());
+            let (result, done_s) = (client.read(&sql).await, recorder.now_s());
+            print!("{:>9.1} ms", (done_s - sent_s) * 1e3);
+            match result {
+                Ok(rows) => bench.workload.check(Answer { query, variant, sent_s, done_s, rows }, &recorder),
+                Err(failure) => recorder.wrong(&format!("{failure} from: {sql}")),
+            }
         }
         println!();
     }
-    ensure!(problems.is_empty(), "{} answers are wrong or missing\n{}", problems.len(), problems.join("\n"));
+    let mut records = [Record { events: recorder.events.into_inner(), ..Record::default() }];
+    records[0].setup.data = bench.data;
+    verify(&mut records, &[])?;
+    let [Record { events, .. }] = records;
+    ensure!(
+        events.wrong == 0,
+        "{} answers are wrong or missing\n{}",
+        events.wrong,
+        events.violations.join("\n")
+    );
     Ok(())
 }

@@ -1,19 +1,33 @@
 //! One client's connection, which moves to the next coordinator when its own is lost.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use futures::{SinkExt, Stream, StreamExt, stream};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::{NoTls, SimpleQueryMessage};
 
-use crate::answers::Rows;
 use crate::failure::Failure;
 use crate::http::Http;
+use crate::record::Rows;
 use crate::trino;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause once every coordinator has been tried in vain.
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+const COPY_MESSAGE_BYTES: usize = 256 << 10;
+
+/// One transaction.
+pub enum Write {
+    Sql(String),
+    /// Rows for the table of this name.
+    Copy(&'static str, RecordBatch),
+}
 
 /// What all clients of a run have in common.
 pub struct Target {
@@ -75,15 +89,24 @@ impl Client {
     }
 
     /// Runs a transaction at most once.
-    pub async fn write(&mut self, sql: &str) -> Result<(), Failure> {
-        let result = timeout(self.target.patience, self.send(sql)).await.unwrap_or(Err(Failure::Hung));
+    pub async fn write(&mut self, write: Write) -> Result<(), Failure> {
+        let patience = self.target.patience;
+        let writing = async {
+            match write {
+                Write::Sql(sql) => self.send(&sql).await.map(drop),
+                Write::Copy(table, rows) => {
+                    copy(self.session().await?, table, &rows.schema(), stream::iter([rows])).await.map(drop)
+                }
+            }
+        };
+        let result = timeout(patience, writing).await.unwrap_or(Err(Failure::Hung));
         match result {
-            Ok(_) => {}
+            Ok(()) => {}
             // A new session is outside the failed transaction.
             Err(Failure::Refused { .. }) => self.session = None,
             Err(_) => self.move_on(),
         }
-        result.map(drop)
+        result
     }
 
     fn move_on(&mut self) {
@@ -115,6 +138,28 @@ impl Client {
         });
         Ok(rows.collect())
     }
+}
+
+/// Commits the batches in one COPY, and returns the number of rows.
+pub async fn copy(
+    session: &tokio_postgres::Client,
+    table: &str,
+    schema: &Schema,
+    batches: impl Stream<Item = RecordBatch>,
+) -> Result<u64, Failure> {
+    const ENCODES: &str = "generated rows can be encoded in memory";
+    let mut sink = pin!(session.copy_in(&format!("COPY {table} FROM STDIN (FORMAT arrow)")).await?);
+    let (mut batches, mut writer) =
+        (pin!(batches), StreamWriter::try_new(Vec::new(), schema).expect(ENCODES));
+    while let Some(batch) = batches.next().await {
+        writer.write(&batch).expect(ENCODES);
+        let mut bytes = Bytes::from(std::mem::take(writer.get_mut()));
+        while !bytes.is_empty() {
+            sink.send(bytes.split_to(bytes.len().min(COPY_MESSAGE_BYTES))).await?;
+        }
+    }
+    sink.send(Bytes::from(writer.into_inner().expect(ENCODES))).await?;
+    Ok(sink.finish().await?)
 }
 
 pub async fn connect(url: &str) -> Result<tokio_postgres::Client, Failure> {

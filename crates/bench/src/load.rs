@@ -1,30 +1,32 @@
 //! Creates the tables, and streams generated parts into them without touching a disk.
 
 use std::ops::Range;
-use std::pin::pin;
-use std::str::FromStr;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use arrow::ipc::writer::StreamWriter;
-use berth_freight::{Generator, Table, tables};
-use bytes::Bytes;
+use berth_freight::Table;
 use futures::future::try_join_all;
-use futures::{SinkExt, StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::client::connect;
-use crate::{Data, cluster};
+use crate::client::{connect, copy};
+use crate::cluster;
+use crate::data::{Data, Name, Slice};
 
 /// Parts that are made ahead of each COPY.
 const PARTS_AHEAD: usize = 4;
-const MESSAGE_BYTES: usize = 256 << 10;
 
 #[derive(clap::Args)]
 pub struct CreateOptions {
     #[command(flatten)]
     cluster: cluster::Options,
-    #[arg(long, default_value_t = 8_192)]
-    buckets: u32,
+    #[command(flatten)]
+    data: Data,
+    /// Partition each table by the time that it is sorted by.
+    #[arg(long)]
+    partitioned: bool,
+    /// Index the id that history's lookups use.
+    #[arg(long)]
+    indexed: bool,
 }
 
 #[derive(clap::Args)]
@@ -41,88 +43,63 @@ pub struct Options {
     streams: u16,
 }
 
-#[derive(Clone, Copy)]
-struct Slice {
-    index: usize,
-    count: usize,
-}
-
-impl FromStr for Slice {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let (index, count) = text.split_once('/').context("write it as K/N")?;
-        let slice = Self { index: index.parse()?, count: count.parse()? };
-        ensure!(slice.index < slice.count, "K must be less than N");
-        Ok(slice)
-    }
-}
-
-impl Slice {
-    fn of(self, whole: &Range<usize>) -> Range<usize> {
-        let edge = |index| whole.start + whole.len() * index / self.count;
-        edge(self.index)..edge(self.index + 1)
-    }
-}
-
 pub async fn create(options: &CreateOptions) -> Result<()> {
+    ensure!(!options.indexed || options.data.workload == Name::History, "only history has an id to index");
     let session = connect(&options.cluster.cluster()?.urls[0]).await?;
-    for table in tables() {
-        let sql = table.create_sql(options.buckets);
+    let create = if options.partitioned { Table::create_partitioned_sql } else { Table::create_sql };
+    for table in options.data.tables() {
+        let sql = create(&table, options.data.buckets());
         session.batch_execute(&sql).await.with_context(|| format!("cannot create {}", table.name))?;
+    }
+    if options.indexed {
+        session.batch_execute(berth_history::INDEX_SQL).await.context("cannot create the index")?;
     }
     Ok(())
 }
 
 pub async fn load(options: &Options) -> Result<()> {
-    let (cluster, generator, tables) = (options.cluster.cluster()?, options.data.generator(), tables());
-    let (began, count) = (Instant::now(), options.streams.into());
-    let copies = tables.iter().flat_map(|table| {
-        let mine = options.part.of(&(0..generator.parts(table)));
-        (0..count).map(move |index| (table, Slice { index, count }.of(&mine)))
+    let (urls, tables, began) = (&options.cluster.cluster()?.urls, options.data.tables(), Instant::now());
+    let loads = tables.iter().zip(options.part.index..).map(|(table, first_url)| async move {
+        let commits = options.commits(table).into_iter().zip(urls.iter().cycle().skip(first_url));
+        let copies = stream::iter(commits).map(|(parts, url)| load_parts(url, options.data, table, parts));
+        let rows: Result<Vec<u64>> = copies.buffer_unordered(options.streams.into()).try_collect().await;
+        let rows: u64 = rows.with_context(|| format!("loading {}", table.name))?.iter().sum();
+        eprintln!("{:>10}: {rows} rows at {:.1} s", table.name, began.elapsed().as_secs_f64());
+        anyhow::Ok(rows)
     });
-    let urls = cluster.urls.iter().cycle().skip(options.part.index);
-    let copies =
-        copies.filter(|(_, parts)| !parts.is_empty()).zip(urls).map(|((table, parts), url)| async move {
-            let rows = copy(url, generator, table, parts)
-                .await
-                .with_context(|| format!("loading {}", table.name))?;
-            eprintln!("{:>10}: {rows} rows at {:.1} s", table.name, began.elapsed().as_secs_f64());
-            anyhow::Ok(rows)
-        });
-    let rows: u64 = try_join_all(copies).await?.iter().sum();
-    println!("loaded {rows} rows in {:.1} s", began.elapsed().as_secs_f64());
+    let rows: u64 = try_join_all(loads).await?.iter().sum();
+    println!("loaded {rows} rows in {:.2} s", began.elapsed().as_secs_f64());
     Ok(())
 }
 
-async fn copy(url: &str, generator: Generator, table: &Table, parts: Range<usize>) -> Result<u64> {
-    let session = connect(url).await?;
-    let mut sink = pin!(session.copy_in(&format!("COPY {} FROM STDIN (FORMAT arrow)", table.name)).await?);
-    let make = |index| {
-        let table = table.clone();
-        tokio::task::spawn_blocking(move || generator.part(&table, index))
-    };
-    let mut batches = stream::iter(parts).map(make).buffered(PARTS_AHEAD);
-    let mut writer = StreamWriter::try_new(Vec::new(), &table.schema)?;
-    while let Some(batch) = batches.next().await {
-        writer.write(&batch?)?;
-        let mut bytes = Bytes::from(std::mem::take(writer.get_mut()));
-        while !bytes.is_empty() {
-            sink.send(bytes.split_to(bytes.len().min(MESSAGE_BYTES))).await?;
+impl Options {
+    /// The parts in each of this machine's commits, in order.
+    fn commits(&self, table: &Table) -> Vec<Range<usize>> {
+        let parts = self.data.parts(table);
+        match self.data.workload {
+            Name::Freight => {
+                let (mine, count) = (self.part.of(&parts), self.streams.into());
+                (0..count)
+                    .map(|index| Slice { index, count }.of(&mine))
+                    .filter(|parts| !parts.is_empty())
+                    .collect()
+            }
+            // Machines take turns, so that the rows arrive in order of time however many load them.
+            Name::History => {
+                let length = self.data.history().parts_a_commit();
+                let mine = parts.clone().step_by(length).skip(self.part.index).step_by(self.part.count);
+                mine.map(|start| start..parts.end.min(start + length)).collect()
+            }
         }
     }
-    sink.send(Bytes::from(writer.into_inner()?)).await?;
-    Ok(sink.finish().await?)
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn slices_cover_every_part_once() {
-        for (parts, count) in [(1, 7), (200, 7), (8, 8)] {
-            assert!((0..count).flat_map(|index| Slice { index, count }.of(&(3..3 + parts))).eq(3..3 + parts));
-        }
-    }
+async fn load_parts(url: &str, data: Data, table: &Table, parts: Range<usize>) -> Result<u64> {
+    let make = |index| {
+        let table = table.clone();
+        tokio::task::spawn_blocking(move || data.part(&table, index))
+    };
+    let batches =
+        stream::iter(parts).map(make).buffered(PARTS_AHEAD).map(|made| made.expect("a part is made"));
+    Ok(copy(&connect(url).await?, table.name, &table.schema, batches).await?)
 }

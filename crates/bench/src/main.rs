@@ -1,14 +1,16 @@
-//! The freight benchmark: an ordinary client that makes the data, loads it, sends the traffic, checks
+//! The benchmarks' client: an ordinary client that makes the data, loads it, sends the traffic, checks
 //! every answer and reports. `bench/README.md` shows how the steps fit together.
 
-mod answers;
 mod bench;
 mod check;
 mod client;
 mod cluster;
+mod data;
 mod failure;
 mod faults;
+mod freight;
 mod generate;
+mod history;
 mod http;
 mod load;
 mod meter;
@@ -20,13 +22,14 @@ mod score;
 mod traffic;
 mod trickle;
 mod trino;
+mod verify;
+mod workload;
 
 use anyhow::Result;
-use berth_freight::Generator;
-use clap::{Args, Parser};
+use clap::Parser;
 
 #[derive(Parser)]
-#[command(name = "berth-bench", about = "The freight benchmark")]
+#[command(name = "berth-bench", about = "The benchmarks' client")]
 enum Command {
     /// Write the data as Parquet, and the queries, for `bench/run answers` and for the peers.
     Generate(generate::Options),
@@ -38,23 +41,10 @@ enum Command {
     Check(check::Options),
     /// Send the traffic and report.
     Run(Box<run::Options>),
+    /// Work out, from one slice of history's rows, the answers to expect in a run's record.
+    Expect(verify::Options),
     /// Report again on a run's record, with the times of faults that were made from outside.
     Score(score::Options),
-}
-
-#[derive(Args, Clone, Copy)]
-struct Data {
-    /// 1 is about 51 million rows.
-    #[arg(long, default_value_t = 1.0, value_parser = berth_freight::parse_scale)]
-    scale: f64,
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
-}
-
-impl Data {
-    fn generator(self) -> Generator {
-        Generator::new(self.scale, self.seed)
-    }
 }
 
 // The client often shares its host with the cluster, and has little to do.
@@ -72,6 +62,7 @@ async fn main() -> Result<()> {
             Command::Load(options) => load::load(&options).await,
             Command::Check(options) => check::check(&options).await,
             Command::Run(options) => run::run(&options).await,
+            Command::Expect(options) => verify::expect(&options),
             Command::Score(options) => score::score(&options),
         }
     };

@@ -11,7 +11,7 @@ pub fn tables(report: &Report) {
         Some(rate) => format!("{rate} arrivals a second and bursts of {}", setup.burst),
         None => format!("{} waiting clients", setup.waiting_clients),
     };
-    println!("\nScale {}, seed {}, {traffic}, for {} s", setup.scale, setup.seed, setup.duration_s);
+    println!("\nScale {}, seed {}, {traffic}, for {} s", setup.data.scale, setup.data.seed, setup.duration_s);
     latencies("query", &report.queries);
     latencies("class", &report.classes);
     latencies("meanwhile", &report.background);

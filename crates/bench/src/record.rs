@@ -1,20 +1,60 @@
 //! What happened in one run, before any scoring. Times are seconds from the end of the warm-up.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::data::Data;
 use crate::failure::Failure;
 use crate::meter::Usage;
 
 const VIOLATIONS_KEPT: usize = 20;
 
+/// Cells as PostgreSQL prints them.
+pub type Rows = Vec<Vec<Option<String>>>;
+
+/// A query of the workload.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Listed {
+    pub name: String,
+    pub class: String,
+    /// How many of every 100 queries.
+    pub weight: u32,
+}
+
+impl Listed {
+    pub fn new(name: &str, class: &str, weight: u32) -> Self {
+        Self { name: name.to_owned(), class: class.to_owned(), weight }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Answer {
+    pub query: usize,
+    pub variant: u64,
+    pub sent_s: f64,
+    pub done_s: f64,
+    pub rows: Rows,
+}
+
+/// A batch that is in the tables, or may be.
+#[derive(Serialize, Deserialize)]
+pub struct Commit {
+    pub batch: i64,
+    pub begun_s: f64,
+    /// When it was confirmed, or else first seen by a reader.
+    pub visible_s: Option<f64>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Kind {
-    /// By its number in `berth_freight::queries`.
+    /// By its number in `Setup::queries`.
     Dashboard(usize),
     /// An ad hoc query from a client that runs nothing else.
     Heavy,
@@ -52,13 +92,27 @@ pub struct Events {
     /// Answers that were wrong, stale or partial, the warm-up included.
     pub wrong: usize,
     pub violations: Vec<String>,
+    /// Answers that can only be checked after the run.
+    pub unchecked: Vec<Answer>,
+    /// In order, those of earlier runs first.
+    pub commits: Vec<Commit>,
+}
+
+impl Events {
+    pub fn add_wrong(&mut self, at_s: f64, what: &str) {
+        self.wrong += 1;
+        if self.violations.len() < VIOLATIONS_KEPT {
+            self.violations.push(format!("at {at_s:.1} s: {what}"));
+        }
+    }
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Setup {
-    pub scale: f64,
-    pub seed: u64,
+    #[serde(flatten)]
+    pub data: Data,
+    pub queries: Vec<Listed>,
     pub coordinators: usize,
     pub workers: usize,
     pub waiting_clients: usize,
@@ -78,6 +132,15 @@ pub struct Record {
     pub events: Events,
     pub usage: Vec<Usage>,
     pub client_cpu_s: f64,
+}
+
+impl Record {
+    /// One for each rate of a sweep.
+    pub fn read_all(path: &Path) -> Result<Vec<Self>> {
+        Ok(serde_json::from_slice(
+            &fs::read(path).with_context(|| format!("cannot read {}", path.display()))?,
+        )?)
+    }
 }
 
 /// The clock of a run, and the log that all its clients write.
@@ -120,10 +183,11 @@ impl Recorder {
     }
 
     pub fn wrong(&self, what: &str) {
-        let mut events = self.events.lock();
-        events.wrong += 1;
-        if events.violations.len() < VIOLATIONS_KEPT {
-            events.violations.push(format!("at {:.1} s: {what}", self.now_s()));
-        }
+        self.events.lock().add_wrong(self.now_s(), what);
+    }
+
+    /// The last batch whose commit has begun.
+    pub fn last_batch(&self) -> i64 {
+        self.events.lock().commits.last().map_or(0, |commit| commit.batch)
     }
 }

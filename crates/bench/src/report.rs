@@ -2,19 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use berth_freight::{Class, Query};
+use itertools::Itertools;
 use serde::Serialize;
 
 use crate::cluster::Role;
 use crate::meter::{CPU_S, PEAK_BYTES, RESIDENT_BYTES, Usage};
-use crate::record::{Errors, Kind, Record, Sample, Setup};
+use crate::record::{Errors, Kind, Listed, Record, Sample, Setup};
 
 /// Queries that are due this long after a fault are still scored with it.
 const FAULT_WINDOW_S: f64 = 10.0;
 
 #[derive(Serialize)]
 pub struct Latency {
-    pub name: &'static str,
+    pub name: String,
     pub queries: usize,
     pub failed: usize,
     pub p50_ms: f64,
@@ -90,13 +90,14 @@ pub struct Report {
 
 impl Report {
     pub fn new(record: &Record) -> Self {
-        let (events, queries) = (&record.events, berth_freight::queries());
+        let (events, queries) = (&record.events, &record.setup.queries);
+        assert!(events.unchecked.is_empty(), "answers are checked before they are scored");
         let span_s = 0.0..record.setup.duration_s;
         let measured = || events.samples.iter().filter(|sample| span_s.contains(&sample.due_s));
-        let of_kind = |name, kind| Latency::of(name, measured().filter(|sample| sample.kind == kind));
+        let of_kind = |name: &str, kind| Latency::of(name, measured().filter(|sample| sample.kind == kind));
         let during = |times_s: &[f64]| {
             let hit = |sample: &&Sample| times_s.iter().any(|&at_s| sample.is_in_window(at_s));
-            by_class(&queries, events.samples.iter().filter(hit))
+            by_class(queries, events.samples.iter().filter(hit))
         };
         let background = [("heavy", Kind::Heavy), ("commit", Kind::Commit), ("census", Kind::Census)];
         let faults = events.faults.iter().map(|fault| FaultScore {
@@ -104,7 +105,7 @@ impl Report {
             at_s: fault.at_s,
             classes: during(&[fault.at_s]),
         });
-        let timeline = timeline(record, &queries);
+        let timeline = timeline(record, queries);
         let answered = timeline.iter().map(|second| second.answered).sum::<usize>() as f64;
         let workers: Vec<WorkerLoad> = with_role(record, Role::Worker).map(WorkerLoad::of).collect();
         let loads_s = || workers.iter().map(|worker| worker.cpu_s);
@@ -114,11 +115,11 @@ impl Report {
             wrong: events.wrong,
             violations: events.violations.clone(),
             errors: events.errors.clone(),
-            classes: by_class(&queries, measured()),
+            classes: by_class(queries, measured()),
             queries: queries
                 .iter()
                 .zip(0..)
-                .flat_map(|(query, n)| of_kind(query.name, Kind::Dashboard(n)))
+                .flat_map(|(query, n)| of_kind(&query.name, Kind::Dashboard(n)))
                 .collect(),
             background: background.into_iter().flat_map(|(name, kind)| of_kind(name, kind)).collect(),
             in_faults: during(&events.faults.iter().map(|fault| fault.at_s).collect::<Vec<_>>()),
@@ -141,7 +142,7 @@ impl Sample {
 
 impl Latency {
     /// Percentiles by nearest rank. None without samples.
-    fn of<'a>(name: &'static str, samples: impl Iterator<Item = &'a Sample>) -> Option<Self> {
+    fn of<'a>(name: &str, samples: impl Iterator<Item = &'a Sample>) -> Option<Self> {
         let time_ms = |s: &Sample| if s.answered { (s.done_s - s.due_s) * 1e3 } else { f64::INFINITY };
         let mut times_ms: Vec<f64> = samples.map(|sample| (time_ms(sample) * 10.0).round() / 10.0).collect();
         times_ms.sort_by(f64::total_cmp);
@@ -149,7 +150,7 @@ impl Latency {
         let at = |percent: usize| times_ms[(times_ms.len() * percent).div_ceil(100) - 1];
         let failed = times_ms.iter().filter(|time| time.is_infinite()).count();
         Some(Self {
-            name,
+            name: name.to_owned(),
             queries: times_ms.len(),
             failed,
             p50_ms: at(50),
@@ -160,15 +161,15 @@ impl Latency {
     }
 }
 
-fn by_class<'a>(queries: &[Query], samples: impl Iterator<Item = &'a Sample> + Clone) -> Vec<Latency> {
-    let of_class = |class: Class| {
-        let belongs = |s: &&Sample| matches!(s.kind, Kind::Dashboard(n) if queries[n].class == class);
-        Latency::of(class.name(), samples.clone().filter(belongs))
+fn by_class<'a>(queries: &[Listed], samples: impl Iterator<Item = &'a Sample> + Clone) -> Vec<Latency> {
+    let of_class = |class: &String| {
+        let belongs = |s: &&Sample| matches!(s.kind, Kind::Dashboard(n) if queries[n].class == *class);
+        Latency::of(class, samples.clone().filter(belongs))
     };
-    Class::ALL.into_iter().flat_map(of_class).collect()
+    queries.iter().map(|query| &query.class).unique().flat_map(of_class).collect()
 }
 
-fn timeline(record: &Record, queries: &[Query]) -> Vec<Second> {
+fn timeline(record: &Record, queries: &[Listed]) -> Vec<Second> {
     let seconds = record.setup.duration_s as usize;
     let second = |time_s: f64| (time_s >= 0.0).then_some(time_s as usize).filter(|&second| second < seconds);
     let (mut due, mut answered) = (vec![Vec::new(); seconds], vec![0; seconds]);
@@ -241,6 +242,7 @@ mod tests {
     fn record(samples: impl IntoIterator<Item = (f64, f64, bool)>) -> Record {
         let mut record = Record::default();
         record.setup.duration_s = 100.0;
+        record.setup.queries = vec![Listed::new("query", "class", 100)];
         let sample = |(due_s, done_s, answered)| Sample { kind: Kind::Dashboard(0), due_s, done_s, answered };
         record.events.samples = samples.into_iter().map(sample).collect();
         record

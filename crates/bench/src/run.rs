@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use berth_freight::{Class, Generator};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::JoinSet;
@@ -20,6 +19,7 @@ use crate::record::{Record, Recorder, Setup};
 use crate::score::publish;
 use crate::traffic::{self, Traffic};
 use crate::trickle::Trickle;
+use crate::workload::mix;
 
 const CONNECTS_AT_ONCE: usize = 32;
 
@@ -58,9 +58,12 @@ pub struct Options {
     /// Write the reports here.
     #[arg(long)]
     json: Option<PathBuf>,
-    /// Write every query's times here, for `score`.
+    /// Write every query's times here, and history's answers, for `score`.
     #[arg(long)]
     record: Option<PathBuf>,
+    /// Stop at the record: `expect` and `score` check history's answers and report, with the help of more machines.
+    #[arg(long, requires = "record")]
+    score_later: bool,
 }
 
 pub async fn run(options: &Options) -> Result<()> {
@@ -77,7 +80,7 @@ pub async fn run(options: &Options) -> Result<()> {
             fs::write(path, serde_json::to_vec(&records)?)?;
         }
     }
-    publish(&records, options.json.as_deref())
+    if options.score_later { Ok(()) } else { publish(records, &[], options.json.as_deref()) }
 }
 
 impl Bench {
@@ -87,19 +90,22 @@ impl Bench {
     }
 
     async fn once(&self, options: &Options, rate: Option<f64>) -> Result<Record> {
-        let (answers, seed) = (&self.answers, self.answers.seed);
-        let mix = answers.mix(|query| options.common.wants(query))?.into();
-        let heavy_mix = Arc::new(answers.mix(|query| query.class == Class::Adhoc)?);
+        let (workload, seed) = (&self.workload, self.data.seed);
+        let heavy_mix = Arc::new(mix(&**workload, |query| query.class == "adhoc")?);
+        let mix = mix(&**workload, |query| options.common.wants(query))?.into();
         let clients =
             self.connect(rate.map_or(options.clients, |rate| rate as usize + options.burst)).await?;
         let heavy_clients = self.connect(options.heavy).await?;
-        let commits = self.target.speaks_postgres() && !options.no_trickle;
-        let trickle = if commits { Some(Trickle::open(&self.target).await?) } else { None };
+        let mut trickle = match self.target.speaks_postgres() {
+            true => Some(Trickle::open(&self.target, workload).await?),
+            false => None,
+        };
 
         let recorder = Recorder::new(Duration::from_secs(options.warm_up.into()), options.duration.into());
         let recorder = Arc::new(recorder);
         eprintln!("measuring for {} s from Unix time {:.1}", options.duration, recorder.began_unix_s);
-        let traffic = Traffic { answers: answers.clone(), recorder: recorder.clone(), mix, heavy: false };
+        trickle.iter().for_each(|trickle| trickle.record_earlier(&recorder));
+        let traffic = Traffic { workload: workload.clone(), recorder: recorder.clone(), mix, heavy: false };
         let mut seeds = (0..).map(|client| seed.rotate_left(32) ^ client);
         let mut tasks = JoinSet::new();
         for (client, seed) in heavy_clients.into_iter().zip(&mut seeds) {
@@ -116,13 +122,16 @@ impl Bench {
                 tasks.spawn(traffic.clone().waiting(client, seed));
             }
         }
-        if let Some(trickle) = trickle {
-            tasks.spawn(trickle.run(Generator::new(answers.scale, seed), recorder.clone()));
-        }
+        let commits = trickle.take_if(|_| !options.no_trickle);
+        let mut committing: JoinSet<_> =
+            commits.into_iter().map(|trickle| trickle.run(recorder.clone())).collect();
 
         let faults = options.fault.iter().map(|fault| fault.run(&self.nodes, &self.target.http, &recorder));
         let ((usage, client_cpu_s), _) = tokio::try_join!(self.meter(&recorder), try_join_all(faults))?;
         tasks.join_all().await;
+        if let Some(trickle) = committing.join_next().await {
+            trickle?.settle(&recorder).await;
+        }
         let events = std::mem::take(&mut *recorder.events.lock());
         Ok(Record { setup: self.setup(options, rate, &recorder), events, usage, client_cpu_s })
     }
@@ -142,8 +151,8 @@ impl Bench {
 
     fn setup(&self, options: &Options, rate: Option<f64>, recorder: &Recorder) -> Setup {
         Setup {
-            scale: self.answers.scale,
-            seed: self.answers.seed,
+            data: self.data,
+            queries: self.workload.queries(),
             coordinators: self.target.urls.len(),
             workers: self.nodes.lock().iter().filter(|node| node.role == Role::Worker).count(),
             waiting_clients: rate.map_or(options.clients, |_| 0),

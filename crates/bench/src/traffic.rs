@@ -11,9 +11,9 @@ use rand::{RngExt, SeedableRng};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
-use crate::answers::Answers;
 use crate::client::{Client, Target};
-use crate::record::{Kind, Recorder};
+use crate::record::{Answer, Kind, Recorder};
+use crate::workload::Workload;
 
 const BURST_EVERY_S: f64 = 15.0;
 /// Arrivals beyond this many at once wait for a connection, and the wait counts.
@@ -23,7 +23,7 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub struct Traffic {
-    pub answers: Arc<Answers>,
+    pub workload: Arc<dyn Workload>,
     pub recorder: Arc<Recorder>,
     pub mix: Arc<WeightedIndex<u32>>,
     /// Whether its queries are scored apart from the dashboards'.
@@ -33,15 +33,15 @@ pub struct Traffic {
 impl Traffic {
     /// Draws a query, runs it and checks its answer. False if none came.
     async fn ask(&self, client: &mut Client, rng: &mut SmallRng, due_s: f64) -> bool {
-        let number = self.mix.sample(rng);
-        let variant = self.answers.dashboards[number].draw(rng);
-        let result = client.read(&variant.sql).await;
-        let kind = if self.heavy { Kind::Heavy } else { Kind::Dashboard(number) };
+        let query = self.mix.sample(rng);
+        let variant = self.workload.draw(query, rng, self.recorder.last_batch());
+        let (sql, sent_s) = (self.workload.sql(query, variant), self.recorder.now_s());
+        let (result, done_s) = (client.read(&sql).await, self.recorder.now_s());
+        let kind = if self.heavy { Kind::Heavy } else { Kind::Dashboard(query) };
         self.recorder.finished(kind, due_s, result.as_ref().err());
-        if let Some(difference) = result.as_ref().ok().and_then(|rows| variant.difference(rows)) {
-            self.recorder.wrong(&difference);
-        }
-        result.is_ok()
+        let Ok(rows) = result else { return false };
+        self.workload.check(Answer { query, variant, sent_s, done_s, rows }, &self.recorder);
+        true
     }
 
     pub async fn waiting(self, mut client: Client, seed: u64) {

@@ -4,9 +4,9 @@ use hyper::Request;
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::answers::Rows;
 use crate::failure::Failure;
 use crate::http::Http;
+use crate::record::Rows;
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]

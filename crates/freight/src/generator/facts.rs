@@ -8,8 +8,8 @@ use arrow::datatypes::{
 };
 
 use super::{CARRIERS, Generator, PORTS};
-use crate::dice::Dice;
-use crate::tables::MONEY;
+use berth_workload::Dice;
+use berth_workload::MONEY;
 
 /// 2025-01-01, in days since 1970. Bookings run for two years from then.
 const FIRST_DAY: i32 = 20_089;

@@ -6,10 +6,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int32Array, Int64Array, RecordBatch, StringArray};
+use berth_workload::{Dice, Table};
 
 use self::facts::Shipment;
-use crate::dice::Dice;
-use crate::tables::Table;
 
 pub(crate) const PORTS: i32 = 300;
 pub(crate) const CARRIERS: i32 = 60;

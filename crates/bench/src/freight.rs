@@ -1,17 +1,19 @@
-//! Every query of the workload beside the answer that DuckDB gave, and the drawing of them.
+//! The freight workload as traffic: every query beside the answer that DuckDB gave, which no commit changes.
 
 use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use berth_freight::trickle::{BATCH_ROWS, census_sql, commit_sql};
 use berth_freight::{Generator, Query};
 use rand::distr::{Distribution, weighted::WeightedIndex};
 use rand::rngs::SmallRng;
 use serde::Deserialize;
 
-/// Cells as PostgreSQL prints them.
-pub type Rows = Vec<Vec<Option<String>>>;
+use crate::client::Write;
+use crate::record::{Answer, Listed, Recorder, Rows};
+use crate::workload::{Workload, popularity};
 
 /// Sums of floats depend on the order of their terms. Everything else must be exact.
 const FLOAT_TOLERANCE: f64 = 1e-9;
@@ -25,8 +27,8 @@ enum Cell {
 }
 
 #[derive(Deserialize)]
-pub struct Variant {
-    pub sql: String,
+struct Variant {
+    sql: String,
     rows: Vec<Vec<Cell>>,
 }
 
@@ -38,20 +40,20 @@ struct File {
     queries: HashMap<String, Vec<Variant>>,
 }
 
-pub struct Dashboard {
-    pub query: Query,
-    pub variants: Vec<Variant>,
+struct Dashboard {
+    query: Query,
+    variants: Vec<Variant>,
     popularity: WeightedIndex<f64>,
 }
 
-pub struct Answers {
+pub struct Freight {
     pub scale: f64,
     pub seed: u64,
     /// In the order of `berth_freight::queries`.
-    pub dashboards: Vec<Dashboard>,
+    dashboards: Vec<Dashboard>,
 }
 
-impl Answers {
+impl Freight {
     pub fn read(path: &Path) -> Result<Self> {
         let advice = || format!("cannot use {}: make it with `bench/run answers`", path.display());
         let mut file: File =
@@ -61,29 +63,56 @@ impl Answers {
         for query in berth_freight::queries() {
             let variants = file.queries.remove(query.name).with_context(advice)?;
             ensure!(variants.iter().map(|variant| &variant.sql).eq(&query.variants(&generator)), advice());
-            let popularity = WeightedIndex::new((1..=variants.len()).map(|rank| 1.0 / rank as f64))?;
+            let popularity = popularity(variants.len())?;
             dashboards.push(Dashboard { query, variants, popularity });
         }
         Ok(Self { scale: file.scale, seed: file.seed, dashboards })
     }
 
-    /// Draws dashboards' numbers by weight, among those that are wanted.
-    pub fn mix(&self, wanted: impl Fn(&Query) -> bool) -> Result<WeightedIndex<u32>> {
-        let weights =
-            self.dashboards.iter().map(|each| if wanted(&each.query) { each.query.weight } else { 0 });
-        WeightedIndex::new(weights).context("no query has such a name or class")
+    /// A small scale has few variants of some queries.
+    fn variant(&self, query: usize, variant: u64) -> &Variant {
+        let variants = &self.dashboards[query].variants;
+        &variants[variant as usize % variants.len()]
     }
 }
 
-impl Dashboard {
-    pub fn draw(&self, rng: &mut SmallRng) -> &Variant {
-        &self.variants[self.popularity.sample(rng)]
+impl Workload for Freight {
+    fn queries(&self) -> Vec<Listed> {
+        let list =
+            |Dashboard { query, .. }: &Dashboard| Listed::new(query.name, query.class.name(), query.weight);
+        self.dashboards.iter().map(list).collect()
+    }
+
+    fn draw(&self, query: usize, rng: &mut SmallRng, _batch: i64) -> u64 {
+        self.dashboards[query].popularity.sample(rng) as u64
+    }
+
+    fn sql(&self, query: usize, variant: u64) -> String {
+        self.variant(query, variant).sql.clone()
+    }
+
+    fn check(&self, answer: Answer, recorder: &Recorder) {
+        if let Some(difference) = self.variant(answer.query, answer.variant).difference(&answer.rows) {
+            recorder.wrong(&difference);
+        }
+    }
+
+    fn commit(&self, batch: i64) -> Write {
+        Write::Sql(commit_sql(&Generator::new(self.scale, self.seed), batch))
+    }
+
+    fn census_sql(&self, first: i64) -> String {
+        census_sql(first)
+    }
+
+    fn batch_rows(&self) -> Vec<i64> {
+        vec![BATCH_ROWS; 2]
     }
 }
 
 impl Variant {
     /// The first difference from the expected answer, if there is one.
-    pub fn difference(&self, rows: &Rows) -> Option<String> {
+    fn difference(&self, rows: &Rows) -> Option<String> {
         let same = |(expected, got): &(&Vec<Cell>, &Vec<Option<String>>)| {
             expected.len() == got.len() && expected.iter().zip(*got).all(|(e, g)| e.matches(g.as_deref()))
         };

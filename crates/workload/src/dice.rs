@@ -1,7 +1,7 @@
 //! Random values that depend on nothing but the seed, a row's number and a label.
 
 #[derive(Clone, Copy)]
-pub(crate) struct Dice(u64);
+pub struct Dice(u64);
 
 impl Dice {
     pub fn new(seed: u64) -> Self {
@@ -9,15 +9,22 @@ impl Dice {
     }
 
     /// Independent dice for one row, or for one of a row's children.
+    #[inline]
     pub fn of(self, row: i64) -> Self {
         Self(mix(self.0 ^ row as u64))
     }
 
-    /// Uniform in [0, 1). Inlined, so that the label is hashed when the crate is compiled.
+    /// Uniform over 64 bits. Inlined, so that the label is hashed when the crate is compiled.
+    #[inline(always)]
+    pub fn bits(self, label: &str) -> u64 {
+        let salt = label.bytes().fold(0u64, |salt, byte| salt.wrapping_mul(131).wrapping_add(byte.into()));
+        mix(self.0 ^ salt.rotate_left(32))
+    }
+
+    /// Uniform in [0, 1).
     #[inline(always)]
     pub fn draw(self, label: &str) -> f64 {
-        let salt = label.bytes().fold(0u64, |salt, byte| salt.wrapping_mul(131).wrapping_add(byte.into()));
-        (mix(self.0 ^ salt.rotate_left(32)) >> 11) as f64 / (1u64 << 53) as f64
+        (self.bits(label) >> 11) as f64 / (1u64 << 53) as f64
     }
 
     /// Uniform in 0..n.
@@ -38,6 +45,7 @@ impl Dice {
 }
 
 /// One step of SplitMix64.
+#[inline]
 fn mix(value: u64) -> u64 {
     let value = value.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
