@@ -6,7 +6,9 @@ use crate::reference::{category, is_operator, missing_overload};
 
 /// What the binder and the analyser say of a statement that PostgreSQL would refuse too. The first phrase found decides.
 const MISTAKES: &[(&str, Code)] = &[
-    // These two are valid, but are worded like the mistakes below.
+    // These are valid, though they are worded as mistakes.
+    ("WITH query name", Code::Unsupported),
+    ("names given as column alias", Code::Unsupported),
     ("HAVING clause references", Code::Unsupported),
     ("Argument outer_ref", Code::Unsupported),
     ("must appear in the GROUP BY clause", Code::Grouping),
@@ -60,7 +62,10 @@ const VALUES: &[(&str, Code)] = &[
     ("declared as non-nullable", Code::Internal),
 ];
 
-const LACKS: [&str; 7] = [
+/// What is said of something that DataFusion cannot do.
+const LACKS: &[&str] = &[
+    "constant string",
+    "non-null scalar",
     "not supported",
     "nsupported",
     "not implemented",

@@ -8,8 +8,9 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Function, FunctionArguments, Statement, TableFactor, Value, Visit, Visitor,
 };
 
-use super::syntax::folded;
+use super::syntax::{folded, has_part, has_subquery, is_name};
 use crate::reference::{is_operator, missing_call};
+use crate::suffix::NAME_SUFFIX;
 
 /// Call it after [`respell`](super::respell), which writes some functions in terms of others.
 pub fn check_available(statement: &Statement, session: &SessionState) -> Result<()> {
@@ -79,6 +80,9 @@ impl Available<'_> {
         let has_arguments = matches!(&call.args, FunctionArguments::List(list) if !list.args.is_empty());
         Some(match &*name {
             "current_time" if has_arguments => unsupported(&format!("a precision for {name}")),
+            _ if is_aggregate && call.over.is_none() && reads_only_outer_columns(call) => {
+                unsupported("an aggregate of only an outer query's columns; compute it in that query")
+            }
             _ if is_aggregate => return None,
             _ if is_window && call.over.is_some() => return None,
             _ if is_window && !call.within_group.is_empty() => {
@@ -94,6 +98,14 @@ impl Available<'_> {
             _ => missing_call(&name),
         })
     }
+}
+
+/// A resolved name starts with a bare suffix if it is an outer query's.
+fn reads_only_outer_columns(call: &Function) -> bool {
+    let is_outer = |part: &Expr| matches!(part, Expr::CompoundIdentifier(words) if words[0].value.starts_with(NAME_SUFFIX));
+    has_part(call, is_outer)
+        && !has_subquery(call)
+        && !has_part(call, |part| is_name(part) && !is_outer(part))
 }
 
 fn is_row(expr: &Expr) -> bool {

@@ -30,6 +30,7 @@ mod guards;
 mod interval_groups;
 mod interval_order;
 mod intervals;
+mod merged;
 mod numbers;
 mod operators;
 mod optimiser;
@@ -75,6 +76,7 @@ pub(crate) use arithmetic::decimal::add_small;
 pub use available::check_available;
 pub(crate) use floats::with_one_nan;
 pub use functions::series_types;
+pub use merged::merged;
 pub use numbers::follow_numbers;
 pub use reading::is_relative_time;
 pub use respell::respell;
@@ -131,6 +133,7 @@ pub(crate) fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
             Arc::new(subscripts::Subscripts) as _,
         ],
     );
+    planners.insert(0, Arc::new(merged::Merged));
     planners.push(Arc::new(operators::Operators));
 
     // Of two functions with one name, the later wins.

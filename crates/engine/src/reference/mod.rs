@@ -11,7 +11,7 @@ use datafusion::common::TableReference;
 
 const NAMES: &str = include_str!("names.txt");
 /// Parts of PostgreSQL's grammar that look like calls.
-const FORMS: &str = "all any array cube current_time distinct localtime localtimestamp rollup some treat user values \
+const FORMS: &str = "all any array cube current_time distinct localtime localtimestamp rollup sets some treat user values \
     xmlconcat xmlelement xmlexists xmlforest xmlparse xmlpi xmlroot xmlserialize xmltable";
 
 static SIGNATURES: LazyLock<HashMap<&str, &str>> =
@@ -19,7 +19,8 @@ static SIGNATURES: LazyLock<HashMap<&str, &str>> =
 static LINES: LazyLock<HashSet<&str>> = LazyLock::new(|| NAMES.lines().collect());
 
 pub fn has_type(name: &str) -> bool {
-    LINES.contains(&*format!("type {name}"))
+    // With an underscore before it, it is an array of that type.
+    LINES.contains(&*format!("type {}", name.strip_prefix('_').unwrap_or(name)))
 }
 
 pub fn missing_table(table: &TableReference) -> Error {
@@ -32,7 +33,9 @@ pub fn missing_table(table: &TableReference) -> Error {
 }
 
 pub fn missing_setting(name: &str) -> Error {
-    if LINES.contains(&*format!("setting {name}")) {
+    // PostgreSQL keeps any name with a dot in it.
+    let is_clients_own = name.contains('.') && !name.starts_with("berth.");
+    if is_clients_own || name == "role" || LINES.contains(&*format!("setting {name}")) {
         Code::Unsupported.error(format!("not supported: the setting {name}"))
     } else {
         Code::UndefinedObject.error(format!("unrecognized configuration parameter \"{name}\""))
@@ -49,9 +52,11 @@ pub fn missing_type(name: &str) -> Error {
 
 /// For a function or an operator that Berth has in no form. A type's name can be called, as a cast.
 pub fn missing_call(name: &str) -> Error {
-    let is_known =
-        SIGNATURES.contains_key(name) || has_type(name) || FORMS.split(' ').any(|form| form == name);
-    missing(is_known, name, name)
+    if FORMS.split(' ').any(|form| form == name) {
+        return Code::Unsupported
+            .error(format!("not supported: {} in this form or place", name.to_uppercase()));
+    }
+    missing(SIGNATURES.contains_key(name) || has_type(name), name, name)
 }
 
 /// For a function or an operator that Berth has, but not for these types, which are given by Arrow's names.

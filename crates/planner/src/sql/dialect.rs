@@ -163,6 +163,12 @@ impl Dialect for Postgres {
         if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {
             return Some(operand(parser, Precedence::Is).map(|right| Expr::IsNotDistinctFrom(left(), right)));
         }
+        // It takes COLLATE only after a name or a literal, and not after a cast.
+        if parser.parse_keyword(Keyword::COLLATE) {
+            return Some(
+                parser.parse_object_name(false).map(|collation| Expr::Collate { expr: left(), collation }),
+            );
+        }
         let negated = parser.parse_keyword(NOT);
         if parser.parse_keywords(&[BETWEEN, ASYMMETRIC]) {
             return Some(parser.parse_between(*left(), negated));

@@ -122,6 +122,7 @@ impl VisitorMut for Namesakes {
             ast::Expr::Cast { expr, data_type, .. } if is_constant(expr) => {
                 (digest((own.exact, data_type)), Some(None))
             }
+            ast::Expr::TypedString(constant) => (digest((own.exact, &constant.data_type)), Some(None)),
             other => (own.exact, is_operation(other).then_some(Some(own.exact))),
         };
         let known = self.exact_by_printed.entry(own.printed).or_insert(Some(exact));

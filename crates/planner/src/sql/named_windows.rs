@@ -28,6 +28,15 @@ pub fn in_order(query: &mut Query) {
 
 fn write_out(tree: &mut impl VisitMut, named: &[NamedWindowDefinition]) {
     let _ = visit_expressions_mut(tree, |expr| {
+        // DataFusion looks up a name that stands alone, but not in ORDER BY.
+        if let Expr::Function(call) = expr
+            && let Some(WindowType::NamedWindow(name)) = &call.over
+        {
+            let window_name = Some(name.clone());
+            let window =
+                WindowSpec { window_name, partition_by: vec![], order_by: vec![], window_frame: None };
+            call.over = Some(WindowType::WindowSpec(window));
+        }
         if let Expr::Function(call) = expr
             && let Some(WindowType::WindowSpec(window)) = &mut call.over
         {

@@ -1,5 +1,6 @@
 //! Repairs to the tokens, where the parser would refuse or misread valid SQL and a dialect has no say.
 
+use datafusion::sql::sqlparser::ast::DollarQuotedString;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Word};
 
@@ -23,7 +24,7 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             // It takes ONLY for a table, and the table for its alias. No table of ours has children to leave out.
             word if is_word(word, "only")
                 && done.ends_with(&["from|join|,"])
-                && matches!(next, Token::Word(_)) =>
+                && matches!(next, Token::Word(_) | Token::LParen) =>
             {
                 vec![]
             }
@@ -38,7 +39,10 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             Token::Word(word) if word.keyword != Keyword::NoKeyword && done.is_name(&token, next) => {
                 vec![Token::Word(Word { keyword: Keyword::NoKeyword, ..word.clone() })]
             }
-            Token::NationalStringLiteral(text) => vec![Token::SingleQuotedString(text.clone())],
+            // The binder takes fewer kinds of string, and in fewer places.
+            Token::DollarQuotedString(DollarQuotedString { value: text, .. })
+            | Token::UnicodeStringLiteral(text)
+            | Token::NationalStringLiteral(text) => vec![Token::SingleQuotedString(text.clone())],
             // It would read the name `U&"a"` as `u & a`. This makes it stop here.
             Token::Ampersand if done.ends_with(&["u"]) && is_unicode_name(done.0.last(), span, ahead) => {
                 vec![Token::Char('&')]
@@ -87,7 +91,7 @@ impl Done {
             Token::SingleQuotedString(_) | Token::Number(..) | Token::Placeholder(_) => false,
             Token::EscapedStringLiteral(_) | Token::DollarQuotedString(_) => false,
             _ if is_word(word, "interval") => last != Some(&Token::DoubleColon) && !self.ends_with(&["as"]),
-            _ => ["exists", "struct", "top", "trim"].iter().any(|name| is_word(word, name)),
+            _ => ["cube", "exists", "rollup", "struct", "top", "trim"].iter().any(|name| is_word(word, name)),
         }
     }
 

@@ -4,11 +4,11 @@ use std::ops::ControlFlow;
 
 use berth_engine::reference::has_type;
 use berth_engine::suffix::NAME_SUFFIX;
-use berth_engine::syntax::{folded, text};
+use berth_engine::syntax::{cast, folded, text};
 use berth_plan::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
-    ObjectName, ObjectNamePart, Query, VisitMut, VisitorMut, visit_expressions_mut,
+    ObjectName, ObjectNamePart, Query, TypedString, VisitMut, VisitorMut, visit_expressions_mut,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -157,6 +157,12 @@ impl VisitorMut for Names<'_, '_> {
                 }
                 return flow(self.whole_rows(&mut call.args));
             }
+            // Only a cast is later made to cut its text.
+            Expr::TypedString(TypedString {
+                data_type: kind @ (DataType::Varchar(Some(_)) | DataType::Char(Some(_))),
+                value,
+                ..
+            }) => Ok(cast(Expr::Value(value.clone()), kind.clone())),
             Expr::Cast { data_type, array, .. } => {
                 resolve_type(data_type, std::mem::take(array));
                 return ControlFlow::Continue(());

@@ -74,8 +74,10 @@ impl Resolver<'_> {
             let (a, b) = (take(&mut left, name, "left")?, take(&mut right, name, "right")?);
             equalities.push(binary(a.clone(), BinaryOperator::Eq, b.clone()));
             let value = match kept {
-                Kept::Left | Kept::OnlyLeft => a,
-                Kept::Right | Kept::OnlyRight => b,
+                Kept::Left => berth_engine::merged(a, b),
+                Kept::Right => berth_engine::merged(b, a),
+                Kept::OnlyLeft => a,
+                Kept::OnlyRight => b,
                 Kept::Either => call("coalesce", [a, b]),
             };
             merged.push(Column { name: name.clone(), value });
@@ -153,7 +155,9 @@ impl Resolver<'_> {
             }
         };
         let scope = self.named(&own, outputs, alias)?;
-        alias.take_if(|alias| is_bare && alias.name.value == last_name(name));
+        // The binder would fold or split the name of a recursive query that reads itself without an alias.
+        let is_plain = is_bare && !own.contains(|letter: char| letter.is_uppercase() || letter == '.');
+        alias.take_if(|alias| is_plain && alias.name.value == last_name(name));
         Ok(scope)
     }
 

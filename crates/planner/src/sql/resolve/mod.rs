@@ -11,9 +11,9 @@
 //! Where a name is taken, a suffix that no client sees makes it new:
 //!
 //! ```text
-//! SELECT *, (SELECT max(w) FROM t WHERE k < u.k) FROM t JOIN t u USING (k)
-//! SELECT t.k, t.w, u.w AS "w·2", (SELECT max("t·2".w) AS max FROM t AS "t·2" WHERE "t·2".k < u.k) AS max
-//!   FROM t JOIN t u ON t.k = u.k
+//! written:   SELECT -w AS w FROM t WHERE EXISTS (SELECT * FROM u t WHERE v < w) ORDER BY w + 0
+//! resolved:  SELECT -t.w AS "w·0" FROM t
+//!            WHERE EXISTS (SELECT "t·1".v FROM u AS "t·1" WHERE "t·1".v < "·".t.w) ORDER BY t.w + 0
 //! ```
 
 mod expression;

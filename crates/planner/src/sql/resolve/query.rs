@@ -5,7 +5,7 @@ use std::mem::replace;
 use berth_engine::syntax::{folded, query, whole};
 use berth_plan::{Code, Result};
 use datafusion::sql::sqlparser::ast::{
-    Expr, OrderBy, OrderByExpr, OrderByKind, Query, SetExpr, SetOperator, TableAlias, With,
+    Expr, LimitClause, OrderBy, OrderByExpr, OrderByKind, Query, SetExpr, SetOperator, TableAlias, With,
 };
 
 use super::from::rename;
@@ -26,8 +26,8 @@ impl Resolver<'_> {
             self.with(with)?;
         }
         let keys = match &mut query.order_by {
-            Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => &mut keys[..],
-            _ => &mut [],
+            Some(OrderBy { kind: OrderByKind::Expressions(keys), .. }) => keys,
+            _ => &mut Vec::new(),
         };
         let outputs = match query.body.as_mut() {
             SetExpr::Select(select) => self.select(select, keys)?,
@@ -47,7 +47,7 @@ impl Resolver<'_> {
 
     fn body(&mut self, body: &mut SetExpr, recursion: Recursion) -> Result<Vec<Output>> {
         match body {
-            SetExpr::Select(select) => self.select(select, &mut []),
+            SetExpr::Select(select) => self.select(select, &mut Vec::new()),
             SetExpr::Query(query) => self.query(query),
             SetExpr::SetOperation { left, op, right, .. } => {
                 let outputs = self.body(left, None)?;
@@ -142,18 +142,34 @@ impl Resolver<'_> {
 }
 
 fn has_more_than_a_body(query: &Query) -> bool {
-    query.with.is_some() || query.order_by.is_some() || has_limit(query)
+    query.with.is_some() || query.order_by.is_some() || query.limit_clause.is_some() || query.fetch.is_some()
 }
 
-fn has_limit(query: &Query) -> bool {
-    query.limit_clause.is_some() || query.fetch.is_some()
-}
-
-/// In `(SELECT a FROM t) ORDER BY b` the order belongs to the SELECT, and sees its input.
+/// The clauses after brackets belong to the query inside, unless it has such a clause itself. So
+/// `(SELECT a FROM t LIMIT 1) ORDER BY b` sees the input, and sorts before it limits.
 fn drop_brackets(outer: &mut Query) {
-    while let SetExpr::Query(inner) = outer.body.as_mut()
-        && !has_more_than_a_body(inner)
-    {
+    while let SetExpr::Query(inner) = outer.body.as_mut() {
+        let limits = [&outer.limit_clause, &inner.limit_clause].map(|clause| match clause {
+            Some(LimitClause::LimitOffset { limit, offset, .. }) => (limit.clone(), offset.clone()),
+            _ => (None, None),
+        });
+        let [(limit, offset), (inner_limit, inner_offset)] = limits;
+        let has_both = [
+            outer.with.is_some() && inner.with.is_some(),
+            outer.order_by.is_some() && inner.order_by.is_some(),
+            (limit.is_some() || outer.fetch.is_some()) && (inner_limit.is_some() || inner.fetch.is_some()),
+            offset.is_some() && inner_offset.is_some(),
+        ];
+        if has_both.contains(&true) {
+            return;
+        }
+        let (limit, offset) = (limit.or(inner_limit), offset.or(inner_offset));
+        if limit.is_some() || offset.is_some() {
+            outer.limit_clause = Some(LimitClause::LimitOffset { limit, offset, limit_by: Vec::new() });
+        }
+        outer.with = outer.with.take().or(inner.with.take());
+        outer.order_by = outer.order_by.take().or(inner.order_by.take());
+        outer.fetch = outer.fetch.take().or(inner.fetch.take());
         outer.body = replace(&mut inner.body, query("SELECT 1").body);
     }
 }

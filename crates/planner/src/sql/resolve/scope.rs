@@ -32,7 +32,7 @@ pub struct Relation {
 #[derive(Clone)]
 pub struct Column {
     pub name: String,
-    /// A `relation.field`, or the `coalesce` of those that a full join has merged.
+    /// A `relation.field`, or an expression of those that a join has merged.
     pub value: Expr,
 }
 

@@ -20,7 +20,7 @@ struct Outputs {
 }
 
 impl Resolver<'_> {
-    pub fn select(&mut self, select: &mut Select, order: &mut [OrderByExpr]) -> Result<Vec<Output>> {
+    pub fn select(&mut self, select: &mut Select, order: &mut Vec<OrderByExpr>) -> Result<Vec<Output>> {
         let outer_relations = self.relation_names.len();
         let mut input = self.from(&mut select.from)?;
         let outputs = self.within(&mut input, |resolver| resolver.clauses(select, order));
@@ -32,7 +32,7 @@ impl Resolver<'_> {
         self.scopes.last().expect("a SELECT is open")
     }
 
-    fn clauses(&mut self, select: &mut Select, order: &mut [OrderByExpr]) -> Result<Vec<Output>> {
+    fn clauses(&mut self, select: &mut Select, order: &mut Vec<OrderByExpr>) -> Result<Vec<Output>> {
         self.expressions(&mut select.selection, &[])?;
         self.expressions(&mut select.named_window, &[])?;
         let mut values = Vec::new();
@@ -57,10 +57,11 @@ impl Resolver<'_> {
         if let GroupByExpr::Expressions(keys, _) = &mut select.group_by {
             keys.iter_mut().try_for_each(|key| self.group_key(key, &list))?;
         }
+        order.iter_mut().try_for_each(|key| self.sort_key(&mut key.expr, &list))?;
         if let Some(Distinct::On(keys)) = &mut select.distinct {
             keys.iter_mut().try_for_each(|key| self.sort_key(key, &list))?;
+            align(keys, order);
         }
-        order.iter_mut().try_for_each(|key| self.sort_key(&mut key.expr, &list))?;
         self.expressions(&mut select.having, &list.references)?;
         self.expressions(&mut select.qualify, &list.references)?;
         Ok(outputs)
@@ -128,6 +129,22 @@ impl Resolver<'_> {
             }
             _ => self.expressions(key, &list.references),
         }
+    }
+}
+
+/// The binder wants an order to begin with all the keys of DISTINCT ON, as they are listed.
+fn align(keys: &mut [Expr], order: &mut Vec<OrderByExpr>) {
+    let leading = order.iter().take_while(|sort| keys.contains(&sort.expr)).count();
+    if leading > 0 && leading == order.len() {
+        for key in keys.iter() {
+            if order.iter().all(|sort| sort.expr != *key) {
+                order.push(OrderByExpr { expr: key.clone(), options: Default::default(), with_fill: None });
+            }
+        }
+    }
+    let place = |key: &Expr| order.iter().position(|sort| sort.expr == *key);
+    if keys.iter().all(|key| place(key).is_some()) {
+        keys.sort_by_key(place);
     }
 }
 
