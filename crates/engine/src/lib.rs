@@ -40,8 +40,8 @@ pub use memory::{Memory, QueryMemory, Reservation};
 pub use only_row::only_row;
 pub use physical::physical;
 pub use postgres::{
-    array_text, check_available, follow_numbers, is_relative_time, merged, print, respell, search, series_types,
-    set_time_zone, syntax, type_planner,
+    array_text, check_available, follow_numbers, is_relative_time, merged, print, respell, search,
+    series_types, set_time_zone, syntax, type_planner,
 };
 pub use run::{Batches, Request, Units};
 pub use session::session;

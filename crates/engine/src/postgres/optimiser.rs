@@ -1,9 +1,11 @@
 //! DataFusion's optimiser, with its rules kept from the plans on which they would change an answer.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
-use datafusion::common::{JoinType, NullEquality};
+use datafusion::common::{JoinType, NullEquality, ScalarValue};
 use datafusion::error::Result;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projection, binary_expr, cast};
@@ -30,6 +32,7 @@ pub(super) fn rules() -> Vec<Rule> {
             "extract_equijoin_predicate" => keep_null_safe_keys_out,
             "eliminate_cross_join" => keep_wide_keys,
             "single_distinct_aggregation_to_group_by" => keep_types,
+            "common_sub_expression_eliminate" => keep_zones_apart,
             "eliminate_join" => keep_marks_named,
             "push_down_filter" => {
                 rules.push(Arc::new(CompareAsDates));
@@ -109,6 +112,21 @@ fn keep_marks_named(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<L
     if any_operator(&plan, marks_outer_join)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
 }
 
+/// A constant timestamp is held equal to the same one with a zone, so the rule would compute `f(a)` and give it
+/// for `f(b)` too. It is given the whole plan.
+fn keep_zones_apart(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let has_twins = |node: &LogicalPlan| {
+        let has_zone = RefCell::new(HashMap::new());
+        any_expression(node, |part| match part {
+            Expr::Literal(ScalarValue::TimestampMicrosecond(instant, zone), _) => {
+                *has_zone.borrow_mut().entry(*instant).or_insert(zone.is_some()) != zone.is_some()
+            }
+            _ => false,
+        })
+    };
+    if any_operator(&plan, has_twins)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
 /// The rule puts one sum on top of another, which widens a decimal a second time.
 fn keep_types(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
     let schema = plan.schema().clone();
@@ -175,7 +193,7 @@ mod tests {
     #[test]
     fn every_guard_finds_its_rule() {
         let rules: Vec<String> = rules().iter().map(|rule| format!("{rule:?}")).collect();
-        assert_eq!(rules.iter().filter(|rule| rule.starts_with("Guarded")).count(), 6);
+        assert_eq!(rules.iter().filter(|rule| rule.starts_with("Guarded")).count(), 7);
         assert_eq!(rules.iter().filter(|rule| *rule == "Forget").count(), BELIEVERS.len());
     }
 }

@@ -171,7 +171,9 @@ impl Importer<'_> {
         if let Some(column) = Col::of(&value).filter(|column| scope.tree.output.contains(column)) {
             return Ok(column);
         }
-        let earlier = scope.pending.iter().find(|(_, other)| *other == value && !value.is_volatile());
+        // DataFusion holds two constant timestamps equal even if only one has a zone, but prints them apart.
+        let is_same = |other: &Expr| *other == value && other.to_string() == value.to_string();
+        let earlier = scope.pending.iter().find(|(_, other)| is_same(other) && !value.is_volatile());
         if let Some((column, _)) = earlier {
             return Ok(*column);
         }

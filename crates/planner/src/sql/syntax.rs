@@ -3,11 +3,12 @@
 use std::ops::ControlFlow;
 
 use berth_engine::respell;
-use berth_engine::syntax::{folded, has_part, plain_arguments};
+use berth_engine::syntax::{cast, folded, has_part, plain_arguments};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::sql::sqlparser::ast::{
-    Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Join, JoinOperator, LimitClause, Query,
-    Select, Statement, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
+    BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Join,
+    JoinOperator, LimitClause, Query, Select, Statement, TableFactor, TableWithJoins, UnaryOperator, Value,
+    VisitMut, VisitorMut,
 };
 
 use super::{grouping, named_windows, series};
@@ -52,6 +53,7 @@ impl VisitorMut for Repairs {
         if grouping::has_twin_keys(select) {
             return ControlFlow::Break("grouping sets over two outputs that have one value");
         }
+        select.selection.iter_mut().chain(&mut select.having).for_each(as_condition);
         grouping::spell_out(select);
         ControlFlow::Continue(())
     }
@@ -83,7 +85,13 @@ impl VisitorMut for Repairs {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Self::Break> {
-        series::in_expression(expr);
+        match expr {
+            Expr::BinaryOp { left, op: BinaryOperator::And | BinaryOperator::Or, right } => {
+                [left, right].into_iter().for_each(|operand| as_condition(operand));
+            }
+            Expr::UnaryOp { op: UnaryOperator::Not, expr } => as_condition(expr),
+            _ => series::in_expression(expr),
+        }
         flatten_coalesce(expr);
         ControlFlow::Continue(())
     }
@@ -109,6 +117,13 @@ fn flatten_coalesce(expr: &mut Expr) {
     };
     if let Some(inner) = arguments(first).filter(is_typed).map(std::mem::take) {
         outer.splice(..1, inner);
+    }
+}
+
+/// Where a condition is wanted, a quoted constant is a boolean. DataFusion takes it for text.
+fn as_condition(expr: &mut Expr) {
+    if matches!(expr, Expr::Value(constant) if matches!(constant.value, Value::SingleQuotedString(_))) {
+        *expr = cast(expr.clone(), DataType::Boolean);
     }
 }
 
