@@ -9,23 +9,23 @@ use std::time::Duration;
 use berth_catalog::{Catalog, Presence};
 use berth_engine::Memory;
 use berth_keeper::Keeper;
-use berth_placement::Health;
 use berth_plan::{Code, Error, Incarnation, Result};
+use berth_scheduler::admission::AdmissionLimits;
+use berth_scheduler::placement::Health;
 use berth_telemetry::gauge;
 use berth_transport::{Network, Router, Server};
 use berth_writer::Writer;
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 
+use crate::admission::Admission;
 use crate::client_memory::{Quota, Quotas};
-use crate::gate::{Gate, Limits};
+use crate::fleet::Fleet;
 use crate::history::History;
-use crate::ledger::Ledger;
 use crate::metrics::Metrics;
 use crate::planners::Planners;
 use crate::plans::Plans;
 use crate::pulse::Pulse;
-use crate::races::Races;
 use crate::records::Records;
 use crate::sessions::Sessions;
 
@@ -48,6 +48,24 @@ pub struct Config {
     pub writer: berth_writer::Config,
 }
 
+#[derive(Debug, Clone)]
+pub struct Limits {
+    pub statement_timeout: Duration,
+    /// What a session gets if it asks for more, or for none.
+    pub statement_timeout_max: Duration,
+    pub admission: AdmissionLimits,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits {
+            statement_timeout: Duration::from_secs(300),
+            statement_timeout_max: Duration::from_secs(24 * 3600),
+            admission: AdmissionLimits::default(),
+        }
+    }
+}
+
 /// One coordinator process. Queries come in through [`Coordinator::query`], and commits through its
 /// [`Writer`].
 pub struct Coordinator {
@@ -56,9 +74,9 @@ pub struct Coordinator {
     pub(crate) network: Network,
     pub(crate) catalog: Catalog,
     pub(crate) keeper: Arc<Keeper>,
-    pub(crate) ledger: Arc<Ledger>,
-    pub(crate) gate: Arc<Gate>,
-    pub(crate) races: Races,
+    pub(crate) fleet: Arc<Fleet>,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) limits: Limits,
     pub(crate) planners: Arc<Planners>,
     pub(crate) plans: Plans,
     pulse: Arc<Pulse>,
@@ -97,11 +115,12 @@ impl Coordinator {
         let incarnation = Incarnation(rand::random());
         let compute = compute_pool(threads)?;
         let memory = Memory::new(memory_bytes, data_dir.join("spill"))?;
-        let planners = Planners::new(program, threads, (memory.clone(), memory_bytes), limits.wait_max);
-        let (ledger, gate) = (Ledger::new(network.clone()), Gate::new(limits));
+        let planners =
+            Planners::new(program, threads, (memory.clone(), memory_bytes), limits.admission.wait_max);
+        let (fleet, admission) = (Fleet::new(network.clone()), Admission::new(limits.admission.clone()));
         let keeper = Keeper::new(catalog.clone(), network.clone(), incarnation, keeper);
         let mut registry = berth_telemetry::registry();
-        register_gauges(&mut registry, &ledger, &gate, &keeper, &catalog);
+        register_gauges(&mut registry, &fleet, &admission, &keeper, &catalog);
         let reserved = memory.clone();
         gauge(
             &mut registry,
@@ -117,15 +136,15 @@ impl Coordinator {
             plans: Plans::new(planners.clone(), compute.clone()),
             pulse: Pulse::start(planners.clone(), compute.clone()),
             quotas: Quotas::new(memory.clone(), memory_bytes),
-            races: Races::default(),
+            limits,
             history: History::default(),
             sessions: Sessions::default(),
             is_draining: AtomicBool::new(false),
             network,
             catalog,
             keeper,
-            ledger,
-            gate,
+            fleet,
+            admission,
             planners,
             compute,
             memory,
@@ -137,7 +156,7 @@ impl Coordinator {
         let mut router = Router::default();
         coordinator.keeper.route(&mut router);
         coordinator.route_peers(&mut router);
-        crate::detours::route(coordinator.ledger.clone(), &mut router);
+        crate::detours::route(coordinator.fleet.clone(), &mut router);
         tokio::spawn(server.serve(router));
         tokio::spawn(coordinator.keeper.clone().run());
         tokio::spawn(coordinator.clone().watch_workers());
@@ -167,7 +186,7 @@ impl Coordinator {
     }
 
     pub fn limits(&self) -> &Limits {
-        &self.gate.limits
+        &self.limits
     }
 
     pub fn metrics(&self) -> String {
@@ -212,8 +231,8 @@ fn hand_over_tasks() -> bool {
 
 fn register_gauges(
     registry: &mut Registry,
-    ledger: &Arc<Ledger>,
-    gate: &Arc<Gate>,
+    fleet: &Arc<Fleet>,
+    admission: &Arc<Admission>,
     keeper: &Arc<Keeper>,
     catalog: &Catalog,
 ) {
@@ -222,14 +241,15 @@ fn register_gauges(
         ("berth_workers_suspect", "Workers that are silent, stopping or without a disk", Health::Suspect),
         ("berth_workers_down", "Workers that are out of reach or removed", Health::Down),
     ] {
-        let ledger = ledger.clone();
-        gauge(registry, name, help, move || ledger.count(health) as f64);
+        let fleet = fleet.clone();
+        gauge(registry, name, help, move || fleet.count(health) as f64);
     }
-    let ledger = ledger.clone();
+    let fleet = fleet.clone();
     gauge(registry, "berth_guest_copies", "Further copies that popular buckets have", move || {
-        ledger.guest_copies() as f64
+        fleet.read_replicas() as f64
     });
-    let (running, waiting, keeper, catalog) = (gate.clone(), gate.clone(), keeper.clone(), catalog.clone());
+    let (running, waiting, keeper, catalog) =
+        (admission.clone(), admission.clone(), keeper.clone(), catalog.clone());
     gauge(registry, "berth_queries_running", "Admitted queries", move || running.occupancy().running as f64);
     gauge(registry, "berth_queries_waiting", "Queries that wait for admission", move || {
         waiting.occupancy().waiting as f64

@@ -6,10 +6,10 @@ use std::time::Duration;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema};
 use berth_catalog::Snapshot;
-use berth_placement::{Reason, Solution};
 use berth_plan::{Fragment, FragmentId, Graph, Input, Output, Version, WorkerId};
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, FragmentRecord};
-use berth_supervisor::{Preview, Supervisor};
+use berth_scheduler::placement::{Reason, Solution};
+use berth_scheduler::supervisor::{Preview, Supervisor};
 use futures::{StreamExt, stream};
 
 use crate::Answer;
@@ -23,7 +23,7 @@ const MERGED: &str = "1 instance, on the coordinator: it only merges, and its in
 pub fn preview(planned: &Planned, workers: &mut Workers) -> Answer {
     let snapshot = workers.snapshot.clone();
     let sizes = planned.sizes(&snapshot, planned.costs.ns_per_row());
-    let previews = berth_supervisor::preview(&planned.graph, &sizes, workers);
+    let previews = berth_scheduler::supervisor::preview(&planned.graph, &sizes, workers);
     let mut lines = Vec::new();
     for (fragment, preview) in planned.graph.fragments.iter().zip(previews) {
         lines.push(heading(fragment));

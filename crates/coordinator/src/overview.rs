@@ -9,8 +9,8 @@ use berth_protocol::coordinators::ListSeconds;
 use serde::Serialize;
 
 use crate::Coordinator;
+use crate::fleet::WorkerStatus;
 use crate::history::{self, LOOK_EVERY, Point, since_epoch};
-use crate::ledger::Standing;
 
 #[derive(Serialize)]
 pub struct Overview {
@@ -57,8 +57,8 @@ impl Coordinator {
             // On the clock's own beat, so that all coordinators end a second together.
             let past_us = since_epoch().as_micros() % LOOK_EVERY.as_micros();
             tokio::time::sleep(LOOK_EVERY - Duration::from_micros(past_us as u64)).await;
-            self.history.note_backlogs(self.ledger.backlogs_us());
-            let occupancy = self.gate.occupancy();
+            self.history.note_backlogs(self.fleet.backlogs_us());
+            let occupancy = self.admission.occupancy();
             running = running.max(occupancy.running as u32);
             waiting = waiting.max(occupancy.waiting as u32);
             let now_s = since_epoch().as_secs();
@@ -79,11 +79,11 @@ impl Coordinator {
         let coordinators = coordinators.collect();
 
         let snapshot = self.catalog.cached();
-        self.ledger.follow(&snapshot);
-        let (standings, backlogs_us) = (self.ledger.standings(), self.history.mean_backlogs_us());
+        self.fleet.follow(&snapshot);
+        let (statuses, backlogs_us) = (self.fleet.statuses(), self.history.mean_backlogs_us());
         let holdings = holdings(&snapshot, lagging.into_iter().map(|(worker, _)| worker));
-        let workers = standings.iter().zip(holdings).enumerate().map(|(index, (row, holdings))| {
-            let Standing { member, view, .. } = row;
+        let workers = statuses.iter().zip(holdings).enumerate().map(|(index, (row, holdings))| {
+            let WorkerStatus { member, view, .. } = row;
             WorkerRow {
                 name: member.name.clone(),
                 zone: member.zone_name.clone(),

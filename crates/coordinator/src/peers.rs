@@ -13,7 +13,6 @@ use berth_transport::{Call, Peer, Router};
 use futures::future::{join_all, ready};
 
 use crate::Coordinator;
-use crate::gate::Occupancy;
 
 const TELL_EVERY: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_millis(700);
@@ -56,9 +55,9 @@ impl Coordinator {
     }
 
     pub(crate) fn route_peers(self: &Arc<Self>, router: &mut Router) {
-        let gate = self.gate.clone();
-        router.on(move |news: InFlight| {
-            gate.hear(news);
+        let admission = self.admission.clone();
+        router.on(move |report: InFlight| {
+            admission.observe(report);
             ready(())
         });
         let records = self.records.clone();
@@ -77,13 +76,12 @@ impl Coordinator {
 
     pub(crate) async fn share_admission(self: Arc<Self>) {
         loop {
-            self.gate.tick(self.ledger.effective_cores(), self.ledger.workers());
-            let Occupancy { running, waiting, in_flight_us } = self.gate.occupancy();
-            let news =
-                InFlight { coordinator: self.incarnation, cost_us: in_flight_us, queries: running + waiting };
+            let effective_cores = self.fleet.tracker().effective_cores();
+            self.admission.tick(effective_cores, self.fleet.workers());
+            let report = self.admission.report(self.incarnation);
             for other in self.others() {
                 // A call and not a notice, so that the transport finds out when the connection is dead.
-                tokio::spawn(other.call(&news, PATIENCE));
+                tokio::spawn(other.call(&report, PATIENCE));
             }
             tokio::time::sleep(TELL_EVERY).await;
         }

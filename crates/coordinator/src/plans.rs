@@ -7,7 +7,7 @@ use berth_catalog::Snapshot;
 use berth_engine::Body;
 use berth_plan::{Error, Graph, Partitioning, Result, Table};
 use berth_planner::{Options, Plan};
-use berth_supervisor::Sizes;
+use berth_scheduler::supervisor::Sizes;
 use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;

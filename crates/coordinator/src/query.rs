@@ -9,6 +9,8 @@ use berth_engine::Batches;
 use berth_plan::{Code, Error, Result};
 use berth_planner::{Description, Tables};
 use berth_protocol::coordinators::QueryState;
+use berth_scheduler::admission::Estimate;
+use berth_scheduler::tuning::FIXED_COST_US;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, stream};
@@ -18,8 +20,6 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::driver::{Driver, Pages, Rows};
-use crate::gate::Weight;
-use crate::ledger::FIXED_COST_US;
 use crate::planners::{Job, described};
 use crate::plans::Planned;
 use crate::records::Live;
@@ -46,7 +46,7 @@ struct Admitted {
 impl Coordinator {
     /// Returns once the first rows are ready. All but very large results are complete by then.
     pub async fn query(self: &Arc<Self>, request: Request) -> Result<Answer> {
-        let limits = &self.gate.limits;
+        let limits = &self.limits;
         let timeout = match request.settings.statement_timeout.unwrap_or(limits.statement_timeout) {
             Duration::ZERO => limits.statement_timeout_max,
             asked => asked.min(limits.statement_timeout_max),
@@ -151,7 +151,7 @@ impl Coordinator {
         Ok(explain::preview(&planned, &mut self.workers(snapshot, settings)))
     }
 
-    /// Plans the query, waits for its turn at the gate, and pins the version that it will read.
+    /// Plans the query, waits for admission, and pins the version that it will read.
     async fn admit(self: &Arc<Self>, request: &Request, live: &Arc<Live>) -> Result<Admitted> {
         let Request { source, settings, user, edits, .. } = request;
         let plan = |snapshot: Arc<Snapshot>| async move {
@@ -161,9 +161,9 @@ impl Coordinator {
         let (mut planned, mut snapshot): (Arc<Planned>, _) = self.with_fresh_names(edits, plan).await?;
         let estimate_us = |ns_per_row| {
             let (sizes, workers) = (planned.sizes(&snapshot, ns_per_row), snapshot.workers.len());
-            berth_supervisor::estimate_us(&planned.graph, &sizes, FIXED_COST_US.into(), workers)
+            berth_scheduler::supervisor::estimate_us(&planned.graph, &sizes, FIXED_COST_US.into(), workers)
         };
-        let weight = Weight {
+        let estimate = Estimate {
             least_us: estimate_us(planned.costs.least_ns_per_row()),
             likely_us: estimate_us(planned.costs.ns_per_row()),
             scans: planned.graph.fragments.iter().any(|fragment| fragment.program.scans().next().is_some()),
@@ -173,7 +173,7 @@ impl Coordinator {
             let mut record = live.record();
             (record.state, record.planned_us) = (QueryState::Queued, planned_us);
         }
-        let permit = self.gate.enter(live.id.sequence, user, weight).await;
+        let permit = self.admission.enter(live.id.sequence, user, estimate).await;
         live.record().queued_us = live.elapsed_us() - planned_us;
         let permit = permit?;
         live.record().state = QueryState::Running;
@@ -197,7 +197,7 @@ impl Coordinator {
     }
 
     fn workers(self: &Arc<Self>, snapshot: Arc<Snapshot>, settings: &Settings) -> Workers {
-        self.ledger.follow(&snapshot);
+        self.fleet.follow(&snapshot);
         Workers { coordinator: self.clone(), snapshot, settings: settings.clone(), just_cut: Vec::new() }
     }
 }

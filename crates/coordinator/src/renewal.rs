@@ -5,22 +5,19 @@ use std::time::Duration;
 
 use berth_catalog::MemberState;
 use berth_plan::WorkerId;
-use berth_supervisor::lease::RENEW_EVERY;
+use berth_scheduler::tuning::lease::{RENEW_EVERY, RENEWAL_TIMEOUT, RETRY_EVERY};
 use tokio::time::sleep;
 
 use crate::Coordinator;
 
 const TICK: Duration = Duration::from_millis(50);
-const PATIENCE: Duration = Duration::from_secs(2);
-/// A worker that is back should not stay unused for a whole term.
-const RETRY_EVERY: Duration = Duration::from_millis(250);
 
 impl Coordinator {
     pub(crate) async fn watch_workers(self: Arc<Self>) {
         let mut watched = 0;
         loop {
-            self.ledger.tick(TICK, &self.catalog.cached());
-            let workers = self.ledger.workers();
+            self.fleet.tick(TICK, &self.catalog.cached());
+            let workers = self.fleet.workers();
             for worker in std::mem::replace(&mut watched, workers)..workers {
                 tokio::spawn(self.clone().renew(WorkerId(worker as u32)));
             }
@@ -37,13 +34,13 @@ impl Coordinator {
             let snapshot = self.catalog.cached();
             let member = &snapshot.workers[worker.index()];
             if member.state != MemberState::Removed {
-                let reply = self.ledger.peer(worker).call(&self.records.renewal(), PATIENCE).await;
+                let reply = self.fleet.peer(worker).call(&self.records.renewal(), RENEWAL_TIMEOUT).await;
                 match (&reply, std::mem::replace(&mut was_reachable, reply.is_ok())) {
                     (Err(error), true) => tracing::warn!(worker = member.name, %error, "a worker is down"),
                     (Ok(_), false) => tracing::info!(worker = member.name, "a worker is back"),
                     _ => {}
                 }
-                self.ledger.observe_renewal(worker, reply.ok());
+                self.fleet.tracker().observe_renewal(self.fleet.now(), worker, reply.ok());
             }
             drop(snapshot);
             tokio::time::sleep_until(began + if was_reachable { RENEW_EVERY } else { RETRY_EVERY }).await;

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use berth_literals::Zone;
 use berth_plan::{Code, Error, Result};
-use berth_supervisor::Routing;
-
-use crate::ledger::Placing;
+use berth_scheduler::placement::Policy;
+use berth_scheduler::supervisor::Routing;
 
 #[derive(Debug, Clone, Default)]
 pub struct Settings {
@@ -15,8 +14,8 @@ pub struct Settings {
     pub statement_timeout: Option<Duration>,
     pub(crate) query_memory_bytes: Option<u64>,
     pub(crate) planner: berth_planner::Options,
-    pub(crate) placing: Placing,
-    pub(crate) supervisor: berth_supervisor::Options,
+    pub(crate) placement: Policy,
+    pub(crate) supervisor: berth_scheduler::supervisor::Options,
     pub(crate) never_race: bool,
 }
 
@@ -70,33 +69,33 @@ const ALL: &[Setting] = &[
     },
     Setting {
         name: "berth.replica_choice",
-        set: |all, value| parse(value).map(|choice| all.placing.policy.choice = choice),
-        show: |all| all.placing.policy.choice.to_string(),
+        set: |all, value| parse(value).map(|choice| all.placement.choice = choice),
+        show: |all| all.placement.choice.to_string(),
     },
     Setting {
         name: "berth.guests",
-        set: |all, value| switch(value).map(|on| all.placing.uses_guests = on),
-        show: |all| word_for(all.placing.uses_guests, SWITCH),
+        set: |all, value| switch(value).map(|on| all.placement.uses_read_replicas = on),
+        show: |all| word_for(all.placement.uses_read_replicas, SWITCH),
     },
     Setting {
         name: "berth.paces",
-        set: |all, value| switch(value).map(|on| all.placing.uses_paces = on),
-        show: |all| word_for(all.placing.uses_paces, SWITCH),
+        set: |all, value| switch(value).map(|on| all.placement.uses_speed_factors = on),
+        show: |all| word_for(all.placement.uses_speed_factors, SWITCH),
     },
     Setting {
         name: "berth.width",
-        set: |all, value| parse(value).map(|width| all.placing.policy.width = width),
-        show: |all| all.placing.policy.width.to_string(),
+        set: |all, value| parse(value).map(|width| all.placement.width = width),
+        show: |all| all.placement.width.to_string(),
     },
     Setting {
         name: "berth.cutting",
-        set: |all, value| parse(value).map(|cutting| all.placing.policy.cutting = cutting),
-        show: |all| all.placing.policy.cutting.to_string(),
+        set: |all, value| parse(value).map(|cutting| all.placement.cutting = cutting),
+        show: |all| all.placement.cutting.to_string(),
     },
     Setting {
         name: "berth.inline_bytes",
         set: |all, value| {
-            let most = u64::from(berth_supervisor::Options::default().inline_bytes);
+            let most = u64::from(berth_scheduler::supervisor::Options::default().inline_bytes);
             size_bytes(value).map(|bytes| all.supervisor.inline_bytes = bytes.min(most) as u32)
         },
         show: |all| all.supervisor.inline_bytes.to_string(),

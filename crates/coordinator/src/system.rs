@@ -9,7 +9,7 @@ use berth_catalog::{Member, Snapshot};
 use berth_plan::{BucketState, Code, ReplicaKey, Result, Table, UTC, WorkerId};
 use berth_protocol::coordinators::{AttemptRecord, Detail, QueryRecord, QueryState};
 
-use crate::ledger::Standing;
+use crate::fleet::WorkerStatus;
 use crate::{Coordinator, explain};
 
 pub fn system_schema(name: &str) -> Option<SchemaRef> {
@@ -42,8 +42,8 @@ impl Coordinator {
                 Ok(instances(&named.collect::<Vec<_>>()))
             }
             "workers" => {
-                self.ledger.follow(&self.catalog.cached());
-                Ok(workers(&self.ledger.standings()))
+                self.fleet.follow(&self.catalog.cached());
+                Ok(workers(&self.fleet.statuses()))
             }
             "replicas" => {
                 let snapshot = self.catalog.latest().await?;
@@ -117,7 +117,7 @@ fn instances(rows: &[Instance]) -> RecordBatch {
     ])
 }
 
-fn workers(rows: &[Standing]) -> RecordBatch {
+fn workers(rows: &[WorkerStatus]) -> RecordBatch {
     table([
         ("name", texts(rows, |row| Some(&row.member.name))),
         ("zone", texts(rows, |row| Some(&row.member.zone_name))),

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::Snapshot;
-use berth_placement::{Solution, Unplaceable};
 use berth_plan::WorkerId;
-use berth_supervisor::{Cluster, Demand, Race};
+use berth_scheduler::placement::{Solution, Unplaceable};
+use berth_scheduler::supervisor::{Cluster, Demand, Race};
 
 use crate::{Coordinator, Settings};
 
@@ -20,26 +20,27 @@ pub struct Workers {
 
 impl Cluster for Workers {
     fn workers(&self) -> usize {
-        self.coordinator.ledger.workers()
+        self.coordinator.fleet.workers()
     }
 
     fn is_silent(&self, worker: WorkerId) -> bool {
-        self.coordinator.ledger.is_silent(worker)
+        self.coordinator.fleet.tracker().is_suspected(worker)
     }
 
     fn may_have_lapsed(&self, worker: WorkerId, within: Duration) -> bool {
-        self.coordinator.ledger.may_have_lapsed(worker, within)
+        let fleet = &self.coordinator.fleet;
+        fleet.tracker().may_have_lapsed(fleet.now(), worker, within)
     }
 
     fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable> {
         let solution =
-            self.coordinator.ledger.place(demand, &self.snapshot, self.settings.placing, &self.just_cut)?;
+            self.coordinator.fleet.place(demand, &self.snapshot, self.settings.placement, &self.just_cut)?;
         let cut = solution.instances.iter().filter(|instance| !instance.share.pieces.is_empty());
         self.just_cut.extend(cut.map(|instance| (instance.worker, instance.cost_us)));
         Ok(solution)
     }
 
     fn may_race(&mut self, why: Race, cost_us: u64) -> bool {
-        !self.settings.never_race && self.coordinator.races.allows(why, cost_us, &self.coordinator.ledger)
+        !self.settings.never_race && self.coordinator.fleet.tracker().try_hedge(why, cost_us)
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use berth_catalog::*;
-use berth_placement::layout;
 use berth_plan::*;
+use berth_scheduler::placement::layout;
 
 pub const GROUP: GroupId = GroupId(0);
 const BUCKETS: u32 = 60;

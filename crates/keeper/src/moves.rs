@@ -1,8 +1,8 @@
 //! Which buckets should move next, and which moves may take effect. Pure.
 
 use berth_catalog::{Group, Incoming, MemberState, Snapshot};
-use berth_placement::layout::{self, Member, Move};
 use berth_plan::{Bucket, GroupId, Version, WorkerId};
+use berth_scheduler::placement::layout::{self, Member, Move};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Config;

@@ -1,18 +1,21 @@
-//! A coordinator: production admission and supervisors, driven by simulated calls.
+//! A coordinator: the real scheduler, driven by simulated calls.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use berth_plan::{AttemptId, FragmentId, Incarnation, QueryId, WorkerId};
 use berth_protocol::query::{Failure, Renew};
-use berth_supervisor::admission::{Admission, Capacity, Claim, Class, Rules, Verdict};
-use berth_supervisor::lease::RENEW_EVERY;
-use berth_supervisor::{Action, Cause, Delivery, Event, Feeds, Order, Role, Sizes, Sources, Supervisor};
+use berth_scheduler::admission::{
+    AdmissionLimits, AdmissionQueue, Estimate, Occupancy, ResourceGroup, Verdict,
+};
+use berth_scheduler::supervisor::{
+    Action, Cause, Delivery, Event, Feeds, Order, Role, Sizes, Sources, Supervisor,
+};
 use rand::prelude::*;
 
 use crate::Bug;
 use crate::checks::{Ending, Outcome};
-use crate::ledger::Ledger;
+use crate::fleet::{Fleet, Workers};
 use crate::network::{CONNECTION_PATIENCE, Message, Network, Read};
 use crate::queries::bodies;
 use crate::rows::{self, Row};
@@ -20,15 +23,15 @@ use crate::scenario::{Harm, Node};
 use crate::worker::{FETCH_PATIENCE, refusal};
 
 const TICK: Duration = Duration::from_millis(50);
-const CAPACITY: Capacity = Capacity { total_us: 8_000_000, others_us: 0, coordinators: 1 };
+/// One is in a resource group of its own.
+const USERS: [&str; 2] = ["analyst", "dashboard"];
 
 pub struct Coordinator {
     node: Node,
     incarnation: Incarnation,
     next_sequence: u64,
-    renewed: Duration,
-    admission: Admission,
-    backlogs_us: Vec<u64>,
+    admission: AdmissionQueue,
+    fleet: Fleet,
     queries: BTreeMap<QueryId, Query>,
 }
 
@@ -52,24 +55,31 @@ struct Call {
 
 impl Coordinator {
     pub fn new(node: Node, network: &mut Network) -> Coordinator {
-        let running_max = network.scenario.running_max;
-        let rules =
-            Rules { running_max, waiting_max: 3, wait_max: Duration::from_secs(2), weights: vec![1, 2] };
+        let dashboards = ResourceGroup {
+            name: "dashboards".into(),
+            users: vec![USERS[1].into()],
+            weight: 2.try_into().expect("it is not zero"),
+        };
+        let limits = AdmissionLimits {
+            running_max: network.scenario.running_max,
+            waiting_max: 3,
+            wait_max: Duration::from_secs(2),
+            groups: vec![dashboards],
+            ..AdmissionLimits::default()
+        };
         Coordinator {
             node,
             incarnation: Incarnation(network.random.random()),
             next_sequence: 0,
-            renewed: Duration::ZERO,
-            admission: Admission::new(rules, CAPACITY),
-            backlogs_us: vec![0; network.scenario.members.len()],
+            admission: AdmissionQueue::new(limits),
+            fleet: Fleet::new(node, network),
             queries: BTreeMap::new(),
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        let Coordinator { admission, backlogs_us, .. } = self;
-        admission.running() + admission.waiting() == 0
-            && admission.in_flight_us() + backlogs_us.iter().sum::<u64>() == 0
+        self.admission.occupancy() == Occupancy { running: 0, waiting: 0, in_flight_us: 0 }
+            && self.fleet.tracker.intended_us() == 0
     }
 
     pub fn handle(&mut self, message: Message, network: &mut Network) {
@@ -77,14 +87,19 @@ impl Coordinator {
             Message::Arrive(position) => self.arrive(position, network),
             Message::Cancel(id) => self.end(id, Outcome::Abandoned, network),
             Message::Tick => self.tick(network),
+            Message::Renewed(worker, load) => self.fleet.renewed(worker, load, network),
+            Message::InFlight(report) => self.admission.observe(network.now, report),
             // A report after its call has failed goes to the supervisor all the same.
-            Message::Report { query: id, attempt, outcome } => {
+            Message::Report { query: id, attempt, outcome, load } => {
                 let Some(query) = self.queries.get_mut(&id) else { return };
                 let is_kept = outcome.is_err() && network.bug == Some(Bug::UnreleasedCharge);
                 let death =
                     query.calls.get(&attempt).and_then(|call| network.death_since(call.worker, call.sent));
+                let mut verdicts = Vec::new();
                 if let Some(call) = query.calls.remove(&attempt).filter(|_| !is_kept) {
-                    self.backlogs_us[call.worker.index()] -= call.cost_us;
+                    self.fleet.tracker.observe(call.worker, load);
+                    self.fleet.tracker.release(call.worker, call.cost_us);
+                    verdicts = self.admission.progress(network.now, id.sequence, call.cost_us);
                 }
                 let event = match outcome {
                     Ok((product, rows)) => {
@@ -95,6 +110,7 @@ impl Coordinator {
                     Err(failure) => Event::Failed(attempt, failure),
                 };
                 self.supervise(id, event, network);
+                self.obey(verdicts, network);
             }
             Message::Page { read, rows } => {
                 let reading = self
@@ -143,10 +159,11 @@ impl Coordinator {
         if let Some(delay) = model.cancelled_after {
             network.after(delay, self.node, Message::Cancel(id));
         }
-        let class = [Class::Light, Class::Normal, Class::Heavy][position % 3];
-        let cost_us = network.random.random_range(0..1_000_000);
-        let claim = Claim { class, cost_us, group: position % 2 };
-        let verdicts = self.admission.arrive(network.now, id.sequence, claim);
+        // Light, normal or heavy, and with no regard to the query's real cost: nothing may depend on an estimate.
+        let least_us = [10_000, 500_000, 100_000_000][position % 3];
+        let estimate =
+            Estimate { least_us, likely_us: network.random.random_range(0..1_000_000), scans: true };
+        let (_, verdicts) = self.admission.arrive(network.now, id.sequence, USERS[position % 2], estimate);
         self.obey(verdicts, network);
     }
 
@@ -164,15 +181,16 @@ impl Coordinator {
 
     fn tick(&mut self, network: &mut Network) {
         network.after(TICK, self.node, Message::Tick);
-        if network.now - self.renewed >= RENEW_EVERY {
-            self.renewed = network.now;
-            let live = self.queries.keys().map(|id| id.sequence).collect();
-            let renew = Renew { coordinator: self.incarnation, next_sequence: self.next_sequence, live };
-            for worker in (0..self.backlogs_us.len() as u32).map(WorkerId) {
-                network.send(self.node, Node::Worker(worker), Message::Renew(renew.clone()));
-            }
+        let live = self.queries.keys().map(|id| id.sequence).collect();
+        let renew = Renew { coordinator: self.incarnation, next_sequence: self.next_sequence, live };
+        self.fleet.tick(TICK, &renew, network);
+        for other in
+            (0..network.scenario.coordinators).map(Node::Coordinator).filter(|other| *other != self.node)
+        {
+            network.send(self.node, other, Message::InFlight(self.admission.report(self.incarnation)));
         }
-        let verdicts = self.admission.tick(network.now, CAPACITY);
+        let (cores, workers) = (self.fleet.tracker.effective_cores(), network.scenario.members.len());
+        let verdicts = self.admission.tick(network.now, cores, workers);
         self.obey(verdicts, network);
         for message in self.failed_calls(network) {
             self.handle(message, network);
@@ -198,6 +216,7 @@ impl Coordinator {
                 query: id,
                 attempt,
                 outcome: Err(refusal("no answer")),
+                load: None,
             }));
             let reading =
                 query.reading.filter(|(_, worker, sent)| has_failed(*worker, *sent, FETCH_PATIENCE));
@@ -209,13 +228,13 @@ impl Coordinator {
     fn supervise(&mut self, id: QueryId, event: Event, network: &mut Network) {
         let Some(query) = self.queries.get_mut(&id) else { return };
         let (now, policy) = (network.now, network.scenario.queries[query.position].policy);
-        let mut ledger = Ledger { coordinator: self.node, backlogs_us: &self.backlogs_us, policy, network };
+        let mut workers = Workers { fleet: &mut self.fleet, policy, network };
         let mut outcome = None;
-        for action in query.supervisor.handle(now, event, &mut ledger) {
+        for action in query.supervisor.handle(now, event, &mut workers) {
             assert!(outcome.is_none(), "{action:?} after the query's end");
             match action {
                 Action::Run(order) => {
-                    self.backlogs_us[order.worker.index()] += order.task.cost_us;
+                    self.fleet.tracker.reserve(order.worker, order.task.cost_us, order.cause);
                     network.send(self.node, Node::Worker(order.worker), query.call(id, order, now));
                 }
                 Action::Abort { attempt, worker } => {
@@ -232,13 +251,13 @@ impl Coordinator {
 
     fn end(&mut self, id: QueryId, outcome: Outcome, network: &mut Network) {
         let Some(query) = self.queries.remove(&id) else { return };
-        query.calls.values().for_each(|call| self.backlogs_us[call.worker.index()] -= call.cost_us);
+        query.calls.values().for_each(|call| self.fleet.tracker.release(call.worker, call.cost_us));
         query
             .touched
             .iter()
             .for_each(|worker| network.send(self.node, Node::Worker(*worker), Message::Release(id)));
         query.record(outcome, network);
-        let verdicts = self.admission.leave(id.sequence);
+        let verdicts = self.admission.leave(network.now, id.sequence);
         self.obey(verdicts, network);
     }
 }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::num::Wrapping;
 use std::sync::Arc;
 
-use berth_placement::layout::{self, Member};
 use berth_plan::*;
+use berth_scheduler::placement::layout::{self, Member};
 use rand::prelude::*;
 
 use crate::rows::Row;

@@ -1,11 +1,11 @@
 //! A cluster in one thread, with its own clock and network. The decisions are made by the production
-//! supervisor, admission, leases and placement; only the I/O around them and the rows are models. A seed
+//! scheduler; only the I/O around them and the rows are models. A seed
 //! draws the cluster, the queries and every fault, so it replays a run exactly. See `README.md`.
 
 mod checks;
 mod coordinator;
 mod data;
-mod ledger;
+mod fleet;
 mod network;
 mod queries;
 mod rows;
@@ -32,7 +32,7 @@ pub enum Bug {
     EndlessLease,
     /// A coordinator waits for ever for a worker that does not answer.
     EndlessWait,
-    /// A charge to the ledger stays when its attempt fails.
+    /// A charge to the load tracker stays when its attempt fails.
     UnreleasedCharge,
 }
 

@@ -5,8 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use berth_plan::{AttemptId, Cut, QueryId, Share, WorkerId, Zone};
-use berth_protocol::query::{Failure, Product, Renew};
-use berth_supervisor::Order;
+use berth_protocol::coordinators::InFlight;
+use berth_protocol::query::{Failure, Load, Product, Renew};
+use berth_scheduler::supervisor::Order;
 use rand::prelude::*;
 
 use crate::Bug;
@@ -30,6 +31,8 @@ pub enum Message {
         query: QueryId,
         attempt: AttemptId,
         outcome: Result<(Product, Vec<Row>), Failure>,
+        /// None if the call has failed.
+        load: Option<Load>,
     },
     Fetch {
         read: Read,
@@ -45,6 +48,8 @@ pub enum Message {
     },
     Release(QueryId),
     Renew(Renew),
+    Renewed(WorkerId, Option<Load>),
+    InFlight(InFlight),
     // A node sends the rest to itself.
     Tick,
     Arrive(usize),
@@ -207,13 +212,18 @@ impl Network {
         let reset = Failure::Worker(berth_plan::Code::Unavailable.error("the connection was reset"));
         let (caller, message) = match message {
             Message::Run { query, order, .. } => {
-                (from, Message::Report { query, attempt: order.attempt, outcome: Err(reset) })
+                (from, Message::Report { query, attempt: order.attempt, outcome: Err(reset), load: None })
             }
             Message::Report { query, attempt, .. } => {
-                (to, Message::Report { query, attempt, outcome: Err(reset) })
+                (to, Message::Report { query, attempt, outcome: Err(reset), load: None })
             }
             Message::Fetch { read, .. } => (from, Message::Page { read, rows: None }),
             Message::Page { read, .. } => (to, Message::Page { read, rows: None }),
+            Message::Renew(_) => {
+                let Node::Worker(worker) = to else { unreachable!("workers hold the leases") };
+                (from, Message::Renewed(worker, None))
+            }
+            Message::Renewed(worker, _) => (to, Message::Renewed(worker, None)),
             _ => return,
         };
         if from != to {

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use berth_plan::{AttemptId, Code, Cut, Input, QueryId, WorkerId};
-use berth_protocol::query::{Failure, Product};
-use berth_supervisor::lease::Leases;
-use berth_supervisor::{Order, Role};
+use berth_protocol::query::{Failure, Load, Product};
+use berth_scheduler::lease::Leases;
+use berth_scheduler::supervisor::{Order, Role};
 use rand::prelude::*;
 
 use crate::Bug;
@@ -82,6 +82,7 @@ impl Worker {
             Message::Renew(renew) => {
                 let ended = self.leases.renew(now, renew);
                 self.stop(ended, network);
+                network.send(self.node(), from, Message::Renewed(self.id, Some(self.load(from, network))));
             }
             Message::Tick => self.tick(network),
             Message::Harm(Harm::Kill | Harm::PowerLoss) => self.leases = Leases::default(),
@@ -91,7 +92,11 @@ impl Worker {
                 }
             }
             Message::Harm(_) => {}
-            Message::Report { .. } | Message::Arrive(_) | Message::Cancel(_) => {
+            Message::Report { .. }
+            | Message::Renewed(..)
+            | Message::InFlight(_)
+            | Message::Arrive(_)
+            | Message::Cancel(_) => {
                 unreachable!("for coordinators")
             }
         }
@@ -99,6 +104,21 @@ impl Worker {
 
     fn node(&self) -> Node {
         Node::Worker(self.id)
+    }
+
+    fn slowdown(&self, network: &Network) -> f32 {
+        if network.has(self.node(), |harm| harm == Harm::Slow) { 10.0 } else { 1.0 }
+    }
+
+    fn load(&self, asker: Node, network: &Network) -> Load {
+        let running = self.leases.iter().flat_map(|(_, holdings)| holdings.running.values());
+        let others = running.filter(|attempt| attempt.coordinator != asker);
+        Load {
+            others_us: others.map(|attempt| attempt.order.task.cost_us).sum(),
+            slowdown: self.slowdown(network),
+            is_draining: false,
+            has_failed_disk: false,
+        }
     }
 
     fn tick(&mut self, network: &mut Network) {
@@ -190,7 +210,7 @@ impl Worker {
         }
         let (fragment, cost) =
             (attempt.order.task.fragment, Duration::from_micros(attempt.order.task.cost_us));
-        let slowdown = if network.has(self.node(), |harm| harm == Harm::Slow) { 10.0 } else { 1.0 };
+        let slowdown = f64::from(self.slowdown(network));
         let luck = network.random.random_range(0.5..2.0);
         network.computing[network.positions[&query]].note(fragment, cost.mul_f64(luck));
         let takes = cost.mul_f64(slowdown * luck);
@@ -260,7 +280,8 @@ impl Worker {
         outcome: Result<(Product, Vec<Row>), Failure>,
         network: &mut Network,
     ) {
-        let report = Message::Report { query: attempt.query, attempt: attempt.order.attempt, outcome };
+        let load = Some(self.load(attempt.coordinator, network));
+        let report = Message::Report { query: attempt.query, attempt: attempt.order.attempt, outcome, load };
         network.send(self.node(), attempt.coordinator, report);
     }
 }

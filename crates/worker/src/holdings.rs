@@ -8,7 +8,7 @@ use berth_engine::QueryMemory;
 use berth_exchange::Buffer;
 use berth_plan::{AttemptId, QueryId};
 use berth_protocol::query::Renew;
-use berth_supervisor::lease::Leases;
+use berth_scheduler::lease::Leases;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::RwLock;

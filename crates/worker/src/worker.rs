@@ -10,7 +10,7 @@ use berth_engine::Memory;
 use berth_plan::{Code, Incarnation, Result};
 use berth_protocol::query::{Abort, Done, Failure, Fetch, Load, Page, Release, Renew, Report, Run, Usage};
 use berth_replication::Replicas;
-use berth_supervisor::lease::RENEW_EVERY;
+use berth_scheduler::tuning::lease::RENEW_EVERY;
 use berth_telemetry::gauge;
 use berth_transport::{Network, Router, Server};
 use prometheus_client::registry::Registry;

@@ -4,7 +4,7 @@
 use std::num::NonZeroUsize;
 use std::time::Duration;
 
-use berth_coordinator::{Limits, ResourceGroup};
+use berth_coordinator::{AdmissionLimits, Limits, ResourceGroup};
 use humantime::Duration as Span;
 
 use crate::settings;
@@ -20,22 +20,22 @@ pub struct Args {
     #[arg(long, default_value_t = Limits::default().statement_timeout_max.into())]
     statement_timeout_max: Span,
     /// In a crowd, queries that are too costly to be answered in this time give way to those that can be
-    #[arg(long, default_value_t = Limits::default().latency_goal.into())]
+    #[arg(long, default_value_t = AdmissionLimits::default().latency_goal.into())]
     latency_goal: Span,
     /// The queue that workers should have. The rest waits here, in order. Longer gives a few more queries a second
-    #[arg(long, default_value_t = Limits::default().workers_queue.into())]
+    #[arg(long, default_value_t = AdmissionLimits::default().workers_queue.into())]
     workers_queue: Span,
     /// Queries wait while the work already admitted, by all coordinators, would keep the workers busy this long
-    #[arg(long, default_value_t = Limits::default().work_in_flight.into())]
+    #[arg(long, default_value_t = AdmissionLimits::default().work_in_flight.into())]
     work_in_flight: Span,
     /// Queries that run at once on this coordinator
-    #[arg(long, default_value_t = positive(Limits::default().running_max))]
+    #[arg(long, default_value_t = positive(AdmissionLimits::default().running_max))]
     running_max: NonZeroUsize,
     /// Queries that may wait here, for each class of cost and each resource group. More are refused as busy
-    #[arg(long, default_value_t = Limits::default().waiting_max)]
+    #[arg(long, default_value_t = AdmissionLimits::default().waiting_max)]
     waiting_max: usize,
     /// How long a query waits before it is refused as busy
-    #[arg(long, default_value_t = Limits::default().wait_max.into())]
+    #[arg(long, default_value_t = AdmissionLimits::default().wait_max.into())]
     wait_max: Span,
     /// Shares of a busy cluster, each as NAME:WEIGHT:USER+USER. All other users share one of weight 1
     #[arg(long, value_delimiter = ',', value_parser = resource_group)]
@@ -62,13 +62,15 @@ impl Args {
         Limits {
             statement_timeout: self.statement_timeout.into(),
             statement_timeout_max: self.statement_timeout_max.into(),
-            latency_goal: self.latency_goal.into(),
-            workers_queue: self.workers_queue.into(),
-            work_in_flight: self.work_in_flight.into(),
-            running_max: self.running_max.get(),
-            waiting_max: self.waiting_max,
-            wait_max: self.wait_max.into(),
-            groups: self.resource_groups.clone(),
+            admission: AdmissionLimits {
+                latency_goal: self.latency_goal.into(),
+                workers_queue: self.workers_queue.into(),
+                work_in_flight: self.work_in_flight.into(),
+                running_max: self.running_max.get(),
+                waiting_max: self.waiting_max,
+                wait_max: self.wait_max.into(),
+                groups: self.resource_groups.clone(),
+            },
         }
     }
 

@@ -8,7 +8,7 @@ use arrow::datatypes::SchemaRef;
 use berth_engine::{Request, RunContext};
 use berth_plan::{AttemptId, Code, Error, Result, batch_bytes};
 use berth_protocol::query::Fetch;
-use berth_supervisor::{Delivery, Feeds, Sources};
+use berth_scheduler::supervisor::{Delivery, Feeds, Sources};
 use berth_transport::Peer;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio_util::sync::CancellationToken;
@@ -89,7 +89,7 @@ impl Driver {
         let (worker, attempt) = sources.held[0];
         let next = Some(Fetch { query: self.live.id, attempt, part: None, cursor: 0 });
         let mut pages = Pages {
-            holder: self.workers.coordinator.ledger.peer(worker),
+            holder: self.workers.coordinator.fleet.peer(worker),
             patience: self.fetch_patience(),
             next,
             schema,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use berth_exchange::{Buffer, Builder, Selection};
 use berth_plan::{AttemptId, Result};
-use berth_supervisor::Sources;
+use berth_scheduler::supervisor::Sources;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 

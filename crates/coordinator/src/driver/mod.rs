@@ -10,7 +10,11 @@ use berth_exchange::Selection;
 use berth_plan::{AttemptId, Cut, FragmentId, Head, Input, Result, Scan, Share, WorkerId};
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, Trouble};
 use berth_protocol::query::{Abort, Failure, Feed, Job, Release, Report, Run, Source, Terms, Usage};
-use berth_supervisor::{Action, Cause, Event, Order, Race, Role, Sizes, Sources, Supervisor, Task};
+use berth_scheduler::load::SpeedSample;
+use berth_scheduler::supervisor::{
+    Action, Cause, Event, Order, Race, Role, Sizes, Sources, Supervisor, Task,
+};
+use berth_scheduler::tuning::FIXED_COST_US;
 use berth_transport::{Peer, Sign, Unreachable};
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -19,9 +23,8 @@ use rustc_hash::FxHashMap;
 
 pub use self::delivery::{Pages, Rows};
 use self::forward::Forwarder;
-use crate::gate::Permit;
-use crate::ledger::{FIXED_COST_US, Reservation};
-use crate::paces::TELLING_US;
+use crate::admission::Permit;
+use crate::fleet::Reservation;
 use crate::plans::Planned;
 use crate::records::Live;
 use crate::workers::Workers;
@@ -137,7 +140,7 @@ impl Driver {
 
     fn start(&mut self, Order { attempt, worker, task, cause, inline_bytes_max }: Order) -> Result<()> {
         let coordinator = self.workers.coordinator.clone();
-        let reservation = coordinator.ledger.reserve(worker, task.cost_us);
+        let reservation = coordinator.fleet.reserve(worker, task.cost_us, cause);
         let (job, feeds) = self.job(&task)?;
         let run = Run {
             query: self.live.id,
@@ -164,9 +167,6 @@ impl Driver {
             }
         }));
         self.on_workers.insert(attempt, worker);
-        if cause == Cause::First {
-            coordinator.races.earn(task.cost_us);
-        }
         self.note_start(&task, worker, cause, reservation.backlog_us);
         self.reservations.insert(attempt, reservation);
         Ok(())
@@ -178,7 +178,7 @@ impl Driver {
 
     /// How long a reader waits for a silent worker that holds its input. Losing an output costs more than a race.
     fn fetch_patience(&self) -> Duration {
-        self.patience(2 * self.workers.coordinator.ledger.silence_limit())
+        self.patience(2 * self.workers.coordinator.fleet.tracker().suspicion_timeout())
     }
 
     fn job(&mut self, task: &Task) -> Result<(Job, Vec<Feed>)> {
@@ -216,7 +216,7 @@ impl Driver {
         let members = &self.workers.snapshot.workers;
         let address = |worker: WorkerId| match members.get(worker.index()) {
             Some(member) => member.address,
-            None => self.workers.coordinator.ledger.peer(worker).address(),
+            None => self.workers.coordinator.fleet.peer(worker).address(),
         };
         let held = sources
             .held
@@ -229,7 +229,7 @@ impl Driver {
     fn abort(&mut self, attempt: AttemptId, worker: WorkerId) {
         self.reservations.remove(&attempt);
         if self.on_workers.remove(&attempt).is_some() {
-            self.workers.coordinator.ledger.peer(worker).notify(&Abort { query: self.live.id, attempt });
+            self.workers.coordinator.fleet.peer(worker).notify(&Abort { query: self.live.id, attempt });
         }
         let record = &mut self.live.record().attempts[attempt.0 as usize];
         if record.state != AttemptState::Failed {
@@ -242,13 +242,10 @@ impl Driver {
     fn hear(&mut self, attempt: AttemptId, reply: Result<Report, Lost>) -> Result<Event> {
         let mut query = self.live.record();
         let worker = query.attempts[attempt.0 as usize].worker;
-        let ledger = &self.workers.coordinator.ledger;
-        let death = reply
-            .as_ref()
-            .err()
-            .filter(|lost| lost.has_ended)
-            .and_then(|_| ledger.zone_if_in_service(worker));
-        ledger.observe(worker, reply.as_ref().ok().map(|report| report.load));
+        let fleet = &self.workers.coordinator.fleet;
+        let has_ended = reply.as_ref().is_err_and(|lost| lost.has_ended);
+        let death = has_ended.then(|| fleet.tracker().zone_if_in_service(fleet.now(), worker)).flatten();
+        fleet.tracker().observe(worker, reply.as_ref().ok().map(|report| report.load));
         let outcome =
             reply.map_or_else(|lost| Err(Failure::Worker(lost.cause.into())), |report| report.outcome);
         query.totals.cpu_us += outcome.as_ref().map_or(0, |done| done.usage.cpu_us);
@@ -309,12 +306,12 @@ impl Driver {
 
     /// Corrects the plan's costs by the CPU time that its attempts really took. What they spent on streams is
     /// left out: a dearer fragment gets more instances, and they would then need more streams.
-    /// How they differ among themselves corrects the workers' paces.
+    /// How they differ among themselves corrects the workers' speed factors.
     fn learn(&self) {
         /// The part of the fixed cost that is spent inside an attempt, and so shows in its CPU time.
         const FIXED_INSIDE_US: f64 = 0.4 * FIXED_COST_US as f64;
         let mut estimated_and_observed_us = vec![(0.0, 0.0); self.sizes.ns_per_row.len()];
-        let mut telling = vec![Vec::new(); self.sizes.ns_per_row.len()];
+        let mut samples = vec![Vec::new(); self.sizes.ns_per_row.len()];
         let query = self.live.record();
         for attempt in
             query.attempts.iter().filter(|attempt| attempt.state == AttemptState::Done && !attempt.is_relay)
@@ -323,13 +320,14 @@ impl Driver {
             *estimated_us += (attempt.cost_us as f64 - f64::from(FIXED_COST_US)).max(0.0);
             let cpu_us = attempt.usage.cpu_us.saturating_sub(attempt.usage.streams_us) as f64;
             *observed_us += (cpu_us - FIXED_INSIDE_US).max(cpu_us / 4.0);
-            if attempt.pieces == 0 && attempt.cost_us as f32 > TELLING_US {
-                telling[attempt.fragment.index()]
-                    .push((attempt.worker, cpu_us as f32 / attempt.cost_us as f32));
+            if attempt.pieces == 0 {
+                let sample =
+                    SpeedSample { worker: attempt.worker, cost_us: attempt.cost_us, cpu_us: cpu_us as u64 };
+                samples[attempt.fragment.index()].push(sample);
             }
         }
-        for attempts in telling.into_iter().filter(|attempts| !attempts.is_empty()) {
-            self.workers.coordinator.ledger.paces.write().learn(attempts);
+        for samples in samples.iter().filter(|samples| samples.len() > 1) {
+            self.workers.coordinator.fleet.tracker().learn_speeds(samples);
         }
         for (fragment, (estimated_us, observed_us)) in (0..).map(FragmentId).zip(estimated_and_observed_us) {
             if estimated_us >= 1.0 {
@@ -347,7 +345,7 @@ impl Drop for Driver {
         workers.sort_unstable();
         workers.dedup();
         for worker in workers {
-            self.workers.coordinator.ledger.peer(worker).notify(&Release { query: self.live.id });
+            self.workers.coordinator.fleet.peer(worker).notify(&Release { query: self.live.id });
         }
         let ended_us = self.live.elapsed_us();
         for attempt in

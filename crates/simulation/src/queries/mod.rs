@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use berth_placement::{Choice, Cutting, Policy, Width};
 use berth_plan::*;
-use berth_supervisor::{Options, Routing};
+use berth_scheduler::placement::{Choice, Cutting, Policy, Width};
+use berth_scheduler::supervisor::{Options, Routing};
 use rand::prelude::*;
 
 use crate::data::{Data, GROUP};
@@ -63,9 +63,10 @@ impl Query {
                 always_race: random.random_bool(0.15),
             },
             policy: Policy {
-                choice: if random.random_bool(0.1) { Choice::Random } else { Choice::Ledger },
+                choice: if random.random_bool(0.1) { Choice::Random } else { Choice::Tracked },
                 width: if random.random_bool(0.5) { Width::Widest } else { Width::Auto },
                 cutting: if random.random_bool(0.4) { Cutting::Always } else { Cutting::Auto },
+                ..Policy::default()
             },
             answer: 0,
             coordinator: random.random_range(0..coordinators),

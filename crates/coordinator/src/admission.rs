@@ -1,0 +1,102 @@
+//! The admission queue, with a real clock and real waiters.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use berth_plan::{Incarnation, Result};
+use berth_protocol::coordinators::InFlight;
+use berth_protocol::query::Urgency;
+use berth_scheduler::admission::{
+    AdmissionLimits, AdmissionQueue, Estimate, Occupancy, Priority, Ticket, Verdict,
+};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+
+pub struct Admission {
+    began: Instant,
+    state: Mutex<State>,
+}
+
+struct State {
+    queue: AdmissionQueue,
+    waiters: FxHashMap<Ticket, oneshot::Sender<Result<()>>>,
+}
+
+/// A place in the queue and then among the running, which is given up on drop.
+pub struct Permit {
+    admission: Arc<Admission>,
+    ticket: Ticket,
+    priority: Priority,
+}
+
+impl Admission {
+    pub fn new(limits: AdmissionLimits) -> Arc<Admission> {
+        let state = State { queue: AdmissionQueue::new(limits), waiters: FxHashMap::default() };
+        Arc::new(Admission { began: Instant::now(), state: Mutex::new(state) })
+    }
+
+    pub async fn enter(self: &Arc<Self>, ticket: Ticket, user: &str, estimate: Estimate) -> Result<Permit> {
+        let (waiter, verdict) = oneshot::channel();
+        let permit = {
+            let mut state = self.state.lock();
+            state.waiters.insert(ticket, waiter);
+            let (priority, verdicts) = state.queue.arrive(self.began.elapsed(), ticket, user, estimate);
+            state.announce(verdicts);
+            Permit { admission: self.clone(), ticket, priority }
+        };
+        verdict.await.expect("a waiter is kept until its verdict").map(|()| permit)
+    }
+
+    pub fn observe(&self, report: InFlight) {
+        self.state.lock().queue.observe(self.began.elapsed(), report);
+    }
+
+    pub fn report(&self, coordinator: Incarnation) -> InFlight {
+        self.state.lock().queue.report(coordinator)
+    }
+
+    pub fn tick(&self, effective_cores: f64, workers: usize) {
+        self.step(|state, now| state.queue.tick(now, effective_cores, workers));
+    }
+
+    pub fn occupancy(&self) -> Occupancy {
+        self.state.lock().queue.occupancy()
+    }
+
+    fn step(&self, event: impl FnOnce(&mut State, Duration) -> Vec<Verdict>) {
+        let mut state = self.state.lock();
+        let verdicts = event(&mut state, self.began.elapsed());
+        state.announce(verdicts);
+    }
+}
+
+impl State {
+    fn announce(&mut self, verdicts: Vec<Verdict>) {
+        for (ticket, verdict) in verdicts {
+            if let Some(waiter) = self.waiters.remove(&ticket) {
+                let _ = waiter.send(verdict);
+            }
+        }
+    }
+}
+
+impl Permit {
+    pub fn urgency(&self) -> Urgency {
+        self.priority.urgency(self.admission.began.elapsed())
+    }
+
+    /// So much of its estimated work has left the workers.
+    pub fn progress(&self, cost_us: u64) {
+        self.admission.step(|state, now| state.queue.progress(now, self.ticket, cost_us));
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.admission.step(|state, now| {
+            state.waiters.remove(&self.ticket);
+            state.queue.leave(now, self.ticket)
+        });
+    }
+}

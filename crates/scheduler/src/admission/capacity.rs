@@ -1,0 +1,230 @@
+//! Which queries run now, which wait, and which are told that the cluster is busy.
+//!
+//! The cluster can have so much estimated work in flight. Each coordinator may use what the others leave,
+//! and always its equal part. Within that, each class has its own queue and its own ceiling, so that
+//! heavy queries leave room for dashboards, and neither holds up a lookup.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use berth_plan::Code;
+
+use crate::admission::{Ticket, Verdict};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    Light,
+    Normal,
+    Heavy,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Claim {
+    pub class: Class,
+    pub cost_us: u64,
+    /// A position in [`Rules::weights`].
+    pub group: usize,
+}
+
+#[derive(Debug, Clone)]
+pub struct Rules {
+    pub running_max: usize,
+    /// For each class and group.
+    pub waiting_max: usize,
+    pub wait_max: Duration,
+    /// When several resource groups wait, what they have in flight tends to these proportions.
+    pub weights: Vec<u32>,
+}
+
+/// The room on the workers, as this coordinator last heard.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Capacity {
+    pub total_us: u64,
+    pub others_us: u64,
+    pub coordinators: u64,
+}
+
+pub struct CapacityQueue {
+    rules: Rules,
+    capacity: Capacity,
+    running: BTreeMap<Ticket, Claim>,
+    in_flight_us: BTreeMap<(Class, usize), u64>,
+    waiting: BTreeMap<(Class, usize), VecDeque<Waiter>>,
+}
+
+struct Waiter {
+    ticket: Ticket,
+    claim: Claim,
+    since: Duration,
+}
+
+impl CapacityQueue {
+    pub fn new(rules: Rules, capacity: Capacity) -> CapacityQueue {
+        assert!(rules.weights.iter().all(|weight| *weight > 0));
+        CapacityQueue {
+            rules,
+            capacity,
+            running: BTreeMap::new(),
+            in_flight_us: BTreeMap::new(),
+            waiting: BTreeMap::new(),
+        }
+    }
+
+    pub fn in_flight_us(&self) -> u64 {
+        self.in_flight_us.values().sum()
+    }
+
+    pub fn running(&self) -> usize {
+        self.running.len()
+    }
+
+    pub fn waiting(&self) -> usize {
+        self.waiting.values().map(VecDeque::len).sum()
+    }
+
+    /// Every ticket gets one verdict, from this call or a later one, unless it leaves first. Its wait
+    /// counts from `since`.
+    pub fn arrive(&mut self, since: Duration, ticket: Ticket, claim: Claim) -> Vec<Verdict> {
+        let queue = self.waiting.entry((claim.class, claim.group)).or_default();
+        if queue.len() >= self.rules.waiting_max {
+            let full =
+                format!("busy: the queue is full, with {} queries waiting; try again in 1 s", queue.len());
+            return vec![(ticket, Err(Code::Busy.error(full)))];
+        }
+        queue.insert(queue.partition_point(|other| other.since <= since), Waiter { ticket, claim, since });
+        self.admit()
+    }
+
+    /// Whether it was running, waiting or refused.
+    pub fn leave(&mut self, ticket: Ticket) -> Vec<Verdict> {
+        match self.running.remove(&ticket) {
+            Some(claim) => *self.in_flight_us.entry((claim.class, claim.group)).or_default() -= claim.cost_us,
+            None => {
+                self.waiting.values_mut().for_each(|queue| queue.retain(|waiter| waiter.ticket != ticket))
+            }
+        }
+        self.admit()
+    }
+
+    pub fn tick(&mut self, now: Duration, capacity: Capacity) -> Vec<Verdict> {
+        self.capacity = capacity;
+        let mut verdicts = self.admit();
+        let wait_max = self.rules.wait_max;
+        for queue in self.waiting.values_mut() {
+            while let Some(waiter) = queue.pop_front_if(|waiter| now.saturating_sub(waiter.since) >= wait_max)
+            {
+                let late = format!("busy: the wait for a turn ran out after {wait_max:?}; try again in 5 s");
+                verdicts.push((waiter.ticket, Err(Code::Busy.error(late))));
+            }
+        }
+        verdicts
+    }
+
+    fn admit(&mut self) -> Vec<Verdict> {
+        let mut verdicts = Vec::new();
+        while let Some(key) = self.next_queue() {
+            let Waiter { ticket, mut claim, .. } =
+                self.waiting.get_mut(&key).and_then(VecDeque::pop_front).expect("it has a waiter");
+            // One enormous query must not shut out its class, since workers share their time among all.
+            claim.cost_us = claim.cost_us.clamp(1, (self.limit_us() / 16).max(1));
+            *self.in_flight_us.entry(key).or_default() += claim.cost_us;
+            self.running.insert(ticket, claim);
+            verdicts.push((ticket, Ok(())));
+        }
+        verdicts
+    }
+
+    /// Of the queues whose class has room, that of the group that is furthest below its weight.
+    fn next_queue(&self) -> Option<(Class, usize)> {
+        let used_us =
+            |group: usize| self.used_us(|(_, other)| *other == group) / u64::from(self.rules.weights[group]);
+        let queues =
+            self.waiting.iter().filter(|((class, _), queue)| !queue.is_empty() && self.has_room(*class));
+        queues.min_by_key(|((_, group), queue)| (used_us(*group), queue[0].since)).map(|(key, _)| *key)
+    }
+
+    fn has_room(&self, class: Class) -> bool {
+        let (limit_us, running_max) = (self.limit_us(), self.rules.running_max);
+        let (ceiling_us, running_max) = match class {
+            Class::Light => (limit_us / 2, running_max),
+            Class::Normal => (limit_us, running_max - running_max / 8),
+            Class::Heavy => (limit_us / 4, running_max.div_ceil(2)),
+        };
+        self.running.len() < running_max && self.used_us(|(other, _)| *other == class) <= ceiling_us
+    }
+
+    fn used_us(&self, counts: impl Fn(&(Class, usize)) -> bool) -> u64 {
+        self.in_flight_us.iter().filter(|(key, _)| counts(key)).map(|(_, used_us)| used_us).sum()
+    }
+
+    fn limit_us(&self) -> u64 {
+        let Capacity { total_us, others_us, coordinators } = self.capacity;
+        total_us.saturating_sub(others_us).max(total_us / coordinators.max(1))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NOW: Duration = Duration::ZERO;
+    const ALONE: Capacity = Capacity { total_us: 1600, others_us: 0, coordinators: 1 };
+
+    fn admission(capacity: Capacity) -> CapacityQueue {
+        let rules = Rules {
+            running_max: 1000,
+            waiting_max: 50,
+            wait_max: Duration::from_secs(5),
+            weights: vec![1, 3],
+        };
+        CapacityQueue::new(rules, capacity)
+    }
+
+    fn flood(
+        admission: &mut CapacityQueue,
+        tickets: std::ops::Range<u64>,
+        class: Class,
+        group: usize,
+    ) -> Vec<Verdict> {
+        tickets
+            .flat_map(|ticket| admission.arrive(NOW, ticket, Claim { class, cost_us: 50, group }))
+            .collect()
+    }
+
+    #[test]
+    fn every_query_of_a_flood_is_admitted_or_told_why_not() {
+        let mut admission = admission(ALONE);
+        let mut verdicts = flood(&mut admission, 0..200, Class::Normal, 0);
+        assert_eq!((admission.running(), admission.waiting()), (33, 50));
+        assert!(verdicts.last().unwrap().1.as_ref().unwrap_err().message.contains("queue is full"));
+        verdicts.extend(admission.tick(Duration::from_secs(5), ALONE));
+        assert!(verdicts.last().unwrap().1.as_ref().unwrap_err().message.contains("ran out"));
+        assert_eq!(verdicts.len(), 200);
+        (0..200).for_each(|ticket| _ = admission.leave(ticket));
+        assert_eq!(admission.in_flight_us(), 0);
+    }
+
+    #[test]
+    fn heavy_queries_leave_room() {
+        let mut admission = admission(ALONE);
+        flood(&mut admission, 0..40, Class::Heavy, 0);
+        assert_eq!(admission.running(), 9);
+        assert_eq!(flood(&mut admission, 40..50, Class::Normal, 0).len(), 10);
+    }
+
+    #[test]
+    fn busy_peers_leave_a_coordinator_its_equal_part() {
+        let mut admission = admission(Capacity { others_us: 5000, coordinators: 2, ..ALONE });
+        flood(&mut admission, 0..40, Class::Normal, 0);
+        assert_eq!(admission.running(), 17);
+    }
+
+    #[test]
+    fn groups_that_both_wait_share_by_weight() {
+        let mut admission = admission(ALONE);
+        flood(&mut admission, 0..80, Class::Normal, 0);
+        flood(&mut admission, 100..150, Class::Normal, 1);
+        let admitted: Vec<Verdict> = (0..33).flat_map(|ticket| admission.leave(ticket)).collect();
+        assert!((24..=25).contains(&admitted.iter().filter(|(ticket, _)| *ticket >= 100).count()));
+    }
+}

@@ -1,0 +1,178 @@
+//! Which workers hold which bucket.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use berth_plan::hash::mix;
+use berth_plan::{Bucket, BucketMap, WorkerId, Zone};
+use rustc_hash::FxHashMap;
+
+use crate::tuning::placement::COPYSETS;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Member {
+    pub id: WorkerId,
+    pub zone: Zone,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Move {
+    pub bucket: Bucket,
+    pub from: WorkerId,
+    pub to: WorkerId,
+}
+
+/// A new map, with each bucket in as many zones as can be and then as evenly as can be. With fewer members
+/// than `replicas`, every member holds every bucket.
+pub fn deal(buckets: u32, replicas: usize, members: &[Member], seed: u64) -> BucketMap {
+    assert!(replicas > 0 && !members.is_empty());
+    let (buckets, replicas) = (buckets as usize, replicas.min(members.len()));
+    let fair = buckets * replicas / members.len();
+    let mut held = vec![0; members.len()];
+    let mut shared: Vec<FxHashMap<usize, usize>> = vec![FxHashMap::default(); members.len()];
+    let mut holders = Vec::with_capacity(buckets * replicas);
+    while holders.len() < buckets * replicas {
+        // Runs shorten towards the end, so that the counts come out even. Single buckets reuse old teams.
+        let left = buckets - holders.len() / replicas;
+        let run = (fair / COPYSETS).min(left / members.len()).max(1);
+        let new_team = run > 1;
+        let draw = mix(mix(seed) ^ holders.len() as u64);
+        let mut team: Vec<usize> = Vec::with_capacity(replicas);
+        while team.len() < replicas {
+            let free = (0..members.len()).filter(|member| !team.contains(member));
+            let need = |member: usize| {
+                (
+                    team.iter().filter(|mate| members[**mate].zone == members[member].zone).count(),
+                    held[member],
+                )
+            };
+            let least = free.clone().map(need).min();
+            let next = free.filter(|member| Some(need(*member)) == least).min_by_key(|member| {
+                let together = team.iter().filter_map(|mate| shared[*mate].get(member));
+                let strangers = if new_team { 0 } else { team.len() - together.clone().count() };
+                (strangers, together.sum::<usize>(), mix(draw ^ *member as u64))
+            });
+            team.push(next.expect("there are enough members"));
+        }
+        for &member in &team {
+            held[member] += run;
+            team.iter().for_each(|mate| *shared[member].entry(*mate).or_default() += run);
+        }
+        holders.extend(team.iter().map(|member| members[*member].id).cycle().take(run * replicas));
+    }
+    settled(BucketMap::new(replicas, holders), members)
+}
+
+/// Uneven zones can leave a new map a few moves short of even, and those cost nothing while it is empty.
+fn settled(mut map: BucketMap, members: &[Member]) -> BucketMap {
+    loop {
+        let moves = moves(&map, members, usize::MAX);
+        if moves.is_empty() {
+            return map;
+        }
+        for Move { bucket, from, to } in moves {
+            map.holders_mut(bucket)
+                .iter_mut()
+                .filter(|holder| **holder == from)
+                .for_each(|holder| *holder = to);
+        }
+    }
+}
+
+/// Up to `most` moves, of different buckets, towards a map held by `members` alone: first off the workers
+/// that are not members, then into more zones, then from the fullest to the emptiest. None at all once
+/// there is nothing to gain.
+pub fn moves(map: &BucketMap, members: &[Member], most: usize) -> Vec<Move> {
+    let mut mover = Mover::new(map, members);
+    let replicas = || (0..map.buckets()).flat_map(|b| map.holders(b).iter().map(move |holder| (b, *holder)));
+    for urgent in [Gain::Evacuates, Gain::AddsZone] {
+        for (bucket, from) in replicas() {
+            if mover.moves.len() < most {
+                mover.try_move(bucket, from, urgent);
+            }
+        }
+    }
+    let mut buckets_of: BTreeMap<WorkerId, Vec<Bucket>> = BTreeMap::new();
+    for (bucket, holder) in replicas().filter(|(_, holder)| mover.zones.contains_key(holder)) {
+        buckets_of.entry(holder).or_default().push(bucket);
+    }
+    // Always from the fullest, or a bucket could leave a worker that then has to be given another.
+    while mover.moves.len() < most
+        && let Some((&from, buckets)) = buckets_of.iter_mut().max_by_key(|(worker, _)| mover.held[worker])
+    {
+        if !std::iter::from_fn(|| buckets.pop()).any(|bucket| mover.try_move(bucket, from, Gain::Evens)) {
+            buckets_of.remove(&from);
+        }
+    }
+    mover.moves
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Gain {
+    Evacuates,
+    AddsZone,
+    Evens,
+}
+
+struct Mover<'a> {
+    map: &'a BucketMap,
+    zones: FxHashMap<WorkerId, Zone>,
+    held: FxHashMap<WorkerId, usize>,
+    /// Each zone's members, emptiest first.
+    emptiest: BTreeMap<Zone, BTreeSet<(usize, WorkerId)>>,
+    moved: Vec<bool>,
+    moves: Vec<Move>,
+}
+
+impl<'a> Mover<'a> {
+    fn new(map: &'a BucketMap, members: &[Member]) -> Mover<'a> {
+        let mut held: FxHashMap<_, _> = members.iter().map(|member| (member.id, 0)).collect();
+        for holder in (0..map.buckets()).flat_map(|bucket| map.holders(bucket)) {
+            held.entry(*holder).and_modify(|count| *count += 1);
+        }
+        let mut emptiest: BTreeMap<Zone, BTreeSet<_>> = BTreeMap::new();
+        for member in members {
+            emptiest.entry(member.zone).or_default().insert((held[&member.id], member.id));
+        }
+        let zones = members.iter().map(|member| (member.id, member.zone)).collect();
+        Mover { map, zones, held, emptiest, moved: vec![false; map.buckets() as usize], moves: Vec::new() }
+    }
+
+    fn try_move(&mut self, bucket: Bucket, from: WorkerId, gain: Gain) -> bool {
+        let holders = self.map.holders(bucket);
+        let crowd = |zone: Zone| {
+            holders.iter().filter(|holder| **holder != from && self.zones.get(holder) == Some(&zone)).count()
+        };
+        let now = self.zones.get(&from).map(|zone| (crowd(*zone), self.held[&from]));
+        let hopeless = match (gain, now) {
+            (Gain::Evacuates, now) => now.is_some(),
+            (Gain::AddsZone, now) => now.is_none_or(|(crowd, _)| crowd == 0),
+            (Gain::Evens, _) => false,
+        };
+        if hopeless || self.moved[bucket as usize] {
+            return false;
+        }
+        let offers = self.emptiest.iter().filter_map(|(zone, members)| {
+            let (held, to) = members.iter().find(|(_, member)| !holders.contains(member))?;
+            Some((crowd(*zone), *held, *to))
+        });
+        let Some((crowd, held, to)) = offers.min() else { return false };
+        let gains = now.is_none_or(|(crowd_now, held_now)| {
+            crowd < crowd_now || (gain == Gain::Evens && crowd == crowd_now && held + 1 < held_now)
+        });
+        if gains {
+            self.recount(from, -1);
+            self.recount(to, 1);
+            self.moved[bucket as usize] = true;
+            self.moves.push(Move { bucket, from, to });
+        }
+        gains
+    }
+
+    fn recount(&mut self, worker: WorkerId, change: isize) {
+        let Some(held) = self.held.get_mut(&worker) else { return };
+        let members = self.emptiest.get_mut(&self.zones[&worker]).expect("a member's zone is listed");
+        members.remove(&(*held, worker));
+        *held = held.strict_add_signed(change);
+        members.insert((*held, worker));
+    }
+}

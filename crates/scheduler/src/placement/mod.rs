@@ -1,0 +1,26 @@
+//! Which worker runs which share, and which holds which bucket. Pure: the same problem and seed give the
+//! same solution. `README.md` has the goals and the method.
+
+mod anywhere;
+pub mod layout;
+mod policy;
+mod problem;
+mod read_replicas;
+mod replicas;
+mod schedule;
+mod score;
+mod skew;
+mod width;
+
+pub use policy::{Choice, Cutting, Policy, Width};
+pub use problem::{Health, Home, Instance, Problem, Reason, Solution, Unplaceable, Work, WorkerView};
+pub use read_replicas::ReadReplicas;
+
+/// Gives every part of `problem.work` to exactly one worker.
+pub fn place(problem: &Problem) -> Result<Solution, Unplaceable> {
+    match problem.home {
+        Home::Replicas { .. } if problem.work.is_empty() => anywhere::place(problem, &[]),
+        Home::Replicas { map, extra } => replicas::place(problem, map, extra),
+        Home::Anywhere { prefer } => anywhere::place(problem, prefer),
+    }
+}

@@ -1,0 +1,158 @@
+//! Guest copies for buckets that stay popular, given up when they cool.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use berth_plan::{Bucket, BucketMap, GroupId, WorkerId};
+use rustc_hash::FxHashMap;
+
+use crate::placement::replicas::notable_us;
+use crate::placement::skew::rendezvous;
+use crate::placement::{Health, Work, WorkerView};
+use crate::tuning::read_replicas::{
+    BUCKETS_MAX, BUSY_PART, CHOOSE_EVERY, COPY_US_A_BYTE, FOR_A_BUCKET_MAX, FORGOTTEN, HYSTERESIS, MEAN_PART,
+    MEMORY,
+};
+
+type Extra = BTreeMap<Bucket, Vec<WorkerId>>;
+
+#[derive(Debug, Default)]
+pub struct ReadReplicas {
+    demand: FxHashMap<(GroupId, Bucket), Demand>,
+    all: Demand,
+    since_chosen: Duration,
+    extra: BTreeMap<GroupId, Extra>,
+}
+
+#[derive(Debug, Default)]
+struct Demand {
+    since_tick_us: f64,
+    /// Since it was last forgotten.
+    total_us: f64,
+    cores: f64,
+    guests: usize,
+}
+
+impl Demand {
+    fn tick(&mut self, elapsed: Duration) {
+        let kept = (-elapsed.div_duration_f64(MEMORY)).exp();
+        self.total_us += self.since_tick_us;
+        let cores = std::mem::take(&mut self.since_tick_us) / (elapsed.as_secs_f64() * 1e6);
+        self.cores = kept * self.cores + (1.0 - kept) * cores;
+    }
+}
+
+impl ReadReplicas {
+    /// Charges the buckets that stand out in one fragment's work: all of a few, or the largest of many.
+    pub fn observe(&mut self, group: GroupId, work: &[Work], workers: usize, fixed_cost_us: f32) {
+        let notable_us = notable_us(work, workers);
+        self.all.since_tick_us += work.iter().map(|work| work.cost_us).sum::<f32>() as f64;
+        let fixed_us = fixed_cost_us / work.len() as f32;
+        for work in work.iter().filter(|work| work.cost_us > notable_us) {
+            self.charge(group, work.unit, work.cost_us + fixed_us);
+        }
+    }
+
+    fn charge(&mut self, group: GroupId, bucket: Bucket, cost_us: f32) {
+        self.demand.entry((group, bucket)).or_default().since_tick_us += f64::from(cost_us);
+    }
+
+    pub fn extra(&self, group: GroupId) -> &Extra {
+        static NONE: Extra = BTreeMap::new();
+        self.extra.get(&group).unwrap_or(&NONE)
+    }
+
+    pub fn count(&self) -> usize {
+        self.extra.values().flat_map(BTreeMap::values).map(Vec::len).sum()
+    }
+
+    /// Takes in the charges of the last `elapsed`, and chooses the guests anew. `maps` gives none for a group
+    /// that has been dropped. `bytes` is a bucket's size in the largest table of its group.
+    pub fn tick<'a>(
+        &mut self,
+        elapsed: Duration,
+        maps: impl Fn(GroupId) -> Option<&'a BucketMap>,
+        bytes: impl Fn(GroupId, Bucket) -> u64,
+        workers: &[WorkerView],
+    ) {
+        self.since_chosen += elapsed;
+        if self.since_chosen < CHOOSE_EVERY {
+            return;
+        }
+        let elapsed = std::mem::take(&mut self.since_chosen);
+        self.all.tick(elapsed);
+        self.demand.retain(|(group, _), demand| {
+            demand.tick(elapsed);
+            demand.cores > FORGOTTEN && maps(*group).is_some()
+        });
+        let up = || (0..).map(WorkerId).zip(workers).filter(|(_, view)| view.health == Health::Up);
+        let count = up().count().max(1) as f64;
+        let cores_each = up().map(|(_, view)| f64::from(view.speed())).sum::<f64>().max(0.01) / count;
+        let limit = (BUSY_PART * cores_each).max(MEAN_PART * self.all.cores / count);
+
+        let mut hottest: Vec<_> = self.demand.iter_mut().collect();
+        hottest.sort_unstable_by(|a, b| b.1.cores.total_cmp(&a.1.cores).then(a.0.cmp(b.0)));
+        self.extra.clear();
+        for (rank, (&(group, bucket), demand)) in hottest.into_iter().enumerate() {
+            let holders = maps(group).expect("dropped groups are forgotten").holders(bucket);
+            let needed = |limit: f64| ((demand.cores / limit).ceil() as usize).saturating_sub(holders.len());
+            let paid_for =
+                || (demand.total_us / (COPY_US_A_BYTE * bytes(group, bucket).max(1) as f64)) as usize;
+            let most = if rank < BUCKETS_MAX { FOR_A_BUCKET_MAX.min(paid_for()) } else { 0 };
+            demand.guests = demand.guests.clamp(needed(limit), needed(HYSTERESIS * limit)).min(most);
+            let others = up().map(|(worker, _)| worker).filter(|worker| !holders.contains(worker));
+            let guests = rendezvous(bucket, demand.guests, others, workers);
+            if !guests.is_empty() {
+                self.extra.entry(group).or_default().insert(bucket, guests);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use berth_plan::Zone;
+
+    use super::*;
+
+    #[test]
+    fn a_bucket_gains_guests_while_it_is_popular_and_then_loses_them() {
+        let map = BucketMap::new(3, (0..6).map(WorkerId).collect());
+        let workers = vec![WorkerView::idle(Zone(0), 1); 60];
+        let mut read_replicas = ReadReplicas::default();
+        let mut run = |seconds: u32, cost_us: f32| {
+            for _ in 0..seconds {
+                read_replicas.charge(GroupId(0), 0, cost_us / 10.0);
+                read_replicas.charge(GroupId(0), 1, 10_000.0);
+                read_replicas.tick(Duration::from_secs(1), |_| Some(&map), |_, _| 1 << 20, &workers);
+            }
+            assert!(!read_replicas.extra(GroupId(0)).contains_key(&1));
+            read_replicas.extra(GroupId(0)).get(&0).cloned().unwrap_or_default()
+        };
+        assert_eq!(run(1, 1e6), [], "one busy second is no trend");
+        let guests = run(20, 1e6);
+        assert_eq!(guests.len(), 10);
+        assert!(guests.iter().all(|guest| !map.holders(0).contains(guest)));
+        assert_eq!(run(20, 0.7e6), guests, "a dip moves no copy");
+        assert!(run(20, 1.5e6).starts_with(&guests), "new guests join the old ones");
+        assert_eq!(run(30, 0.0), []);
+    }
+
+    #[test]
+    fn a_huge_bucket_waits_until_it_has_paid_for_each_guest_and_zones_take_turns() {
+        let map = BucketMap::new(3, (0..3).map(WorkerId).collect());
+        let workers: Vec<_> = (0..60).map(|id| WorkerView::idle(Zone(id % 3), 1)).collect();
+        let mut read_replicas = ReadReplicas::default();
+        let mut run = |seconds: u32| {
+            for _ in 0..seconds {
+                read_replicas.charge(GroupId(0), 0, 1e6);
+                read_replicas.tick(Duration::from_secs(1), |_| Some(&map), |_, _| 10_000_000_000, &workers);
+            }
+            let guests = read_replicas.extra(GroupId(0)).get(&0).cloned().unwrap_or_default();
+            [0, 1, 2].map(|zone| guests.iter().filter(|guest| guest.0 % 3 == zone).count())
+        };
+        assert_eq!(run(40), [0; 3]);
+        assert_eq!(run(120), [1; 3]);
+        assert_eq!(run(450), [4; 3]);
+    }
+}

@@ -1,0 +1,234 @@
+//! Buckets to the workers that hold them.
+
+use std::collections::BTreeMap;
+
+use berth_plan::hash::mix;
+use berth_plan::{Bucket, BucketMap, WorkerId, Zone};
+use smallvec::SmallVec;
+
+use crate::placement::schedule::{Schedule, Slot, largest_first};
+use crate::placement::score::Penalty;
+use crate::placement::skew::SkewSplitter;
+use crate::placement::width::{self, Span};
+use crate::placement::{Choice, Health, Problem, Reason, Solution, Unplaceable, Width, Work, WorkerView};
+use crate::tuning::placement::{
+    LARGE_FOR_A_READ_REPLICA, OUTLIER, OVERLOAD, PAYBACK, RELIEVED_ONE_IN, SICK_SLOWDOWN,
+};
+use crate::tuning::skew::LATE_COPY;
+
+/// Whether there are so few buckets that keeping to one zone would save no instances.
+fn is_few(buckets: usize, workers: usize) -> bool {
+    buckets < (workers / 2).max(8)
+}
+
+/// The cost above which a bucket is worth a guest's copy. A query that reads all buckets alike favours none.
+pub fn notable_us(work: &[Work], workers: usize) -> f32 {
+    let mean_us = || work.iter().map(|work| work.cost_us).sum::<f32>() / work.len() as f32;
+    if is_few(work.len(), workers) { f32::NEG_INFINITY } else { OUTLIER * mean_us() }
+}
+
+pub fn place(
+    problem: &Problem,
+    map: &BucketMap,
+    extra: &BTreeMap<Bucket, Vec<WorkerId>>,
+) -> Result<Solution, Unplaceable> {
+    let cost_us = problem.total_cost_us();
+    let new_instance_us =
+        if problem.policy.width == Width::Widest { 0.0 } else { PAYBACK * problem.fixed_cost_us };
+    let solver = |new_instance_us, fair_us| Solver {
+        problem,
+        map,
+        extra,
+        schedule: Schedule::new(problem, new_instance_us),
+        splitter: SkewSplitter::new(problem, fair_us),
+        notable_us: notable_us(problem.work, problem.workers.len()),
+        mean_us: cost_us / problem.work.len() as f32,
+    };
+    let everything = || (0..problem.work.len()).collect();
+    let (solver, reason) = if is_few(problem.work.len(), problem.workers.len()) {
+        // Exact only if the workers are alike, but it spares a small query a look at all of them.
+        let cores =
+            problem.workers.len() as f32 * problem.workers.first().map_or(1, |view| view.cores) as f32;
+        let mut solver = solver(new_instance_us, cost_us / cores.max(1.0));
+        solver.choose_each(everything())?;
+        (solver, Reason::FewBuckets)
+    } else {
+        match width::span(problem, cost_us) {
+            Span::All(pool) => {
+                let mut solver = solver(0.0, pool.run_us(cost_us));
+                solver.choose_each(everything())?;
+                let chosen = problem.policy.choice == Choice::Tracked && problem.policy.width == Width::Auto;
+                (solver, if chosen { Reason::AllZones } else { Reason::Policy })
+            }
+            Span::Zone { zone, pool, busy } => {
+                let mut solver = solver(new_instance_us, pool.run_us(cost_us));
+                let outsiders = solver.keep_to(zone)?;
+                (solver, Reason::OneZone { busy, outsiders })
+            }
+        }
+    };
+    Ok(Solution { instances: solver.schedule.instances(), reason })
+}
+
+struct Solver<'a> {
+    problem: &'a Problem<'a>,
+    map: &'a BucketMap,
+    extra: &'a BTreeMap<Bucket, Vec<WorkerId>>,
+    schedule: Schedule<'a>,
+    splitter: SkewSplitter<'a>,
+    mean_us: f32,
+    notable_us: f32,
+}
+
+impl Solver<'_> {
+    /// Gives each bucket to its holder in `zone`, and chooses only where that will not do. Returns how many
+    /// workers of other zones it brought in.
+    fn keep_to(&mut self, zone: Zone) -> Result<usize, Unplaceable> {
+        let problem = self.problem;
+        let inside = |worker: WorkerId| problem.workers[worker.index()].zone == zone;
+        let slot = |worker| {
+            (inside(worker) && problem.health(worker) == Health::Up).then(|| self.schedule.slot(worker))
+        };
+        let slots: Vec<Option<Slot>> = problem.everyone().map(slot).collect();
+        let ordinary_us = self.splitter.threshold_us().min(self.notable_us);
+        let mut open = Vec::new();
+        for (position, work) in problem.work.iter().enumerate() {
+            let mut holders =
+                self.map.holders(work.unit).iter().filter_map(|holder| *slots.get(holder.index())?);
+            match (holders.next(), holders.next()) {
+                (Some(slot), None) if work.cost_us <= ordinary_us => self.schedule.give(position, slot),
+                _ => open.push(position),
+            }
+        }
+        let overloaded = self.overloaded();
+        if !overloaded.is_empty() {
+            open.extend(self.schedule.take_back(&overloaded));
+        }
+        self.choose_each(open)?;
+        Ok(self
+            .schedule
+            .planned()
+            .iter()
+            .filter(|planned| planned.parts > 0 && !inside(planned.worker))
+            .count())
+    }
+
+    /// The few workers that would finish long after the others, because of their backlog, speed or share.
+    fn overloaded(&self) -> Vec<Slot> {
+        let used = self.schedule.planned().iter().enumerate().filter(|(_, planned)| planned.parts > 0);
+        let mut finishes: Vec<(f32, Slot)> =
+            used.map(|(slot, planned)| (planned.finish_us(), slot)).collect();
+        finishes.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
+        let Some(last) = finishes.len().checked_sub(1) else { return Vec::new() };
+        let (middle_us, upper_us) = (finishes[last / 2].0, finishes[last * 3 / 4].0);
+        // Where loads scatter widely, being late is no news.
+        let usual_us = (OVERLOAD * middle_us).max(middle_us + 4.0 * (upper_us - middle_us));
+        let limit_us = usual_us + PAYBACK * self.problem.fixed_cost_us;
+        // A sick worker is always among the latest, and must not use up the relief of those with a queue.
+        let sick = self.schedule.planned().iter().filter(|planned| {
+            planned.parts > 0 && self.problem.workers[planned.worker.index()].slowdown >= SICK_SLOWDOWN
+        });
+        let most = 1 + last / RELIEVED_ONE_IN;
+        let latest = finishes.iter().rev().take(most + sick.take(most).count());
+        latest.filter(|(finish_us, _)| *finish_us > limit_us).map(|(_, slot)| *slot).collect()
+    }
+
+    fn choose_each(&mut self, mut positions: Vec<usize>) -> Result<(), Unplaceable> {
+        let large_us = self.splitter.threshold_us().min(1.5 * self.mean_us);
+        let large = largest_first(self.problem, &mut positions, large_us);
+        for (rank, position) in positions.into_iter().enumerate() {
+            if rank >= large || !self.cut(position, rank) {
+                self.choose(position)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn choose(&mut self, position: usize) -> Result<(), Unplaceable> {
+        let work = &self.problem.work[position];
+        let holders = self.map.holders(work.unit);
+        let salt = u64::from(work.unit);
+        let slot = if work.cost_us <= self.notable_us {
+            self.schedule.best(holders.iter().map(|holder| (*holder, Penalty::default())), work.cost_us, salt)
+        } else {
+            self.schedule.best(self.copies_with_penalties(work).into_iter(), work.cost_us, salt)
+        };
+        self.schedule.give(position, slot.ok_or(Unplaceable { unit: Some(work.unit) })?);
+        Ok(())
+    }
+
+    /// The copies of a bucket that stands out, each with what speaks against it besides its queue.
+    fn copies_with_penalties(&self, work: &Work) -> SmallVec<[(WorkerId, Penalty); 8]> {
+        let Problem { workers, fixed_cost_us, .. } = *self.problem;
+        let (holders, copies) = (self.map.holders(work.unit), self.copies(work.unit));
+        // Where loads are close, a bucket keeps going to one holder, whose cache is then warm.
+        let warm = holders[mix(u64::from(work.unit)) as usize % holders.len()];
+        let cold_voter_us = if copies.len() > holders.len() { 0.0 } else { fixed_cost_us / 2.0 };
+        // A read replica may first have to fetch or decode the bucket, which for a large one takes as long again.
+        let cold_read_replica_us = (work.cost_us - LARGE_FOR_A_READ_REPLICA * fixed_cost_us).max(0.0);
+        let recent_us =
+            |worker: &WorkerId| workers.get(worker.index()).map_or(0.0, WorkerView::recent_load_us);
+        let least_us = copies.iter().map(recent_us).fold(f32::INFINITY, f32::min);
+        // Recent work never outweighs one more read of this bucket, or all queries would rush to the idlest copy.
+        let cap_us = work.cost_us + fixed_cost_us;
+        let penalty = |worker: &WorkerId| {
+            let excess_us = recent_us(worker) - least_us;
+            let cold_cache_us = match holders.contains(worker) {
+                _ if *worker == warm => 0.0,
+                true => cold_voter_us,
+                false => cold_read_replica_us,
+            };
+            Penalty { cold_cache_us, recent_load_us: cap_us * excess_us / (excess_us + cap_us) }
+        };
+        copies.iter().map(|worker| (*worker, penalty(worker))).collect()
+    }
+
+    /// Places the work in pieces, if it is worth cutting.
+    fn cut(&mut self, position: usize, rank: usize) -> bool {
+        let problem = self.problem;
+        let work = &problem.work[position];
+        if work.cost_us <= self.splitter.threshold_us() {
+            return false;
+        }
+        let mut copies = self.copies(work.unit);
+        copies.retain(|worker| problem.health(*worker) == Health::Up);
+        let views = copies.iter().map(|worker| &problem.workers[worker.index()]);
+        let Some(wait_us) = views.clone().map(|view| view.wait_us()).reduce(f32::min) else { return false };
+        let cores = views.map(|view| view.cores).sum();
+        let Some(pieces) = self.splitter.cut(work, rank, cores, wait_us) else { return false };
+        // Pieces keep to the first copies that have cores enough, whose caches are then warm. A later copy may
+        // never have been fetched, and the later it is the likelier that is. But queues on the first copies mean
+        // that the bucket is in demand, and needs all that it has.
+        let first = copies.iter().take(pieces.of.into());
+        let queued_us: f32 = first.map(|worker| problem.workers[worker.index()].wait_us()).sum();
+        let late_copy = if queued_us < pieces.each_us { LATE_COPY } else { 0.0 };
+        let cold = |cold_cache_us| Penalty { cold_cache_us, recent_load_us: 0.0 };
+        let (mut candidates, mut cores_before) = (Vec::new(), 0u32);
+        for &worker in &copies {
+            let spare = cores_before.checked_sub(u32::from(pieces.of));
+            let lateness = spare.map_or(0.0, |spare| 1.0 + spare as f32 / f32::from(pieces.of) * late_copy);
+            candidates.push((worker, cold(lateness * pieces.each_us)));
+            cores_before += problem.workers[worker.index()].cores;
+        }
+        let guests = self.splitter.guests(work.unit, pieces.guests, self.map.holders(work.unit), &copies);
+        candidates.extend(guests.into_iter().map(|guest| (guest, cold(pieces.each_us / 4.0))));
+        for piece in pieces.iter() {
+            let salt = u64::from(piece.index) << 32 | u64::from(work.unit);
+            let slot =
+                self.schedule.best(candidates.iter().copied(), pieces.each_us, salt).expect("a holder is up");
+            self.schedule.give_piece(piece, pieces.each_us, slot);
+        }
+        true
+    }
+
+    /// The holders, and the bucket's guests for as long as a holder is there to bring them up to date.
+    fn copies(&self, bucket: Bucket) -> SmallVec<[WorkerId; 8]> {
+        let mut copies = SmallVec::from_slice(self.map.holders(bucket));
+        if let Some(guests) = self.extra.get(&bucket)
+            && copies.iter().any(|holder| self.problem.health(*holder) == Health::Up)
+        {
+            copies.extend_from_slice(guests);
+        }
+        copies
+    }
+}

@@ -1,0 +1,119 @@
+//! Which units are cut, into how many pieces, and which guests may help with them.
+
+use berth_plan::hash::mix;
+use berth_plan::{Piece, Unit, WorkerId, Zone};
+use rustc_hash::FxHashMap;
+
+use crate::placement::{Cutting, Health, Problem, Work, WorkerView};
+use crate::tuning::skew::{
+    FORCED_MAX, REREAD_MIN, REREAD_OVER_WORK_MAX, SAVING_FOR_A_COPY_MIN, SPLIT_AIM, SPLIT_AIM_MIN,
+    SPLIT_COST_MIN, SPLIT_MARGIN, SPLITS_MAX, WITH_READ_REPLICAS_MAX,
+};
+
+pub struct SkewSplitter<'a> {
+    problem: &'a Problem<'a>,
+    /// The cost that one core can take without finishing after the others.
+    fair_us: f32,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Pieces {
+    unit: Unit,
+    pub of: u16,
+    pub each_us: f32,
+    pub guests: usize,
+}
+
+impl Pieces {
+    pub fn iter(self) -> impl Iterator<Item = Piece> {
+        (0..self.of).map(move |index| Piece { unit: self.unit, index, of: self.of })
+    }
+}
+
+impl<'a> SkewSplitter<'a> {
+    pub fn new(problem: &'a Problem<'a>, fair_us: f32) -> SkewSplitter<'a> {
+        SkewSplitter { problem, fair_us: fair_us.max(SPLIT_COST_MIN * problem.fixed_cost_us) }
+    }
+
+    /// Work that costs this or less is never cut.
+    pub fn threshold_us(&self) -> f32 {
+        match self.problem.policy.cutting {
+            _ if self.problem.reread.is_none() => f32::INFINITY,
+            Cutting::Auto => 1.25 * self.fair_us,
+            Cutting::Off => f32::INFINITY,
+            Cutting::Always => f32::NEG_INFINITY,
+        }
+    }
+
+    /// `rank` counts the larger units. Those who can run it without a copy have `cores` in all, and the
+    /// first of them is free in `wait_us`.
+    pub fn cut(&self, work: &Work, rank: usize, cores: u32, wait_us: f32) -> Option<Pieces> {
+        if work.piece.is_some() || work.cost_us <= self.threshold_us() {
+            return None;
+        }
+        let reread = self.problem.reread?.clamp(REREAD_MIN, 1.0);
+        let (of, guests) = if self.problem.policy.cutting == Cutting::Always {
+            let draw = mix(self.problem.seed ^ u64::from(work.unit));
+            (if rank < FORCED_MAX { 2 + (draw % 3) as u16 } else { 1 }, usize::from(draw >> 62 == 0))
+        } else {
+            // Cutting adds work, which a long queue cannot afford for a gain that is small beside it.
+            let target_us = self.fair_us.max(wait_us);
+            let room_us = (SPLIT_AIM * target_us - reread * work.cost_us).max(SPLIT_AIM_MIN * target_us);
+            let wanted = if work.cost_us > target_us { (work.cost_us / room_us).ceil() } else { 1.0 };
+            let wanted =
+                (wanted.min(REREAD_OVER_WORK_MAX * (1.0 - reread) / reread) as u16).clamp(1, SPLITS_MAX);
+            let at_home = wanted.min(cores.min(u32::from(SPLITS_MAX)) as u16).max(1);
+            let saved_us = work.cost_us / f32::from(at_home) - work.cost_us / f32::from(wanted);
+            if rank < WITH_READ_REPLICAS_MAX && saved_us > SAVING_FOR_A_COPY_MIN * self.problem.fixed_cost_us
+            {
+                (wanted, usize::from(wanted - at_home))
+            } else {
+                (at_home, 0)
+            }
+        };
+        let each_us = SPLIT_MARGIN * work.cost_us * (reread + (1.0 - reread) / f32::from(of));
+        (of > 1).then_some(Pieces { unit: work.unit, of, each_us, guests })
+    }
+
+    /// The next `count` in the order that gave the unit those `copies` that are not on its `holders`.
+    pub fn guests(
+        &self,
+        unit: Unit,
+        count: usize,
+        holders: &[WorkerId],
+        copies: &[WorkerId],
+    ) -> Vec<WorkerId> {
+        if count == 0 {
+            return Vec::new();
+        }
+        let up = |worker: &WorkerId| self.problem.health(*worker) == Health::Up && !holders.contains(worker);
+        let order =
+            rendezvous(unit, count + copies.len(), self.problem.everyone().filter(up), self.problem.workers);
+        order.into_iter().filter(|guest| !copies.contains(guest)).take(count).collect()
+    }
+}
+
+/// The first `count` of `workers` in an order that depends on `unit` alone. Every query of every
+/// coordinator therefore asks the same guests, and finds the copy that the first one made.
+///
+/// Zones take turns, since a query that keeps to one can only use the copies that are in it.
+pub fn rendezvous(
+    unit: Unit,
+    count: usize,
+    workers: impl Iterator<Item = WorkerId>,
+    views: &[WorkerView],
+) -> Vec<WorkerId> {
+    if count == 0 {
+        return Vec::new();
+    }
+    let mut ranked: Vec<_> =
+        workers.map(|worker| (mix(u64::from(unit) << 32 | u64::from(worker.0)), worker)).collect();
+    ranked.sort_unstable();
+    let mut turns = FxHashMap::<Zone, u64>::default();
+    for (rank, worker) in &mut ranked {
+        let turn = turns.entry(views[worker.index()].zone).or_default();
+        (*rank, *turn) = (*turn, *turn + 1);
+    }
+    ranked.sort_by_key(|(turn, _)| *turn);
+    ranked.into_iter().take(count).map(|(_, worker)| worker).collect()
+}

@@ -1,0 +1,95 @@
+//! How many workers a fragment's cost pays for.
+
+use berth_plan::{WorkerId, Zone};
+
+use crate::placement::{Choice, Health, Problem, Width};
+use crate::tuning::placement::{PAYBACK, SERIAL_PART};
+
+/// Some workers, added up.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Pool {
+    pub workers: usize,
+    pub speed: f32,
+    backlog_us: f32,
+    recent_load_us: f32,
+}
+
+pub enum Span {
+    Zone { zone: Zone, pool: Pool, busy: bool },
+    All(Pool),
+}
+
+impl Pool {
+    pub fn of(problem: &Problem, workers: impl Iterator<Item = WorkerId>) -> Pool {
+        let mut pool = Pool::default();
+        workers.for_each(|worker| pool.add(problem, worker));
+        pool
+    }
+
+    fn add(&mut self, problem: &Problem, worker: WorkerId) {
+        let view = &problem.workers[worker.index()];
+        self.workers += 1;
+        self.speed += view.speed();
+        self.backlog_us += view.backlog_us as f32;
+        self.recent_load_us += view.recent_load_us();
+    }
+
+    pub fn wait_us(&self) -> f32 {
+        self.run_us(self.backlog_us)
+    }
+
+    /// How long `cost_us` takes if it is spread evenly.
+    pub fn run_us(&self, cost_us: f32) -> f32 {
+        cost_us / self.speed.max(f32::MIN_POSITIVE)
+    }
+}
+
+/// Any one zone covers a table with a fraction of the instances. The others are worth adding only if that
+/// saves more time than the query will spend queueing anyway.
+pub fn span(problem: &Problem, cost_us: f32) -> Span {
+    let (mut all, mut zones) = (Pool::default(), Vec::<Pool>::new());
+    for worker in problem.everyone().filter(|worker| problem.health(*worker) == Health::Up) {
+        let zone = usize::from(problem.workers[worker.index()].zone.0);
+        if zones.len() <= zone {
+            zones.resize(zone + 1, Pool::default());
+        }
+        zones[zone].add(problem, worker);
+        all.add(problem, worker);
+    }
+    let finish_us = |zone: usize| {
+        let tie_break = (berth_plan::hash::mix(!problem.seed ^ zone as u64) >> 54) as f32 / 1024.0;
+        let pool = &zones[zone];
+        let handicap_us = pool.recent_load_us / pool.workers as f32 + tie_break * problem.fixed_cost_us;
+        pool.wait_us() + pool.run_us(cost_us) + handicap_us
+    };
+    let usable = (0..zones.len()).filter(|zone| zones[*zone].workers > 0);
+    let Some(zone) = usable.min_by(|a, b| finish_us(*a).total_cmp(&finish_us(*b))) else {
+        return Span::All(all);
+    };
+    let pool = zones[zone];
+    let saved_us = pool.run_us(cost_us) - all.run_us(cost_us);
+    let price_us = problem.fixed_cost_us * (PAYBACK + SERIAL_PART * (all.workers - pool.workers) as f32);
+    let narrow = match (problem.policy.choice, problem.policy.width) {
+        (Choice::Tracked, Width::Auto) => saved_us <= price_us + all.wait_us(),
+        (Choice::Tracked, Width::Narrowest) => true,
+        _ => false,
+    };
+    if narrow {
+        Span::Zone { zone: Zone(zone as u16), pool, busy: saved_us > price_us }
+    } else {
+        Span::All(all)
+    }
+}
+
+/// How many of `pool` should share work that can run anywhere.
+pub fn instances(problem: &Problem, pool: Pool, cost_us: f32) -> usize {
+    let least_run_us = (2.0 * PAYBACK * problem.fixed_cost_us).max(pool.wait_us() / 2.0);
+    let alone_us = pool.run_us(cost_us) * pool.workers as f32;
+    // Past this, dispatching one more takes longer than it saves.
+    let fastest = (alone_us / (SERIAL_PART * problem.fixed_cost_us)).sqrt();
+    match problem.policy.width {
+        Width::Auto => ((alone_us / least_run_us).min(fastest).ceil() as usize).clamp(1, pool.workers),
+        Width::Widest => pool.workers,
+        Width::Narrowest => 1,
+    }
+}

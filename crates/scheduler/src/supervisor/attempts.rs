@@ -1,0 +1,152 @@
+//! Exact cover. Attempts form trees: the stand-ins of an attempt divide its share among them, to redo it
+//! or to race it. A share is covered by its own attempt or by all of its stand-ins, and never by a mix.
+
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_plan::{AttemptId, WorkerId};
+use berth_protocol::query::Product;
+
+use crate::supervisor::{Action, Task};
+
+pub struct Attempt {
+    pub task: Arc<Task>,
+    pub worker: WorkerId,
+    pub started: Duration,
+    pub state: State,
+    pub parent: Option<AttemptId>,
+    pub stand_ins: Vec<AttemptId>,
+    pub times_raced: u8,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum State {
+    Running,
+    Done(Product),
+    /// Only its stand-ins can cover it now.
+    Out,
+    /// Neither it nor its share is wanted any more.
+    Dropped,
+}
+
+#[derive(Default)]
+pub struct Attempts {
+    all: Vec<Attempt>,
+}
+
+impl Attempts {
+    pub fn len(&self) -> usize {
+        self.all.len()
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = AttemptId> + use<> {
+        (0..self.all.len() as u32).map(AttemptId)
+    }
+
+    pub fn start(
+        &mut self,
+        task: Arc<Task>,
+        worker: WorkerId,
+        parent: Option<AttemptId>,
+        now: Duration,
+    ) -> AttemptId {
+        let id = AttemptId(self.all.len() as u32);
+        let state = State::Running;
+        self.all.push(Attempt {
+            task,
+            worker,
+            started: now,
+            state,
+            parent,
+            stand_ins: Vec::new(),
+            times_raced: 0,
+        });
+        if let Some(parent) = parent {
+            self[parent].stand_ins.push(id);
+        }
+        id
+    }
+
+    /// Accepts a running attempt and ends its rivals. True if that covers its root.
+    pub fn accept(&mut self, id: AttemptId, product: Product, actions: &mut Vec<Action>) -> bool {
+        assert_eq!(self[id].state, State::Running);
+        self[id].state = State::Done(product);
+        self.drop_stand_ins(id, actions);
+        let mut covered = id;
+        while let Some(parent) = self[covered].parent {
+            if !self.is_covered(parent) {
+                return false;
+            }
+            self.end(parent, State::Out, actions);
+            covered = parent;
+        }
+        true
+    }
+
+    pub fn is_root_covered(&self, id: AttemptId) -> bool {
+        self[id].parent.map_or_else(|| self.is_covered(id), |parent| self.is_root_covered(parent))
+    }
+
+    fn is_covered(&self, id: AttemptId) -> bool {
+        let Attempt { state, stand_ins, .. } = &self[id];
+        matches!(state, State::Done(_))
+            || !stand_ins.is_empty() && stand_ins.iter().all(|id| self.is_covered(*id))
+    }
+
+    /// The attempts that cover `roots`, which must all be covered.
+    pub fn accepted(&self, roots: &[AttemptId]) -> Vec<(AttemptId, &Product)> {
+        let mut accepted = Vec::with_capacity(roots.len());
+        let mut pending: Vec<AttemptId> = roots.iter().rev().copied().collect();
+        while let Some(id) = pending.pop() {
+            match &self[id].state {
+                State::Done(product) => accepted.push((id, product)),
+                _ => {
+                    assert!(!self[id].stand_ins.is_empty(), "{id} is not covered");
+                    pending.extend(self[id].stand_ins.iter().rev());
+                }
+            }
+        }
+        accepted
+    }
+
+    /// Gives up an attempt, with all that stand in for it.
+    pub fn drop_tree(&mut self, id: AttemptId, actions: &mut Vec<Action>) {
+        self.end(id, State::Dropped, actions);
+        self.drop_stand_ins(id, actions);
+    }
+
+    pub fn drop_stand_ins(&mut self, id: AttemptId, actions: &mut Vec<Action>) {
+        for stand_in in std::mem::take(&mut self[id].stand_ins) {
+            self.drop_tree(stand_in, actions);
+        }
+    }
+
+    /// Frees whatever its worker may still have of it.
+    pub fn end(&mut self, id: AttemptId, state: State, actions: &mut Vec<Action>) {
+        if let State::Running | State::Done(Product { is_held: true, .. }) =
+            std::mem::replace(&mut self[id].state, state)
+        {
+            actions.push(Action::Abort { attempt: id, worker: self[id].worker });
+        }
+    }
+
+    /// The attempt, the one it stands in for, and so on up to its root.
+    pub fn line(&self, id: AttemptId) -> impl Iterator<Item = &Attempt> {
+        std::iter::successors(Some(&self[id]), |attempt| attempt.parent.map(|parent| &self[parent]))
+    }
+}
+
+impl Index<AttemptId> for Attempts {
+    type Output = Attempt;
+
+    fn index(&self, id: AttemptId) -> &Attempt {
+        &self.all[id.0 as usize]
+    }
+}
+
+impl IndexMut<AttemptId> for Attempts {
+    fn index_mut(&mut self, id: AttemptId) -> &mut Attempt {
+        &mut self.all[id.0 as usize]
+    }
+}

@@ -1,0 +1,70 @@
+//! What a query would cost and where it would run, from estimates alone.
+
+use berth_plan::{BucketSet, Fragment, Graph, Input, WorkerId};
+
+use crate::placement::{Solution, Unplaceable, Work};
+use crate::supervisor::cost::{self, Shuffled};
+use crate::supervisor::{Cluster, Sizes, query};
+
+pub enum Preview {
+    /// The coordinator merges it, if its input turns out small.
+    Merged,
+    Placed(Result<Solution, Unplaceable>),
+}
+
+/// One for each fragment. A real run places each one later, when its inputs' sizes are known.
+pub fn preview(graph: &Graph, sizes: &Sizes, cluster: &mut dyn Cluster) -> Vec<Preview> {
+    let mut previews: Vec<Preview> = Vec::new();
+    for (fragment, ns_per_row) in graph.fragments.iter().zip(&sizes.ns_per_row) {
+        if query::may_merge(fragment) {
+            previews.push(Preview::Merged);
+            continue;
+        }
+        let workers_of = |input: &Input| match input {
+            Input::Exchange { from, .. } => match &previews[from.index()] {
+                Preview::Placed(Ok(solution)) => {
+                    solution.instances.iter().map(|instance| instance.worker).collect()
+                }
+                _ => Vec::new(),
+            },
+            Input::Scan(_) => Vec::new(),
+        };
+        let widest: Vec<WorkerId> =
+            fragment.program.inputs.iter().map(workers_of).max_by_key(Vec::len).unwrap_or_default();
+        let shuffled = Shuffled { rows: shuffled_rows(graph, fragment), ..Shuffled::default() };
+        let work: Vec<Work> = cost::work(fragment, *ns_per_row, sizes, &shuffled);
+        previews.push(Preview::Placed(cluster.place(&query::demand(fragment, *ns_per_row, &work, &widest))));
+    }
+    previews
+}
+
+/// The CPU time of all fragments together, in a few operations for each scan: admission calls it.
+pub fn estimate_us(graph: &Graph, sizes: &Sizes, fixed_cost_us: f64, workers: usize) -> u64 {
+    let fragment_us = |(fragment, ns_per_row): (&Fragment, &f64)| {
+        let (mut rows, mut instances) = (shuffled_rows(graph, fragment), 1);
+        for scan in fragment.program.scans().filter(|scan| !scan.replicated) {
+            let table = &sizes.tables[&scan.table];
+            let (scanned, buckets) = match &scan.buckets {
+                BucketSet::All => (table.rows, table.buckets.len()),
+                BucketSet::Only(buckets) => {
+                    (buckets.iter().map(|bucket| table.buckets[*bucket as usize].rows).sum(), buckets.len())
+                }
+            };
+            rows += scanned;
+            // A busy cluster runs a scan in one zone of three.
+            instances = instances.max(buckets.min(workers / 3));
+        }
+        rows as f64 * ns_per_row / 1000.0 + instances as f64 * fixed_cost_us
+    };
+    graph.fragments.iter().zip(&sizes.ns_per_row).map(fragment_us).sum::<f64>() as u64
+}
+
+fn shuffled_rows(graph: &Graph, fragment: &Fragment) -> u64 {
+    let rows = |input: &Input| match input {
+        Input::Exchange { from, partitioned: true } => {
+            graph.fragment(*from).estimated_rows.clamp(1.0, 1e15) as u64
+        }
+        _ => 0,
+    };
+    fragment.program.inputs.iter().map(rows).sum()
+}

@@ -1,0 +1,309 @@
+//! One query, when nothing fails: each fragment is placed once its inputs are complete, and is complete
+//! once accepted attempts cover it. The modules below have the rest.
+
+mod deaths;
+mod lost_output;
+mod recovery;
+mod relaying;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_plan::{
+    AttemptId, BucketSet, Cut, Error, Fragment, FragmentId, Graph, Input, Output, Partitioning, Result,
+    WorkerId,
+};
+use berth_protocol::query::Product;
+
+use self::recovery::Trouble;
+use crate::placement::{Instance, Solution, Unplaceable, Work};
+use crate::supervisor::attempts::{Attempts, State};
+use crate::supervisor::cost::{self, Shuffled};
+use crate::supervisor::grid::Exchange;
+use crate::supervisor::stage::{Pace, Phase, Stage};
+use crate::supervisor::*;
+use crate::tuning::exchange::REPLY_BYTES_MAX;
+
+/// Decides what one query runs, where and when. It is given [`Event`]s, and returns [`Action`]s.
+pub struct Supervisor {
+    graph: Arc<Graph>,
+    options: Options,
+    stages: Vec<Stage>,
+    attempts: Attempts,
+    trouble: Trouble,
+    actions: Vec<Action>,
+    now: Duration,
+    sizes: Sizes,
+    has_failed: bool,
+}
+
+impl Supervisor {
+    pub fn new(graph: Arc<Graph>, sizes: Sizes, options: Options) -> Supervisor {
+        assert_eq!(sizes.ns_per_row.len(), graph.fragments.len());
+        Supervisor {
+            stages: graph.fragments.iter().map(|_| Stage::default()).collect(),
+            graph,
+            options,
+            attempts: Attempts::default(),
+            trouble: Trouble::default(),
+            actions: Vec::new(),
+            now: Duration::ZERO,
+            sizes,
+            has_failed: false,
+        }
+    }
+
+    /// Late and repeated events are ignored.
+    pub fn handle(&mut self, now: Duration, event: Event, cluster: &mut dyn Cluster) -> Vec<Action> {
+        if self.has_failed {
+            return Vec::new();
+        }
+        self.now = now;
+        let outcome = match event {
+            Event::Tick => self.tick(cluster),
+            Event::Done(id, _) | Event::Failed(id, _) | Event::Died(id, _)
+                if self.attempts[id].state != State::Running =>
+            {
+                Ok(())
+            }
+            Event::Done(id, product) => self.accept(id, product, cluster),
+            Event::Failed(id, failure) => self.recover(id, failure, cluster),
+            Event::Died(id, zone) => self.count_death(id, zone, cluster),
+            Event::Undelivered(id) => self.read_again(id, cluster),
+        };
+        if let Err(error) = outcome {
+            self.has_failed = true;
+            self.actions = vec![Action::Fail(error)];
+        }
+        std::mem::take(&mut self.actions)
+    }
+
+    pub fn summary(&self, fragment: FragmentId) -> &Summary {
+        &self.stages[fragment.index()].summary
+    }
+
+    /// Whether this attempt's rows are among those that its fragment's readers get.
+    fn is_accepted(&self, attempt: AttemptId) -> bool {
+        matches!(self.attempts[attempt].state, State::Done(_))
+    }
+
+    fn start_ready_stages(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
+        for id in (0..self.stages.len() as u16).map(FragmentId) {
+            if matches!(self.stages[id.index()].phase, Phase::Waiting)
+                && let Some(feeds) = self.feeds(id)
+            {
+                self.start_stage(id, feeds, cluster)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// None until every input is complete.
+    fn feeds(&self, id: FragmentId) -> Option<Feeds> {
+        let feed = |input: &Input| match input {
+            Input::Scan(_) => Some(None),
+            Input::Exchange { from, .. } => match &self.stages[from.index()].phase {
+                Phase::Complete(sources) => Some(Some(sources.clone())),
+                _ => None,
+            },
+        };
+        self.graph.fragment(id).program.inputs.iter().map(feed).collect()
+    }
+
+    fn start_stage(&mut self, id: FragmentId, feeds: Feeds, cluster: &mut dyn Cluster) -> Result<()> {
+        let graph = self.graph.clone();
+        let fragment = graph.fragment(id);
+        if may_merge(fragment) && feeds.iter().flatten().all(|sources| sources.held.is_empty()) {
+            self.stages[id.index()].phase = Phase::Running;
+            self.actions.push(Action::Deliver(Delivery::Merge(feeds)));
+            return Ok(());
+        }
+        let (shuffled, prefer) = self.survey_inputs(fragment);
+        let ns_per_row = self.sizes.ns_per_row[id.index()];
+        let work = cost::work(fragment, ns_per_row, &self.sizes, &shuffled);
+        let former_workers = &self.stages[id.index()].former_workers;
+        let first_choice = if former_workers.is_empty() { &prefer } else { former_workers };
+        let solution = match self.place(&demand(fragment, ns_per_row, &work, first_choice), cluster) {
+            Ok(solution) => solution,
+            Err(unplaceable) => return self.wait_for_workers(id, unplaceable),
+        };
+        let mut summary = Summary {
+            instances: solution.instances.len(),
+            reason: Some(solution.reason),
+            ..Summary::default()
+        };
+        for (input, sources) in fragment.program.inputs.iter().zip(feeds.iter()) {
+            let exchange = sources.as_deref().map(|sources| Exchange {
+                sources,
+                readers: summary.instances,
+                workers: cluster.workers(),
+                partitioned: input.is_partitioned(),
+            });
+            let grid = exchange.as_ref().and_then(|exchange| exchange.route(self.options.routing));
+            summary.streams += exchange.map_or(0, |exchange| exchange.streams(grid));
+            summary.grids.push(grid);
+        }
+        self.stages[id.index()] = Stage { work, prefer, summary, ..Stage::default() };
+        match self.start_relays(id, &feeds, &solution.instances, cluster) {
+            true => self.stages[id.index()].phase = Phase::Relaying(solution.instances),
+            false => self.start_instances(id, solution.instances, cluster),
+        }
+        Ok(())
+    }
+
+    /// The rows that are shuffled to a fragment, and the workers of its widest input.
+    fn survey_inputs(&self, fragment: &Fragment) -> (Shuffled, Vec<WorkerId>) {
+        let mut shuffled = Shuffled::default();
+        let mut widest = Vec::new();
+        for input in &fragment.program.inputs {
+            let Input::Exchange { from, partitioned } = input else { continue };
+            let accepted = self.attempts.accepted(&self.stages[from.index()].roots);
+            for (_, product) in accepted.iter().filter(|_| *partitioned) {
+                shuffled.rows += product.rows;
+                for (unit, rows) in &product.heavy {
+                    *shuffled.heavy.entry(*unit).or_default() += rows;
+                }
+            }
+            if accepted.len() > widest.len() {
+                widest = accepted.iter().map(|(id, _)| self.attempts[*id].worker).collect();
+            }
+        }
+        widest.sort_unstable();
+        widest.dedup();
+        (shuffled, widest)
+    }
+
+    /// Keeps away from workers that have been trouble for this query, unless there is no other way.
+    fn place(&self, demand: &Demand, cluster: &mut dyn Cluster) -> Result<Solution, Unplaceable> {
+        if self.trouble.shunned.is_empty() {
+            return cluster.place(demand);
+        }
+        let avoid = [demand.avoid, &self.trouble.shunned].concat();
+        cluster.place(&Demand { avoid: &avoid, ..*demand }).or_else(|_| cluster.place(demand))
+    }
+
+    fn start_instances(&mut self, id: FragmentId, instances: Vec<Instance>, cluster: &mut dyn Cluster) {
+        let direct = self.feeds(id).expect("a stage is reset when an input is");
+        let relayed = self.relayed_sources(id);
+        let stage = &mut self.stages[id.index()];
+        stage.pace = Pace::new(self.now, instances.iter().map(|instance| instance.cost_us));
+        stage.phase = Phase::Running;
+        for Instance { worker, share, cost_us } in instances {
+            let feed = |(input, direct): (usize, &Option<_>)| match &relayed[input] {
+                Some((grid, columns)) => Some(columns[&grid.column_of(worker)].clone()),
+                None => direct.clone(),
+            };
+            let feeds = match relayed.iter().any(Option::is_some) {
+                true => direct.iter().enumerate().map(feed).collect(),
+                false => direct.clone(),
+            };
+            let root = self.run(
+                Task { fragment: id, role: Role::Body, share, feeds, cost_us },
+                worker,
+                Cause::First,
+            );
+            self.stages[id.index()].roots.push(root);
+            if self.options.always_race {
+                self.race(root, Race::Forced, cluster);
+            }
+        }
+    }
+
+    fn sources(&self, roots: &[AttemptId]) -> Sources {
+        let mut sources = Sources::default();
+        for (id, product) in self.attempts.accepted(roots) {
+            sources.add(id, self.attempts[id].worker, product);
+        }
+        sources
+    }
+
+    fn run(&mut self, task: Task, worker: WorkerId, cause: Cause) -> AttemptId {
+        let inline_bytes_max = match task.role {
+            Role::Relay { .. } => 0,
+            Role::Body => {
+                let instances = self.stages[task.fragment.index()].summary.instances as u32;
+                (self.options.inline_bytes / instances).min(REPLY_BYTES_MAX)
+            }
+        };
+        let parent = match cause {
+            Cause::First => None,
+            Cause::Redo { of } | Cause::Race { of, .. } => Some(of),
+        };
+        let task = Arc::new(task);
+        let attempt = self.attempts.start(task.clone(), worker, parent, self.now);
+        self.actions.push(Action::Run(Order { attempt, worker, task, cause, inline_bytes_max }));
+        attempt
+    }
+
+    fn accept(&mut self, attempt: AttemptId, product: Product, cluster: &mut dyn Cluster) -> Result<()> {
+        let id = self.attempts[attempt].task.fragment;
+        let stage = &mut self.stages[id.index()];
+        let replaces_a_relay = stage.has_lost_a_relay && self.attempts[attempt].task.role != Role::Body;
+        if !self.attempts.accept(attempt, product, &mut self.actions)
+            || replaces_a_relay
+            || !stage.pace.cover_one(self.now)
+        {
+            return Ok(());
+        }
+        if let Phase::Relaying(instances) = std::mem::replace(&mut stage.phase, Phase::Running) {
+            self.start_instances(id, instances, cluster);
+            return Ok(());
+        }
+        self.audit(id)?;
+        let sources = Arc::new(self.sources(&self.stages[id.index()].roots));
+        self.stages[id.index()].phase = Phase::Complete(sources.clone());
+        if self.graph.fragment(id).program.output == Output::Result {
+            assert!(sources.inline.len() + sources.held.len() <= 1, "a result has one instance");
+            self.actions.push(Action::Deliver(Delivery::Read(sources)));
+        }
+        self.start_ready_stages(cluster)
+    }
+
+    /// Counts the rows that arrived against those that were sent. No fault should be able to make them
+    /// differ; if a bug does, the client gets an error and not a wrong answer.
+    fn audit(&self, id: FragmentId) -> Result<()> {
+        let Fragment { name, partitioning, program, .. } = self.graph.fragment(id);
+        let accepted = self.attempts.accepted(&self.stages[id.index()].roots);
+        let is_pruned = matches!(partitioning, Partitioning::Buckets { buckets: BucketSet::Only(_), .. });
+        let is_cut = accepted.iter().any(|(id, _)| !self.attempts[*id].task.share.pieces.is_empty());
+        for (input, sources) in self.feeds(id).expect("its inputs are complete").iter().enumerate() {
+            let Some(sources) = sources else { continue };
+            let mut received = accepted.iter().map(|(_, product)| product.received[input]);
+            let is_exact = if program.inputs[input].is_partitioned() {
+                let is_repeated = is_cut && *program.cut(input) == Cut::Repeat;
+                let received: u64 = received.sum();
+                (is_pruned || received >= sources.rows) && (is_repeated || received <= sources.rows)
+            } else {
+                received.all(|rows| rows == sources.rows)
+            };
+            if !is_exact {
+                return Err(Error::internal(format!(
+                    "{name} did not get exactly the {} rows of input {input}",
+                    sources.rows
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+pub(crate) fn may_merge(fragment: &Fragment) -> bool {
+    fragment.merges_only
+        && fragment.partitioning == Partitioning::Single
+        && fragment.program.output == Output::Result
+        && fragment.program.scans().next().is_none()
+}
+
+pub(crate) fn demand<'a>(
+    fragment: &Fragment,
+    ns_per_row: f64,
+    work: &'a [Work],
+    prefer: &'a [WorkerId],
+) -> Demand<'a> {
+    let group = match fragment.partitioning {
+        Partitioning::Buckets { group, .. } if !work.is_empty() => Some(group),
+        _ => None,
+    };
+    let reread = fragment.program.split.as_ref().map(|_| (fragment.reread_ns_per_row / ns_per_row) as f32);
+    Demand { work, group, prefer, avoid: &[], reread }
+}

@@ -1,0 +1,232 @@
+//! One query, when things fail: redo what was lost, race what is late, and give up within bounds.
+
+use std::time::Duration;
+
+use berth_plan::{AttemptId, Code, Error, FragmentId, Result, WorkerId};
+use berth_protocol::query::Failure;
+
+use super::deaths::Death;
+use crate::placement::{Instance, Unplaceable};
+use crate::supervisor::attempts::{Attempt, State};
+use crate::supervisor::{Cause, Cluster, Demand, Feeds, Race, Role, Supervisor, Task, cost, query};
+use crate::tuning::hedging::HEDGES_OF_ONE_ATTEMPT_MAX;
+use crate::tuning::recovery::{
+    ATTEMPTS_MAX, FAILING_FOR_MAX, QUIET_SPELL, RETRY_PAUSE, TRIES_MAX, WAIT_FOR_WORKERS_MAX,
+};
+
+/// What has gone wrong in this query so far.
+#[derive(Default)]
+pub(super) struct Trouble {
+    /// The workers that were blamed for exchanges that failed.
+    pub shunned: Vec<WorkerId>,
+    /// Attempts that are out and could not be given stand-ins yet, each with the time of its next try.
+    /// One that waits for a relay, and not for workers, is due at once.
+    unplaced: Vec<(AttemptId, Duration)>,
+    /// While, at every tick, something has had nowhere to run.
+    stuck: Option<Spell>,
+    failing: Option<Spell>,
+    /// Readers that could not read from a worker that has not been blamed for it yet.
+    pub complaints: Vec<(AttemptId, WorkerId)>,
+    /// The result that the coordinator has failed to read once.
+    pub unread: Option<AttemptId>,
+    pub losses: u32,
+    pub death: Option<Death>,
+    last_error: Option<Error>,
+}
+
+/// A stretch of time over which something kept happening.
+#[derive(Clone, Copy)]
+struct Spell {
+    since: Duration,
+    last_seen: Duration,
+}
+
+impl Supervisor {
+    pub(super) fn tick(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
+        for (id, due) in std::mem::take(&mut self.trouble.unplaced) {
+            if self.attempts[id].state != State::Out {
+                continue;
+            }
+            match self.now >= due {
+                true => self.redo(id, &[], cluster)?,
+                false => self.trouble.unplaced.push((id, due)),
+            }
+        }
+        self.lose_lapsed_outputs(cluster)?;
+        self.start_ready_stages(cluster)?;
+        if self.trouble.unplaced.iter().all(|(_, due)| *due <= self.now) {
+            self.trouble.stuck.take_if(|stuck| stuck.last_seen < self.now);
+        }
+        for id in self.attempts.ids() {
+            if let Some(why) = self.reason_to_race(id, cluster) {
+                self.race(id, why, cluster);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn recover(
+        &mut self,
+        id: AttemptId,
+        failure: Failure,
+        cluster: &mut dyn Cluster,
+    ) -> Result<()> {
+        self.trouble.failing.take_if(|failing| self.now - failing.last_seen > QUIET_SPELL);
+        let failing = self.trouble.failing.get_or_insert(Spell { since: self.now, last_seen: self.now });
+        failing.last_seen = self.now;
+        match failure {
+            Failure::Query(error) => Err(error),
+            _ if self.now - failing.since > FAILING_FOR_MAX => {
+                Err(self.give_up(self.attempts[id].task.fragment, "its attempts keep failing"))
+            }
+            Failure::Worker(error) => {
+                self.trouble.last_error = Some(error);
+                match self.may_have_lapsed(id, cluster) {
+                    true => self.repeat(id, cluster),
+                    false => self.replace(id, cluster),
+                }
+            }
+            Failure::Source(source) => self.blame(id, source, cluster),
+        }
+    }
+
+    pub(super) fn replace(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+        if self.retire(id) { self.redo(id, &self.tried(id), cluster) } else { Ok(()) }
+    }
+
+    /// For an attempt whose worker is not to blame. Anywhere else its share would be divided among many holders,
+    /// and every reader would have to dial them all.
+    pub(super) fn repeat(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
+        let Attempt { worker, task, .. } = &self.attempts[id];
+        let same = Instance { worker: *worker, share: task.share.clone(), cost_us: task.cost_us };
+        match self.current_feeds(id).filter(|_| self.has_tries_left(id) && !cluster.is_silent(same.worker)) {
+            Some(feeds) if self.retire(id) => self.stand_in(Cause::Redo { of: id }, id, vec![same], &feeds),
+            Some(_) => {}
+            None => self.replace(id, cluster)?,
+        }
+        Ok(())
+    }
+
+    /// Ends an attempt, and says whether its share now needs another.
+    fn retire(&mut self, id: AttemptId) -> bool {
+        self.attempts.end(id, State::Out, &mut self.actions);
+        if !self.attempts[id].stand_ins.is_empty() {
+            return false;
+        }
+        let is_running = |parent: &AttemptId| self.attempts[*parent].state == State::Running;
+        let raced = self.attempts.line(id).filter_map(|attempt| attempt.parent).find(is_running);
+        if let Some(raced) = raced {
+            // The race is off, not the query: the attempt that was raced may yet finish.
+            self.attempts.drop_stand_ins(raced, &mut self.actions);
+        }
+        raced.is_none()
+    }
+
+    fn has_tries_left(&self, id: AttemptId) -> bool {
+        self.attempts.line(id).count() < TRIES_MAX && self.attempts.len() < ATTEMPTS_MAX
+    }
+
+    fn redo(&mut self, id: AttemptId, avoid: &[WorkerId], cluster: &mut dyn Cluster) -> Result<()> {
+        let fragment = self.attempts[id].task.fragment;
+        if !self.has_tries_left(id) {
+            return Err(self.give_up(fragment, "every worker that was tried has failed it"));
+        }
+        let Some(feeds) = self.current_feeds(id) else {
+            self.trouble.unplaced.push((id, self.now));
+            return Ok(());
+        };
+        match self.place_again(id, avoid, cluster) {
+            Ok(instances) => self.stand_in(Cause::Redo { of: id }, id, instances, &feeds),
+            Err(unplaceable) => {
+                self.trouble.unplaced.push((id, self.now + RETRY_PAUSE));
+                self.wait_for_workers(fragment, unplaceable)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn reason_to_race(&self, id: AttemptId, cluster: &dyn Cluster) -> Option<Race> {
+        let attempt = &self.attempts[id];
+        if attempt.state != State::Running
+            || !attempt.stand_ins.is_empty()
+            || attempt.times_raced >= HEDGES_OF_ONE_ATTEMPT_MAX
+        {
+            return None;
+        }
+        if cluster.is_silent(attempt.worker) {
+            return Some(Race::Silent);
+        }
+        let pace = &self.stages[attempt.task.fragment.index()].pace;
+        let is_first = attempt.parent.is_none();
+        (is_first && pace.is_lagging(self.now - attempt.started, attempt.task.cost_us))
+            .then_some(Race::Lagging)
+    }
+
+    pub(super) fn race(&mut self, id: AttemptId, why: Race, cluster: &mut dyn Cluster) {
+        let Some(feeds) = self.current_feeds(id) else { return };
+        if !self.has_tries_left(id) || !cluster.may_race(why, self.attempts[id].task.cost_us) {
+            return;
+        }
+        self.attempts[id].times_raced += 1;
+        if let Ok(instances) = self.place_again(id, &self.tried(id), cluster) {
+            self.stand_in(Cause::Race { of: id, why }, id, instances, &feeds);
+        }
+    }
+
+    fn tried(&self, id: AttemptId) -> Vec<WorkerId> {
+        self.attempts.line(id).map(|attempt| attempt.worker).collect()
+    }
+
+    fn place_again(
+        &self,
+        id: AttemptId,
+        avoid: &[WorkerId],
+        cluster: &mut dyn Cluster,
+    ) -> Result<Vec<Instance>, Unplaceable> {
+        let task = &self.attempts[id].task;
+        let stage = &self.stages[task.fragment.index()];
+        let Role::Relay { input, row, column, .. } = task.role else {
+            let work = cost::work_in(&stage.work, &task.share);
+            let (fragment, ns_per_row) =
+                (self.graph.fragment(task.fragment), self.sizes.ns_per_row[task.fragment.index()]);
+            let demand = Demand { avoid, ..query::demand(fragment, ns_per_row, &work, &stage.prefer) };
+            return Ok(self.place(&demand, cluster)?.instances);
+        };
+        // The other worker at its crossing already has connections to the same sources and readers.
+        let prefer = &stage.summary.grids[input].expect("a relay's input has a grid").crossing(row, column);
+        let anywhere = Demand { work: &[], group: None, prefer, avoid, reread: None };
+        let worker = self.place(&anywhere, cluster)?.instances[0].worker;
+        Ok(vec![Instance { worker, share: task.share.clone(), cost_us: task.cost_us }])
+    }
+
+    fn stand_in(&mut self, cause: Cause, of: AttemptId, instances: Vec<Instance>, feeds: &Feeds) {
+        let task = self.attempts[of].task.clone();
+        for Instance { worker, share, cost_us } in instances {
+            self.run(Task { share, cost_us, feeds: feeds.clone(), ..*task }, worker, cause);
+        }
+    }
+
+    /// An error once the wait has been too long.
+    pub(super) fn wait_for_workers(&mut self, fragment: FragmentId, unplaceable: Unplaceable) -> Result<()> {
+        let stuck = self.trouble.stuck.get_or_insert(Spell { since: self.now, last_seen: self.now });
+        stuck.last_seen = self.now;
+        if self.now - stuck.since < WAIT_FOR_WORKERS_MAX {
+            return Ok(());
+        }
+        Err(match unplaceable.unit {
+            Some(bucket) => self.give_up(
+                fragment,
+                &format!("no reachable replica has bucket {bucket} at the query's version"),
+            ),
+            None => self.give_up(fragment, "no worker is within reach"),
+        })
+    }
+
+    pub(super) fn give_up(&self, fragment: FragmentId, why: &str) -> Error {
+        let name = &self.graph.fragment(fragment).name;
+        let last =
+            self.trouble.last_error.as_ref().map_or(String::new(), |error| format!(" (last: {error})"));
+        Code::Unavailable
+            .error(format!("cannot run fragment {name}: {why}{last}; see system.workers, and try again"))
+    }
+}

@@ -1,0 +1,107 @@
+//! The phase in which a stage's relays run, between its placement and its own instances.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use berth_plan::{AttemptId, FragmentId, Share, WorkerId};
+
+use crate::placement::Instance;
+use crate::supervisor::grid::Grid;
+use crate::supervisor::stage::Pace;
+use crate::supervisor::{Cause, Cluster, Demand, Feeds, Role, Sources, Supervisor, Task};
+
+/// What each column of a grid has collected, for the columns that have readers.
+pub(super) type Columns = BTreeMap<usize, Arc<Sources>>;
+
+impl Supervisor {
+    /// False if no input needs any.
+    pub(super) fn start_relays(
+        &mut self,
+        id: FragmentId,
+        feeds: &Feeds,
+        readers: &[Instance],
+        cluster: &mut dyn Cluster,
+    ) -> bool {
+        let grids = self.stages[id.index()].summary.grids.clone();
+        let mut relays = Vec::new();
+        for (input, grid) in grids.into_iter().enumerate().filter_map(|(input, grid)| Some((input, grid?))) {
+            let sources = feeds[input].as_ref().expect("only an exchange has a grid");
+            let partitioned = self.graph.fragment(id).program.inputs[input].is_partitioned();
+            let cost_us = grid.relay_cost_us(sources, partitioned);
+            let feed = |(row, sources)| (row, [Some(Arc::new(sources))].into());
+            let rows: Vec<(usize, Feeds)> = grid.rows_of(sources).into_iter().map(feed).collect();
+            let mut columns: BTreeMap<usize, Vec<&Instance>> = BTreeMap::new();
+            for reader in readers {
+                columns.entry(grid.column_of(reader.worker)).or_default().push(reader);
+            }
+            for (column, members) in columns {
+                let share = if partitioned { units_of(&members) } else { Share::default() };
+                for (row, feeds) in &rows {
+                    let worker =
+                        self.relay_site(&grid.crossing(*row, column), cluster).unwrap_or(members[0].worker);
+                    let role = Role::Relay { input, row: *row, column, partitioned };
+                    let task =
+                        Task { fragment: id, role, share: share.clone(), feeds: feeds.clone(), cost_us };
+                    relays.push(self.run(task, worker, Cause::First));
+                }
+            }
+        }
+        let stage = &mut self.stages[id.index()];
+        stage.pace = Pace::new(self.now, relays.iter().map(|relay| self.attempts[*relay].task.cost_us));
+        stage.relays = relays;
+        !stage.relays.is_empty()
+    }
+
+    fn relay_site(&self, prefer: &[WorkerId], cluster: &mut dyn Cluster) -> Option<WorkerId> {
+        let anywhere = Demand { work: &[], group: None, prefer, avoid: &[], reread: None };
+        Some(self.place(&anywhere, cluster).ok()?.instances[0].worker)
+    }
+
+    /// One for each input, with none for those that are not relayed.
+    pub(super) fn relayed_sources(&self, id: FragmentId) -> Vec<Option<(Grid, Columns)>> {
+        let stage = &self.stages[id.index()];
+        let mut relayed: Vec<_> =
+            stage.summary.grids.iter().map(|grid| Some(((*grid)?, Columns::new()))).collect();
+        for relays in stage.relays.chunk_by(|one, other| self.column(*one) == self.column(*other)) {
+            let (input, column) = self.column(relays[0]);
+            let (_, columns) = relayed[input].as_mut().expect("a relay's input has a grid");
+            columns.insert(column, Arc::new(self.sources(relays)));
+        }
+        relayed
+    }
+
+    /// The feeds for a stand-in of `id`. Its column's relays may have been replaced since it started, and
+    /// while one is being replaced there are none.
+    pub(super) fn current_feeds(&self, id: AttemptId) -> Option<Feeds> {
+        let task = &self.attempts[id].task;
+        let stage = &self.stages[task.fragment.index()];
+        if task.role != Role::Body || !stage.has_lost_a_relay {
+            return Some(task.feeds.clone());
+        }
+        let first_worker = self.attempts.line(id).last().expect("a line has a root").worker;
+        let feed = |(input, grid): (usize, &Option<Grid>)| {
+            let Some(grid) = grid else { return Some(task.feeds[input].clone()) };
+            let column = (input, grid.column_of(first_worker));
+            let relays: Vec<_> =
+                stage.relays.iter().copied().filter(|id| self.column(*id) == column).collect();
+            let is_whole = relays.iter().all(|relay| self.attempts.is_root_covered(*relay));
+            is_whole.then(|| Some(Arc::new(self.sources(&relays))))
+        };
+        stage.summary.grids.iter().enumerate().map(feed).collect()
+    }
+
+    /// A relay's input, and its column in that input's grid.
+    fn column(&self, relay: AttemptId) -> (usize, usize) {
+        let Role::Relay { input, column, .. } = self.attempts[relay].task.role else {
+            unreachable!("a body among relays")
+        };
+        (input, column)
+    }
+}
+
+fn units_of(instances: &[&Instance]) -> Share {
+    let mut units: Vec<_> = instances.iter().flat_map(|instance| instance.share.units()).collect();
+    units.sort_unstable();
+    units.dedup();
+    Share::of(units)
+}

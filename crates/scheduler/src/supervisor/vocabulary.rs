@@ -1,0 +1,190 @@
+//! What a supervisor is told, what it may ask, and what it orders.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_plan::{AttemptId, BucketMap, Error, FragmentId, GroupId, Share, WorkerId, Zone};
+use berth_protocol::query::{Failure, Product};
+
+use crate::placement::{Home, Policy, Problem, ReadReplicas, Solution, Unplaceable, Work, WorkerView, place};
+use crate::tuning::FIXED_COST_US;
+
+/// The workers as they are now, with every other query's load.
+pub trait Cluster {
+    fn workers(&self) -> usize;
+    /// It has not answered even a probe for a while. A worker that is only busy still does.
+    fn is_silent(&self, worker: WorkerId) -> bool;
+    /// Its lease from this coordinator may have run out within this time, and its outputs with it.
+    fn may_have_lapsed(&self, worker: WorkerId, within: Duration) -> bool;
+    fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable>;
+    /// Takes from a budget that all queries share, so that racing never becomes a storm.
+    fn may_race(&mut self, why: Race, cost_us: u64) -> bool;
+}
+
+/// Work that is to be placed on workers.
+pub struct Demand<'a> {
+    pub work: &'a [Work],
+    /// Whose replicas the units are. With none, any worker will do, and those in `prefer` come first.
+    pub group: Option<GroupId>,
+    pub prefer: &'a [WorkerId],
+    pub avoid: &'a [WorkerId],
+    /// As in [`crate::placement::Problem`].
+    pub reread: Option<f32>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Options {
+    /// What one fragment's attempts together may send back in their replies.
+    pub inline_bytes: u32,
+    pub routing: Routing,
+    /// Races every first attempt from its start. For tests.
+    pub always_race: bool,
+}
+
+/// Whether readers fetch an exchange from its sources, or by way of relays.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Routing {
+    Cheapest,
+    Direct,
+    Relayed,
+}
+
+#[derive(Debug, Clone)]
+pub enum Event {
+    /// The first event, and then one every few tens of milliseconds.
+    Tick,
+    Done(AttemptId, Product),
+    /// Also when its worker is out of reach.
+    Failed(AttemptId, Failure),
+    /// Its worker, in this zone, was alive when it was sent, and has ended without having been asked to stop.
+    Died(AttemptId, Zone),
+    /// The result that this attempt holds could not be read, and none of it has gone to the client.
+    Undelivered(AttemptId),
+}
+
+#[derive(Debug, Clone)]
+pub enum Action {
+    Run(Order),
+    /// Its output will never be named to a reader.
+    Abort {
+        attempt: AttemptId,
+        worker: WorkerId,
+    },
+    Deliver(Delivery),
+    /// The last action.
+    Fail(Error),
+}
+
+#[derive(Debug, Clone)]
+pub struct Order {
+    pub attempt: AttemptId,
+    pub worker: WorkerId,
+    pub task: Arc<Task>,
+    pub cause: Cause,
+    pub inline_bytes_max: u32,
+}
+
+/// What an attempt is to do, wherever it runs.
+#[derive(Debug)]
+pub struct Task {
+    /// For a relay, the fragment that will read it.
+    pub fragment: FragmentId,
+    pub role: Role,
+    pub share: Share,
+    pub feeds: Feeds,
+    pub cost_us: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Body,
+    /// Collects part of this input of the fragment, for one column of its grid.
+    Relay {
+        input: usize,
+        row: usize,
+        column: usize,
+        partitioned: bool,
+    },
+}
+
+/// One for each input of a body, with none for a scan. A relay has one.
+pub type Feeds = Arc<[Option<Arc<Sources>>]>;
+
+/// The attempts that a reader must read, and no others. Attempts without rows are left out.
+#[derive(Debug, Clone, Default)]
+pub struct Sources {
+    /// Those whose rows came back to the coordinator.
+    pub inline: Vec<AttemptId>,
+    pub held: Vec<(WorkerId, AttemptId)>,
+    pub rows: u64,
+    pub inline_bytes: u64,
+    pub held_bytes: u64,
+}
+
+#[derive(Debug, Clone)]
+pub enum Delivery {
+    /// The coordinator runs the result fragment itself, over rows that it already has.
+    Merge(Feeds),
+    /// The result is one attempt's output, or has no rows.
+    Read(Arc<Sources>),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Cause {
+    First,
+    Redo { of: AttemptId },
+    Race { of: AttemptId, why: Race },
+}
+
+/// Why an attempt is run again elsewhere while it is still running.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Race {
+    /// Its worker has stopped answering.
+    Silent,
+    /// Its siblings finished long ago.
+    Lagging,
+    Forced,
+}
+
+impl Demand<'_> {
+    /// Solves it for these workers. `map` gives a group's bucket map at the query's version.
+    pub fn place<'m>(
+        &self,
+        map: impl FnOnce(GroupId) -> &'m BucketMap,
+        read_replicas: &ReadReplicas,
+        workers: &[WorkerView],
+        policy: Policy,
+        seed: u64,
+    ) -> Result<Solution, Unplaceable> {
+        let Demand { work, group, prefer, avoid, reread } = *self;
+        let none = BTreeMap::new();
+        let home = group.map_or(Home::Anywhere { prefer }, |group| Home::Replicas {
+            map: map(group),
+            extra: if policy.uses_read_replicas { read_replicas.extra(group) } else { &none },
+        });
+        place(&Problem { work, home, workers, avoid, reread, fixed_cost_us: FIXED_COST_US, policy, seed })
+    }
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { inline_bytes: 8 << 20, routing: Routing::Cheapest, always_race: false }
+    }
+}
+
+impl Sources {
+    pub(crate) fn add(&mut self, attempt: AttemptId, worker: WorkerId, product: &Product) {
+        if product.rows == 0 {
+            return;
+        }
+        self.rows += product.rows;
+        if product.is_held {
+            self.held.push((worker, attempt));
+            self.held_bytes += product.bytes;
+        } else {
+            self.inline.push(attempt);
+            self.inline_bytes += product.bytes;
+        }
+    }
+}

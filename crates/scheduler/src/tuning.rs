@@ -1,0 +1,237 @@
+//! The scheduler's constants, each with its reason. A wrong one costs time, and never a right answer.
+//!
+//! A *cost* is CPU time on a worker of normal speed. `journal/` has the measurements.
+
+use std::time::Duration;
+
+/// The cost of an instance that reads nothing, with its two messages (journal/cost-of-an-instance.md).
+pub const FIXED_COST_US: f32 = 500.0;
+
+/// journal/queueing.md
+pub(crate) mod admission {
+    use super::Duration;
+
+    /// A lookup or one account's dashboard, which has a queue of its own so that it waits behind no scan.
+    pub const LIGHT_COST_US_MAX: u64 = 30_000;
+    /// A query is heavy, and runs in the background, if it would keep the whole cluster busy for this long...
+    pub const HEAVY_CLUSTER_US: f64 = 25_000.0;
+    /// ...and costs at least this. On a small cluster every dashboard would otherwise be heavy.
+    pub const HEAVY_COST_US_MIN: f64 = 1e6;
+    /// A coordinator reports ten times a second. One that has not for this long has nothing in flight.
+    pub const REPORT_LIFE: Duration = Duration::from_secs(3);
+
+    /// The least part of the pacing window that a coordinator may fill, so that an idle one has room for a burst.
+    pub const OWN_PART_MIN: f64 = 0.2;
+    /// Workers that share cores wake with cold caches, which costs each instance less if they find many.
+    pub const INSTANCES_FOR_EACH_WORKER_MIN: f64 = 6.0;
+    /// One query fills at most one part in so many of the window, since it may use few of the workers.
+    pub const QUERIES_AT_ONCE_MIN: u64 = 4;
+    /// Work leaves the window after this long. It is waiting for something other than a core, or was misjudged.
+    pub const COUNTS_FOR: Duration = Duration::from_millis(500);
+    /// A query whose deadline is further off only takes time that no other query wants.
+    pub const SOON: Duration = Duration::from_millis(250);
+
+    /// Enough arrivals to tell the usual cost, and few enough to follow a change in the traffic.
+    pub const RECENT_QUERIES: usize = 200;
+    /// A cost is usual if one in so many recent queries had it: such dashboards are the traffic, and set its p95.
+    pub const USUAL_ONE_IN: usize = 10;
+    /// Up to the first multiple of the usual cost a query hardly gives way, and from the second it does in full.
+    pub const UNUSUAL_FROM: f64 = 2.0;
+    pub const UNUSUAL_AT: f64 = 4.0;
+    /// Every deadline is later by this part of the query's expected time: just enough for a lookup to pass the
+    /// scans that arrive with it.
+    pub const PART_OF_ITS_TIME_MIN: f64 = 1.0 / 32.0;
+}
+
+/// journal/herding.md
+pub(crate) mod load {
+    use super::Duration;
+
+    /// A worker counts as slow from this many times the median's slowdown. Equal workers differ by nearly as much
+    /// from moment to moment.
+    pub const SLOWDOWN_NOTICED: f32 = 2.0;
+    /// Recent work is remembered for a few dashboards' time, so that it evens out while backlogs are near zero.
+    pub const RECENT_HALF_LIFE: Duration = Duration::from_secs(2);
+
+    /// A cheaper attempt says more about its fixed cost and its caches than about its worker's processor.
+    pub const SPEED_SAMPLE_COST_US_MIN: f32 = 10_000.0;
+    /// The median of fewer attempts is no yardstick.
+    pub const SPEED_SAMPLES_MIN: usize = 4;
+    /// A speed factor follows about five fragments, and hardly one.
+    pub const SPEED_LEARNING_RATE: f32 = 0.2;
+    /// One attempt that found its cache cold must not keep work from its worker for long.
+    pub const SPEED_FACTOR_MAX: f32 = 2.0;
+}
+
+/// journal/starved-workers.md
+pub(crate) mod failure_detector {
+    use super::Duration;
+
+    /// A probe goes out after 200 ms without a reply, so a paused worker is suspected within half a second.
+    pub const TIMEOUT_MIN: Duration = Duration::from_millis(300);
+    /// Under the timeout of a call, so that an attempt is still hedged before it fails.
+    pub const TIMEOUT_MAX: Duration = Duration::from_secs(2);
+    /// The slowest of hundreds of starved workers answers a few times later than is common.
+    pub const TIMES_THE_COMMON: u32 = 4;
+    /// Starvation comes in waves, and the timeout must stay up between them.
+    pub const HALF_LIFE: Duration = Duration::from_secs(3);
+}
+
+/// journal/width.md and journal/herding.md
+pub(crate) mod placement {
+    /// A further instance must save this many times its fixed cost in waiting. Every query queues for that fixed
+    /// cost, while the saving goes to one.
+    pub const PAYBACK: f32 = 4.0;
+    /// The part of an instance's fixed cost that the coordinator pays, one instance after another.
+    pub const SERIAL_PART: f32 = 1.0 / 16.0;
+    /// This part of its recent work counts against a worker. Counting all of it did no better.
+    pub const RECENT_WEIGHT: f32 = 0.25;
+    /// Among many buckets, one that costs this many times their mean is placed by itself, read replicas included.
+    /// Ordinary buckets differ by less.
+    pub const OUTLIER: f32 = 8.0;
+    /// In fixed costs. A larger bucket takes a read replica noticeably long to fetch or decode.
+    pub const LARGE_FOR_A_READ_REPLICA: f32 = 20.0;
+    /// A worker is overloaded if it would finish this much later than the median of its zone. Estimates are no
+    /// better than that.
+    pub const OVERLOAD: f32 = 1.1;
+    /// One in so many of a zone's workers may be relieved. Each brings in several workers of other zones, so
+    /// without a limit noisy reports would make every query wide just when the cluster can least afford it.
+    pub const RELIEVED_ONE_IN: usize = 64;
+    /// A worker this slow is always among the last, and is relieved beside that limit. It is four times slower than
+    /// the median, squared.
+    pub const SICK_SLOWDOWN: f32 = 16.0;
+    /// A worker shares its buckets with about this many copysets. With fewer, its loss falls hard on each of them.
+    /// With more, it is likelier that a few dead workers had all the replicas of some bucket.
+    pub const COPYSETS: usize = 8;
+}
+
+/// journal/skew.md
+pub(crate) mod skew {
+    /// Every split reads the whole partition to find its own rows, which repeats at least this part of its cost.
+    pub const REREAD_MIN: f32 = 0.1;
+    /// No split spends more than this many times as long on finding its rows as on the rows themselves.
+    pub const REREAD_OVER_WORK_MAX: f32 = 2.0;
+    /// At the least rereading, more splits would together cost several times the partition and save little.
+    pub const SPLITS_MAX: u16 = 16;
+    /// A split aims at this part of one core's fair load, and settles for the second if rereading leaves no room.
+    pub const SPLIT_AIM: f32 = 0.8;
+    pub const SPLIT_AIM_MIN: f32 = 0.35;
+    /// Splits run longer than their rows suggest, and it is they that a query waits for.
+    pub const SPLIT_MARGIN: f32 = 1.4;
+    /// In fixed costs. A smaller split would not pay for its instance.
+    pub const SPLIT_COST_MIN: f32 = 20.0;
+    /// In fixed costs: what a query must save before a worker copies a bucket for it.
+    pub const SAVING_FOR_A_COPY_MIN: f32 = 200.0;
+    /// Only this many of the largest buckets get read replicas, so that one query never copies a whole table.
+    pub const WITH_READ_REPLICAS_MAX: usize = 8;
+    /// In splits' costs: the further penalty of a copy that comes after twice the cores that the splits need. It
+    /// may never have been fetched.
+    pub const LATE_COPY: f32 = 4.0;
+    /// How many partitions a test may force to be split. All of 8,192 would take it minutes.
+    pub const FORCED_MAX: usize = 48;
+}
+
+/// journal/herding.md
+pub(crate) mod read_replicas {
+    use super::Duration;
+
+    /// Demand is averaged over about this long, so that one burst earns no copy.
+    pub const MEMORY: Duration = Duration::from_secs(5);
+    /// Choosing ranks every worker for every popular bucket, which is too dear for each query.
+    pub const CHOOSE_EVERY: Duration = Duration::from_millis(500);
+    /// A bucket gets read replicas until it gives each copy no more than this part of a worker's mean load...
+    pub const MEAN_PART: f64 = 0.15;
+    /// ...or until it keeps no more than this part of each copy's cores busy. That is low because a coordinator
+    /// sees only its own queries, and none of their fixed costs.
+    pub const BUSY_PART: f64 = 0.008;
+    /// A read replica stays until the rest would be this far under the limit without it, so that a dip moves no copy.
+    pub const HYSTERESIS: f64 = 0.5;
+    /// What a copy costs at both ends. A bucket has no more read replicas than its demand so far would have paid
+    /// for, so that copying at worst doubles what it has cost.
+    pub const COPY_US_A_BYTE: f64 = 0.005;
+    /// With three voters that makes 32 copies, each of which must fetch every commit.
+    pub const FOR_A_BUCKET_MAX: usize = 29;
+    /// Demand for more buckets than this is spread well enough by their voters.
+    pub const BUCKETS_MAX: usize = 64;
+    /// Demand, in cores, below which a bucket is forgotten. It bounds the table of buckets.
+    pub const FORGOTTEN: f64 = 1e-4;
+}
+
+/// journal/exchanges.md
+pub(crate) mod exchange {
+    /// One reply shares a connection with leases and cancels, and must not hold them up.
+    pub const REPLY_BYTES_MAX: u32 = 512 << 10;
+    /// CPU time at both ends for one stream with few rows, for one more byte, and for one more instance.
+    pub const STREAM_US: f64 = 100.0;
+    pub const BYTE_US: f64 = 0.003;
+    pub const RELAY_US: f64 = super::FIXED_COST_US as f64;
+    /// A coordinator's network serves all queries, so its bytes are dearer.
+    pub const COORDINATOR_BYTE_US: f64 = 0.01;
+    /// Among more workers than this, a direct stream is likely to need a new connection, at the second's cost.
+    pub const WORKERS_ALL_CONNECTED_MAX: usize = 100;
+    pub const DIAL_US: f64 = 1000.0;
+    /// The workers of a row that take turns as its relays, and the fewest at one crossing. Every wide query waits
+    /// for a site that is overworked, but each site needs connections of its own to the whole row.
+    pub const SITES_IN_A_ROW: usize = 16;
+    pub const SITES_AT_A_CROSSING_MIN: usize = 2;
+    /// Enough bytes to be worth a relay, and few enough to pass through one quickly.
+    pub const RELAY_BYTES: u64 = 2 << 20;
+    pub const BROADCAST_BYTES_FROM_ONE_RELAY: u64 = 16 << 20;
+    /// Past this many, the connections cost more than the model says, however large each stream is.
+    pub const STREAMS_MAX: usize = 30_000;
+}
+
+/// journal/simulation.md and journal/faults.md
+pub(crate) mod recovery {
+    use super::Duration;
+
+    /// Long enough for a worker to restart, and short enough to tell a dashboard the truth.
+    pub const WAIT_FOR_WORKERS_MAX: Duration = Duration::from_secs(4);
+    /// Before work goes back to a worker that has already failed it, so that its tries last as long as that wait.
+    pub const RETRY_PAUSE: Duration = Duration::from_millis(400);
+    /// A few rounds over three replicas.
+    pub const TRIES_MAX: usize = 12;
+    /// Each lost output starts stages again, so a query that keeps losing them would never end.
+    pub const LOSSES_MAX: u32 = 16;
+    /// The other bounds multiply. This one ends a query that has never gone for the second without a failure.
+    pub const FAILING_FOR_MAX: Duration = Duration::from_secs(30);
+    pub const QUIET_SPELL: Duration = Duration::from_secs(10);
+    /// Deaths in one zone that come this close together have one cause, such as its power.
+    pub const DEATHS_TOGETHER: Duration = Duration::from_secs(1);
+    /// Bounds one query's memory. It is hundreds of stages on 600 workers.
+    pub const ATTEMPTS_MAX: usize = 200_000;
+}
+
+/// journal/faults.md
+pub(crate) mod hedging {
+    use super::Duration;
+
+    /// One for each replica.
+    pub const HEDGES_OF_ONE_ATTEMPT_MAX: u8 = 3;
+    /// A straggler is at least this much later than its siblings. Less is noise, and no threat to a goal of 3 s.
+    pub const STRAGGLER_GRACE: Duration = Duration::from_millis(200);
+    /// An attempt without siblings is judged by its estimate alone, and so more generously.
+    pub const STRAGGLER_GRACE_ALONE: Duration = Duration::from_secs(1);
+    /// Stragglers may be hedged with this part of the work that has been started, so that hedging never
+    /// becomes the overload...
+    pub const BUDGET_PART: f64 = 0.05;
+    /// ...and this much of it can be saved up for a burst.
+    pub const BUDGET_US_MAX: f64 = 5e6;
+    /// A hedge is dealt out over about ten workers, and each has a fixed cost.
+    pub const OVERHEAD_US: f64 = 10.0 * super::FIXED_COST_US as f64;
+    /// More than a whole zone. If so many are suspected, the trouble is here or everywhere, and hedges add to it.
+    pub const SUSPECTED_PART_MAX: f64 = 0.5;
+}
+
+pub mod lease {
+    use super::Duration;
+
+    /// Renewals also bring each worker's load, which is of little use when it is older.
+    pub const RENEW_EVERY: Duration = Duration::from_secs(1);
+    /// Three renewals in a row may be late, and a lost coordinator's queries are still freed well within 10 s.
+    pub const TERM: Duration = Duration::from_secs(4);
+    /// A renewal that has no reply by then marks its worker as down.
+    pub const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
+    /// For a worker that is down, so that it does not stay unused for a whole term when it is back.
+    pub const RETRY_EVERY: Duration = Duration::from_millis(250);
+}

@@ -1,0 +1,306 @@
+//! What `place` promises for any problem, and what it decides in the cases that it exists for.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use berth_plan::{Bucket, BucketMap, Piece, WorkerId, Zone};
+use berth_scheduler::placement::layout::{self, Member};
+use berth_scheduler::placement::*;
+use proptest::prelude::*;
+
+#[derive(Debug, Clone)]
+struct Case {
+    map: BucketMap,
+    extra: BTreeMap<Bucket, Vec<WorkerId>>,
+    prefer: Option<Vec<WorkerId>>,
+    workers: Vec<WorkerView>,
+    avoid: Vec<WorkerId>,
+    work: Vec<Work>,
+    reread: Option<f32>,
+    policy: Policy,
+    seed: u64,
+}
+
+impl Case {
+    fn even(workers: u32, buckets: u32, cost_us: f32) -> Case {
+        let member = |id: u32| Member { id: WorkerId(id), zone: Zone((id % 3) as u16) };
+        let members: Vec<_> = (0..workers).map(member).collect();
+        Case {
+            map: layout::deal(buckets, 3, &members, 1),
+            extra: BTreeMap::new(),
+            prefer: None,
+            workers: members.iter().map(|member| WorkerView::idle(member.zone, 1)).collect(),
+            avoid: Vec::new(),
+            work: (0..buckets).map(|unit| Work { unit, piece: None, cost_us }).collect(),
+            reread: Some(0.1),
+            policy: Policy::default(),
+            seed: 7,
+        }
+    }
+
+    fn try_place(&self) -> Result<Solution, Unplaceable> {
+        let home = match &self.prefer {
+            Some(prefer) => Home::Anywhere { prefer },
+            None => Home::Replicas { map: &self.map, extra: &self.extra },
+        };
+        let Case { work, workers, avoid, reread, policy, seed, .. } = self;
+        let (reread, policy, seed) = (*reread, *policy, *seed);
+        place(&Problem { work, home, workers, avoid, reread, fixed_cost_us: 500.0, policy, seed })
+    }
+
+    fn place(&self) -> Vec<Instance> {
+        self.try_place().unwrap().instances
+    }
+
+    fn health(&self, worker: WorkerId) -> Health {
+        if self.avoid.contains(&worker) { Health::Down } else { self.workers[worker.index()].health }
+    }
+
+    fn best_health(&self, unit: Option<u32>) -> Health {
+        let health = |worker: &WorkerId| self.health(*worker);
+        match unit.filter(|_| self.prefer.is_none()) {
+            Some(unit) => self.map.holders(unit).iter().map(health).min(),
+            None => (0..self.workers.len() as u32).map(|id| health(&WorkerId(id))).min(),
+        }
+        .unwrap()
+    }
+}
+
+fn worker() -> impl Strategy<Value = WorkerView> {
+    let health = prop_oneof![8 => Just(Health::Up), 1 => Just(Health::Suspect), 1 => Just(Health::Down)];
+    let backlog_us = prop_oneof![Just(0), 0..5_000_000u64];
+    (0..4u16, 1..9u32, health, backlog_us, prop_oneof![Just(1.0), 0.5..20f32]).prop_map(
+        |(zone, cores, health, backlog_us, slowdown)| WorkerView {
+            zone: Zone(zone),
+            cores,
+            health,
+            backlog_us,
+            recent_us: backlog_us as f32,
+            slowdown,
+        },
+    )
+}
+
+fn policy() -> impl Strategy<Value = Policy> {
+    let choice =
+        prop_oneof![4 => Just(Choice::Tracked), 1 => Just(Choice::Random), 1 => Just(Choice::LeastLoaded)];
+    let width = prop_oneof![Just(Width::Auto), Just(Width::Widest), Just(Width::Narrowest)];
+    let cutting = prop_oneof![Just(Cutting::Auto), Just(Cutting::Off), Just(Cutting::Always)];
+    (choice, width, cutting).prop_map(|(choice, width, cutting)| Policy {
+        choice,
+        width,
+        cutting,
+        ..Policy::default()
+    })
+}
+
+prop_compose! {
+    fn case()(workers in prop::collection::vec(worker(), 1..30))(
+        costs in prop::collection::btree_map(
+            0..128u32,
+            (prop_oneof![1 => Just(0.0), 8 => 0.0..3_000f32, 1 => 0.0..9e6f32], prop::bool::weighted(0.1)),
+            0..100,
+        ),
+        prefer in prop::option::weighted(0.3, prop::collection::vec(0..workers.len() as u32, 0..20)),
+        avoid in prop::collection::vec(0..workers.len() as u32, 0..3),
+        extra in prop::collection::btree_map(0..128u32, 0..workers.len() as u32, 0..20),
+        workers in Just(workers), replicas in 1..5usize,
+        reread in prop::option::of(0f32..1.5), policy in policy(), seed in any::<u64>(),
+    ) -> Case {
+        let members: Vec<_> = (0..).zip(&workers).map(|(id, view)| Member { id: WorkerId(id), zone: view.zone }).collect();
+        let work = costs.into_iter().flat_map(|(unit, (cost_us, cut))| {
+            let pieces = if cut { [0, 2].map(|index| Some(Piece { unit, index, of: 3 })).to_vec() } else { vec![None] };
+            pieces.into_iter().map(move |piece| Work { unit, piece, cost_us })
+        });
+        let ids = |ids: Vec<u32>| ids.into_iter().map(WorkerId).collect();
+        Case {
+            map: layout::deal(128, replicas, &members, seed),
+            extra: extra.into_iter().map(|(bucket, guest)| (bucket, vec![WorkerId(guest)])).collect(),
+            prefer: prefer.map(ids), avoid: ids(avoid), work: work.collect(), workers, reread, policy, seed,
+        }
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(3000))]
+
+    #[test]
+    fn the_work_is_covered_exactly_once(case in case()) {
+        let Ok(solution) = case.try_place() else { return Ok(()) };
+        prop_assert_eq!(&solution, &case.try_place().unwrap());
+        let mut placed: BTreeMap<u32, Vec<Option<Piece>>> = BTreeMap::new();
+        for Instance { share, .. } in &solution.instances {
+            prop_assert!(share.whole.is_sorted() && share.is_empty() == case.work.is_empty());
+            share.whole.iter().for_each(|unit| placed.entry(*unit).or_default().push(None));
+            share.pieces.iter().for_each(|piece| placed.entry(piece.unit).or_default().push(Some(*piece)));
+        }
+        for asked in case.work.chunk_by(|a, b| a.unit == b.unit) {
+            let unit = asked[0].unit;
+            let mut parts = placed.remove(&unit).unwrap_or_default();
+            parts.sort();
+            if parts != asked.iter().map(|work| work.piece).collect::<Vec<_>>() {
+                prop_assert!(case.reread.is_some() && case.policy.cutting != Cutting::Off && asked[0].piece.is_none());
+                let of = parts.len().max(2) as u16;
+                prop_assert_eq!(parts, (0..of).map(|index| Some(Piece { unit, index, of })).collect::<Vec<_>>());
+            }
+        }
+        prop_assert!(placed.is_empty());
+        let workers: BTreeSet<_> = solution.instances.iter().map(|instance| instance.worker).collect();
+        prop_assert_eq!(workers.len(), solution.instances.len());
+        prop_assert!(!case.work.is_empty() || workers.len() == 1);
+    }
+
+    #[test]
+    fn work_goes_to_the_healthiest_that_can_do_it_or_is_refused(case in case()) {
+        let solution = match case.try_place() {
+            Ok(solution) => solution,
+            Err(Unplaceable { unit }) => {
+                prop_assert_eq!(case.best_health(unit), Health::Down);
+                return Ok(());
+            }
+        };
+        for Instance { worker, share, .. } in &solution.instances {
+            prop_assert_ne!(case.health(*worker), Health::Down);
+            for unit in share.units() {
+                prop_assert_eq!(case.health(*worker), case.best_health(Some(unit)));
+            }
+            for unit in share.whole.iter().filter(|_| case.prefer.is_none()) {
+                let is_guest = case.extra.get(unit).is_some_and(|guests| guests.contains(worker));
+                prop_assert!(is_guest || case.map.holders(*unit).contains(worker));
+            }
+            if let Some(prefer) = case.prefer.as_ref().filter(|p| p.iter().any(|w| case.health(*w) == Health::Up)) {
+                prop_assert!(prefer.contains(worker));
+            }
+        }
+    }
+}
+
+fn costliest_us(instances: &[Instance]) -> f32 {
+    instances.iter().map(|instance| instance.cost_us).max().unwrap() as f32
+}
+
+#[test]
+fn only_heavy_work_on_an_idle_cluster_uses_every_zone() {
+    assert_eq!(Case::even(600, 8192, 10.0).place().len(), 200);
+    let mut heavy = Case::even(600, 8192, 2_000.0);
+    assert_eq!(heavy.place().len(), 600);
+    assert!(costliest_us(&heavy.place()) <= 15.0 * 2_000.0 + 500.0);
+    heavy.workers.iter_mut().for_each(|view| view.backlog_us = 300_000);
+    assert_eq!(heavy.place().len(), 200);
+    assert!(Case::even(4, 8192, 0.2).place().len() <= 2);
+}
+
+#[test]
+fn a_zone_spills_only_the_buckets_of_a_worker_in_trouble() {
+    let troubles: [fn(&mut WorkerView); 4] = [
+        |view| view.health = Health::Down,
+        |view| view.health = Health::Suspect,
+        |view| view.slowdown = 10.0,
+        |view| view.backlog_us = 100_000,
+    ];
+    for trouble in troubles {
+        let mut case = Case::even(600, 8192, 10.0);
+        case.workers[..3].iter_mut().for_each(trouble);
+        let instances = case.place();
+        assert!(instances.iter().all(|instance| instance.worker.0 >= 3));
+        assert!((200..=210).contains(&instances.len()), "{}", instances.len());
+    }
+}
+
+#[test]
+fn with_no_queue_to_see_recent_work_decides() {
+    for (buckets, cost_us) in [(1, 5_000.0), (8192, 10.0)] {
+        let mut case = Case::even(600, 8192, cost_us);
+        case.work.truncate(buckets);
+        for rested in 0..3 {
+            for view in &mut case.workers {
+                view.recent_us = if view.zone == Zone(rested) { 50_000.0 } else { 100_000.0 };
+            }
+            assert!(case.place().iter().all(|i| case.workers[i.worker.index()].zone == Zone(rested)));
+        }
+    }
+}
+
+#[test]
+fn noisy_loads_do_not_widen_a_query() {
+    let mut case = Case::even(600, 8192, 10.0);
+    for (id, view) in (0..).zip(&mut case.workers) {
+        view.backlog_us = (berth_plan::hash::mix(id) % 1000).pow(2);
+    }
+    assert!(case.place().len() <= 240);
+}
+
+#[test]
+fn a_bucket_of_fifty_times_the_mean_is_cut_onto_the_same_guests_each_time() {
+    let mut case = Case::even(60, 820, 100_000.0);
+    case.work[17].cost_us *= 50.0;
+    let mean_us = 869.0 * 100_000.0 / 60.0;
+    assert!(costliest_us(&case.place()) < 1.2 * mean_us);
+    let helpers = |case: &Case| -> BTreeSet<_> {
+        case.place().iter().filter(|i| !i.share.pieces.is_empty()).map(|i| i.worker).collect()
+    };
+    assert!(helpers(&case).len() > 3);
+    assert_eq!(helpers(&case), helpers(&Case { seed: 8, ..case.clone() }));
+
+    // Further copies are cold, and an idle cluster has no need of them.
+    let (first, holders) = (helpers(&case), case.map.holders(17).to_vec());
+    let mut guests: Vec<_> = (0..60).map(WorkerId).filter(|worker| !holders.contains(worker)).collect();
+    guests.sort_by_key(|guest| !first.contains(guest));
+    case.extra.insert(17, guests);
+    first.iter().for_each(|worker| case.workers[worker.index()].recent_us = 1e6);
+    assert_eq!(helpers(&case), first);
+
+    case.policy.cutting = Cutting::Off;
+    assert!(costliest_us(&case.place()) > 3.0 * mean_us);
+    assert!(case.place().iter().all(|i| !i.share.whole.contains(&17) || holders.contains(&i.worker)));
+}
+
+#[test]
+fn a_bucket_gets_fewer_pieces_the_more_of_its_cost_each_would_repeat() {
+    let mut case = Case::even(60, 820, 100_000.0);
+    case.work[17].cost_us *= 50.0;
+    let pieces = [0.15, 0.35, 0.6].map(|reread| {
+        case.reread = Some(reread);
+        case.place().iter().map(|instance| instance.share.pieces.len()).sum::<usize>()
+    });
+    assert!(pieces[0] > 3 && pieces[1..] == [3, 0], "{pieces:?}");
+}
+
+#[test]
+fn a_lost_share_is_spread_over_the_survivors() {
+    let mut case = Case::even(600, 8192, 2_000.0);
+    case.work.retain(|work| case.map.holders(work.unit).contains(&WorkerId(0)));
+    case.avoid = vec![WorkerId(0)];
+    assert!(costliest_us(&case.place()) < 5.0 * 2_000.0);
+}
+
+#[test]
+fn partitions_go_in_runs_to_as_many_workers_as_they_pay_for() {
+    let exchange =
+        |cost_us| Case { prefer: Some((100..300).map(WorkerId).collect()), ..Case::even(600, 2400, cost_us) };
+    assert_eq!(exchange(1.0).place().len(), 1);
+    assert_eq!(exchange(10.0).place().len(), 6);
+    let mut heavy = exchange(1_000.0);
+    assert_eq!(heavy.place().len(), 200);
+    assert!(heavy.place().iter().all(|i| i.share.whole.windows(2).all(|pair| pair[0] + 1 == pair[1])));
+    heavy.work[5].cost_us = 100_000.0;
+    assert!(costliest_us(&heavy.place()) < 100_000.0 / 4.0);
+}
+
+#[test]
+fn late_copies_of_a_cut_bucket_are_for_a_queue_and_not_for_a_faster_core() {
+    let mut case = Case::even(60, 820, 0.0);
+    case.work = vec![Work { unit: 17, piece: None, cost_us: 60_000.0 }];
+    let mut copies = case.map.holders(17).to_vec();
+    let guests: Vec<_> = (0..60).map(WorkerId).filter(|worker| !copies.contains(worker)).take(29).collect();
+    copies.extend(&guests);
+    case.extra.insert(17, guests);
+    let (early, late) = copies.split_at(24);
+    let uses_late = |case: &Case| case.place().iter().any(|instance| late.contains(&instance.worker));
+    assert!(case.place().len() > 1);
+
+    let mut slow = case.clone();
+    early.iter().for_each(|worker| slow.workers[worker.index()].slowdown = 2.5);
+    assert!(!uses_late(&slow));
+    early.iter().for_each(|worker| case.workers[worker.index()].backlog_us = 30_000);
+    assert!(uses_late(&case));
+}
