@@ -57,6 +57,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 
 - [The baseline](baseline.md): the commit that later figures are compared with.
 - [The history workload](history-workload.md): checking answers that change, on data that no reference can hold.
+- [Build time](build-time.md): why the demo is not optimised.
 - [Simulation](simulation.md): the query protocol under faults, on one thread and by seed.
 - [Differential testing](differential-testing.md): random queries against DuckDB, and the wrong answers that they found.
 - [Dashboard SQL](dashboard-sql.md): what was wrong or slow in SQL that no generator or benchmark had written.

@@ -55,6 +55,13 @@ copy of its inputs. One run without a limit reached 21 GB, so set one (`ulimit -
 10,000 seeds (200 with 600 workers) run 84,000 queries under 32,000 faults, in about half a minute on ten
 threads. Of the 31,832 answers given with one fault, 4 took over 3 s.
 
+## The whole scheduler
+
+Until the policy became one crate, the simulation had a load model of its own, granted three hedges in ten at random, and never ran the pacer. It read from the
+scenario whether a lease had lapsed, which a real coordinator can only guess. Now it runs the real load tracker, failure detector, hedge budget, read replicas and
+admission queue, and models only the renewals, probes and reports that feed them. We expected the guess at lapsed leases to fail some seeds. It failed none
+of the first 10,000, and of 31,834 answers given with one fault, 6 took over 3 s.
+
 ## Can it fail?
 
 Seven bugs can be planted in the models, and a test requires that each is caught. We also broke the supervisor

@@ -1,0 +1,19 @@
+# Build time
+
+**Problem.** A newcomer waited 5 to 7 minutes on 32 cores, and 42 on two, before `scripts/demo` ran its first query. A crate's own
+tests shared that build, so an edit in the planner cost minutes.
+
+A cold `cargo build --release` of 5970c6f took 68 minutes of CPU (5 min 10 s on 32 idle cores). Our own crates started after about four
+minutes, so nearly all of it is the optimising of Arrow, DataFusion and sqlparser.
+
+| Option | CPU time of a cold build | |
+|---|---|---|
+| `release` for everything | 68 min | The old way. |
+| Our crates at `opt-level = 1`, and incremental | 11 min for our crates alone | It leaves the dependencies, which are most of it. |
+| Fewer features of DataFusion | not measured | `datafusion-pg-catalog` turns its default features on again, and with them xz, bzip2 and Parquet's data source. |
+| **No optimisation, and no debug information** | **15 min** | Chosen, as the `dev` profile. |
+
+We expected an unoptimised DataFusion to be too slow to show anybody, and had planned a list of hot crates to optimise. It was not needed.
+The demo loads its 2.5 million rows in 7 s, and its dashboards take 70 to 180 ms, on a host that was busy with other work.
+
+Benchmarks and `scripts/test` still use `release`: the tests of real clusters load millions of rows, and the promises have time limits.
