@@ -22,9 +22,9 @@ import lab
 
 CLIENTS = 150
 POLICIES = {
-    "least loaded": {"replica_choice": "least_loaded", "guests": "off", "cutting": "off"},
-    "random": {"replica_choice": "random", "guests": "off", "cutting": "off"},
-    "ledger, no guests": {"guests": "off"},
+    "least loaded": {"replica_choice": "least_loaded", "read_replicas": "off", "skew_splitting": "off"},
+    "random": {"replica_choice": "random", "read_replicas": "off", "skew_splitting": "off"},
+    "ledger, no guests": {"read_replicas": "off"},
     "ledger": {},
 }
 CPU = "berth_instance_cpu_seconds_total"
@@ -94,7 +94,7 @@ def burst(cluster, clients, options) -> None:
         trials = [work_of(cluster, send) for _ in range(options.rounds)]
         trials.sort(key=lambda trial: busiest_over_mean(trial.rows))
         cpu, scanned, instances, seconds = trials[len(trials) // 2]
-        copies, over_best = (round(cluster.coordinators[0].metric("berth_guest_copies")), [])
+        copies, over_best = (round(cluster.coordinators[0].metric("berth_read_replicas")), [])
         for keys in lookups:
             runs = work_of(cluster, lambda: clients.send(at_once([lookup(each) for each in keys]))).instances
             reads = Counter(lab.bucket_of(np.concatenate(keys), len(holders)).tolist())
@@ -106,7 +106,7 @@ def burst(cluster, clients, options) -> None:
                 "busiest / mean, rows": busiest_over_mean(scanned),
                 "worst round": busiest_over_mean(trials[-1].rows),
                 "instances a query": round(instances.sum() / CLIENTS),
-                "guests": 0 if settings.get("guests") == "off" else copies,
+                "guests": 0 if settings.get("read_replicas") == "off" else copies,
                 "p95 s": np.percentile(seconds, 95),
                 "popular buckets: busiest / best": float(np.mean(over_best)),
                 "popular buckets, each round": over_best,
@@ -128,7 +128,7 @@ def draw_burst(figure, rows: list[dict]) -> None:
 def guests(cluster, clients, options) -> None:
     rows, began = [], time.monotonic()
     for phase, settings, periods in [
-        ("popular, guests off", {"guests": "off"}, 2),
+        ("popular, guests off", {"read_replicas": "off"}, 2),
         ("idle", {}, 10),
         ("popular", {}, 6),
         ("idle", {}, 14),
@@ -142,7 +142,7 @@ def guests(cluster, clients, options) -> None:
                 {
                     "s": round(time.monotonic() - began),
                     "phase": phase,
-                    "guests": round(cluster.coordinators[0].metric("berth_guest_copies")),
+                    "guests": round(cluster.coordinators[0].metric("berth_read_replicas")),
                     "workers used": int((work.instances > 0).sum()),
                     "queries a second": len(work.seconds) // 2,
                 }
@@ -185,7 +185,7 @@ def latency(cluster, clients, options) -> None:
     for _ in range(options.rounds):
         schedule = arrivals(4)
         for name, settings in options.policies.items():
-            clients.use(settings | {"racing": options.racing})
+            clients.use(settings | {"hedging": options.racing})
             for is_slow in (False, True):
                 with slowed(options.slow_pid or cluster.workers[-1].pid) if is_slow else contextlib.nullcontext():
                     clients.send(arrivals(options.settle), options.settle)

@@ -68,7 +68,7 @@ def buckets_for(running: Cluster) -> int:
 
 
 def bucket_of(keys: np.ndarray, buckets: int) -> np.ndarray:
-    """The bucket hash of one BIGINT, as in crates/plan/src/hash.rs."""
+    """The bucket hash of one BIGINT, as in crates/types/src/hash.rs."""
     value = keys.astype(np.uint64) + np.uint64(0x9E3779B97F4A7C15)
     value = (value ^ (value >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
     value = (value ^ (value >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)

@@ -88,7 +88,7 @@ def rows_as_text(rows: list[tuple]) -> list[list[str]]:
 
 def measure(connection, sql: str, cutting: str, answers: dict) -> tuple[float, float]:
     """The query's seconds, and its slowest instance's CPU seconds."""
-    connection.execute(f"SET berth.cutting = '{cutting}'; SET berth.guests = {cutting != 'off'}")
+    connection.execute(f"SET berth.skew_splitting = '{cutting}'; SET berth.read_replicas = {cutting != 'off'}")
     began = time.monotonic()
     rows = connection.execute(sql).fetchall()
     seconds = time.monotonic() - began

@@ -92,7 +92,7 @@ def report(name: str, *command: object, limit_s: int) -> dict | None:
 
 def traffic(name: str, seed: str, times: tuple[int, int], *options: object) -> dict | None:
     command = [BERTH_BENCH, "run", "--cluster", CLUSTER, "--answers", answers.kept(1, int(seed))]
-    command += ["--warm-up", times[0], "--duration", times[1], "--patience", 30]
+    command += ["--warm-up", times[0], "--duration", times[1], "--timeout", 30]
     return report(name, *command, *options, limit_s=sum(times) + 70)
 
 

@@ -223,7 +223,7 @@ def test_many_instances_are_a_band_in_which_each_can_be_picked(start_cluster, pa
     cluster.sql("CREATE TABLE wide (n BIGINT) WITH (buckets = 512)")
     cluster.sql("INSERT INTO wide SELECT * FROM generate_series(1, 10000)")
     log_in(page, cluster.coordinators[0], "sql")
-    run(page, "SET berth.replica_choice = 'random'; SET berth.racing = 'off'; SELECT sum(n) FROM wide")
+    run(page, "SET berth.replica_choice = 'random'; SET berth.hedging = 'off'; SELECT sum(n) FROM wide")
     page.get_by_role("link", name="See how it ran").click()
     expect(page.locator(".band")).to_contain_text("16 instances")
     expect(page.locator("button.lane")).to_have_count(2)

@@ -23,16 +23,16 @@ FORCED = [
     [],
     [],
     ["berth.inline_bytes = 0"],
-    ["berth.inline_bytes = 0", "berth.routing = 'relayed'", "berth.cutting = 'always'"],
-    ["berth.racing = 'always'", "berth.cutting = 'always'"],
+    ["berth.inline_bytes = 0", "berth.routing = 'relayed'", "berth.skew_splitting = 'always'"],
+    ["berth.hedging = 'always'", "berth.skew_splitting = 'always'"],
 ]
 CHOICES = {
     "join": ["colocated", "bucket_shuffle", "broadcast", "shuffle"],
     "join_filters": ["on", "off"],
     "always_split": ["on"],
-    "cutting": ["off", "always"],
+    "skew_splitting": ["off", "always"],
     "replica_choice": ["random", "least_loaded"],
-    "guests": ["off"],
+    "read_replicas": ["off"],
     "width": ["widest", "narrowest"],
     "routing": ["direct", "relayed"],
 }

@@ -20,13 +20,13 @@ SHARE_OF_BOOKS = 0.25
 STYLES = {
     "plain": [],
     "forced": [
-        "berth.cutting = always",
+        "berth.skew_splitting = always",
         "berth.always_split = on",
         "berth.inline_bytes = 0",
         "berth.routing = relayed",
-        "berth.racing = always",
+        "berth.hedging = always",
     ],
-    "held": ["berth.inline_bytes = 0", "berth.routing = direct", "berth.racing = off"],
+    "held": ["berth.inline_bytes = 0", "berth.routing = direct", "berth.hedging = off"],
     "impatient": ["berth.inline_bytes = 0", "statement_timeout = '15ms'"],
 }
 READERS = ["plain", "forced", "plain", "held", "plain", "plain", "forced", "impatient"]

@@ -20,7 +20,7 @@ RUN = "--workers 9 --buckets 48 --pattern storm --faults 24 --abandon kill".spli
 EXPECTED = {
     "dropped_batch": {"exact answer"},
     "silence_ends_a_stream": {"exact answer", "clear error"},
-    "share_counted_twice": {"exact answer"},
+    "assignment_counted_twice": {"exact answer"},
     "stale_replica_answers": {"exact answer", "fresh answer"},
     "lease_never_ends": {"no leak"},
 }

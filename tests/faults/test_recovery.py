@@ -35,7 +35,7 @@ def test_a_query_outlives_its_relay_or_the_holder_of_a_piece(start_cluster, vict
     )
     sql, join, condition = SLOW_JOINS[victim]
     with cluster.connect() as db, ThreadPoolExecutor() as pool:
-        for setting in [*STYLES["forced"], "berth.racing = auto", f"berth.join = {join}"]:
+        for setting in [*STYLES["forced"], "berth.hedging = auto", f"berth.join = {join}"]:
             db.execute(f"SET {setting}")
         answer = pool.submit(lambda: db.execute(sql).fetchall())
         [(name,), *_] = wait_until(
@@ -55,7 +55,7 @@ def test_an_outer_join_to_a_hot_key_outlives_the_holder_of_a_piece(start_cluster
     # Each row of `few` from 2,000 up has one match.
     sql = "SELECT count(*), count(b.n) FROM few a LEFT JOIN many b ON a.k = b.k AND (a.n + b.n) % 42000 = 0"
     with cluster.connect() as db, ThreadPoolExecutor() as pool:
-        db.execute("SET berth.always_split = on; SET berth.cutting = always")
+        db.execute("SET berth.always_split = on; SET berth.skew_splitting = always")
         answer = pool.submit(lambda: db.execute(sql).fetchall())
         running = f"SELECT worker FROM system.instances WHERE fragment = '{stage}' AND pieces > 0 AND state = 'running'"
         [(name,), *_] = wait_until(lambda: cluster.sql(running), "a piece")
@@ -76,7 +76,7 @@ def test_a_lost_output_is_made_again_before_its_reader_starts(start_cluster):
         return cluster.sql(f"SELECT fragment, worker FROM system.instances WHERE {condition} ORDER BY fragment")
 
     with cluster.connect() as db, ThreadPoolExecutor() as pool:
-        db.execute("SET berth.inline_bytes = 0; SET berth.racing = off")
+        db.execute("SET berth.inline_bytes = 0; SET berth.hedging = off")
         pool.submit(db.execute, sql)
         try:
             [(fragment, holder), *_] = wait_until(lambda: scans("state = 'done' AND rows = 7"), "a scan")

@@ -36,7 +36,7 @@ TABLES = {
     ),
 }
 # The first changes nothing. The others cut every bucket that may be cut, and make workers fetch every output.
-SETTINGS = [[], ["berth.cutting = always"], ["berth.cutting = always", "berth.inline_bytes = 0"]]
+SETTINGS = [[], ["berth.skew_splitting = always"], ["berth.skew_splitting = always", "berth.inline_bytes = 0"]]
 
 
 def fragment(name, body, output, **more):

@@ -119,7 +119,7 @@ def test_plan(cluster, reference, name):
 def test_a_split_is_used(db, reference):
     body = "SELECT count(*) AS n FROM shipments WHERE customer_id = 1"
     plan = [fragment("part", body, "gather", split={"by": ["shipment_id"]}), result("SELECT n FROM fragment.part")]
-    db.execute("SET berth.cutting = always")
+    db.execute("SET berth.skew_splitting = always")
     pieces = [n for (n,) in submit(db, plan)]
     assert len(pieces) > 1
     assert [(sum(pieces),)] == reference.execute(body).fetchall()

@@ -6,10 +6,10 @@ OVERRIDES = {
     "berth.join_filters": ["auto", "off", "on"],
     "berth.always_split": ["off", "on"],
     "berth.width": ["auto", "widest"],
-    "berth.cutting": ["auto", "always"],
+    "berth.skew_splitting": ["auto", "always"],
     "berth.inline_bytes": ["1GB", "100", "0"],
     "berth.routing": ["auto", "direct", "relayed"],
-    "berth.racing": ["auto", "always"],
+    "berth.hedging": ["auto", "always"],
 }
 
 

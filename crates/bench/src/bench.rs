@@ -33,7 +33,7 @@ pub struct Common {
     pub only: Vec<String>,
     /// Seconds after which a query counts as hung.
     #[arg(long, default_value_t = 120)]
-    patience: u64,
+    timeout: u64,
 }
 
 fn setting(text: &str) -> Result<(String, String)> {
@@ -52,8 +52,8 @@ pub struct Bench {
 impl Common {
     pub fn bench(&self) -> Result<Bench> {
         let cluster = self.cluster.cluster()?;
-        let patience = Duration::from_secs(self.patience);
-        let target = Target { urls: cluster.urls, settings: self.set.clone(), patience, http: Http::new() };
+        let timeout = Duration::from_secs(self.timeout);
+        let target = Target { urls: cluster.urls, settings: self.set.clone(), timeout, http: Http::new() };
         let (data, workload): (_, Arc<dyn Workload>) = match self.data.workload {
             Name::Freight => {
                 let freight = Freight::read(self.answers.as_ref().context("freight needs --answers")?)?;

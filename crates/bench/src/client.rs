@@ -9,7 +9,7 @@ use arrow::datatypes::Schema;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use futures::{SinkExt, Stream, StreamExt, stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{self, sleep};
 use tokio_postgres::{NoTls, SimpleQueryMessage};
 
 use crate::failure::Failure;
@@ -34,7 +34,7 @@ pub struct Target {
     pub urls: Vec<String>,
     /// Names and values that each session sets.
     pub settings: Vec<(String, String)>,
-    pub patience: Duration,
+    pub timeout: Duration,
     pub http: Http,
 }
 
@@ -67,7 +67,7 @@ impl Client {
 
     /// Runs a query, and again elsewhere for as long as it is the connection that fails.
     pub async fn read(&mut self, sql: &str) -> Result<Rows, Failure> {
-        let (patience, urls) = (self.target.patience, self.target.urls.len());
+        let (timeout, urls) = (self.target.timeout, self.target.urls.len());
         let mut failure = Failure::Hung;
         let tries = async {
             for tried in 1.. {
@@ -82,7 +82,7 @@ impl Client {
             }
             unreachable!("the timeout ends the tries")
         };
-        timeout(patience, tries).await.unwrap_or_else(|_| {
+        time::timeout(timeout, tries).await.unwrap_or_else(|_| {
             self.move_on();
             Err(failure)
         })
@@ -90,7 +90,7 @@ impl Client {
 
     /// Runs a transaction at most once.
     pub async fn write(&mut self, write: Write) -> Result<(), Failure> {
-        let patience = self.target.patience;
+        let timeout = self.target.timeout;
         let writing = async {
             match write {
                 Write::Sql(sql) => self.send(&sql).await.map(drop),
@@ -99,7 +99,7 @@ impl Client {
                 }
             }
         };
-        let result = timeout(patience, writing).await.unwrap_or(Err(Failure::Hung));
+        let result = time::timeout(timeout, writing).await.unwrap_or(Err(Failure::Hung));
         match result {
             Ok(()) => {}
             // A new session is outside the failed transaction.
@@ -163,7 +163,7 @@ pub async fn copy(
 }
 
 pub async fn connect(url: &str) -> Result<tokio_postgres::Client, Failure> {
-    let connecting = timeout(CONNECT_TIMEOUT, tokio_postgres::connect(url, NoTls));
+    let connecting = time::timeout(CONNECT_TIMEOUT, tokio_postgres::connect(url, NoTls));
     let (client, connection) =
         connecting.await.map_err(|_| Failure::Lost("cannot connect in time".into()))??;
     tokio::spawn(connection);

@@ -20,7 +20,7 @@ impl Failure {
         match self {
             Self::Refused { code, message } => (code, message),
             Self::Lost(why) => ("lost", why),
-            Self::Hung => ("hung", "no answer within --patience"),
+            Self::Hung => ("hung", "no answer within --timeout"),
         }
     }
 }

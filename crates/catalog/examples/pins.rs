@@ -21,7 +21,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             catalog.pin().await?;
             waits.push(began.elapsed());
         }
-        Ok::<_, berth_plan::Error>(waits)
+        Ok::<_, berth_types::Error>(waits)
     };
     let callers = (0..callers.parse::<u32>()?).map(caller);
     let mut waits = futures::future::try_join_all(callers).await?.concat();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
-use berth_plan::{Code, Error, Result, Version};
+use berth_types::{Code, Error, Result, Version};
 use tokio::sync::{Mutex, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -105,7 +105,7 @@ impl Catalog {
             loads: Holds::default(),
             trust: watch::Sender::new(Trust::Confirmed),
         });
-        // Before the first pin, so that any floor that overlooks this session is below its pins.
+        // Before the first pin, so that any watermark that overlooks this session is below its pins.
         shared.beat().await?;
         let (readers, queue) = mpsc::channel(READERS_MAX);
         let mut tasks = JoinSet::new();
@@ -155,7 +155,7 @@ impl Catalog {
         if is_recent { Ok(self.cached()) } else { self.sync().await }
     }
 
-    /// Like [`Catalog::sync`], and the floor stays at or below it for as long as it is held.
+    /// Like [`Catalog::sync`], and the watermark stays at or below it for as long as it is held.
     pub async fn pin(&self) -> Result<Pinned> {
         self.sync().await?;
         let (snapshot, _hold) = self.shared.pins.take(&self.shared.log);
@@ -163,7 +163,7 @@ impl Catalog {
     }
 
     /// Says that segments are being staged by the cached bucket maps or later ones. Moves that are planned
-    /// from now on wait for it, since their newcomers would lack those segments.
+    /// from now on wait for it, since their learners would lack those segments.
     pub fn begin_load(&self) -> Hold {
         self.shared.loads.take(&self.shared.log).1
     }
@@ -309,7 +309,7 @@ impl Shared {
             let is_superseded = outcome.as_ref().is_err_and(format::is_unknown);
             let outcome = self.noted(outcome);
             match &outcome {
-                // Its session lapses, so that it holds back neither the floor nor the upkeep.
+                // Its session lapses, so that it holds back neither the watermark nor the upkeep.
                 Err(error) if is_superseded => return tracing::error!("{error}"),
                 Err(error) if was_well => tracing::warn!(%error, "lost the catalog"),
                 Ok(()) if !was_well => tracing::info!("the catalog is back"),

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_plan::hash::mix;
-use berth_plan::{
+use berth_types::hash::mix;
+use berth_types::{
     Bucket, BucketMap, Code, CommitId, Error, GroupId, Result, Table, TableId, Version, WorkerId, WriterId,
 };
 use serde::{Deserialize, Serialize};
@@ -32,12 +32,12 @@ pub enum Change {
     },
     /// Draining workers that no query can need any more.
     Remove(Vec<WorkerId>),
-    /// Replaces a group's pending moves, which tells the newcomers to fetch and keep those buckets.
+    /// Replaces a group's pending moves, which tells the learners to fetch and keep those buckets.
     PlanMoves {
         group: GroupId,
         incoming: Vec<Incoming>,
     },
-    /// The newcomers of these buckets hold the latest commit of every table in the group, and now vote.
+    /// The learners of these buckets hold the latest commit of every table in the group, and now vote.
     FinishMoves {
         group: GroupId,
         buckets: Vec<Bucket>,
@@ -54,7 +54,7 @@ pub enum Change {
     RetireWriters(Vec<WriterId>),
     TakeTurn(Turn),
     /// No query reads a version before this one, and none will.
-    Floor(Version),
+    Watermark(Version),
     /// A table that has no name until a commit publishes it, and is dropped once `owner` can no longer win. It takes
     /// the next table id, and a new group the next group id.
     Draft {
@@ -144,7 +144,7 @@ pub struct Turn {
     pub ticket: Ticket,
     pub tables: Vec<TableId>,
     /// How long others hold back once it is first.
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 impl Turn {

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use berth_plan::{Bucket, BucketMap, GroupId, Result, TableId, Version, WorkerId, Zone};
+use berth_types::{Bucket, BucketMap, GroupId, Result, TableId, Version, WorkerId, Zone};
 
 use crate::change::{conflict, require};
 use crate::{
@@ -49,7 +49,7 @@ impl Snapshot {
                 self.turns.push((self.version, turn.clone()));
                 self.turns.drain(..self.turns.len().saturating_sub(TURNS_MAX));
             }
-            Change::Floor(floor) => self.raise_floor(*floor)?,
+            Change::Watermark(watermark) => self.raise_watermark(*watermark)?,
             Change::Forget(tables) => self.forget(|table, _| tables.contains(&table)),
         }
         self.drop_abandoned_drafts();
@@ -154,9 +154,9 @@ impl Snapshot {
         require([0, map.buckets() as usize].contains(&additions), "only some buckets gain a replica")?;
         for &Incoming { bucket, from, to, .. } in incoming {
             require(bucket < map.buckets(), "no such bucket")?;
-            let holders = map.holders(bucket);
-            require(from.is_none_or(|from| holders.contains(&from)), "a move is from no holder")?;
-            require(!holders.contains(&to) && self.is_active(to), "a move is to an unfit worker")?;
+            let voters = map.voters(bucket);
+            require(from.is_none_or(|from| voters.contains(&from)), "a move is from no holder")?;
+            require(!voters.contains(&to) && self.is_active(to), "a move is to an unfit worker")?;
         }
         self.group_mut(id)?.incoming = incoming.to_vec();
         Ok(())
@@ -171,29 +171,29 @@ impl Snapshot {
         require(finished.len() == buckets.len(), "a move was never planned")?;
         if finished.iter().any(|incoming| incoming.from.is_none()) {
             require(group.incoming.is_empty(), "only some buckets gain a replica")?;
-            let widened = |new: &Incoming| group.map.holders(new.bucket).iter().copied().chain([new.to]);
+            let widened = |new: &Incoming| group.map.voters(new.bucket).iter().copied().chain([new.to]);
             group.map = BucketMap::new(group.map.replicas() + 1, finished.iter().flat_map(widened).collect());
         }
         for Incoming { bucket, from, to, .. } in finished {
-            if let Some(holder) = group.map.holders_mut(bucket).iter_mut().find(|held| Some(**held) == from) {
-                group.former.push((version, bucket, std::mem::replace(holder, to)));
+            if let Some(voter) = group.map.voters_mut(bucket).iter_mut().find(|held| Some(**held) == from) {
+                group.former.push((version, bucket, std::mem::replace(voter, to)));
             }
         }
         self.end_turn(ticket, &[]);
         Ok(())
     }
 
-    fn raise_floor(&mut self, floor: Version) -> Result<()> {
-        require(self.floor <= floor && floor < self.version, "the floor is out of range")?;
-        self.floor = floor;
-        self.retained.values_mut().for_each(|table| table.history.raise_floor(floor));
-        self.forget(|_, dropped_at| dropped_at <= floor);
+    fn raise_watermark(&mut self, watermark: Version) -> Result<()> {
+        require(self.watermark <= watermark && watermark < self.version, "the floor is out of range")?;
+        self.watermark = watermark;
+        self.retained.values_mut().for_each(|table| table.history.raise_watermark(watermark));
+        self.forget(|_, dropped_at| dropped_at <= watermark);
         for group in self.groups.values_mut() {
-            if group.former.first().is_some_and(|(at, ..)| *at <= floor) {
-                Arc::make_mut(group).former.retain(|(at, ..)| *at > floor);
+            if group.former.first().is_some_and(|(at, ..)| *at <= watermark) {
+                Arc::make_mut(group).former.retain(|(at, ..)| *at > watermark);
             }
         }
-        self.turns.retain(|(at, _)| *at > floor);
+        self.turns.retain(|(at, _)| *at > watermark);
         Ok(())
     }
 

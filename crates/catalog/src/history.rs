@@ -1,28 +1,28 @@
-//! A table's heads between the floor and the newest version, in bounded space.
+//! A table's heads between the watermark and the newest version, in bounded space.
 //!
-//! Workers compact up to the heads at the floor, so the catalog must know those whenever the floor rises. A *span*
-//! is a run of commits, of which only the heads after the last are kept. The floor takes whole spans.
+//! Workers compact up to the heads at the watermark, so the catalog must know those whenever the watermark rises. A *span*
+//! is a run of commits, of which only the heads after the last are kept. The watermark takes whole spans.
 //!
 //! ```text
-//! floor heads │ span │ span │ span │ span │ newest heads
-//!                       ▲ the floor rises to here: the floor heads become those after the first span
+//! watermark heads │ span │ span │ span │ span │ newest heads
+//!                       ▲ the watermark rises to here: the watermark heads become those after the first span
 //! ```
 //!
-//! Invariant: the floor heads are the table's heads at one version that is no later than the floor. An earlier
+//! Invariant: the watermark heads are the table's heads at one version that is no later than the watermark. An earlier
 //! version only makes workers keep a few more links.
 
 use std::sync::Arc;
 
-use berth_plan::{Bucket, Head, Version};
+use berth_types::{Bucket, Head, Version};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-/// The floor heads then trail the floor by a sixteenth of the commits since, at most.
+/// The watermark heads then trail the watermark by a sixteenth of the commits since, at most.
 const SPANS_MAX: usize = 32;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct History {
-    floor_heads: Arc<Vec<Head>>,
+    watermark_heads: Arc<Vec<Head>>,
     /// Oldest first.
     spans: Arc<Vec<Arc<Span>>>,
 }
@@ -36,16 +36,16 @@ struct Span {
 }
 
 impl History {
-    pub fn new(floor_heads: Vec<Head>) -> History {
-        History { floor_heads: Arc::new(floor_heads), spans: Arc::default() }
+    pub fn new(watermark_heads: Vec<Head>) -> History {
+        History { watermark_heads: Arc::new(watermark_heads), spans: Arc::default() }
     }
 
-    pub fn floor_heads(&self) -> &[Head] {
-        &self.floor_heads
+    pub fn watermark_heads(&self) -> &[Head] {
+        &self.watermark_heads
     }
 
-    /// The lowest floor that would change the floor heads.
-    pub fn next_floor(&self) -> Option<Version> {
+    /// The lowest watermark that would change the watermark heads.
+    pub fn next_watermark(&self) -> Option<Version> {
         self.spans.first().map(|span| span.last)
     }
 
@@ -61,14 +61,14 @@ impl History {
         }
     }
 
-    pub fn raise_floor(&mut self, floor: Version) {
-        let passed = self.spans.partition_point(|span| span.last <= floor);
+    pub fn raise_watermark(&mut self, watermark: Version) {
+        let passed = self.spans.partition_point(|span| span.last <= watermark);
         if passed == 0 {
             return;
         }
-        let floor_heads = Arc::make_mut(&mut self.floor_heads);
+        let watermark_heads = Arc::make_mut(&mut self.watermark_heads);
         for span in Arc::make_mut(&mut self.spans).drain(..passed) {
-            span.heads.iter().for_each(|&(bucket, head)| floor_heads[bucket as usize] = head);
+            span.heads.iter().for_each(|&(bucket, head)| watermark_heads[bucket as usize] = head);
         }
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use berth_plan::Version;
+use berth_types::Version;
 use itertools::Itertools;
 use parking_lot::Mutex;
 

@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
-use berth_plan::{ClusterId, Code, Error, Result, Version};
+use berth_types::{ClusterId, Code, Error, Result, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::format::{self, Stored, decode, encode};

@@ -1,7 +1,7 @@
 //! How tables come to be and cease to be, so that a transaction's DDL takes effect with its rows or not at all.
 //!
 //! ```text
-//! Change::Draft ─► draft ── Edit::Publish ─► visible ── Edit::Drop ─► dropped ── Floor, Forget ─► gone
+//! Change::Draft ─► draft ── Edit::Publish ─► visible ── Edit::Drop ─► dropped ── Watermark, Forget ─► gone
 //!                    └─────────── its owner can no longer win ───────────┘
 //! ```
 //!
@@ -14,7 +14,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_plan::{
+use berth_types::{
     BucketState, Code, ColumnStats, CommitId, GroupId, Head, Result, Table, TableId, TableState, Version,
 };
 
@@ -151,7 +151,7 @@ impl Snapshot {
     }
 }
 
-fn draft_is_gone() -> berth_plan::Error {
+fn draft_is_gone() -> berth_types::Error {
     Code::Conflict.error(
         "this coordinator was away for so long that the transaction's new tables were given up; nothing was \
          committed, so try again",

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
-use berth_plan::{Incarnation, Version};
+use berth_types::{Incarnation, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::store::Read;

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
-use berth_plan::{
+use berth_types::{
     Bucket, BucketMap, ClusterId, CommitId, GroupId, Head, TableId, TableState, Version, WorkerId, WriterId,
     Zone,
 };
@@ -19,7 +19,7 @@ pub struct Snapshot {
     pub cluster: ClusterId,
     pub version: Version,
     /// No query reads a version before this one, and none will.
-    pub floor: Version,
+    pub watermark: Version,
     /// The visible ones, by name.
     pub tables: BTreeMap<String, Arc<TableState>>,
     /// Those of dropped tables too, while a query may read them.
@@ -64,7 +64,7 @@ pub struct Group {
     pub replicas_wanted: usize,
     /// Moves under way: ascending by bucket, and one for each at most.
     pub incoming: Vec<Incoming>,
-    /// Holders that gave a bucket up at a version after the floor, so that queries may still ask them.
+    /// Holders that gave a bucket up at a version after the watermark, so that queries may still ask them.
     pub former: Vec<(Version, Bucket, WorkerId)>,
 }
 
@@ -119,10 +119,10 @@ impl Snapshot {
         self.retained.get(&id)?.dropped.as_ref().map(|(_, state)| state).or_else(|| self.table(id))
     }
 
-    /// Every table that workers must keep, with its heads at the floor or a little before.
+    /// Every table that workers must keep, with its heads at the watermark or a little before.
     pub fn retained_tables(&self) -> impl Iterator<Item = (&Arc<TableState>, &[Head])> {
         self.retained.iter().map(|(&id, retained)| {
-            (self.retained_table(id).expect("it is live or dropped"), retained.history.floor_heads())
+            (self.retained_table(id).expect("it is live or dropped"), retained.history.watermark_heads())
         })
     }
 
@@ -197,14 +197,14 @@ impl Snapshot {
         self.turns.iter().map(|(_, turn)| turn)
     }
 
-    /// Whether raising the floor to `floor` would let anything go. Raising it makes a version too, so
+    /// Whether raising the watermark to `watermark` would let anything go. Raising it makes a version too, so
     /// without this an idle cluster's log would grow for ever.
-    pub fn retains_up_to(&self, floor: Version) -> bool {
-        let commits = self.retained.values().filter_map(|table| table.history.next_floor());
+    pub fn retains_up_to(&self, watermark: Version) -> bool {
+        let commits = self.retained.values().filter_map(|table| table.history.next_watermark());
         let drops = self.dropped_tables().map(|(_, versions)| versions.end);
         let moves = self.groups.values().filter_map(|group| Some(group.former.first()?.0));
         let turns = self.turns.first().map(|(at, _)| *at);
-        drops.chain(moves).chain(commits).chain(turns).any(|at| at <= floor)
+        drops.chain(moves).chain(commits).chain(turns).any(|at| at <= watermark)
     }
 }
 
@@ -214,15 +214,15 @@ impl Group {
         Some(&self.incoming[index])
     }
 
-    /// The workers that a commit to `bucket` is sent to: its holders, and then its newcomer.
+    /// The workers that a commit to `bucket` is sent to: its holders, and then its learner.
     pub fn recipients(&self, bucket: Bucket) -> impl Iterator<Item = WorkerId> {
-        self.map.holders(bucket).iter().copied().chain(self.incoming(bucket).map(|incoming| incoming.to))
+        self.map.voters(bucket).iter().copied().chain(self.incoming(bucket).map(|incoming| incoming.to))
     }
 
-    /// Every copy that must be kept: of holders, newcomers and former holders. It may repeat one.
+    /// Every copy that must be kept: of holders, learners and former holders. It may repeat one.
     pub fn copies(&self) -> impl Iterator<Item = (Bucket, WorkerId)> {
         let held = (0..self.map.buckets())
-            .flat_map(|bucket| self.map.holders(bucket).iter().map(move |&worker| (bucket, worker)));
+            .flat_map(|bucket| self.map.voters(bucket).iter().map(move |&worker| (bucket, worker)));
         let incoming = self.incoming.iter().map(|incoming| (incoming.bucket, incoming.to));
         held.chain(incoming).chain(self.former.iter().map(|&(_, bucket, worker)| (bucket, worker)))
     }

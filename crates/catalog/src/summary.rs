@@ -1,6 +1,6 @@
 //! What is known of a column's values, in a form that commits can add to.
 
-use berth_plan::ColumnStats;
+use berth_types::ColumnStats;
 use serde::{Deserialize, Serialize};
 
 /// 512 registers: a standard error of 4.6%, for half a kilobyte in each commit.
@@ -67,7 +67,7 @@ impl ColumnSummary {
 
 #[cfg(test)]
 mod tests {
-    use berth_plan::hash::mix;
+    use berth_types::hash::mix;
 
     use super::*;
 

@@ -6,12 +6,12 @@
 
 use std::time::Duration;
 
-use berth_plan::TableId;
+use berth_types::TableId;
 
 use crate::{Change, Snapshot, Ticket, Turn};
 
-const PATIENCE_MIN: Duration = Duration::from_millis(500);
-const PATIENCE_MAX: Duration = Duration::from_secs(5);
+const TIMEOUT_MIN: Duration = Duration::from_millis(500);
+const TIMEOUT_MAX: Duration = Duration::from_secs(5);
 
 /// One contender's view of the queue.
 #[derive(Debug, Clone)]
@@ -33,8 +33,8 @@ impl Place {
 
     /// The change that joins the queue, for one whose last try took `round`.
     pub fn take(&self, round: Duration) -> Change {
-        let patience = (round * 4).clamp(PATIENCE_MIN, PATIENCE_MAX);
-        Change::TakeTurn(Turn { ticket: self.ticket, tables: self.tables.clone(), patience })
+        let timeout = (round * 4).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
+        Change::TakeTurn(Turn { ticket: self.ticket, tables: self.tables.clone(), timeout })
     }
 
     /// Whether someone ahead wants one of the same tables, and still has time.
@@ -43,7 +43,7 @@ impl Place {
         let ahead = snapshot.turns().take_while(|turn| turn.ticket != self.ticket);
         for turn in ahead.filter(|turn| turn.touches(&self.tables)) {
             match self.watched.iter().find(|(ticket, _)| *ticket == turn.ticket) {
-                Some(&(_, since)) if now >= since + turn.patience => continue,
+                Some(&(_, since)) if now >= since + turn.timeout => continue,
                 Some(_) => {}
                 None => self.watched.push((turn.ticket, now)),
             }

@@ -5,7 +5,7 @@ mod support;
 use std::time::Duration;
 
 use berth_catalog::*;
-use berth_plan::*;
+use berth_types::*;
 use support::*;
 
 const GROUP: GroupId = GroupId(0);
@@ -37,25 +37,25 @@ fn a_fenced_or_retired_commit_cannot_win() {
 }
 
 #[test]
-fn floor_heads_are_the_heads_at_the_floor() {
+fn watermark_heads_are_the_heads_at_the_watermark() {
     let first = after(&start(), [commit(0, 1)]);
-    let raised = after(&first, [commit(1, 2), Change::Floor(first.version)]);
-    let (state, floor_heads) = raised.retained_tables().next().unwrap();
-    assert_eq!(floor_heads, [Head::EMPTY.then(commit_id(0)), Head::EMPTY]);
-    assert_eq!(state.buckets[0].head, floor_heads[0].then(commit_id(1)));
+    let raised = after(&first, [commit(1, 2), Change::Watermark(first.version)]);
+    let (state, watermark_heads) = raised.retained_tables().next().unwrap();
+    assert_eq!(watermark_heads, [Head::EMPTY.then(commit_id(0)), Head::EMPTY]);
+    assert_eq!(state.buckets[0].head, watermark_heads[0].then(commit_id(1)));
     assert_eq!(state.rows, 3);
     assert!(raised.retains_up_to(raised.version) && !raised.retains_up_to(first.version));
-    assert!(raised.then(&Change::Floor(Version(1))).is_err());
+    assert!(raised.then(&Change::Watermark(Version(1))).is_err());
 }
 
 #[test]
-fn a_dropped_table_stays_until_the_floor_has_passed_the_drop() {
+fn a_dropped_table_stays_until_the_watermark_has_passed_the_drop() {
     let full = after(&start(), [commit(0, 2)]);
-    let dropped = after(&full, [Change::DropTable(TableId(0)), Change::Floor(full.version)]);
+    let dropped = after(&full, [Change::DropTable(TableId(0)), Change::Watermark(full.version)]);
     assert!(dropped.table(TableId(0)).is_none() && dropped.then(&commit(1, 1)).is_err());
     assert_eq!(dropped.retained_table(TableId(0)).unwrap().rows, 2);
     assert_eq!(dropped.groups[&GROUP].name, None);
-    let gone = after(&dropped, [Change::Floor(dropped.version)]);
+    let gone = after(&dropped, [Change::Watermark(dropped.version)]);
     assert!(gone.retained_tables().next().is_none() && gone.groups.is_empty());
 }
 
@@ -72,13 +72,13 @@ fn a_draft_has_no_name_until_it_is_published_and_goes_with_its_owner() {
     for ending in [fence, Change::RetireWriters(vec![WriterId(0)])] {
         let abandoned = after(&drafted, [ending]);
         assert_eq!(abandoned.then(&replace).unwrap_err().code, Code::Conflict);
-        let gone = after(&abandoned, [Change::Floor(abandoned.version)]);
+        let gone = after(&abandoned, [Change::Watermark(abandoned.version)]);
         assert_eq!((gone.retained_tables().count(), gone.groups.len()), (1, 1));
     }
 }
 
 #[test]
-fn a_snapshot_does_not_grow_while_the_floor_stands_still() {
+fn a_snapshot_does_not_grow_while_the_watermark_stands_still() {
     let bytes = |snapshot: &Snapshot| postcard::to_stdvec(snapshot).unwrap().len();
     let mut snapshot = after(&Snapshot::empty(ClusterId(1)), set_up(8));
     let (pinned, mut heads) = (snapshot.version, vec![vec![Head::EMPTY; 8]]);
@@ -91,11 +91,11 @@ fn a_snapshot_does_not_grow_while_the_floor_stands_still() {
         }
         assert!(sequence <= 1000 || sequence % 1000 > 0 || bytes(&snapshot) < early_bytes * 5 / 4);
     }
-    // Wherever the floor then goes, its heads are those of one version, at it or a little before.
+    // Wherever the watermark then goes, its heads are those of one version, at it or a little before.
     for commits in (0..=360_000).step_by(9000) {
-        snapshot = snapshot.then(&Change::Floor(Version(pinned.0 + commits as u64))).unwrap();
-        let (_, floor_heads) = snapshot.retained_tables().next().unwrap();
-        let at = heads[..=commits].iter().rposition(|heads| heads == floor_heads).unwrap();
+        snapshot = snapshot.then(&Change::Watermark(Version(pinned.0 + commits as u64))).unwrap();
+        let (_, watermark_heads) = snapshot.retained_tables().next().unwrap();
+        let at = heads[..=commits].iter().rposition(|heads| heads == watermark_heads).unwrap();
         assert!(commits - at <= 360_000 / 16, "the heads at {commits} are those at {at}");
     }
     assert!(!snapshot.retains_up_to(snapshot.version));
@@ -107,11 +107,11 @@ fn a_worker_is_removed_only_when_no_pinned_version_can_name_it() {
     let incoming = vec![plan(0, Some(0), 3), plan(1, Some(0), 3)];
     let drain = Change::Drain { workers: vec![WorkerId(0)], dismissed: true };
     let planned = after(&start(), [drain, Change::PlanMoves { group: GROUP, incoming }]);
-    assert_eq!(planned.groups[&GROUP].map.holders(0), [0, 1, 2].map(WorkerId));
+    assert_eq!(planned.groups[&GROUP].map.voters(0), [0, 1, 2].map(WorkerId));
     let moved = after(&planned, [finish(vec![0, 1])]);
-    assert_eq!(moved.groups[&GROUP].map.holders(0), [3, 1, 2].map(WorkerId));
+    assert_eq!(moved.groups[&GROUP].map.voters(0), [3, 1, 2].map(WorkerId));
     assert!(moved.then(&remove).is_err());
-    let removed = after(&moved, [Change::Floor(moved.version), remove]);
+    let removed = after(&moved, [Change::Watermark(moved.version), remove]);
 
     let state_after = |joiner| after(&removed, [Change::Join(vec![joiner])]).workers[0].state;
     assert_eq!(state_after(joiner(0)), MemberState::Removed);
@@ -137,7 +137,7 @@ fn moves_that_would_break_a_map_are_refused() {
     let widening = planning(vec![plan(0, None, 3), plan(1, None, 3)]).unwrap();
     assert!(widening.then(&finish(vec![0])).is_err());
     assert_eq!(
-        after(&widening, [finish(vec![0, 1])]).groups[&GROUP].map.holders(1),
+        after(&widening, [finish(vec![0, 1])]).groups[&GROUP].map.voters(1),
         [0, 1, 2, 3].map(WorkerId)
     );
 }

@@ -7,7 +7,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use berth_catalog::*;
-use berth_plan::*;
+use berth_types::*;
 use futures::future::join_all;
 use support::*;
 use tempfile::TempDir;
@@ -201,26 +201,26 @@ async fn a_swap_that_was_in_doubt_is_resolved_when_the_quorum_returns() {
 }
 
 #[tokio::test]
-async fn a_pin_holds_the_floor_for_as_long_as_its_coordinator_lives() {
+async fn a_pin_holds_the_watermark_for_as_long_as_its_coordinator_lives() {
     let members = Members::start();
-    let (keeper, other) = (members.open().await, members.open().await);
+    let (controller, other) = (members.open().await, members.open().await);
     other.announce(presence("c1", 1)).await;
     assert_eq!(coordinators_in(members.config()).await.unwrap(), [presence("c1", 1).address]);
     let pinned = other.pin().await.unwrap();
-    append(&keeper, set_up(1)).await;
+    append(&controller, set_up(1)).await;
     eventually(async || {
-        (other.cached().version == Version(3) && keeper.roll().version == Version(3)).then_some(())
+        (other.cached().version == Version(3) && controller.roll().version == Version(3)).then_some(())
     })
     .await;
     tokio::time::sleep(Duration::from_secs(2)).await;
-    assert_eq!(keeper.roll().oldest_pin(), pinned.version);
-    assert_eq!(keeper.coordinators().len(), 1);
+    assert_eq!(controller.roll().oldest_pin(), pinned.version);
+    assert_eq!(controller.coordinators().len(), 1);
 
     let session = other.session();
     drop(other);
-    eventually(async || (!keeper.roll().contains(session)).then_some(())).await;
-    assert_eq!(keeper.roll().oldest_pin(), Version(3));
-    assert!(keeper.coordinators().is_empty());
+    eventually(async || (!controller.roll().contains(session)).then_some(())).await;
+    assert_eq!(controller.roll().oldest_pin(), Version(3));
+    assert!(controller.coordinators().is_empty());
 }
 
 #[tokio::test]

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use berth_plan::{Incarnation, Result};
 use berth_protocol::coordinators::InFlight;
 use berth_protocol::query::Urgency;
 use berth_scheduler::admission::{
     AdmissionLimits, AdmissionQueue, Estimate, Occupancy, Priority, Ticket, Verdict,
 };
+use berth_types::{Incarnation, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;

@@ -6,8 +6,8 @@
 
 use std::collections::HashMap;
 
-use berth_engine::{Memory, QueryMemory, Reservation};
-use berth_plan::{Code, Result};
+use berth_exec::{Memory, QueryMemory, Reservation};
+use berth_types::{Code, Result};
 use parking_lot::Mutex;
 
 /// More than a dashboard's statement or its result takes.

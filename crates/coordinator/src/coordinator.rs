@@ -7,13 +7,13 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use berth_catalog::{Catalog, Presence};
-use berth_engine::Memory;
-use berth_keeper::Keeper;
-use berth_plan::{Code, Error, Incarnation, Result};
+use berth_controller::Controller;
+use berth_exec::Memory;
+use berth_rpc::{Network, Router, Server};
 use berth_scheduler::admission::AdmissionLimits;
 use berth_scheduler::placement::Health;
 use berth_telemetry::gauge;
-use berth_transport::{Network, Router, Server};
+use berth_types::{Code, Error, Incarnation, Result};
 use berth_writer::Writer;
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
@@ -44,7 +44,7 @@ pub struct Config {
     /// For slow planning, all merges, and all that is held for clients, together.
     pub memory_bytes: usize,
     pub limits: Limits,
-    pub keeper: berth_keeper::Config,
+    pub controller: berth_controller::Config,
     pub writer: berth_writer::Config,
 }
 
@@ -73,7 +73,7 @@ pub struct Coordinator {
     pub(crate) address: SocketAddr,
     pub(crate) network: Network,
     pub(crate) catalog: Catalog,
-    pub(crate) keeper: Arc<Keeper>,
+    pub(crate) controller: Arc<Controller>,
     pub(crate) fleet: Arc<Fleet>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) limits: Limits,
@@ -109,7 +109,7 @@ impl Coordinator {
             threads,
             memory_bytes,
             limits,
-            keeper,
+            controller,
             writer,
         } = config;
         let incarnation = Incarnation(rand::random());
@@ -118,9 +118,9 @@ impl Coordinator {
         let planners =
             Planners::new(program, threads, (memory.clone(), memory_bytes), limits.admission.wait_max);
         let (fleet, admission) = (Fleet::new(network.clone()), Admission::new(limits.admission.clone()));
-        let keeper = Keeper::new(catalog.clone(), network.clone(), incarnation, keeper);
+        let controller = Controller::new(catalog.clone(), network.clone(), incarnation, controller);
         let mut registry = berth_telemetry::registry();
-        register_gauges(&mut registry, &fleet, &admission, &keeper, &catalog);
+        register_gauges(&mut registry, &fleet, &admission, &controller, &catalog);
         let reserved = memory.clone();
         gauge(
             &mut registry,
@@ -142,7 +142,7 @@ impl Coordinator {
             is_draining: AtomicBool::new(false),
             network,
             catalog,
-            keeper,
+            controller,
             fleet,
             admission,
             planners,
@@ -154,11 +154,11 @@ impl Coordinator {
         coordinator.catalog.announce(Presence { name, incarnation, address: advertise, http }).await;
 
         let mut router = Router::default();
-        coordinator.keeper.route(&mut router);
+        coordinator.controller.route(&mut router);
         coordinator.route_peers(&mut router);
-        crate::detours::route(coordinator.fleet.clone(), &mut router);
+        crate::proxy_fetches::route(coordinator.fleet.clone(), &mut router);
         tokio::spawn(server.serve(router));
-        tokio::spawn(coordinator.keeper.clone().run());
+        tokio::spawn(coordinator.controller.clone().run());
         tokio::spawn(coordinator.clone().watch_workers());
         tokio::spawn(coordinator.clone().share_admission());
         tokio::spawn(coordinator.clone().keep_history());
@@ -173,8 +173,8 @@ impl Coordinator {
         &self.writer
     }
 
-    pub fn keeper(&self) -> &Arc<Keeper> {
-        &self.keeper
+    pub fn controller(&self) -> &Arc<Controller> {
+        &self.controller
     }
 
     pub fn sessions(&self) -> &Sessions {
@@ -197,7 +197,7 @@ impl Coordinator {
     pub fn ready(&self) -> Result<()> {
         match self.is_draining.load(Relaxed) {
             true => Err(Code::Unavailable.error("this coordinator is stopping: connect to another")),
-            false => self.keeper.check().and_then(|()| self.pulse.check()),
+            false => self.controller.check().and_then(|()| self.pulse.check()),
         }
     }
 
@@ -216,7 +216,7 @@ fn compute_pool(threads: usize) -> Result<Handle> {
     let runtime = builder
         .worker_threads(threads)
         .thread_name("compute")
-        .on_thread_start(|| berth_engine::on_long_poll(hand_over_tasks))
+        .on_thread_start(|| berth_exec::on_long_poll(hand_over_tasks))
         .thread_stack_size(STACK_BYTES)
         .enable_time()
         .build();
@@ -233,7 +233,7 @@ fn register_gauges(
     registry: &mut Registry,
     fleet: &Arc<Fleet>,
     admission: &Arc<Admission>,
-    keeper: &Arc<Keeper>,
+    controller: &Arc<Controller>,
     catalog: &Catalog,
 ) {
     for (name, help, health) in [
@@ -245,17 +245,17 @@ fn register_gauges(
         gauge(registry, name, help, move || fleet.count(health) as f64);
     }
     let fleet = fleet.clone();
-    gauge(registry, "berth_guest_copies", "Further copies that popular buckets have", move || {
+    gauge(registry, "berth_read_replicas", "Further copies that popular buckets have", move || {
         fleet.read_replicas() as f64
     });
-    let (running, waiting, keeper, catalog) =
-        (admission.clone(), admission.clone(), keeper.clone(), catalog.clone());
+    let (running, waiting, controller, catalog) =
+        (admission.clone(), admission.clone(), controller.clone(), catalog.clone());
     gauge(registry, "berth_queries_running", "Admitted queries", move || running.occupancy().running as f64);
     gauge(registry, "berth_queries_waiting", "Queries that wait for admission", move || {
         waiting.occupancy().waiting as f64
     });
     gauge(registry, "berth_replicas_lagging", "Replicas that are being repaired", move || {
-        keeper.lagging().len() as f64
+        controller.lagging().len() as f64
     });
     gauge(registry, "berth_version", "The newest version seen here", move || {
         catalog.cached().version.0 as f64

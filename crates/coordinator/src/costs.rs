@@ -6,7 +6,7 @@
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use berth_plan::{FragmentId, Graph};
+use berth_types::{FragmentId, Graph};
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 

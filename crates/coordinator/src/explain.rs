@@ -6,10 +6,10 @@ use std::time::Duration;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::{DataType, Field, Schema};
 use berth_catalog::Snapshot;
-use berth_plan::{Fragment, FragmentId, Graph, Input, Output, Version, WorkerId};
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, FragmentRecord};
 use berth_scheduler::placement::{Reason, Solution};
 use berth_scheduler::supervisor::{Preview, Supervisor};
+use berth_types::{Fragment, FragmentId, Graph, Input, Output, Version, WorkerId};
 use futures::{StreamExt, stream};
 
 use crate::Answer;
@@ -32,10 +32,10 @@ pub fn preview(planned: &Planned, workers: &mut Workers) -> Answer {
             Preview::Placed(Err(unplaceable)) => lines.push(format!("  cannot run now: {unplaceable}")),
             Preview::Placed(Ok(Solution { instances, reason })) => {
                 lines.push(format!("  {}", placement(instances.len(), reason)));
-                let shares = instances.iter().map(|instance| {
-                    (instance.worker, instance.share.whole.len(), instance.share.pieces.len())
+                let assignments = instances.iter().map(|instance| {
+                    (instance.worker, instance.assignment.whole.len(), instance.assignment.skew_splits.len())
                 });
-                lines.push(format!("  {}", shares_on_workers(shares.collect(), &snapshot)));
+                lines.push(format!("  {}", assignments_on_workers(assignments.collect(), &snapshot)));
             }
         }
         lines.extend(operators(fragment));
@@ -115,16 +115,17 @@ fn placement(instances: usize, reason: Reason) -> String {
     format!("{instances} instance{}: {reason}", if instances == 1 { "" } else { "s" })
 }
 
-/// Each share is a worker, its whole units and its pieces.
-fn shares_on_workers(mut shares: Vec<(WorkerId, usize, usize)>, snapshot: &Snapshot) -> String {
-    shares.sort_by_key(|&(worker, whole, pieces)| (std::cmp::Reverse((pieces, whole)), worker));
-    let describe = |&(worker, whole, pieces): &(WorkerId, usize, usize)| match (whole, pieces) {
+/// Each share is a worker, its whole partitions and its skew splits.
+fn assignments_on_workers(mut assignments: Vec<(WorkerId, usize, usize)>, snapshot: &Snapshot) -> String {
+    assignments
+        .sort_by_key(|&(worker, whole, skew_splits)| (std::cmp::Reverse((skew_splits, whole)), worker));
+    let describe = |&(worker, whole, skew_splits): &(WorkerId, usize, usize)| match (whole, skew_splits) {
         (0, 0) => name(worker, snapshot),
         (_, 0) => format!("{} ({whole})", name(worker, snapshot)),
-        _ => format!("{} ({whole} + {pieces} pieces)", name(worker, snapshot)),
+        _ => format!("{} ({whole} + {skew_splits} pieces)", name(worker, snapshot)),
     };
-    let named: Vec<String> = shares.iter().take(WORKERS_NAMED_MAX).map(describe).collect();
-    match shares.len() - named.len() {
+    let named: Vec<String> = assignments.iter().take(WORKERS_NAMED_MAX).map(describe).collect();
+    match assignments.len() - named.len() {
         0 => format!("workers (units): {}", named.join(", ")),
         more => format!("workers (units): {} and {more} more", named.join(", ")),
     }
@@ -137,7 +138,8 @@ fn measures(attempts: &[&AttemptRecord], streams: u64, snapshot: &Snapshot) -> [
     let took_us = |attempt: &AttemptRecord| attempt.ended_us.unwrap_or(0).saturating_sub(attempt.started_us);
     let began_us = attempts.iter().map(|attempt| attempt.started_us).min().unwrap_or(0);
     let ended_us = done().filter_map(|attempt| attempt.ended_us).max().unwrap_or(began_us);
-    let shares = done().map(|attempt| (attempt.worker, attempt.units as usize, attempt.pieces as usize));
+    let assignments =
+        done().map(|attempt| (attempt.worker, attempt.partitions as usize, attempt.skew_splits as usize));
     let totals = format!(
         "time {}, cpu {}, rows scanned {}, rows {}, bytes sent {}, streams {streams}, retries {}, races {}",
         time(ended_us - began_us),
@@ -146,18 +148,18 @@ fn measures(attempts: &[&AttemptRecord], streams: u64, snapshot: &Snapshot) -> [
         sum(|attempt| attempt.rows),
         sum(|attempt| attempt.bytes),
         count(AttemptCause::Retry),
-        count(AttemptCause::Race),
+        count(AttemptCause::Hedge),
     );
     let slowest = done().max_by_key(|attempt| took_us(attempt)).map_or(String::new(), |slowest| {
-        let (worker, cpu, lanes) =
-            (name(slowest.worker, snapshot), time(slowest.usage.cpu_us), slowest.usage.lanes);
+        let (worker, cpu, drivers) =
+            (name(slowest.worker, snapshot), time(slowest.usage.cpu_us), slowest.usage.drivers);
         let mean = time(sum(took_us) / done().count() as u64);
         format!(
-            "slowest instance: {worker}, {} (cpu {cpu}, lanes {lanes}); mean {mean}",
+            "slowest instance: {worker}, {} (cpu {cpu}, lanes {drivers}); mean {mean}",
             time(took_us(slowest))
         )
     });
-    [shares_on_workers(shares.collect(), snapshot), totals, slowest]
+    [assignments_on_workers(assignments.collect(), snapshot), totals, slowest]
 }
 
 pub fn name(worker: WorkerId, snapshot: &Snapshot) -> String {

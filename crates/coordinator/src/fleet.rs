@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use berth_catalog::{Member, MemberState, Snapshot};
-use berth_plan::{Bucket, Version, WorkerId};
+use berth_rpc::{Network, Peer};
 use berth_scheduler::load::{LoadTracker, Membership, Status};
 use berth_scheduler::placement::{Health, Policy, ReadReplicas, Solution, Unplaceable, WorkerView};
 use berth_scheduler::supervisor::{Cause, Demand};
 use berth_scheduler::tuning::FIXED_COST_US;
-use berth_transport::{Network, Peer};
+use berth_types::{Bucket, Version, WorkerId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
 
 pub struct Fleet {

@@ -15,7 +15,7 @@ pub struct Metrics {
     queued_seconds: Histogram,
     instances: Counter,
     retries: Counter,
-    races: Counter,
+    hedges: Counter,
 }
 
 impl Metrics {
@@ -26,7 +26,7 @@ impl Metrics {
             queued_seconds: Histogram::new(SECONDS),
             instances: Counter::default(),
             retries: Counter::default(),
-            races: Counter::default(),
+            hedges: Counter::default(),
         };
         registry.register("berth_queries", "Queries that have ended, by SQLSTATE", metrics.queries.clone());
         registry.register(
@@ -37,7 +37,7 @@ impl Metrics {
         registry.register("berth_queued_seconds", "The wait for admission", metrics.queued_seconds.clone());
         registry.register("berth_placed_instances", "First attempts", metrics.instances.clone());
         registry.register("berth_retries", "Attempts that redid lost work", metrics.retries.clone());
-        registry.register("berth_races", "Attempts that raced a slow one", metrics.races.clone());
+        registry.register("berth_hedges", "Attempts that raced a slow one", metrics.hedges.clone());
         metrics
     }
 
@@ -51,6 +51,6 @@ impl Metrics {
         self.queued_seconds.observe(ended.queued_us as f64 / 1e6);
         self.instances.inc_by(ended.totals.instances.into());
         self.retries.inc_by(ended.totals.retries.into());
-        self.races.inc_by(ended.totals.races.into());
+        self.hedges.inc_by(ended.totals.hedges.into());
     }
 }

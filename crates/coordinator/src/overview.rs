@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::Snapshot;
-use berth_plan::{Version, WorkerId};
 use berth_protocol::coordinators::ListSeconds;
+use berth_types::{Version, WorkerId};
 use serde::Serialize;
 
 use crate::Coordinator;
@@ -110,8 +110,8 @@ fn holdings(snapshot: &Snapshot, lagging: impl Iterator<Item = WorkerId>) -> Vec
     let mut all = vec![Holdings::default(); snapshot.workers.len()];
     for (id, group) in &snapshot.groups {
         let tables = snapshot.tables_in(*id).count();
-        for holder in (0..group.map.buckets()).flat_map(|bucket| group.map.holders(bucket)) {
-            all[holder.index()].replicas += tables;
+        for voter in (0..group.map.buckets()).flat_map(|bucket| group.map.voters(bucket)) {
+            all[voter.index()].replicas += tables;
         }
         for incoming in &group.incoming {
             all[incoming.to.index()].arriving += tables;

@@ -4,18 +4,18 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_plan::{ReplicaKey, Result, WorkerId};
 use berth_protocol::coordinators::{
     Cancel, CancelSession, Detail, FindQueries, InFlight, ListLagging, ListQueries, ListSeconds, QueryRecord,
     SessionKey,
 };
-use berth_transport::{Call, Peer, Router};
+use berth_rpc::{Call, Peer, Router};
+use berth_types::{ReplicaKey, Result, WorkerId};
 use futures::future::{join_all, ready};
 
 use crate::Coordinator;
 
 const TELL_EVERY: Duration = Duration::from_millis(100);
-const PATIENCE: Duration = Duration::from_millis(700);
+const TIMEOUT: Duration = Duration::from_millis(700);
 
 impl Coordinator {
     /// Of all coordinators that answer, newest first. `viewer` sees only their own; None sees all.
@@ -38,7 +38,7 @@ impl Coordinator {
 
     /// A worker tells only the coordinator that it checks in with.
     pub(crate) async fn lagging(&self) -> HashSet<(WorkerId, ReplicaKey)> {
-        self.ask_others(&ListLagging).await.flatten().chain(self.keeper.lagging()).collect()
+        self.ask_others(&ListLagging).await.flatten().chain(self.controller.lagging()).collect()
     }
 
     /// False if no coordinator is running a query of that id that `viewer` may see.
@@ -68,8 +68,8 @@ impl Coordinator {
         router.on(move |find: FindQueries| ready(records.find(&find)));
         let sessions = self.sessions.clone();
         router.on(move |CancelSession(key)| ready(sessions.cancel(key)));
-        let keeper = self.keeper.clone();
-        router.on(move |_: ListLagging| ready(keeper.lagging()));
+        let controller = self.controller.clone();
+        router.on(move |_: ListLagging| ready(controller.lagging()));
         let this = self.clone();
         router.on(move |_: ListSeconds| ready((this.incarnation, this.history.seconds())));
     }
@@ -81,14 +81,14 @@ impl Coordinator {
             let report = self.admission.report(self.incarnation);
             for other in self.others() {
                 // A call and not a notice, so that the transport finds out when the connection is dead.
-                tokio::spawn(other.call(&report, PATIENCE));
+                tokio::spawn(other.call(&report, TIMEOUT));
             }
             tokio::time::sleep(TELL_EVERY).await;
         }
     }
 
     pub(crate) async fn ask_others<C: Call>(&self, call: &C) -> impl Iterator<Item = C::Reply> + use<C> {
-        let calls: Vec<_> = self.others().map(|other| other.call(call, PATIENCE)).collect();
+        let calls: Vec<_> = self.others().map(|other| other.call(call, TIMEOUT)).collect();
         join_all(calls).await.into_iter().flatten()
     }
 

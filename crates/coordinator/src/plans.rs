@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use berth_catalog::Snapshot;
-use berth_engine::Body;
-use berth_plan::{Error, Graph, Partitioning, Result, Table};
+use berth_exec::FragmentPlan;
 use berth_planner::{Options, Plan};
 use berth_scheduler::supervisor::Sizes;
+use berth_types::{Error, Graph, Partitioning, Result, Table};
 use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -31,7 +31,7 @@ pub struct Planned {
     /// Each fragment's program, encoded once for all of its attempts.
     pub programs: Vec<Bytes>,
     /// The result's body, if a coordinator may run it.
-    pub merge: Option<Arc<Body>>,
+    pub merge: Option<Arc<FragmentPlan>>,
     pub costs: Costs,
     /// With the rows that each had at the time.
     tables: Vec<(Arc<Table>, u64)>,
@@ -77,7 +77,7 @@ impl Plans {
         let sql = match source {
             Source::Sql { text, parameters } if parameters.is_empty() => text.clone(),
             _ => {
-                return Err(berth_plan::Code::Unsupported
+                return Err(berth_types::Code::Unsupported
                     .error("only SQL without parameters can be exported as a plan"));
             }
         };
@@ -119,7 +119,7 @@ impl Planned {
         let graph = plan.graph;
         graph.check()?;
         let encode =
-            |fragment: &berth_plan::Fragment| postcard::to_stdvec(&fragment.program).map(Bytes::from);
+            |fragment: &berth_types::Fragment| postcard::to_stdvec(&fragment.program).map(Bytes::from);
         let rows = |table: &Table| snapshot.table(table.id).map_or(0, |state| state.rows);
         let result = graph.result();
         let fields = result.schema.fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
@@ -133,7 +133,7 @@ impl Planned {
                 .map_err(Error::internal)?,
             merge: result
                 .merges_only
-                .then(|| Body::decode(&result.program.body).map(Arc::new))
+                .then(|| FragmentPlan::decode(&result.program.body).map(Arc::new))
                 .transpose()?,
             tables: plan
                 .tables

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_plan::{Code, Error, Result};
 use berth_planner::{Options, Plan, Tables};
+use berth_types::{Code, Error, Result};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
@@ -27,9 +27,9 @@ impl Pulse {
         let kept = pulse.clone();
         tokio::spawn(async move {
             loop {
-                let silent = |_| Code::Busy.error(format!("it had no answer in {ANSWER_WITHIN:?}"));
+                let suspected = |_| Code::Busy.error(format!("it had no answer in {ANSWER_WITHIN:?}"));
                 let outcome = timeout(ANSWER_WITHIN, select_one(&planners, &compute)).await;
-                *kept.0.lock() = outcome.map_err(silent).flatten().err();
+                *kept.0.lock() = outcome.map_err(suspected).flatten().err();
                 planners.trim();
                 sleep(TRY_EVERY).await;
             }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use berth_catalog::{Edit, Pinned, Snapshot};
-use berth_engine::Batches;
-use berth_plan::{Code, Error, Result};
+use berth_exec::Batches;
 use berth_planner::{Description, Tables};
 use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
+use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, stream};
@@ -19,7 +19,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::driver::{Driver, Pages, Rows};
+use crate::execution::{Pages, QueryExecution, Rows};
 use crate::planners::{Job, described};
 use crate::plans::Planned;
 use crate::records::Live;
@@ -38,7 +38,7 @@ struct Bounds {
 
 /// An admitted query, and what it holds until its last row has been read.
 struct Admitted {
-    driver: Driver,
+    execution: QueryExecution,
     /// Only until the result is made. A worker holds that apart from any table, however long a cursor reads it.
     pinned: Option<Pinned>,
 }
@@ -60,10 +60,10 @@ impl Coordinator {
                 return Ok((self.explain(&request).await?, None));
             }
             let mut admitted = self.admit(&request, &live).await?;
-            let Rows { first, mut rest, charge } = admitted.driver.run().await?;
+            let Rows { first, mut rest, charge } = admitted.execution.run().await?;
             drop(admitted.pinned.take());
             live.record().totals.rows = first.iter().map(|batch| batch.num_rows() as u64).sum();
-            let (planned, snapshot) = (&admitted.driver.planned, &admitted.driver.workers.snapshot);
+            let (planned, snapshot) = (&admitted.execution.planned, &admitted.execution.workers.snapshot);
             if request.mode == Mode::Analyze {
                 while let Some(pages) = &mut rest
                     && let Some(batch) = pages.next().await?
@@ -191,9 +191,14 @@ impl Coordinator {
             record.version = Some(snapshot.version);
             record.fragments = explain::fragments(&planned.graph);
         }
-        let driver =
-            Driver::new(self.workers(snapshot, settings), live.clone(), planned, permit, self.quota(user));
-        Ok(Admitted { driver, pinned })
+        let execution = QueryExecution::new(
+            self.workers(snapshot, settings),
+            live.clone(),
+            planned,
+            permit,
+            self.quota(user),
+        );
+        Ok(Admitted { execution, pinned })
     }
 
     fn workers(self: &Arc<Self>, snapshot: Arc<Snapshot>, settings: &Settings) -> Workers {
@@ -206,7 +211,7 @@ impl Coordinator {
 fn pass_on(mut pages: Pages, admitted: Admitted, bounds: Bounds, client: Arc<Notify>) -> Batches {
     let (batches, mut received) = mpsc::channel::<RecordBatch>(1);
     let reading = AbortOnDropHandle::new(tokio::spawn(async move {
-        let live = admitted.driver.live.clone();
+        let live = admitted.execution.live.clone();
         let passing = async {
             while let Some(batch) = pages.next().await? {
                 live.record().totals.rows += batch.num_rows() as u64;

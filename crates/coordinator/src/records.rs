@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
-use berth_plan::{Code, Incarnation, QueryId, Result};
 use berth_protocol::coordinators::{
     Cancel, Detail, FindQueries, ListQueries, QueryKind, QueryRecord, QueryState, Totals,
 };
 use berth_protocol::query::Renew;
+use berth_types::{Code, Incarnation, QueryId, Result};
 use parking_lot::{Mutex, MutexGuard};
 use tokio_util::sync::CancellationToken;
 
@@ -217,7 +217,7 @@ fn is_of_kind(record: &QueryRecord, kind: QueryKind) -> bool {
         QueryKind::Any => true,
         QueryKind::Running => !has_ended(record),
         QueryKind::Slow => record.elapsed_us >= SLOW_US,
-        QueryKind::Recovered => record.totals.retries + record.totals.races > 0,
+        QueryKind::Recovered => record.totals.retries + record.totals.hedges > 0,
         QueryKind::Failed => matches!(record.state, QueryState::Failed(_)),
     }
 }
@@ -235,7 +235,7 @@ fn has_ended(record: &QueryRecord) -> bool {
 
 /// Never the text, which may hold anything. Errors of the client's own making are the client's to read.
 fn log(record: &QueryRecord) {
-    let QueryRecord { id: query, user, elapsed_us, totals: Totals { retries, races, .. }, .. } = record;
+    let QueryRecord { id: query, user, elapsed_us, totals: Totals { retries, hedges, .. }, .. } = record;
     match &record.state {
         QueryState::Failed(error) if error.code == Code::Internal => {
             tracing::error!(%query, user, %error, "a query hit a bug")
@@ -244,8 +244,8 @@ fn log(record: &QueryRecord) {
             tracing::warn!(%query, user, %error, "a query failed")
         }
         _ if *retries > 0 => {
-            tracing::info!(%query, user, elapsed_us, retries, races, "a query was recovered")
+            tracing::info!(%query, user, elapsed_us, retries, hedges, "a query was recovered")
         }
-        _ => tracing::debug!(%query, user, elapsed_us, races, "a query ended"),
+        _ => tracing::debug!(%query, user, elapsed_us, hedges, "a query ended"),
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::MemberState;
-use berth_plan::WorkerId;
 use berth_scheduler::tuning::lease::{RENEW_EVERY, RENEWAL_TIMEOUT, RETRY_EVERY};
+use berth_types::WorkerId;
 use tokio::time::sleep;
 
 use crate::Coordinator;

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use berth_catalog::Edit;
-use berth_engine::Batches;
-use berth_plan::{Table, Version};
+use berth_exec::Batches;
+use berth_types::{Table, Version};
 use datafusion::common::ScalarValue;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use berth_plan::{Code, Result};
 use berth_protocol::coordinators::SessionKey;
+use berth_types::{Code, Result};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 

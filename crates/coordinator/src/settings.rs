@@ -4,9 +4,9 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use berth_literals::Zone;
-use berth_plan::{Code, Error, Result};
 use berth_scheduler::placement::Policy;
 use berth_scheduler::supervisor::Routing;
+use berth_types::{Code, Error, Result};
 
 #[derive(Debug, Clone, Default)]
 pub struct Settings {
@@ -16,7 +16,7 @@ pub struct Settings {
     pub(crate) planner: berth_planner::Options,
     pub(crate) placement: Policy,
     pub(crate) supervisor: berth_scheduler::supervisor::Options,
-    pub(crate) never_race: bool,
+    pub(crate) never_hedge: bool,
 }
 
 const TIME_UNITS_US: &[(&str, f64)] =
@@ -26,8 +26,8 @@ const SIZE_UNITS: &[(&str, f64)] =
 const SWITCH: &[(&str, bool)] = &[("on", true), ("off", false), ("true", true), ("false", false)];
 const ROUTING: &[(&str, Routing)] =
     &[("auto", Routing::Cheapest), ("direct", Routing::Direct), ("relayed", Routing::Relayed)];
-/// Whether to race never, and whether always.
-const RACING: &[(&str, (bool, bool))] =
+/// Whether to hedge never, and whether always.
+const HEDGING: &[(&str, (bool, bool))] =
     &[("auto", (false, false)), ("off", (true, false)), ("always", (false, true))];
 
 struct Setting {
@@ -73,12 +73,12 @@ const ALL: &[Setting] = &[
         show: |all| all.placement.choice.to_string(),
     },
     Setting {
-        name: "berth.guests",
+        name: "berth.read_replicas",
         set: |all, value| switch(value).map(|on| all.placement.uses_read_replicas = on),
         show: |all| word_for(all.placement.uses_read_replicas, SWITCH),
     },
     Setting {
-        name: "berth.paces",
+        name: "berth.speed_factors",
         set: |all, value| switch(value).map(|on| all.placement.uses_speed_factors = on),
         show: |all| word_for(all.placement.uses_speed_factors, SWITCH),
     },
@@ -88,9 +88,9 @@ const ALL: &[Setting] = &[
         show: |all| all.placement.width.to_string(),
     },
     Setting {
-        name: "berth.cutting",
-        set: |all, value| parse(value).map(|cutting| all.placement.cutting = cutting),
-        show: |all| all.placement.cutting.to_string(),
+        name: "berth.skew_splitting",
+        set: |all, value| parse(value).map(|skew_splitting| all.placement.skew_splitting = skew_splitting),
+        show: |all| all.placement.skew_splitting.to_string(),
     },
     Setting {
         name: "berth.inline_bytes",
@@ -106,11 +106,11 @@ const ALL: &[Setting] = &[
         show: |all| word_for(all.supervisor.routing, ROUTING),
     },
     Setting {
-        name: "berth.racing",
+        name: "berth.hedging",
         set: |all, value| {
-            one_of(value, RACING).map(|racing| (all.never_race, all.supervisor.always_race) = racing)
+            one_of(value, HEDGING).map(|hedging| (all.never_hedge, all.supervisor.always_hedge) = hedging)
         },
-        show: |all| word_for((all.never_race, all.supervisor.always_race), RACING),
+        show: |all| word_for((all.never_hedge, all.supervisor.always_hedge), HEDGING),
     },
 ];
 

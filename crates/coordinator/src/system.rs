@@ -6,8 +6,8 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
 use arrow::datatypes::SchemaRef;
 use berth_catalog::{Member, Snapshot};
-use berth_plan::{BucketState, Code, ReplicaKey, Result, Table, UTC, WorkerId};
 use berth_protocol::coordinators::{AttemptRecord, Detail, QueryRecord, QueryState};
+use berth_types::{BucketState, Code, ReplicaKey, Result, Table, UTC, WorkerId};
 
 use crate::fleet::WorkerStatus;
 use crate::{Coordinator, explain};
@@ -82,7 +82,7 @@ fn queries(rows: &[QueryRecord]) -> RecordBatch {
         ("rows", counts(rows, |query| Some(query.totals.rows))),
         ("instances", counts(rows, |query| Some(query.totals.instances.into()))),
         ("retries", counts(rows, |query| Some(query.totals.retries.into()))),
-        ("races", counts(rows, |query| Some(query.totals.races.into()))),
+        ("races", counts(rows, |query| Some(query.totals.hedges.into()))),
         ("sqlstate", texts(rows, |query| error(query).map(|error| error.code.sqlstate()))),
         ("error", texts(rows, |query| error(query).map(|error| error.message))),
         ("sql", texts(rows, |query| Some(&query.text))),
@@ -106,8 +106,8 @@ fn instances(rows: &[Instance]) -> RecordBatch {
         ("role", texts(rows, |row| Some(if row.attempt.is_relay { "relay" } else { "body" }))),
         ("cause", texts(rows, |row| word(&row.attempt.cause))),
         ("state", texts(rows, |row| word(&row.attempt.state))),
-        ("units", counts(rows, |row| Some(row.attempt.units.into()))),
-        ("pieces", counts(rows, |row| Some(row.attempt.pieces.into()))),
+        ("units", counts(rows, |row| Some(row.attempt.partitions.into()))),
+        ("pieces", counts(rows, |row| Some(row.attempt.skew_splits.into()))),
         ("started_ms", milliseconds(rows, |row| Some(row.attempt.started_us))),
         ("ended_ms", milliseconds(rows, |row| row.attempt.ended_us)),
         ("estimated_ms", milliseconds(rows, |row| Some(row.attempt.cost_us))),
@@ -145,7 +145,7 @@ fn all_replicas<'a>(snapshot: &'a Snapshot, lagging: &HashSet<(WorkerId, Replica
     for contents in snapshot.tables.values() {
         let table = &*contents.table;
         for (bucket, &state) in (0..).zip(&contents.buckets) {
-            rows.extend(snapshot.groups[&table.group].map.holders(bucket).iter().map(|&worker| Replica {
+            rows.extend(snapshot.groups[&table.group].map.voters(bucket).iter().map(|&worker| Replica {
                 table,
                 bucket,
                 state,

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::Snapshot;
-use berth_plan::WorkerId;
 use berth_scheduler::placement::{Solution, Unplaceable};
-use berth_scheduler::supervisor::{Cluster, Demand, Race};
+use berth_scheduler::supervisor::{Cluster, Demand, HedgeReason};
+use berth_types::WorkerId;
 
 use crate::{Coordinator, Settings};
 
@@ -14,7 +14,7 @@ pub struct Workers {
     pub coordinator: Arc<Coordinator>,
     pub snapshot: Arc<Snapshot>,
     pub settings: Settings,
-    /// Instances with pieces that the present event has placed, so that its other fragments make way for them.
+    /// Instances with skew splits that the present event has placed, so that its other fragments make way for them.
     pub just_cut: Vec<(WorkerId, u64)>,
 }
 
@@ -23,7 +23,7 @@ impl Cluster for Workers {
         self.coordinator.fleet.workers()
     }
 
-    fn is_silent(&self, worker: WorkerId) -> bool {
+    fn is_suspected(&self, worker: WorkerId) -> bool {
         self.coordinator.fleet.tracker().is_suspected(worker)
     }
 
@@ -35,12 +35,12 @@ impl Cluster for Workers {
     fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable> {
         let solution =
             self.coordinator.fleet.place(demand, &self.snapshot, self.settings.placement, &self.just_cut)?;
-        let cut = solution.instances.iter().filter(|instance| !instance.share.pieces.is_empty());
+        let cut = solution.instances.iter().filter(|instance| !instance.assignment.skew_splits.is_empty());
         self.just_cut.extend(cut.map(|instance| (instance.worker, instance.cost_us)));
         Ok(solution)
     }
 
-    fn may_race(&mut self, why: Race, cost_us: u64) -> bool {
-        !self.settings.never_race && self.coordinator.fleet.tracker().try_hedge(why, cost_us)
+    fn may_hedge(&mut self, why: HedgeReason, cost_us: u64) -> bool {
+        !self.settings.never_hedge && self.coordinator.fleet.tracker().try_hedge(why, cost_us)
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_plan::{Result, Unit, batch_bytes};
+use berth_types::{Partition, Result, batch_bytes};
 
 use crate::spill::{Extent, SpillFile};
 use crate::{Selection, rows};
@@ -21,12 +21,12 @@ pub struct Buffer {
     pub(crate) bytes: u64,
     /// Gives its memory back when the buffer goes.
     pub(crate) _budget: Option<Box<dyn Budget>>,
-    pub(crate) heavy: Vec<(Unit, u64)>,
+    pub(crate) heavy: Vec<(Partition, u64)>,
 }
 
-/// Never empty, and sorted by unit if it is routed.
+/// Never empty, and sorted by partition if it is routed.
 pub(crate) struct Block {
-    pub units: Option<(Unit, Unit)>,
+    pub partitions: Option<(Partition, Partition)>,
     pub place: Place,
 }
 
@@ -50,8 +50,8 @@ impl Buffer {
         self.bytes
     }
 
-    /// The units with far more rows than the rest, and how many.
-    pub fn heavy(&self) -> &[(Unit, u64)] {
+    /// The partitions with far more rows than the rest, and how many.
+    pub fn heavy(&self) -> &[(Partition, u64)] {
         &self.heavy
     }
 
@@ -63,7 +63,7 @@ impl Buffer {
         let mut next = None;
         for (index, block) in self.blocks.iter().enumerate().skip(cursor as usize) {
             if let Some(selection) = selection {
-                let (first, last) = block.units.expect("only routed rows are selected from");
+                let (first, last) = block.partitions.expect("only routed rows are selected from");
                 if selection.between(first, last).is_empty() {
                     continue;
                 }

@@ -1,11 +1,11 @@
-//! Fills a buffer: gathers batches into runs, sorts each run by unit, and keeps or spills its blocks.
+//! Fills a buffer: gathers batches into runs, sorts each run by partition, and keeps or spills its blocks.
 
 use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_plan::{Result, Unit, batch_bytes};
+use berth_types::{Partition, Result, batch_bytes};
 
 use crate::buffer::{Block, Place};
 use crate::spill::SpillFile;
@@ -20,12 +20,12 @@ const BATCH_BYTES_MAX: usize = 2 * RUN_BYTES;
 const BLOCK_ROWS: usize = 8192;
 /// A large page of another buffer is a few of its runs. They are kept as they are, and not sorted again.
 const SORTED_STRETCHES_MAX: usize = 4;
-/// A reader of a few units loads a whole spilled block from every run, and its page keeps those in memory.
+/// A reader of a few partitions loads a whole spilled block from every run, and its page keeps those in memory.
 const SPILLED_BLOCK_BYTES: usize = 64 << 10;
-/// A unit is heavy if it has one in this many of a run's rows, and enough of them to be worth reporting.
+/// A partition is heavy if it has one in this many of a run's rows, and enough of them to be worth reporting.
 const HEAVY_ONE_IN: usize = 200;
 const HEAVY_ROWS_MIN: usize = 32;
-const HEAVY_UNITS_MAX: usize = 32;
+const HEAVY_PARTITIONS_MAX: usize = 32;
 
 /// Where a buffer may keep its rows.
 pub struct Room {
@@ -33,7 +33,7 @@ pub struct Room {
     pub spill_directory: Arc<Path>,
 }
 
-/// Rows are routed if their last column says which unit each goes to.
+/// Rows are routed if their last column says which partition each goes to.
 pub struct Builder {
     is_routed: bool,
     /// None if the caller has bounded the rows already.
@@ -41,7 +41,7 @@ pub struct Builder {
     run: Vec<RecordBatch>,
     run_bytes: usize,
     run_keeps_alive_bytes: usize,
-    heavy: BTreeMap<Unit, u64>,
+    heavy: BTreeMap<Partition, u64>,
     buffer: Buffer,
 }
 
@@ -61,7 +61,7 @@ impl Builder {
     /// `batch` comes from [`route`](crate::route), or from another buffer.
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
         if self.is_routed && batch.num_rows() >= BLOCK_ROWS {
-            let stretches = rows::units(&batch).chunk_by(|a, b| a <= b).map(<[Unit]>::len);
+            let stretches = rows::partitions(&batch).chunk_by(|a, b| a <= b).map(<[Partition]>::len);
             let stretches: Vec<usize> = stretches.take(SORTED_STRETCHES_MAX).collect();
             if stretches.iter().sum::<usize>() == batch.num_rows() {
                 let keep = |start, rows| self.keep(&batch.slice(start, rows)).map(|()| start + rows);
@@ -87,7 +87,7 @@ impl Builder {
         self.end_run()?;
         let mut heavy: Vec<_> = self.heavy.into_iter().collect();
         heavy.sort_by_key(|(_, rows)| std::cmp::Reverse(*rows));
-        heavy.truncate(HEAVY_UNITS_MAX);
+        heavy.truncate(HEAVY_PARTITIONS_MAX);
         Ok(Buffer { heavy, _budget: self.room.map(|room| room.budget), ..self.buffer })
     }
 
@@ -97,13 +97,13 @@ impl Builder {
         }
         let run = rows::concat(&std::mem::take(&mut self.run))?;
         (self.run_bytes, self.run_keeps_alive_bytes) = (0, 0);
-        self.keep(&if self.is_routed { sort_by_unit(run)? } else { run })
+        self.keep(&if self.is_routed { sort_by_partition(run)? } else { run })
     }
 
-    /// `run` is sorted by unit, if it is routed.
+    /// `run` is sorted by partition, if it is routed.
     fn keep(&mut self, run: &RecordBatch) -> Result<()> {
         if self.is_routed {
-            self.note_heavy(rows::units(run));
+            self.note_heavy(rows::partitions(run));
         }
         let run = rows::compact(run)?;
         let bytes = batch_bytes(&run);
@@ -119,8 +119,10 @@ impl Builder {
         };
         for start in (0..run.num_rows()).step_by(block_rows) {
             let batch = run.slice(start, block_rows.min(run.num_rows() - start));
-            let units =
-                self.is_routed.then(|| rows::units(&batch)).map(|units| (units[0], units[units.len() - 1]));
+            let partitions = self
+                .is_routed
+                .then(|| rows::partitions(&batch))
+                .map(|partitions| (partitions[0], partitions[partitions.len() - 1]));
             let place = match (spill_to, &mut self.buffer.spill) {
                 (None, _) => Place::Memory(batch),
                 (Some(_), Some(file)) => Place::Disk(file.append(&batch)?),
@@ -128,12 +130,12 @@ impl Builder {
                     Place::Disk(none.insert(SpillFile::create(directory)?).append(&batch)?)
                 }
             };
-            self.buffer.blocks.push(Block { units, place });
+            self.buffer.blocks.push(Block { partitions, place });
         }
         Ok(())
     }
 
-    fn note_heavy(&mut self, sorted: &[Unit]) {
+    fn note_heavy(&mut self, sorted: &[Partition]) {
         let least = HEAVY_ROWS_MIN.max(sorted.len() / HEAVY_ONE_IN);
         for same in sorted.chunk_by(|a, b| a == b).filter(|same| same.len() >= least) {
             *self.heavy.entry(same[0]).or_default() += same.len() as u64;
@@ -141,27 +143,27 @@ impl Builder {
     }
 }
 
-fn sort_by_unit(run: RecordBatch) -> Result<RecordBatch> {
-    let units = rows::units(&run);
-    if units.is_sorted() {
+fn sort_by_partition(run: RecordBatch) -> Result<RecordBatch> {
+    let partitions = rows::partitions(&run);
+    if partitions.is_sorted() {
         return Ok(run);
     }
-    let highest = *units.iter().max().expect("a run has rows") as usize;
-    let mut order: Vec<u32> = (0..units.len() as u32).collect();
-    if units.len() < highest / 8 {
-        order.sort_unstable_by_key(|row| units[*row as usize]);
+    let highest = *partitions.iter().max().expect("a run has rows") as usize;
+    let mut order: Vec<u32> = (0..partitions.len() as u32).collect();
+    if partitions.len() < highest / 8 {
+        order.sort_unstable_by_key(|row| partitions[*row as usize]);
         return rows::take(&run, order);
     }
     // A counting sort, once there are enough rows to pay for its table.
     let mut starts = vec![0u32; highest + 2];
-    for unit in units {
-        starts[*unit as usize + 1] += 1;
+    for partition in partitions {
+        starts[*partition as usize + 1] += 1;
     }
-    for unit in 1..starts.len() {
-        starts[unit] += starts[unit - 1];
+    for partition in 1..starts.len() {
+        starts[partition] += starts[partition - 1];
     }
-    for (row, unit) in (0..).zip(units) {
-        let place = &mut starts[*unit as usize];
+    for (row, partition) in (0..).zip(partitions) {
+        let place = &mut starts[*partition as usize];
         order[*place as usize] = row;
         *place += 1;
     }

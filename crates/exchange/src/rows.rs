@@ -1,23 +1,23 @@
-//! Batches as exchanges carry them: nameless columns, and after them each row's unit if they are routed.
+//! Batches as exchanges carry them: nameless columns, and after them each row's partition if they are routed.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, Schema, UInt32Type};
-use berth_plan::{Error, Output, Result, Unit, hash};
+use berth_types::{Error, Output, Partition, Result, hash};
 
 /// Makes a body's batch ready for its exchange.
 pub fn route(batch: &RecordBatch, output: &Output) -> Result<RecordBatch> {
     let mut columns = batch.columns().to_vec();
-    let units: Option<UInt32Array> = match output {
+    let partitions: Option<UInt32Array> = match output {
         Output::Hash { by } => Some(hashes(batch, by)?.into_iter().map(hash::partition).collect()),
         Output::BucketsOf { buckets, by, .. } => {
             Some(hashes(batch, by)?.into_iter().map(|hash| hash::bucket(hash, *buckets)).collect())
         }
         Output::Gather | Output::Broadcast | Output::Result => None,
     };
-    columns.extend(units.map(|units| Arc::new(units) as ArrayRef));
+    columns.extend(partitions.map(|partitions| Arc::new(partitions) as ArrayRef));
     nameless(columns, batch.num_rows())
 }
 
@@ -27,12 +27,12 @@ pub(crate) fn nameless(columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatc
     assemble(Arc::new(Schema::new(fields)), columns, rows)
 }
 
-pub fn without_units(mut routed: RecordBatch) -> RecordBatch {
+pub fn without_partitions(mut routed: RecordBatch) -> RecordBatch {
     routed.remove_column(routed.num_columns() - 1);
     routed
 }
 
-pub(crate) fn units(routed: &RecordBatch) -> &[Unit] {
+pub(crate) fn partitions(routed: &RecordBatch) -> &[Partition] {
     routed.column(routed.num_columns() - 1).as_primitive::<UInt32Type>().values()
 }
 

@@ -1,57 +1,66 @@
 //! Which rows belong to a share.
 
 use arrow::array::RecordBatch;
-use berth_plan::{Cut, Piece, Result, Share, Unit, hash};
+use berth_types::{Assignment, Partition, Result, SkewSplit, SplitBy, hash};
 
 use crate::rows;
 
 /// The rows of one input that one reader wants.
 #[derive(Debug, Clone)]
 pub struct Selection {
-    units: Vec<Unit>,
-    /// Empty if the input is repeated for every piece.
-    pieces: Vec<Piece>,
+    partitions: Vec<Partition>,
+    /// Empty if the input is repeated for every skew split.
+    skew_splits: Vec<SkewSplit>,
     by: Vec<usize>,
 }
 
 impl Selection {
-    pub fn new(share: &Share, cut: &Cut) -> Selection {
-        match cut {
-            Cut::Repeat => Selection { units: share.units(), pieces: Vec::new(), by: Vec::new() },
-            Cut::By(by) | Cut::Rows(by) => {
-                Selection { units: share.units(), pieces: share.pieces.clone(), by: by.clone() }
+    pub fn new(assignment: &Assignment, split_by: &SplitBy) -> Selection {
+        match split_by {
+            SplitBy::Repeat => {
+                Selection { partitions: assignment.partitions(), skew_splits: Vec::new(), by: Vec::new() }
             }
+            SplitBy::By(by) | SplitBy::Rows(by) => Selection {
+                partitions: assignment.partitions(),
+                skew_splits: assignment.skew_splits.clone(),
+                by: by.clone(),
+            },
         }
     }
 
-    /// Its units from `first` to `last`.
-    pub(crate) fn between(&self, first: Unit, last: Unit) -> &[Unit] {
-        let from = self.units.partition_point(|unit| *unit < first);
-        &self.units[from..self.units.partition_point(|unit| *unit <= last)]
+    /// Its partitions from `first` to `last`.
+    pub(crate) fn between(&self, first: Partition, last: Partition) -> &[Partition] {
+        let from = self.partitions.partition_point(|partition| *partition < first);
+        &self.partitions[from..self.partitions.partition_point(|partition| *partition <= last)]
     }
 
-    /// `block` is routed, and sorted by unit.
+    /// `block` is routed, and sorted by partition.
     pub(crate) fn apply(&self, block: &RecordBatch) -> Result<RecordBatch> {
-        let units = rows::units(block);
-        let wanted = self.between(units[0], units[units.len() - 1]);
-        if let (&[first, .., last], []) = (wanted, &self.pieces[..])
+        let partitions = rows::partitions(block);
+        let wanted = self.between(partitions[0], partitions[partitions.len() - 1]);
+        if let (&[first, .., last], []) = (wanted, &self.skew_splits[..])
             && (last - first) as usize + 1 == wanted.len()
         {
-            let start = units.partition_point(|unit| *unit < first);
-            return Ok(block.slice(start, units.partition_point(|unit| *unit <= last) - start));
+            let start = partitions.partition_point(|partition| *partition < first);
+            return Ok(block.slice(start, partitions.partition_point(|partition| *partition <= last) - start));
         }
         let mut picked: Vec<u32> = Vec::new();
         let mut end = 0;
-        for &unit in wanted {
-            let start = end + count_while(&units[end..], |other| other < unit);
-            end = start + count_while(&units[start..], |other| other == unit);
-            let mut pieces = self.pieces.iter().filter(|piece| piece.unit == unit).peekable();
-            if start == end || pieces.peek().is_none() {
+        for &partition in wanted {
+            let start = end + count_while(&partitions[end..], |other| other < partition);
+            end = start + count_while(&partitions[start..], |other| other == partition);
+            let mut skew_splits =
+                self.skew_splits.iter().filter(|skew_split| skew_split.partition == partition).peekable();
+            if start == end || skew_splits.peek().is_none() {
                 picked.extend(start as u32..end as u32);
                 continue;
             }
             let hashes = rows::hashes(&block.slice(start, end - start), &self.by)?;
-            let is_mine = |hash| pieces.clone().any(|piece| hash::piece(hash, piece.of) == piece.index);
+            let is_mine = |hash| {
+                skew_splits
+                    .clone()
+                    .any(|skew_split| hash::skew_split(hash, skew_split.of) == skew_split.index)
+            };
             picked
                 .extend((start as u32..).zip(hashes).filter(|(_, hash)| is_mine(*hash)).map(|(row, _)| row));
         }
@@ -65,22 +74,22 @@ impl Selection {
 }
 
 /// As `partition_point`, for a point that is likely near the start.
-fn count_while(units: &[Unit], holds: impl Fn(Unit) -> bool) -> usize {
+fn count_while(partitions: &[Partition], holds: impl Fn(Partition) -> bool) -> usize {
     let mut reach = 1;
-    while units.get(reach).is_some_and(|unit| holds(*unit)) {
+    while partitions.get(reach).is_some_and(|partition| holds(*partition)) {
         reach *= 4;
     }
-    units[..reach.min(units.len())].partition_point(|unit| holds(*unit))
+    partitions[..reach.min(partitions.len())].partition_point(|partition| holds(*partition))
 }
 
-/// The rows of `batch`, which all lie in the piece's unit, that are the piece's.
-pub fn keep_piece(batch: &RecordBatch, by: &[usize], piece: Piece) -> Result<RecordBatch> {
+/// The rows of `batch`, which all lie in the skew split's partition, that are the skew split's.
+pub fn keep_skew_split(batch: &RecordBatch, by: &[usize], skew_split: SkewSplit) -> Result<RecordBatch> {
     let hashes = rows::hashes(batch, by)?;
-    // Without a branch, which would be taken at random. Every piece does this for every row of the unit.
+    // Without a branch, which would be taken at random. Every skew split does this for every row of the partition.
     let (mut mine, mut count) = (vec![0; hashes.len()], 0);
     for (row, hash) in (0..).zip(hashes) {
         mine[count] = row;
-        count += usize::from(hash::piece(hash, piece.of) == piece.index);
+        count += usize::from(hash::skew_split(hash, skew_split.of) == skew_split.index);
     }
     mine.truncate(count);
     rows::take(batch, mine)

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use arrow::array::RecordBatch;
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 
 use crate::wire;
 
@@ -51,6 +51,6 @@ impl SpillFile {
     }
 }
 
-fn cannot_spill(error: std::io::Error) -> berth_plan::Error {
+fn cannot_spill(error: std::io::Error) -> berth_types::Error {
     Code::DiskFull.error(format!("cannot spill rows to disk: {error}"))
 }

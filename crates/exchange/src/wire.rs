@@ -8,7 +8,7 @@ use arrow::datatypes::DataType;
 use arrow::ipc::MetadataVersion;
 use arrow::ipc::reader::StreamDecoder;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
-use berth_plan::{ColumnType, Error, Result, batch_bytes};
+use berth_types::{ColumnType, Error, Result, batch_bytes};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -28,7 +28,7 @@ struct Header {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Kind {
     Sql(ColumnType),
-    Unit,
+    Partition,
     Count,
 }
 
@@ -57,7 +57,7 @@ pub fn decode(bytes: Bytes) -> Result<RecordBatch> {
 impl Kind {
     fn of(arrow: &DataType) -> Option<Kind> {
         match arrow {
-            DataType::UInt32 => Some(Kind::Unit),
+            DataType::UInt32 => Some(Kind::Partition),
             DataType::UInt64 => Some(Kind::Count),
             other => ColumnType::from_arrow(other).map(Kind::Sql),
         }
@@ -66,7 +66,7 @@ impl Kind {
     fn arrow(self) -> DataType {
         match self {
             Kind::Sql(sql) => sql.arrow(),
-            Kind::Unit => DataType::UInt32,
+            Kind::Partition => DataType::UInt32,
             Kind::Count => DataType::UInt64,
         }
     }

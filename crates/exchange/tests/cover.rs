@@ -1,11 +1,11 @@
-//! However rows are routed, kept and cut, shares that cover the units read each row exactly once.
+//! However rows are routed, kept and cut, shares that cover the partitions read each row exactly once.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray};
 use arrow::datatypes::{Int64Type, Schema};
 use berth_exchange::{Budget, Buffer, Builder, Room, Selection, decode, encode, route};
-use berth_plan::{Cut, GroupId, Output, Piece, Share, hash};
+use berth_types::{Assignment, GroupId, Output, SkewSplit, SplitBy, hash};
 use proptest::prelude::*;
 
 struct Bytes(usize);
@@ -19,7 +19,7 @@ impl Budget for Bytes {
 /// Row `id` has the key `id % keys`.
 fn fill(rows: i64, keys: i64, output: &Output, memory_bytes: usize) -> Arc<Buffer> {
     let room = Room { budget: Box::new(Bytes(memory_bytes)), spill_directory: std::env::temp_dir().into() };
-    let mut builder = Builder::new(output.units().is_some(), Some(room));
+    let mut builder = Builder::new(output.partitions().is_some(), Some(room));
     for start in (0..rows).step_by(5000) {
         let ids = start..rows.min(start + 5000);
         let keys = StringViewArray::from_iter_values(
@@ -40,7 +40,7 @@ fn ids(buffer: &Arc<Buffer>, selection: Option<Selection>) -> Vec<i64> {
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(40))]
     #[test]
-    fn shares_read_each_row_once(
+    fn assignments_read_each_row_once(
         rows in prop_oneof![0..50i64, 0..120_000i64],
         keys in 1..500i64,
         buckets in prop_oneof![1..20u32, Just(8192)],
@@ -50,11 +50,11 @@ proptest! {
         let buffer = fill(rows, keys, &Output::BucketsOf { group: GroupId(0), buckets, by: vec![1] }, memory_bytes);
         let mut seen = Vec::new();
         for reader in 0..readers {
-            // Bucket 0 is cut in two pieces for each reader, and the others are dealt out whole.
-            let piece = |half| Piece { unit: 0, index: (2 * reader + half) as u16, of: 2 * readers as u16 };
+            // Bucket 0 is cut in two skew splits for each reader, and the others are dealt out whole.
+            let skew_split = |half| SkewSplit { partition: 0, index: (2 * reader + half) as u16, of: 2 * readers as u16 };
             let whole = (1..buckets).filter(|bucket| bucket % readers == reader).collect();
-            let share = Share { whole, pieces: vec![piece(0), piece(1)] };
-            seen.extend(ids(&buffer, Some(Selection::new(&share, &Cut::By(vec![0])))));
+            let assignment = Assignment { whole, skew_splits: vec![skew_split(0), skew_split(1)] };
+            seen.extend(ids(&buffer, Some(Selection::new(&assignment, &SplitBy::By(vec![0])))));
         }
         seen.sort_unstable();
         prop_assert!(seen.into_iter().eq(0..rows));
@@ -96,12 +96,14 @@ fn a_reader_selects_again_from_the_pages_that_it_was_sent() {
         cursor = page.next;
     }
     let reader = Arc::new(reader.finish().unwrap());
-    for share in [Share::of(0..700), Share::of((0..2400).step_by(7)), Share::of(2399..2400)] {
-        let selection = Selection::new(&share, &Cut::Repeat);
+    for assignment in
+        [Assignment::of(0..700), Assignment::of((0..2400).step_by(7)), Assignment::of(2399..2400)]
+    {
+        let selection = Selection::new(&assignment, &SplitBy::Repeat);
         let [mut sent, mut read] = [&sender, &reader].map(|buffer| ids(buffer, Some(selection.clone())));
         [&mut sent, &mut read].into_iter().for_each(|ids| ids.sort_unstable());
         let hashes = hash::rows(&[Arc::new(Int64Array::from_iter_values(0..150_000))], 150_000).unwrap();
-        let wanted = (0..).zip(hashes).filter(|(_, hash)| share.whole.contains(&hash::partition(*hash)));
+        let wanted = (0..).zip(hashes).filter(|(_, hash)| assignment.whole.contains(&hash::partition(*hash)));
         assert!(wanted.map(|(id, _)| id).eq(sent.iter().copied()) && sent == read);
     }
 }

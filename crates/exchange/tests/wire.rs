@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::datatypes::Int64Type;
 use berth_exchange::{decode, encode, route};
-use berth_plan::{Output, batch_bytes};
+use berth_types::{Output, batch_bytes};
 use proptest::prelude::*;
 
 fn batch(columns: Vec<ArrayRef>) -> RecordBatch {

@@ -27,7 +27,7 @@ use std::sync::Arc;
 
 use axum::extract::DefaultBodyLimit;
 use berth_coordinator::Coordinator;
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use berth_coordinator::{Answer, Charge};
-use berth_engine::Batches;
-use berth_plan::Result;
+use berth_exec::Batches;
+use berth_types::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Notify;
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use berth_catalog::Catalog;
 use berth_coordinator::Coordinator;
-use berth_transport::{Network, Security, Server, Unauthenticated};
+use berth_rpc::{Network, Security, Server, Unauthenticated};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
@@ -30,7 +30,7 @@ async fn frontend_with_certificate() -> (Arc<Frontend>, TempDir) {
         threads: 1,
         memory_bytes: 1 << 20,
         limits: Default::default(),
-        keeper: berth_keeper::Config::default(),
+        controller: berth_controller::Config::default(),
         writer: Default::default(),
     };
     let catalog = Catalog::embedded(&folder.path().join("catalog")).await.unwrap();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use aws_lc_rs::hmac;
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD as BASE64, Engine};
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use parking_lot::Mutex;
 use pgwire::api::auth::sasl::scram::{SCRAM_ITERATIONS, ScramSecret, gen_salted_password};
 use serde::{Deserialize, Serialize};

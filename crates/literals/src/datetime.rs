@@ -3,7 +3,7 @@
 //! The fields are read from left to right, and what a number means depends on the parts that are known by
 //! then: in `jan 8 99 0405` they are the day, the year and the time. No part may be given twice.
 
-use berth_plan::Result;
+use berth_types::Result;
 
 use crate::Zone;
 use crate::calendar::{DAY_US, Date, EPOCH_JULIAN_DAY, SECOND_US};

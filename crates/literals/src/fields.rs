@@ -5,7 +5,7 @@
 //! Word  Number  Joined      Clock       Signed  Joined
 //! ```
 
-use berth_plan::{Code, Error};
+use berth_types::{Code, Error};
 
 use crate::calendar::{HOUR_US, MINUTE_US, SECOND_US};
 use crate::excerpt;

@@ -1,6 +1,6 @@
 //! Intervals: `1 day 2 hours ago`, SQL's `1-2 3 4:05:06`, and ISO 8601's `P1Y2M3DT4H`.
 
-use berth_plan::Result;
+use berth_types::Result;
 
 use crate::Unit;
 use crate::calendar::{DAY_US, rounded_us};

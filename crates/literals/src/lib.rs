@@ -15,7 +15,7 @@ mod number;
 mod unit;
 mod zone;
 
-use berth_plan::{Code, Error};
+use berth_types::{Code, Error};
 
 pub use datetime::{date, time, timestamp, timestamptz};
 pub use interval::{Interval, Qualifier, interval};

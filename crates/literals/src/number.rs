@@ -3,7 +3,7 @@
 use std::num::{IntErrorKind, ParseIntError};
 use std::str::FromStr;
 
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 
 use crate::{excerpt, invalid};
 

@@ -12,7 +12,7 @@ use std::collections::HashMap;
 use std::hash::{Hash, Hasher};
 use std::sync::{Arc, LazyLock};
 
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use jiff::Timestamp;
 use jiff::tz::{self, TimeZone};
 use serde::{Deserialize, Serialize};

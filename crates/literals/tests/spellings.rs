@@ -1,7 +1,7 @@
 //! Generated spellings, with what PostgreSQL made of them. `tests/sql/spellings.py` writes the file.
 
 use berth_literals::{self as literals, Qualifier, Unit, Zone};
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 
 fn read(kind: &str, session: &str, text: &str) -> Result<String> {
     Ok(match kind {

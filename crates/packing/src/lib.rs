@@ -14,7 +14,7 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::{ArrowPrimitiveType, DataType};
-use berth_plan::{Error, Result};
+use berth_types::{Error, Result};
 
 use crate::narrow::take;
 

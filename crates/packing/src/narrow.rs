@@ -1,6 +1,6 @@
 //! Integers as offsets from the least of them, each in as few whole bytes as the greatest needs.
 
-use berth_plan::{Error, Result};
+use berth_types::{Error, Result};
 
 /// Offsets are moved a word at a time, and overlap. Wider ones go as the two words of the value itself.
 const WORD_BYTES: usize = 8;

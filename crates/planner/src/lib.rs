@@ -14,8 +14,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use berth_engine::planning_error;
-use berth_plan::{Graph, Result, Table, TableState};
+use berth_exec::planning_error;
+use berth_types::{Graph, Result, Table, TableState};
 use datafusion::common::ScalarValue;
 use datafusion::sql::parser::Statement;
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use berth_literals::Zone;
-use berth_plan::{Code, Error};
+use berth_types::{Code, Error};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]

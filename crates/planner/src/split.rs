@@ -1,36 +1,36 @@
-//! How a fragment's large unit may be cut into pieces.
+//! How a fragment's large partition may be cut into skew splits.
 //!
-//! Bottom up, each operator offers the ways to cut its leaves such that its outputs over the pieces add up
+//! Bottom up, each operator offers the ways to cut its leaves such that its outputs over the skew splits add up
 //! to its output over the whole. An operator that needs rows together passes on only the ways that keep them so.
 
-use berth_plan::Layout;
+use berth_types::Layout;
 use datafusion::common::JoinType;
 
 use crate::tree::{Aggregate, Col, Columns, Join, Node, Op, Phase, Route, Side};
 
-/// No unit is cut into many more pieces.
-const PIECES_MAX: f64 = 64.0;
-/// A unit is mostly large because of one key, so cutting by the key that chose the unit gains little.
-const PIECES_BY_UNIT_KEY: f64 = 1.5;
+/// No partition is cut into many more skew splits.
+const SKEW_SPLITS_MAX: f64 = 64.0;
+/// A partition is mostly large because of one key, so cutting by the key that chose the partition gains little.
+const SKEW_SPLITS_BY_PARTITION_KEY: f64 = 1.5;
 /// Nothing is known of an exchange's hot keys but its NULLs. This is 50 times the mean of 8,192 buckets.
 const HOT_KEY_SHARE: f64 = 0.006;
-/// Each is read for every row by every piece. A second makes up for one that hardly varies in the large unit.
+/// Each is read for every row by every skew split. A second makes up for one that hardly varies in the large partition.
 const COLUMNS_TO_DEAL_BY: usize = 2;
 
-/// A [`berth_plan::Cut`], before columns have positions.
+/// A [`berth_types::SplitBy`], before columns have positions.
 #[derive(Debug, Clone)]
-pub enum LeafCut {
+pub enum LeafSplitBy {
     Repeat,
     By(Col),
     Rows(Vec<Col>),
 }
 
-impl LeafCut {
+impl LeafSplitBy {
     pub fn columns(&self) -> &[Col] {
         match self {
-            LeafCut::Repeat => &[],
-            LeafCut::By(column) => std::slice::from_ref(column),
-            LeafCut::Rows(columns) => columns,
+            LeafSplitBy::Repeat => &[],
+            LeafSplitBy::By(column) => std::slice::from_ref(column),
+            LeafSplitBy::Rows(columns) => columns,
         }
     }
 }
@@ -38,16 +38,16 @@ impl LeafCut {
 #[derive(Debug, Clone)]
 struct Way {
     /// For each leaf from left to right.
-    cuts: Vec<LeafCut>,
-    /// Output columns whose hash says which piece a row is in. They are all equal.
+    by_input: Vec<LeafSplitBy>,
+    /// Output columns whose hash says which skew split a row is in. They are all equal.
     follows: Vec<Col>,
-    /// The rows that the largest piece is spared.
+    /// The rows that the largest skew split is spared.
     gain: f64,
 }
 
 /// For each scan and exchange of the fragment at `root`, from left to right.
-pub fn best(root: &Node, columns: &Columns) -> Option<Vec<LeafCut>> {
-    best_of(ways(root, columns)).map(|way| way.cuts)
+pub fn best(root: &Node, columns: &Columns) -> Option<Vec<LeafSplitBy>> {
+    best_of(ways(root, columns)).map(|way| way.by_input)
 }
 
 pub fn gain(root: &Node, columns: &Columns) -> f64 {
@@ -81,7 +81,7 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Way> {
             }
             Layout::Replicated => vec![],
         },
-        Op::Exchange { route: Route::Units { by, .. }, .. } => {
+        Op::Exchange { route: Route::Partitions { by, .. }, .. } => {
             let nulls: f64 = by.iter().map(|column| node.estimate.column(*column).null_fraction).product();
             of_leaf(node, &node.inputs[0].output, by, nulls.max(HOT_KEY_SHARE))
         }
@@ -98,7 +98,7 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Way> {
             ways
         }
         Op::Join(join) => of_join(node, join, Side::of(join.kind), columns),
-        // Several pieces may find the same row of a semi join, if only its distinct values are wanted.
+        // Several skew splits may find the same row of a semi join, if only its distinct values are wanted.
         Op::Aggregate(Aggregate { phase: Phase::Partial, calls, .. })
             if let Op::Join(join @ Join { kind: JoinType::LeftSemi, .. }) = &node.inputs[0].op
                 && calls.is_empty() =>
@@ -118,34 +118,34 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Way> {
     }
 }
 
-/// By its most varied columns, or by any one. The largest unit has `share` of its rows.
-fn of_leaf(leaf: &Node, all: &[Col], unit_key: &[Col], share: f64) -> Vec<Way> {
-    let pieces = |column: &Col| match unit_key.contains(column) {
-        true => PIECES_BY_UNIT_KEY,
+/// By its most varied columns, or by any one. The largest partition has `share` of its rows.
+fn of_leaf(leaf: &Node, all: &[Col], partition_key: &[Col], share: f64) -> Vec<Way> {
+    let skew_splits = |column: &Col| match partition_key.contains(column) {
+        true => SKEW_SPLITS_BY_PARTITION_KEY,
         false => leaf.estimate.column(*column).distinct.max(2.0),
     };
-    let gain = |pieces: f64| share * leaf.rows() * (1.0 - 1.0 / pieces.min(PIECES_MAX));
+    let gain = |skew_splits: f64| share * leaf.rows() * (1.0 - 1.0 / skew_splits.min(SKEW_SPLITS_MAX));
     let mut varied = all.to_vec();
     if matches!(leaf.op, Op::Scan(_)) {
         // Wide values take longer to hash.
-        let worth = |column: &Col| pieces(column) / leaf.estimate.column(*column).bytes;
+        let worth = |column: &Col| skew_splits(column) / leaf.estimate.column(*column).bytes;
         varied.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
         varied.truncate(COLUMNS_TO_DEAL_BY);
     }
     let by_rows = Way {
-        gain: gain(varied.iter().map(pieces).product()),
-        cuts: vec![LeafCut::Rows(varied)],
+        gain: gain(varied.iter().map(skew_splits).product()),
+        by_input: vec![LeafSplitBy::Rows(varied)],
         follows: vec![],
     };
     let by_one = |column: &Col| Way {
-        cuts: vec![LeafCut::By(*column)],
+        by_input: vec![LeafSplitBy::By(*column)],
         follows: vec![*column],
-        gain: gain(pieces(column)),
+        gain: gain(skew_splits(column)),
     };
     (!all.is_empty()).then_some(by_rows).into_iter().chain(all.iter().map(by_one)).collect()
 }
 
-/// Both sides by a key, or one side in any way while every piece reads all of the other.
+/// Both sides by a key, or one side in any way while every skew split reads all of the other.
 fn of_join(node: &Node, join: &Join, sides: [Side; 2], columns: &Columns) -> Vec<Way> {
     let keys = join.key_columns();
     let offered = [0, 1].map(|side| ways(&node.inputs[side], columns));
@@ -160,7 +160,11 @@ fn of_join(node: &Node, join: &Join, sides: [Side; 2], columns: &Columns) -> Vec
         follows.retain(|column| node.output.contains(column));
         follows.sort_unstable();
         follows.dedup();
-        Way { cuts: [left.cuts.clone(), right.cuts.clone()].concat(), follows, gain: left.gain + right.gain }
+        Way {
+            by_input: [left.by_input.clone(), right.by_input.clone()].concat(),
+            follows,
+            gain: left.gain + right.gain,
+        }
     };
     let mut found = Vec::new();
     for (a, b) in &keys {
@@ -172,7 +176,7 @@ fn of_join(node: &Node, join: &Join, sides: [Side; 2], columns: &Columns) -> Vec
     for (cut, repeated) in [(0, 1), (1, 0)] {
         if !sides[repeated].preserved && node.inputs[repeated].is_repeatable(columns) {
             let whole = Way {
-                cuts: vec![LeafCut::Repeat; leaves(&node.inputs[repeated])],
+                by_input: vec![LeafSplitBy::Repeat; leaves(&node.inputs[repeated])],
                 follows: vec![],
                 gain: 0.0,
             };
@@ -189,15 +193,15 @@ fn of_join(node: &Node, join: &Join, sides: [Side; 2], columns: &Columns) -> Vec
     found
 }
 
-/// Every arm must be cut, or each piece would repeat its rows.
+/// Every arm must be cut, or each skew split would repeat its rows.
 fn of_union(node: &Node, columns: &Columns) -> Vec<Way> {
     let offered: Vec<Vec<Way>> = node.inputs.iter().map(|arm| ways(arm, columns)).collect();
     let together = |column: Option<Col>| {
-        let start = Way { cuts: vec![], follows: Vec::from_iter(column), gain: 0.0 };
+        let start = Way { by_input: vec![], follows: Vec::from_iter(column), gain: 0.0 };
         offered.iter().try_fold(start, |mut all, ways| {
             let fitting = ways.iter().filter(|way| column.is_none_or(|column| way.follows.contains(&column)));
             let way = best_of(fitting.cloned().collect())?;
-            all.cuts.extend(way.cuts);
+            all.by_input.extend(way.by_input);
             Some(Way { gain: all.gain + way.gain, ..all })
         })
     };

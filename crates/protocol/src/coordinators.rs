@@ -1,6 +1,6 @@
 //! What coordinators tell each other, so that each can show, cancel and make room for all queries.
 
-use berth_plan::{AttemptId, Error, FragmentId, Incarnation, QueryId, ReplicaKey, Version, WorkerId};
+use berth_types::{AttemptId, Error, FragmentId, Incarnation, QueryId, ReplicaKey, Version, WorkerId};
 use serde::{Deserialize, Serialize};
 
 use crate::call;
@@ -74,7 +74,7 @@ pub enum QueryKind {
     Running,
     /// It has taken a second or more.
     Slow,
-    /// Some of its work was retried or raced.
+    /// Some of its work was retried or hedged.
     Recovered,
     Failed,
 }
@@ -134,7 +134,7 @@ pub struct Totals {
     pub cpu_us: u64,
     pub instances: u32,
     pub retries: u32,
-    pub races: u32,
+    pub hedges: u32,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -153,10 +153,10 @@ pub struct AttemptRecord {
     pub worker: WorkerId,
     pub is_relay: bool,
     pub cause: AttemptCause,
-    /// The attempt whose work it redoes or races, and why.
+    /// The attempt whose work it redoes or hedges, and why.
     pub replaces: Option<(AttemptId, Trouble)>,
-    pub units: u32,
-    pub pieces: u32,
+    pub partitions: u32,
+    pub skew_splits: u32,
     pub cost_us: u64,
     /// What the worker had in flight when it was chosen.
     pub backlog_us: u64,
@@ -173,16 +173,16 @@ pub struct AttemptRecord {
 pub enum AttemptCause {
     First,
     Retry,
-    Race,
+    Hedge,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Trouble {
     /// It failed, or its output was lost.
     Lost,
-    Silent,
-    Lagging,
-    /// None: a setting races everything.
+    Suspected,
+    Straggler,
+    /// None: a setting hedges everything.
     Forced,
 }
 

@@ -1,6 +1,6 @@
 //! Commits, from a coordinator to workers, and repair, between workers.
 
-use berth_plan::{ClusterId, CommitId, Depth, Head, ReplicaKey, Result, SegmentId, WorkerId};
+use berth_types::{ClusterId, CommitId, Depth, Head, ReplicaKey, Result, SegmentId, WorkerId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -74,7 +74,7 @@ pub struct Describe {
     pub heads: Vec<(ReplicaKey, Head)>,
     pub depth: Depth,
 }
-call!(23, Bulk, Describe => Result<Vec<Option<Vec<berth_plan::Link>>>>);
+call!(23, Bulk, Describe => Result<Vec<Option<Vec<berth_types::Link>>>>);
 
 /// The reply is one page: the first of these, in order, with None for any that the peer lacks.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -8,9 +8,9 @@ pub mod query;
 /// Gives a message its number on the wire, its channel and the type of its reply.
 macro_rules! call {
     ($number:literal, $channel:ident, $call:ty => $reply:ty) => {
-        impl berth_transport::Call for $call {
+        impl berth_rpc::Call for $call {
             const NUMBER: u16 = $number;
-            const CHANNEL: berth_transport::Channel = berth_transport::Channel::$channel;
+            const CHANNEL: berth_rpc::Channel = berth_rpc::Channel::$channel;
             type Reply = $reply;
         }
     };

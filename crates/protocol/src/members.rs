@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use berth_plan::{Bucket, ClusterId, Head, ReplicaKey, Result, Table, Version, WorkerId, WriterId};
+use berth_types::{Bucket, ClusterId, Head, ReplicaKey, Result, Table, Version, WorkerId, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::call;
@@ -10,7 +10,7 @@ use crate::data::Addressee;
 
 /// Sent at start-up and every few seconds after. The first one makes the worker a member.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct CheckIn {
+pub struct Heartbeat {
     /// The worker's identity, which survives an empty disk.
     pub name: String,
     pub zone: String,
@@ -18,42 +18,42 @@ pub struct CheckIn {
     pub cores: u32,
     /// The cluster and the highest version that its disk remembers.
     pub seen: Option<(ClusterId, Version)>,
-    /// The [`Assignment::stamp`] of the last one that it has acted on in full.
+    /// The [`DesiredState::stamp`] of the last one that it has acted on in full.
     pub settled: Option<u64>,
     /// Replicas of its last assignment that it cannot serve yet.
     pub lagging: Vec<ReplicaKey>,
     /// Then it does not become an active member again by checking in.
     pub has_failed_disk: bool,
 }
-call!(30, Bulk, CheckIn => Result<CheckedIn>);
+call!(30, Bulk, Heartbeat => Result<CheckedIn>);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct CheckedIn {
     pub cluster: ClusterId,
     pub worker: WorkerId,
     /// Left out if nothing has changed since the settled one.
-    pub assignment: Option<Assignment>,
+    pub desired_state: Option<DesiredState>,
 }
 
 /// The intended state of one worker's disk, as of one version.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Assignment {
+pub struct DesiredState {
     pub version: Version,
     /// Equal for assignments that ask the same of the worker, whichever coordinator made them.
     pub stamp: u64,
     /// No query reads a version before this one, and none will.
-    pub floor: Version,
-    /// Every table that exists at any version from `floor` to `version`, even if the worker holds none of it.
+    pub watermark: Version,
+    /// Every table that exists at any version from `watermark` to `version`, even if the worker holds none of it.
     pub tables: Vec<AssignedTable>,
     /// Tables from this id up were made after `version`: the assignment says nothing of them.
-    pub next_table: berth_plan::TableId,
+    pub next_table: berth_types::TableId,
     pub fences: Fences,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AssignedTable {
     pub table: Table,
-    /// The buckets that it votes on at any version from the floor on. Whatever else it holds is a guest
+    /// The buckets that it votes on at any version from the watermark on. Whatever else it holds is a read replica
     /// copy, which it may drop once that has been out of use for a while.
     pub replicas: Vec<AssignedReplica>,
 }
@@ -62,8 +62,8 @@ pub struct AssignedTable {
 pub struct AssignedReplica {
     pub bucket: Bucket,
     pub head: Head,
-    /// The head at the floor. Commits up to it may be compacted; each later one must stay readable.
-    pub floor: Head,
+    /// The head at the watermark. Commits up to it may be compacted; each later one must stay readable.
+    pub watermark: Head,
 }
 
 /// Which commits can still win a swap after the assignment's version. The others are committed or aborted.
@@ -76,7 +76,7 @@ pub struct Fences {
 }
 
 /// Tells of a version that an embedded catalog has reached. The reply means that it is synced, and that
-/// every later [`CheckIn`] will report it.
+/// every later [`Heartbeat`] will report it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Remember {
     pub to: Addressee,
@@ -92,7 +92,7 @@ pub struct Locate {
 call!(31, Control, Locate => Result<Vec<Vec<SocketAddr>>>);
 
 impl Fences {
-    pub fn may_still_win(&self, commit: berth_plan::CommitId) -> bool {
+    pub fn may_still_win(&self, commit: berth_types::CommitId) -> bool {
         commit.writer >= self.next_writer
             || self.open.iter().any(|&(writer, lowest)| writer == commit.writer && commit.sequence >= lowest)
     }

@@ -3,8 +3,9 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use berth_plan::{
-    AttemptId, Bucket, Cut, Error, FragmentId, Head, Incarnation, QueryId, Share, Unit, WorkerId,
+use berth_types::{
+    Assignment, AttemptId, Bucket, Error, FragmentId, Head, Incarnation, Partition, QueryId, SplitBy,
+    WorkerId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,53 +18,53 @@ pub struct Run {
     pub query: QueryId,
     pub fragment: FragmentId,
     pub attempt: AttemptId,
-    /// Where to ask for the whereabouts of a bucket, or for a [`Detour`].
+    /// Where to ask for the whereabouts of a bucket, or for a [`ProxyFetch`].
     pub coordinator: SocketAddr,
     pub job: Job,
-    pub share: Share,
+    pub assignment: Assignment,
     /// One for each of the program's inputs.
-    pub feeds: Vec<Feed>,
+    pub input_sources: Vec<InputSource>,
     pub cost_us: u64,
-    pub terms: Terms,
+    pub limits: AttemptLimits,
 }
 call!(1, Control, Run => Report);
 
 /// What an attempt runs.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Job {
-    /// An encoded [`berth_plan::Program`].
-    Body(Bytes),
+    /// An encoded [`berth_types::Program`].
+    Fragment(Bytes),
     /// Collects its one feed and holds it, so that many readers need not each call many sources.
     Relay { partitioned: bool },
 }
 
 /// The limits and the priority that an attempt runs under.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Terms {
+pub struct AttemptLimits {
     /// An output up to this size goes back in the reply.
     pub inline_bytes_max: u32,
     /// For all of the query's attempts on this worker together.
     pub memory_bytes_max: Option<u64>,
     pub urgency: Urgency,
     /// How long to wait for a silent holder of an input.
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Urgency {
     /// Work that is due sooner runs first. It is negative for a query that is overdue.
-    pub due_in_us: i64,
+    pub deadline_in_us: i64,
     /// Known to be heavy, so it gives way to others from the start.
     pub is_background: bool,
 }
 
 /// Where one input of an attempt comes from.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub enum Feed {
+pub enum InputSource {
     /// The buckets to scan, ascending. Those left out are pruned, or empty at the query's version.
     Heads(Vec<(Bucket, Head)>),
     /// Rows that the coordinator forwards, and the attempts that hold the rest.
-    Rows { inline: Vec<Bytes>, held: Vec<Source> },
+    Rows { inline: Vec<Bytes>, materialized: Vec<Source> },
 }
 
 /// An attempt whose output a worker holds.
@@ -83,7 +84,7 @@ pub struct Report {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Done {
-    pub product: Product,
+    pub output_stats: OutputStats,
     /// The output itself, unless it is held or has no rows.
     pub inline: Option<Bytes>,
     pub usage: Usage,
@@ -91,12 +92,12 @@ pub struct Done {
 
 /// What a finished attempt made, and from how much.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Product {
+pub struct OutputStats {
     pub rows: u64,
     pub bytes: u64,
-    pub is_held: bool,
-    /// The units that got far more than their part of the rows.
-    pub heavy: Vec<(Unit, u64)>,
+    pub is_materialized: bool,
+    /// The partitions that got far more than their part of the rows.
+    pub heavy: Vec<(Partition, u64)>,
     /// For each input that is an exchange, the rows received; zero for a scan.
     pub received: Vec<u64>,
 }
@@ -108,7 +109,7 @@ pub struct Usage {
     pub streams_us: u64,
     pub wall_us: u64,
     pub scanned_rows: u64,
-    pub lanes: u32,
+    pub drivers: u32,
 }
 
 /// Why an attempt failed, by what the supervisor should do about it.
@@ -139,7 +140,7 @@ pub struct Fetch {
     pub query: QueryId,
     pub attempt: AttemptId,
     /// All rows, if none.
-    pub part: Option<(Share, Cut)>,
+    pub part: Option<(Assignment, SplitBy)>,
     pub cursor: u32,
 }
 // No page means that the output is gone, which is never the same as empty.
@@ -147,12 +148,12 @@ call!(2, Bulk, Fetch => Option<Page>);
 
 /// Asks the query's coordinator to make a fetch, for a reader that gets no answer from the holder.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Detour {
-    pub holder: WorkerId,
+pub struct ProxyFetch {
+    pub producer: WorkerId,
     pub fetch: Fetch,
-    pub patience: Duration,
+    pub timeout: Duration,
 }
-call!(6, Bulk, Detour => Option<Page>);
+call!(6, Bulk, ProxyFetch => Option<Page>);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Page {
@@ -188,7 +189,7 @@ call!(5, Control, Renew => Load);
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Failure {
-        use berth_plan::Code::{Busy, DiskFull, Unavailable};
+        use berth_types::Code::{Busy, DiskFull, Unavailable};
         match error.code {
             Busy | DiskFull | Unavailable => Failure::Worker(error),
             _ => Failure::Query(error),

@@ -4,10 +4,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use berth_plan::{ClusterId, Code, CommitId, Error, Head, ReplicaKey, Result, SegmentId};
 use berth_protocol::data::{CatchUp, Link, Linked, Stage};
+use berth_rpc::Router;
 use berth_storage::{Arrival, Store};
-use berth_transport::Router;
+use berth_types::{ClusterId, Code, CommitId, Error, Head, ReplicaKey, Result, SegmentId};
 use tokio::sync::{Mutex, Semaphore, oneshot};
 
 use crate::Replicas;

@@ -4,9 +4,9 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use berth_plan::{ClusterId, CommitId, ReplicaKey, Result, SegmentId};
 use berth_protocol::data::FetchSegments;
 use berth_storage::Arrival;
+use berth_types::{ClusterId, CommitId, ReplicaKey, Result, SegmentId};
 use futures::stream::{FuturesUnordered, StreamExt};
 use rustc_hash::FxHashSet;
 
@@ -35,10 +35,10 @@ impl Replicas {
         let coordinator = *self.coordinator.lock();
         let Some(coordinator) = coordinator.filter(|_| !gaps.segments.is_empty()) else { return false };
         let keys: FxHashSet<_> = gaps.segments.iter().map(|(key, _)| *key).collect();
-        let holders = self.locate(coordinator, keys.into_iter().collect()).await.unwrap_or_default();
+        let voters = self.locate(coordinator, keys.into_iter().collect()).await.unwrap_or_default();
         let nothing = &FetchSegments { cluster, segments: Vec::new() };
         let greet = |(peer, keys)| async move { self.call(peer, nothing).await.map(|_| (peer, keys)) };
-        let mut answers: FuturesUnordered<_> = holders.into_iter().map(greet).collect();
+        let mut answers: FuturesUnordered<_> = voters.into_iter().map(greet).collect();
         while !gaps.may_stop()
             && let Some(answer) = answers.next().await
         {

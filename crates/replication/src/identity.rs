@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use berth_plan::hash::mix;
-use berth_plan::{ClusterId, Code, Error, Result, Version, WorkerId};
+use berth_types::hash::mix;
+use berth_types::{ClusterId, Code, Error, Result, Version, WorkerId};
 use parking_lot::Mutex;
 
 use crate::folder::{self, CLUSTER_PREFIX};

@@ -1,12 +1,12 @@
 //! A worker's side of commits, repair and compaction: it keeps the store at what the cluster assigns, and
 //! lets queries read it.
 
-mod assignment;
-mod check_in;
 mod commit;
+mod desired_state;
 mod disk;
 mod folder;
 mod gaps;
+mod heartbeat;
 mod identity;
 mod metrics;
 mod pull;
@@ -19,16 +19,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use berth_plan::{Bucket, ClusterId, Code, Error, Head, ReplicaKey, Result, Scan, TableId, WorkerId};
 use berth_protocol::data::Addressee;
+use berth_rpc::{Call, Network, Router};
 use berth_storage::{Contents, Scanner, Store};
-use berth_transport::{Call, Network, Router};
+use berth_types::{Bucket, ClusterId, Code, Error, Head, ReplicaKey, Result, Scan, TableId, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, watch};
 
-use crate::assignment::Current;
 use crate::commit::Scribe;
+use crate::desired_state::Current;
 use crate::disk::Fault;
 use crate::identity::Identity;
 use crate::metrics::Counters;
@@ -60,7 +60,7 @@ pub struct Replicas {
     scribe: Scribe,
     pulls: Pulls,
     current: watch::Sender<Option<Current>>,
-    /// The one that last answered a check-in.
+    /// The one that last answered a heartbeat.
     coordinator: Mutex<Option<SocketAddr>>,
     /// Assigned replicas that it cannot serve yet.
     lagging: Mutex<FxHashSet<ReplicaKey>>,
@@ -169,15 +169,15 @@ impl Replicas {
         }
     }
 
-    /// `patience` bounds the peer's silence, and `deadline` the wait for one that answers probes and nothing else.
+    /// `timeout` bounds the peer's silence, and `deadline` the wait for one that answers probes and nothing else.
     async fn call_within<T>(
         &self,
         to: SocketAddr,
         call: &impl Call<Reply = Result<T>>,
-        patience: Duration,
+        timeout: Duration,
         deadline: Duration,
     ) -> Result<T> {
-        let reply = tokio::time::timeout(deadline, self.network.peer(to).call(call, patience)).await;
+        let reply = tokio::time::timeout(deadline, self.network.peer(to).call(call, timeout)).await;
         reply.map_err(|_| Code::Unavailable.error(format!("{to} did not answer in time")))??
     }
 

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use berth_plan::{ClusterId, Code, CommitId, Depth, Head, Link, ReplicaKey, Result, SegmentId};
 use berth_protocol::data::{Describe, FetchSegments};
 use berth_protocol::members::Locate;
+use berth_rpc::{Call, Router};
 use berth_storage::{Arrival, Intent};
-use berth_transport::{Call, Router};
+use berth_types::{ClusterId, Code, CommitId, Depth, Head, Link, ReplicaKey, Result, SegmentId};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::Replicas;
-use crate::assignment::Current;
+use crate::desired_state::Current;
 
 /// A page holds this much, and one more segment.
 const PAGE_BYTES: usize = 4 << 20;
@@ -28,7 +28,7 @@ pub(crate) const KEYS_PER_PULL: usize = 256;
 /// A peer may compact, or find its own copy damaged, between describing a head and sending it. And the holders
 /// of a replicated table may be slow to greet all the workers that want it at once.
 const ROUNDS: usize = 3;
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 /// For a peer that answers probes while its disk hangs.
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
 const BACKGROUND_BYTES_PER_SECOND: f64 = 100e6;
@@ -114,16 +114,16 @@ impl Replicas {
     ) -> Result<BTreeMap<SocketAddr, Vec<ReplicaKey>>> {
         let locate = Locate { keys };
         let mut peers: BTreeMap<SocketAddr, Vec<_>> = BTreeMap::new();
-        for (&key, holders) in locate.keys.iter().zip(self.call(coordinator, &locate).await?) {
-            for holder in holders.into_iter().filter(|holder| *holder != self.config.address) {
-                peers.entry(holder).or_default().push(key);
+        for (&key, voters) in locate.keys.iter().zip(self.call(coordinator, &locate).await?) {
+            for voter in voters.into_iter().filter(|voter| *voter != self.config.address) {
+                peers.entry(voter).or_default().push(key);
             }
         }
         Ok(peers)
     }
 
     pub(crate) async fn call<T, C: Call<Reply = Result<T>>>(&self, to: SocketAddr, call: &C) -> Result<T> {
-        self.call_within(to, call, PATIENCE, CALL_DEADLINE).await
+        self.call_within(to, call, TIMEOUT, CALL_DEADLINE).await
     }
 
     /// Claims only what it is fetching right now, so that a query or a commit can get a replica ahead of its turn.
@@ -206,11 +206,11 @@ impl Pull {
             return Ok(false);
         };
         let asks = self.replicas.locate(coordinator, lacking.keys().copied().collect()).await?;
-        let is_guest = |current: &Current| lacking.keys().all(|key| current.vote(*key).is_none());
-        let depth = if self.replicas.current.borrow().as_ref().is_some_and(is_guest) {
+        let is_read_replica = |current: &Current| lacking.keys().all(|key| current.vote(*key).is_none());
+        let depth = if self.replicas.current.borrow().as_ref().is_some_and(is_read_replica) {
             Depth::Head
         } else {
-            Depth::Floor
+            Depth::Watermark
         };
         let ask = |(peer, keys): (_, Vec<_>)| {
             let heads = keys.into_iter().map(|key| (key, lacking[&key])).collect();

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use berth_plan::{Head, ReplicaKey, Result};
 use berth_storage::Store;
+use berth_types::{Head, ReplicaKey, Result};
 
 use crate::Replicas;
-use crate::assignment::Current;
+use crate::desired_state::Current;
 
 /// A head that an assignment names may still be on its way here, since a majority is enough to commit.
 const IN_FLIGHT_GRACE: Duration = Duration::from_millis(200);
@@ -29,11 +29,11 @@ impl Replicas {
     }
 
     pub(crate) async fn keep_repairing(self: &Arc<Self>) {
-        let mut assignments = self.current.subscribe();
+        let mut desired_states = self.current.subscribe();
         let (mut whole_at, mut fruitless_passes) = (None, 0);
-        while assignments.changed().await.is_ok() {
-            let Some(current) = assignments.borrow_and_update().clone() else { continue };
-            let state = Some((current.assignment.stamp, self.store.damaged_segments()));
+        while desired_states.changed().await.is_ok() {
+            let Some(current) = desired_states.borrow_and_update().clone() else { continue };
+            let state = Some((current.desired_state.stamp, self.store.damaged_segments()));
             let pulled_bytes = self.counters.pulled_bytes.load(Relaxed);
             if state != whole_at {
                 match self.repair(current).await {

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use berth_plan::{Head, ReplicaKey, Result};
 use berth_storage::{ScrubCursor, Store, Vote};
+use berth_types::{Head, ReplicaKey, Result};
 use futures::stream::{self, StreamExt, TryStreamExt};
 
 use crate::Replicas;
-use crate::assignment::Current;
+use crate::desired_state::Current;
 
-/// With no new version there are still guest copies to expire.
+/// With no new version there are still read replica copies to expire.
 const IDLE_INTERVAL: Duration = Duration::from_secs(20);
 const KEYS_PER_JOB: usize = 512;
 /// It takes half of the cores, up to this many.
@@ -22,11 +22,11 @@ const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(60);
 
 impl Replicas {
     pub(crate) async fn keep_tidy(self: &Arc<Self>) {
-        let mut assignments = self.current.subscribe();
+        let mut desired_states = self.current.subscribe();
         let (mut tidy_at, mut last_error) = (None::<(u64, Instant)>, None);
-        while assignments.changed().await.is_ok() {
-            let Some(current) = assignments.borrow_and_update().clone() else { continue };
-            let stamp = current.assignment.stamp;
+        while desired_states.changed().await.is_ok() {
+            let Some(current) = desired_states.borrow_and_update().clone() else { continue };
+            let stamp = current.desired_state.stamp;
             let is_urgent = self.store.set_aside_bytes() > 0 || self.store.check_syncs().is_err();
             if !is_urgent
                 && tidy_at.is_some_and(|(tidied, at)| tidied == stamp && at.elapsed() < IDLE_INTERVAL)

@@ -7,9 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use berth_plan::{Bucket, BucketMap, GroupId, WorkerId, Zone};
 use berth_scheduler::placement::layout::{self, Member};
 use berth_scheduler::placement::*;
+use berth_types::{Bucket, BucketMap, GroupId, WorkerId, Zone};
 use rand::prelude::*;
 
 const WORKERS: u32 = 600;
@@ -45,14 +45,14 @@ impl Cluster {
             .unwrap()
     }
 
-    /// Gives guests to the buckets that would have them after five seconds of such bursts.
+    /// Gives read replicas to the buckets that would have them after five seconds of such bursts.
     fn warm_up(&mut self, mut query: impl FnMut() -> Vec<Work>, count: usize) {
-        let mut read_replicas = ReadReplicas::default();
+        let mut demand = ReadReplicas::default();
         for _ in 0..5 {
-            (0..count).for_each(|_| read_replicas.observe(GroupId(0), &query(), WORKERS as usize, FIXED_US));
-            read_replicas.tick(Duration::from_secs(1), |_| Some(&self.map), |_, _| 0, &self.reports);
+            (0..count).for_each(|_| demand.observe(GroupId(0), &query(), WORKERS as usize, FIXED_US));
+            demand.tick(Duration::from_secs(1), |_| Some(&self.map), |_, _| 0, &self.reports);
         }
-        self.extra = read_replicas.extra(GroupId(0)).clone();
+        self.extra = demand.extra(GroupId(0)).clone();
     }
 
     /// Each worker's work, and the number of instances.
@@ -60,11 +60,11 @@ impl Cluster {
         let mut ledgers = vec![self.reports.clone(); COORDINATORS];
         let (mut done_us, mut instances) = (vec![0.0; WORKERS as usize], 0);
         for (index, work) in queries.iter().enumerate() {
-            let ledger = &mut ledgers[index % COORDINATORS];
-            for instance in self.place(work, ledger, policy, random.random()).instances {
+            let tracked = &mut ledgers[index % COORDINATORS];
+            for instance in self.place(work, tracked, policy, random.random()).instances {
                 if policy.choice == Choice::Tracked {
-                    ledger[instance.worker.index()].backlog_us += instance.cost_us;
-                    ledger[instance.worker.index()].recent_us += instance.cost_us as f32;
+                    tracked[instance.worker.index()].backlog_us += instance.cost_us;
+                    tracked[instance.worker.index()].recent_us += instance.cost_us as f32;
                 }
                 done_us[instance.worker.index()] += instance.cost_us as f64;
                 instances += 1;
@@ -78,48 +78,52 @@ impl Cluster {
     fn best_possible_us(&self, queries: &[Vec<Work>]) -> f64 {
         let mut costs_us: BTreeMap<Bucket, f64> = BTreeMap::new();
         for work in queries.iter().flatten() {
-            *costs_us.entry(work.unit).or_default() += f64::from(work.cost_us + FIXED_US);
+            *costs_us.entry(work.partition).or_default() += f64::from(work.cost_us + FIXED_US);
         }
         let mut best_us: f64 = 0.0;
         while !costs_us.is_empty() {
             let mut loads: BTreeMap<WorkerId, f64> = BTreeMap::new();
             for (bucket, cost_us) in &costs_us {
                 self.map
-                    .holders(*bucket)
+                    .voters(*bucket)
                     .iter()
-                    .for_each(|holder| *loads.entry(*holder).or_default() += cost_us);
+                    .for_each(|voter| *loads.entry(*voter).or_default() += cost_us);
             }
             best_us = best_us.max(costs_us.values().sum::<f64>() / loads.len() as f64);
             let (lightest, _) = loads.into_iter().min_by(|a, b| a.1.total_cmp(&b.1)).unwrap();
-            costs_us.retain(|bucket, _| !self.map.holders(*bucket).contains(&lightest));
+            costs_us.retain(|bucket, _| !self.map.voters(*bucket).contains(&lightest));
         }
         best_us
     }
 }
 
 fn scan(cost_us: f32, skew: f32) -> Vec<Work> {
-    let work = |unit| Work { unit, piece: None, cost_us: if unit == 77 { skew * cost_us } else { cost_us } };
+    let work = |partition| Work {
+        partition,
+        skew_split: None,
+        cost_us: if partition == 77 { skew * cost_us } else { cost_us },
+    };
     (0..BUCKETS).map(work).collect()
 }
 
 /// Three of a thousand buckets, the n-th 1/n as often as the first.
 fn popular(random: &mut StdRng) -> Vec<Work> {
     let rank = |_| 1000f64.powf(random.random()) as u64;
-    let bucket = |rank| (berth_plan::hash::mix(rank) % u64::from(BUCKETS)) as Bucket;
+    let bucket = |rank| (berth_types::hash::mix(rank) % u64::from(BUCKETS)) as Bucket;
     let buckets: BTreeSet<Bucket> = (0..3).map(rank).map(bucket).collect();
-    buckets.into_iter().map(|unit| Work { unit, piece: None, cost_us: 5_000.0 }).collect()
+    buckets.into_iter().map(|partition| Work { partition, skew_split: None, cost_us: 5_000.0 }).collect()
 }
 
-/// Each with whether popular buckets have guests.
+/// Each with whether popular buckets have read replicas.
 fn policies() -> [(&'static str, Policy, bool); 6] {
-    let uncut = Policy { cutting: Cutting::Off, ..Policy::default() };
+    let uncut = Policy { skew_splitting: SkewSplitting::Off, ..Policy::default() };
     [
         ("least loaded by the last report", Policy { choice: Choice::LeastLoaded, ..uncut }, false),
         ("random", Policy { choice: Choice::Random, ..uncut }, false),
-        ("ledger, always widest, no cutting", Policy { width: Width::Widest, ..uncut }, false),
-        ("ledger, no cutting", uncut, false),
+        ("tracked, always widest, no cutting", Policy { width: Width::Widest, ..uncut }, false),
+        ("tracked, no cutting", uncut, false),
         ("tracked", Policy::default(), false),
-        ("ledger, with guests", Policy::default(), true),
+        ("tracked, with guests", Policy::default(), true),
     ]
 }
 
@@ -139,9 +143,9 @@ fn averaged<const N: usize>(trial: impl Fn(Cluster, &mut StdRng) -> [f64; N]) ->
 fn all_buckets(title: &str, work: Vec<Work>, count: usize) {
     println!("\n{title}\n\n| Policy | busiest / mean | busiest, ms | instances a query |\n|---|---|---|---|");
     let queries = vec![work; count];
-    for (name, policy, guests) in policies() {
+    for (name, policy, read_replicas) in policies() {
         let [ratio, busiest_ms, width] = averaged(|mut cluster, random| {
-            cluster.warm_up(|| queries[0].clone(), if guests { count } else { 0 });
+            cluster.warm_up(|| queries[0].clone(), if read_replicas { count } else { 0 });
             let (done_us, instances) = cluster.burst(&queries, policy, random);
             let mean_us = done_us.iter().sum::<f64>() / f64::from(WORKERS);
             [busiest(&done_us) / mean_us, busiest(&done_us) / 1e3, instances as f64 / count as f64]
@@ -154,10 +158,10 @@ fn popular_buckets() {
     println!(
         "\n150 queries of three popular buckets\n\n| Policy | busiest / the best the map allows |\n|---|---|"
     );
-    let [least_loaded, random, _, _, ledger, with_guests] = policies();
-    for (name, policy, guests) in [least_loaded, random, ledger, with_guests] {
+    let [least_loaded, random, _, _, tracked, with_read_replicas] = policies();
+    for (name, policy, read_replicas) in [least_loaded, random, tracked, with_read_replicas] {
         let [ratio] = averaged(|mut cluster, random| {
-            cluster.warm_up(|| popular(random), if guests { QUERIES } else { 0 });
+            cluster.warm_up(|| popular(random), if read_replicas { QUERIES } else { 0 });
             let queries: Vec<_> = (0..QUERIES).map(|_| popular(random)).collect();
             [busiest(&cluster.burst(&queries, policy, random).0) / cluster.best_possible_us(&queries)]
         });

@@ -4,8 +4,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use berth_plan::{Incarnation, QueryId};
 use berth_protocol::query::Renew;
+use berth_types::{Incarnation, QueryId};
 
 use crate::tuning::lease::TERM;
 
@@ -134,7 +134,7 @@ mod tests {
     }
 
     #[test]
-    fn a_silent_coordinator_loses_everything_and_others_nothing() {
+    fn a_suspected_coordinator_loses_everything_and_others_nothing() {
         let mut leases = Leases::default();
         leases.enter(NOW, query(0), || "silent");
         leases.enter(RENEW_EVERY, QueryId { coordinator: Incarnation(2), sequence: 0 }, || "heard");

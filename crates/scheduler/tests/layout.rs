@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use berth_plan::{BucketMap, WorkerId, Zone};
 use berth_scheduler::placement::layout::{Member, Move, deal, moves};
+use berth_types::{BucketMap, WorkerId, Zone};
 use proptest::prelude::*;
 
 fn members(zones: impl IntoIterator<Item = u16>) -> Vec<Member> {
@@ -15,7 +15,7 @@ fn three_zones(workers: u16) -> Vec<Member> {
 }
 
 fn held(map: &BucketMap, member: &Member) -> usize {
-    (0..map.buckets()).filter(|bucket| map.holders(*bucket).contains(&member.id)).count()
+    (0..map.buckets()).filter(|bucket| map.voters(*bucket).contains(&member.id)).count()
 }
 
 fn spread<'a>(map: &BucketMap, members: impl Iterator<Item = &'a Member>) -> usize {
@@ -26,12 +26,9 @@ fn spread<'a>(map: &BucketMap, members: impl Iterator<Item = &'a Member>) -> usi
 fn assert_in_most_zones(map: &BucketMap, members: &[Member]) {
     let zone_of: BTreeMap<_, _> = members.iter().map(|member| (member.id, member.zone)).collect();
     let zones = zone_of.values().collect::<BTreeSet<_>>().len();
-    for holders in (0..map.buckets()).map(|bucket| map.holders(bucket)) {
-        assert_eq!(holders.iter().collect::<BTreeSet<_>>().len(), holders.len());
-        assert_eq!(
-            holders.iter().map(|h| zone_of[h]).collect::<BTreeSet<_>>().len(),
-            zones.min(holders.len())
-        );
+    for voters in (0..map.buckets()).map(|bucket| map.voters(bucket)) {
+        assert_eq!(voters.iter().collect::<BTreeSet<_>>().len(), voters.len());
+        assert_eq!(voters.iter().map(|h| zone_of[h]).collect::<BTreeSet<_>>().len(), zones.min(voters.len()));
     }
 }
 
@@ -48,7 +45,7 @@ fn settle(map: &mut BucketMap, members: &[Member], most: usize) -> usize {
         count += batch.len();
         assert!(count < 3 * map.buckets() as usize * map.replicas(), "the moves never end");
         for Move { bucket, from, to } in batch {
-            *map.holders_mut(bucket).iter_mut().find(|holder| **holder == from).unwrap() = to;
+            *map.voters_mut(bucket).iter_mut().find(|voter| **voter == from).unwrap() = to;
         }
     }
 }
@@ -88,11 +85,11 @@ fn six_hundred_workers_each_have_about_sixteen_peers() {
     let map = deal(8192, 3, &members, 1);
     assert_eq!(spread(&map, members.iter()), 1);
     for member in &members {
-        let teams = (0..8192).map(|bucket| map.holders(bucket)).filter(|team| team.contains(&member.id));
+        let teams = (0..8192).map(|bucket| map.voters(bucket)).filter(|team| team.contains(&member.id));
         let peers = teams.flatten().collect::<BTreeSet<_>>().len() - 1;
         assert!((10..=24).contains(&peers), "{peers}");
     }
-    assert_ne!(map.holders(0), deal(8192, 3, &members, 2).holders(0));
+    assert_ne!(map.voters(0), deal(8192, 3, &members, 2).voters(0));
 }
 
 #[test]

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use berth_plan::{Bucket, BucketMap, Piece, WorkerId, Zone};
 use berth_scheduler::placement::layout::{self, Member};
 use berth_scheduler::placement::*;
+use berth_types::{Bucket, BucketMap, SkewSplit, WorkerId, Zone};
 use proptest::prelude::*;
 
 #[derive(Debug, Clone)]
@@ -30,7 +30,7 @@ impl Case {
             prefer: None,
             workers: members.iter().map(|member| WorkerView::idle(member.zone, 1)).collect(),
             avoid: Vec::new(),
-            work: (0..buckets).map(|unit| Work { unit, piece: None, cost_us }).collect(),
+            work: (0..buckets).map(|partition| Work { partition, skew_split: None, cost_us }).collect(),
             reread: Some(0.1),
             policy: Policy::default(),
             seed: 7,
@@ -55,10 +55,10 @@ impl Case {
         if self.avoid.contains(&worker) { Health::Down } else { self.workers[worker.index()].health }
     }
 
-    fn best_health(&self, unit: Option<u32>) -> Health {
+    fn best_health(&self, partition: Option<u32>) -> Health {
         let health = |worker: &WorkerId| self.health(*worker);
-        match unit.filter(|_| self.prefer.is_none()) {
-            Some(unit) => self.map.holders(unit).iter().map(health).min(),
+        match partition.filter(|_| self.prefer.is_none()) {
+            Some(partition) => self.map.voters(partition).iter().map(health).min(),
             None => (0..self.workers.len() as u32).map(|id| health(&WorkerId(id))).min(),
         }
         .unwrap()
@@ -84,11 +84,12 @@ fn policy() -> impl Strategy<Value = Policy> {
     let choice =
         prop_oneof![4 => Just(Choice::Tracked), 1 => Just(Choice::Random), 1 => Just(Choice::LeastLoaded)];
     let width = prop_oneof![Just(Width::Auto), Just(Width::Widest), Just(Width::Narrowest)];
-    let cutting = prop_oneof![Just(Cutting::Auto), Just(Cutting::Off), Just(Cutting::Always)];
-    (choice, width, cutting).prop_map(|(choice, width, cutting)| Policy {
+    let skew_splitting =
+        prop_oneof![Just(SkewSplitting::Auto), Just(SkewSplitting::Off), Just(SkewSplitting::Always)];
+    (choice, width, skew_splitting).prop_map(|(choice, width, skew_splitting)| Policy {
         choice,
         width,
-        cutting,
+        skew_splitting,
         ..Policy::default()
     })
 }
@@ -107,14 +108,14 @@ prop_compose! {
         reread in prop::option::of(0f32..1.5), policy in policy(), seed in any::<u64>(),
     ) -> Case {
         let members: Vec<_> = (0..).zip(&workers).map(|(id, view)| Member { id: WorkerId(id), zone: view.zone }).collect();
-        let work = costs.into_iter().flat_map(|(unit, (cost_us, cut))| {
-            let pieces = if cut { [0, 2].map(|index| Some(Piece { unit, index, of: 3 })).to_vec() } else { vec![None] };
-            pieces.into_iter().map(move |piece| Work { unit, piece, cost_us })
+        let work = costs.into_iter().flat_map(|(partition, (cost_us, cut))| {
+            let skew_splits = if cut { [0, 2].map(|index| Some(SkewSplit { partition, index, of: 3 })).to_vec() } else { vec![None] };
+            skew_splits.into_iter().map(move |skew_split| Work { partition, skew_split, cost_us })
         });
         let ids = |ids: Vec<u32>| ids.into_iter().map(WorkerId).collect();
         Case {
             map: layout::deal(128, replicas, &members, seed),
-            extra: extra.into_iter().map(|(bucket, guest)| (bucket, vec![WorkerId(guest)])).collect(),
+            extra: extra.into_iter().map(|(bucket, read_replica)| (bucket, vec![WorkerId(read_replica)])).collect(),
             prefer: prefer.map(ids), avoid: ids(avoid), work: work.collect(), workers, reread, policy, seed,
         }
     }
@@ -127,20 +128,20 @@ proptest! {
     fn the_work_is_covered_exactly_once(case in case()) {
         let Ok(solution) = case.try_place() else { return Ok(()) };
         prop_assert_eq!(&solution, &case.try_place().unwrap());
-        let mut placed: BTreeMap<u32, Vec<Option<Piece>>> = BTreeMap::new();
-        for Instance { share, .. } in &solution.instances {
-            prop_assert!(share.whole.is_sorted() && share.is_empty() == case.work.is_empty());
-            share.whole.iter().for_each(|unit| placed.entry(*unit).or_default().push(None));
-            share.pieces.iter().for_each(|piece| placed.entry(piece.unit).or_default().push(Some(*piece)));
+        let mut placed: BTreeMap<u32, Vec<Option<SkewSplit>>> = BTreeMap::new();
+        for Instance { assignment, .. } in &solution.instances {
+            prop_assert!(assignment.whole.is_sorted() && assignment.is_empty() == case.work.is_empty());
+            assignment.whole.iter().for_each(|partition| placed.entry(*partition).or_default().push(None));
+            assignment.skew_splits.iter().for_each(|skew_split| placed.entry(skew_split.partition).or_default().push(Some(*skew_split)));
         }
-        for asked in case.work.chunk_by(|a, b| a.unit == b.unit) {
-            let unit = asked[0].unit;
-            let mut parts = placed.remove(&unit).unwrap_or_default();
+        for asked in case.work.chunk_by(|a, b| a.partition == b.partition) {
+            let partition = asked[0].partition;
+            let mut parts = placed.remove(&partition).unwrap_or_default();
             parts.sort();
-            if parts != asked.iter().map(|work| work.piece).collect::<Vec<_>>() {
-                prop_assert!(case.reread.is_some() && case.policy.cutting != Cutting::Off && asked[0].piece.is_none());
+            if parts != asked.iter().map(|work| work.skew_split).collect::<Vec<_>>() {
+                prop_assert!(case.reread.is_some() && case.policy.skew_splitting != SkewSplitting::Off && asked[0].skew_split.is_none());
                 let of = parts.len().max(2) as u16;
-                prop_assert_eq!(parts, (0..of).map(|index| Some(Piece { unit, index, of })).collect::<Vec<_>>());
+                prop_assert_eq!(parts, (0..of).map(|index| Some(SkewSplit { partition, index, of })).collect::<Vec<_>>());
             }
         }
         prop_assert!(placed.is_empty());
@@ -153,19 +154,19 @@ proptest! {
     fn work_goes_to_the_healthiest_that_can_do_it_or_is_refused(case in case()) {
         let solution = match case.try_place() {
             Ok(solution) => solution,
-            Err(Unplaceable { unit }) => {
-                prop_assert_eq!(case.best_health(unit), Health::Down);
+            Err(Unplaceable { partition }) => {
+                prop_assert_eq!(case.best_health(partition), Health::Down);
                 return Ok(());
             }
         };
-        for Instance { worker, share, .. } in &solution.instances {
+        for Instance { worker, assignment, .. } in &solution.instances {
             prop_assert_ne!(case.health(*worker), Health::Down);
-            for unit in share.units() {
-                prop_assert_eq!(case.health(*worker), case.best_health(Some(unit)));
+            for partition in assignment.partitions() {
+                prop_assert_eq!(case.health(*worker), case.best_health(Some(partition)));
             }
-            for unit in share.whole.iter().filter(|_| case.prefer.is_none()) {
-                let is_guest = case.extra.get(unit).is_some_and(|guests| guests.contains(worker));
-                prop_assert!(is_guest || case.map.holders(*unit).contains(worker));
+            for partition in assignment.whole.iter().filter(|_| case.prefer.is_none()) {
+                let is_read_replica = case.extra.get(partition).is_some_and(|read_replicas| read_replicas.contains(worker));
+                prop_assert!(is_read_replica || case.map.voters(*partition).contains(worker));
             }
             if let Some(prefer) = case.prefer.as_ref().filter(|p| p.iter().any(|w| case.health(*w) == Health::Up)) {
                 prop_assert!(prefer.contains(worker));
@@ -224,51 +225,51 @@ fn with_no_queue_to_see_recent_work_decides() {
 fn noisy_loads_do_not_widen_a_query() {
     let mut case = Case::even(600, 8192, 10.0);
     for (id, view) in (0..).zip(&mut case.workers) {
-        view.backlog_us = (berth_plan::hash::mix(id) % 1000).pow(2);
+        view.backlog_us = (berth_types::hash::mix(id) % 1000).pow(2);
     }
     assert!(case.place().len() <= 240);
 }
 
 #[test]
-fn a_bucket_of_fifty_times_the_mean_is_cut_onto_the_same_guests_each_time() {
+fn a_bucket_of_fifty_times_the_mean_is_cut_onto_the_same_read_replicas_each_time() {
     let mut case = Case::even(60, 820, 100_000.0);
     case.work[17].cost_us *= 50.0;
     let mean_us = 869.0 * 100_000.0 / 60.0;
     assert!(costliest_us(&case.place()) < 1.2 * mean_us);
     let helpers = |case: &Case| -> BTreeSet<_> {
-        case.place().iter().filter(|i| !i.share.pieces.is_empty()).map(|i| i.worker).collect()
+        case.place().iter().filter(|i| !i.assignment.skew_splits.is_empty()).map(|i| i.worker).collect()
     };
     assert!(helpers(&case).len() > 3);
     assert_eq!(helpers(&case), helpers(&Case { seed: 8, ..case.clone() }));
 
     // Further copies are cold, and an idle cluster has no need of them.
-    let (first, holders) = (helpers(&case), case.map.holders(17).to_vec());
-    let mut guests: Vec<_> = (0..60).map(WorkerId).filter(|worker| !holders.contains(worker)).collect();
-    guests.sort_by_key(|guest| !first.contains(guest));
-    case.extra.insert(17, guests);
+    let (first, voters) = (helpers(&case), case.map.voters(17).to_vec());
+    let mut read_replicas: Vec<_> = (0..60).map(WorkerId).filter(|worker| !voters.contains(worker)).collect();
+    read_replicas.sort_by_key(|read_replica| !first.contains(read_replica));
+    case.extra.insert(17, read_replicas);
     first.iter().for_each(|worker| case.workers[worker.index()].recent_us = 1e6);
     assert_eq!(helpers(&case), first);
 
-    case.policy.cutting = Cutting::Off;
+    case.policy.skew_splitting = SkewSplitting::Off;
     assert!(costliest_us(&case.place()) > 3.0 * mean_us);
-    assert!(case.place().iter().all(|i| !i.share.whole.contains(&17) || holders.contains(&i.worker)));
+    assert!(case.place().iter().all(|i| !i.assignment.whole.contains(&17) || voters.contains(&i.worker)));
 }
 
 #[test]
-fn a_bucket_gets_fewer_pieces_the_more_of_its_cost_each_would_repeat() {
+fn a_bucket_gets_fewer_skew_splits_the_more_of_its_cost_each_would_repeat() {
     let mut case = Case::even(60, 820, 100_000.0);
     case.work[17].cost_us *= 50.0;
-    let pieces = [0.15, 0.35, 0.6].map(|reread| {
+    let skew_splits = [0.15, 0.35, 0.6].map(|reread| {
         case.reread = Some(reread);
-        case.place().iter().map(|instance| instance.share.pieces.len()).sum::<usize>()
+        case.place().iter().map(|instance| instance.assignment.skew_splits.len()).sum::<usize>()
     });
-    assert!(pieces[0] > 3 && pieces[1..] == [3, 0], "{pieces:?}");
+    assert!(skew_splits[0] > 3 && skew_splits[1..] == [3, 0], "{skew_splits:?}");
 }
 
 #[test]
-fn a_lost_share_is_spread_over_the_survivors() {
+fn a_lost_assignment_is_spread_over_the_survivors() {
     let mut case = Case::even(600, 8192, 2_000.0);
-    case.work.retain(|work| case.map.holders(work.unit).contains(&WorkerId(0)));
+    case.work.retain(|work| case.map.voters(work.partition).contains(&WorkerId(0)));
     case.avoid = vec![WorkerId(0)];
     assert!(costliest_us(&case.place()) < 5.0 * 2_000.0);
 }
@@ -281,7 +282,7 @@ fn partitions_go_in_runs_to_as_many_workers_as_they_pay_for() {
     assert_eq!(exchange(10.0).place().len(), 6);
     let mut heavy = exchange(1_000.0);
     assert_eq!(heavy.place().len(), 200);
-    assert!(heavy.place().iter().all(|i| i.share.whole.windows(2).all(|pair| pair[0] + 1 == pair[1])));
+    assert!(heavy.place().iter().all(|i| i.assignment.whole.windows(2).all(|pair| pair[0] + 1 == pair[1])));
     heavy.work[5].cost_us = 100_000.0;
     assert!(costliest_us(&heavy.place()) < 100_000.0 / 4.0);
 }
@@ -289,11 +290,12 @@ fn partitions_go_in_runs_to_as_many_workers_as_they_pay_for() {
 #[test]
 fn late_copies_of_a_cut_bucket_are_for_a_queue_and_not_for_a_faster_core() {
     let mut case = Case::even(60, 820, 0.0);
-    case.work = vec![Work { unit: 17, piece: None, cost_us: 60_000.0 }];
-    let mut copies = case.map.holders(17).to_vec();
-    let guests: Vec<_> = (0..60).map(WorkerId).filter(|worker| !copies.contains(worker)).take(29).collect();
-    copies.extend(&guests);
-    case.extra.insert(17, guests);
+    case.work = vec![Work { partition: 17, skew_split: None, cost_us: 60_000.0 }];
+    let mut copies = case.map.voters(17).to_vec();
+    let read_replicas: Vec<_> =
+        (0..60).map(WorkerId).filter(|worker| !copies.contains(worker)).take(29).collect();
+    copies.extend(&read_replicas);
+    case.extra.insert(17, read_replicas);
     let (early, late) = copies.split_at(24);
     let uses_late = |case: &Case| case.place().iter().any(|instance| late.contains(&instance.worker));
     assert!(case.place().len() > 1);

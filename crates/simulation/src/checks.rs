@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
-use berth_plan::{Code, Error, FragmentId};
+use berth_types::{Code, Error, FragmentId};
 
 use crate::queries::Query;
 use crate::scenario::Weather;
@@ -52,7 +52,7 @@ pub struct Ending {
 }
 
 /// For each fragment of a query, the longest computing time that one attempt has drawn. Retries do not add
-/// up and a slow worker's factor is left out, so neither a loop nor a race that was never run earns time.
+/// up and a slow worker's factor is left out, so neither a loop nor a hedge that was never run earns time.
 #[derive(Debug, Default)]
 pub struct Computing(BTreeMap<FragmentId, Duration>);
 

@@ -3,24 +3,24 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use berth_plan::{AttemptId, FragmentId, Incarnation, QueryId, WorkerId};
 use berth_protocol::query::{Failure, Renew};
 use berth_scheduler::admission::{
     AdmissionLimits, AdmissionQueue, Estimate, Occupancy, ResourceGroup, Verdict,
 };
 use berth_scheduler::supervisor::{
-    Action, Cause, Delivery, Event, Feeds, Order, Role, Sizes, Sources, Supervisor,
+    Action, Cause, Delivery, Event, InputSources, Order, Role, Sizes, Sources, Supervisor,
 };
+use berth_types::{AttemptId, FragmentId, Incarnation, QueryId, WorkerId};
 use rand::prelude::*;
 
 use crate::Bug;
 use crate::checks::{Ending, Outcome};
 use crate::fleet::{Fleet, Workers};
-use crate::network::{CONNECTION_PATIENCE, Message, Network, Read};
+use crate::network::{CONNECTION_TIMEOUT, Message, Network, Read};
 use crate::queries::bodies;
 use crate::rows::{self, Row};
 use crate::scenario::{Harm, Node};
-use crate::worker::{FETCH_PATIENCE, refusal};
+use crate::worker::{FETCH_TIMEOUT, refusal};
 
 const TICK: Duration = Duration::from_millis(50);
 /// One is in a resource group of its own.
@@ -102,9 +102,9 @@ impl Coordinator {
                     verdicts = self.admission.progress(network.now, id.sequence, call.cost_us);
                 }
                 let event = match outcome {
-                    Ok((product, rows)) => {
+                    Ok((output_stats, rows)) => {
                         query.inline.insert(attempt, rows);
-                        Event::Done(attempt, product)
+                        Event::Done(attempt, output_stats)
                     }
                     Err(Failure::Worker(_)) if let Some(zone) = death => Event::Died(attempt, zone),
                     Err(failure) => Event::Failed(attempt, failure),
@@ -202,24 +202,21 @@ impl Coordinator {
     }
 
     fn failed_calls(&self, network: &Network) -> Vec<Message> {
-        let has_failed = |worker, sent, patience| {
+        let has_failed = |worker, sent, timeout| {
             network.bug != Some(Bug::EndlessWait)
-                && network.has_failed(self.node, Node::Worker(worker), sent, patience)
+                && network.has_failed(self.node, Node::Worker(worker), sent, timeout)
         };
         let mut failed = Vec::new();
         for (&id, query) in &self.queries {
-            let calls = query
-                .calls
-                .iter()
-                .filter(|(_, call)| has_failed(call.worker, call.sent, CONNECTION_PATIENCE));
+            let calls =
+                query.calls.iter().filter(|(_, call)| has_failed(call.worker, call.sent, CONNECTION_TIMEOUT));
             failed.extend(calls.map(|(&attempt, _)| Message::Report {
                 query: id,
                 attempt,
                 outcome: Err(refusal("no answer")),
                 load: None,
             }));
-            let reading =
-                query.reading.filter(|(_, worker, sent)| has_failed(*worker, *sent, FETCH_PATIENCE));
+            let reading = query.reading.filter(|(_, worker, sent)| has_failed(*worker, *sent, FETCH_TIMEOUT));
             failed.extend(reading.map(|(read, ..)| Message::Page { read, rows: None }));
         }
         failed
@@ -268,11 +265,11 @@ impl Query {
         self.touched.insert(order.worker);
         self.calls
             .insert(order.attempt, Call { worker: order.worker, cost_us: order.task.cost_us, sent: now });
-        Message::Run { query: id, inline: self.forwarded(&order.task.feeds).into(), order }
+        Message::Run { query: id, inline: self.forwarded(&order.task.input_sources).into(), order }
     }
 
-    fn forwarded(&self, feeds: &Feeds) -> Vec<Vec<Row>> {
-        feeds
+    fn forwarded(&self, input_sources: &InputSources) -> Vec<Vec<Row>> {
+        input_sources
             .iter()
             .map(|sources| sources.as_deref().map_or(Vec::new(), |sources| self.rows(sources)))
             .collect()
@@ -290,14 +287,14 @@ impl Query {
         network: &mut Network,
     ) -> Option<Outcome> {
         let rows = match delivery {
-            Delivery::Merge(feeds) => {
+            Delivery::Merge(input_sources) => {
                 let model = &network.scenario.queries[self.position];
                 let last = FragmentId(model.graph.fragments.len() as u16 - 1);
-                bodies::run(model, last, &self.forwarded(&feeds), &mut network.random)
+                bodies::run(model, last, &self.forwarded(&input_sources), &mut network.random)
             }
-            Delivery::Read(sources) if sources.held.is_empty() => self.rows(&sources),
+            Delivery::Read(sources) if sources.materialized.is_empty() => self.rows(&sources),
             Delivery::Read(sources) => {
-                let (worker, source) = sources.held[0];
+                let (worker, source) = sources.materialized[0];
                 let read = Read { query: id, reader: None, input: 0, source };
                 self.reading = Some((read, worker, network.now));
                 network.send(node, Node::Worker(worker), Message::Fetch { read, part: None });
@@ -315,10 +312,10 @@ impl Query {
 /// The name under which an attempt is counted.
 pub fn kind_of(order: &Order) -> &'static str {
     match (order.cause, order.task.role) {
-        (Cause::Redo { .. }, _) => "redos",
-        (Cause::Race { .. }, _) => "races",
+        (Cause::Retry { .. }, _) => "redos",
+        (Cause::Hedge { .. }, _) => "races",
         (Cause::First, Role::Relay { .. }) => "relays",
-        (Cause::First, Role::Body) if order.task.share.pieces.is_empty() => "instances",
-        (Cause::First, Role::Body) => "instances with pieces",
+        (Cause::First, Role::Fragment) if order.task.assignment.skew_splits.is_empty() => "instances",
+        (Cause::First, Role::Fragment) => "instances with pieces",
     }
 }

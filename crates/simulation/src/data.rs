@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::num::Wrapping;
 use std::sync::Arc;
 
-use berth_plan::*;
 use berth_scheduler::placement::layout::{self, Member};
+use berth_types::*;
 use rand::prelude::*;
 
 use crate::rows::Row;
@@ -21,10 +21,10 @@ pub struct Data {
 
 impl Data {
     pub fn draw(buckets: u32, members: &[Member], random: &mut StdRng) -> Data {
-        let mut bucket = |unit: Bucket| -> Vec<Row> {
-            let count = if unit == 1 { 100 } else { random.random_range(0..4) };
+        let mut bucket = |partition: Bucket| -> Vec<Row> {
+            let count = if partition == 1 { 100 } else { random.random_range(0..4) };
             (0..count)
-                .map(|_| Row { unit, key: random.random(), value: random.random(), noise: Wrapping(0) })
+                .map(|_| Row { partition, key: random.random(), value: random.random(), noise: Wrapping(0) })
                 .collect()
         };
         let tables: Vec<Vec<Vec<Row>>> = (0..2).map(|_| (0..buckets).map(&mut bucket).collect()).collect();

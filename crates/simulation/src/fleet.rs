@@ -3,13 +3,13 @@
 
 use std::time::Duration;
 
-use berth_plan::WorkerId;
 use berth_protocol::query::{Load, Renew};
 use berth_scheduler::load::{LoadTracker, Membership};
 use berth_scheduler::placement::{Policy, ReadReplicas, Solution, Unplaceable};
-use berth_scheduler::supervisor::{Cluster, Demand, Race};
+use berth_scheduler::supervisor::{Cluster, Demand, HedgeReason};
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_scheduler::tuning::lease::{RENEW_EVERY, RENEWAL_TIMEOUT, RETRY_EVERY};
+use berth_types::WorkerId;
 use rand::prelude::*;
 
 use crate::Bug;
@@ -102,7 +102,7 @@ impl Cluster for Workers<'_> {
         self.fleet.renewals.len()
     }
 
-    fn is_silent(&self, worker: WorkerId) -> bool {
+    fn is_suspected(&self, worker: WorkerId) -> bool {
         self.fleet.tracker.is_suspected(worker)
     }
 
@@ -118,17 +118,17 @@ impl Cluster for Workers<'_> {
         if let Some(group) = demand.group {
             read_replicas.observe(group, demand.work, workers.len(), FIXED_COST_US);
         }
-        if self.network.bug == Some(Bug::UnitReadTwice)
+        if self.network.bug == Some(Bug::PartitionReadTwice)
             && !demand.avoid.is_empty()
             && let [first, second, ..] = solution.instances.as_mut_slice()
         {
-            first.share.whole.extend(second.share.whole.first());
-            first.share.whole.sort_unstable();
+            first.assignment.whole.extend(second.assignment.whole.first());
+            first.assignment.whole.sort_unstable();
         }
         Ok(solution)
     }
 
-    fn may_race(&mut self, why: Race, cost_us: u64) -> bool {
+    fn may_hedge(&mut self, why: HedgeReason, cost_us: u64) -> bool {
         self.fleet.tracker.try_hedge(why, cost_us)
     }
 }

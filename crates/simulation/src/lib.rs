@@ -22,8 +22,8 @@ pub use checks::{Counts, Violation};
 pub enum Bug {
     /// A worker leaves a row out of its output.
     DroppedRow,
-    /// A redo also reads a unit of another share.
-    UnitReadTwice,
+    /// A retry also reads a partition of another share.
+    PartitionReadTwice,
     /// A reader takes an output that is gone for an empty one.
     GoneIsEmpty,
     /// A replica that lacks the query's version answers with what it has.
@@ -46,5 +46,5 @@ pub struct Setup {
 
 pub fn run(setup: Setup) -> Result<Counts, Violation> {
     catch_unwind(|| world::World::new(setup).run())
-        .unwrap_or_else(|panic| Err(Violation::Panic(berth_plan::Error::from_panic(panic).message)))
+        .unwrap_or_else(|panic| Err(Violation::Panic(berth_types::Error::from_panic(panic).message)))
 }

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use berth_plan::{AttemptId, Cut, QueryId, Share, WorkerId, Zone};
 use berth_protocol::coordinators::InFlight;
-use berth_protocol::query::{Failure, Load, Product, Renew};
+use berth_protocol::query::{Failure, Load, OutputStats, Renew};
 use berth_scheduler::supervisor::Order;
+use berth_types::{Assignment, AttemptId, QueryId, SplitBy, WorkerId, Zone};
 use rand::prelude::*;
 
 use crate::Bug;
@@ -16,7 +16,7 @@ use crate::rows::Row;
 use crate::scenario::{Fault, Harm, Node, Scenario};
 
 /// A connection outlives a cut this long, and then delivers what was sent meanwhile.
-pub const CONNECTION_PATIENCE: Duration = Duration::from_secs(3);
+pub const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 const LATE_MAX_US: u64 = 1_500_000;
 
 #[derive(Debug, Clone)]
@@ -30,13 +30,13 @@ pub enum Message {
     Report {
         query: QueryId,
         attempt: AttemptId,
-        outcome: Result<(Product, Vec<Row>), Failure>,
+        outcome: Result<(OutputStats, Vec<Row>), Failure>,
         /// None if the call has failed.
         load: Option<Load>,
     },
     Fetch {
         read: Read,
-        part: Option<Rc<(Share, Cut)>>,
+        part: Option<Rc<(Assignment, SplitBy)>>,
     },
     Page {
         read: Read,
@@ -140,15 +140,15 @@ impl Network {
             let is_dead = |harm| matches!(harm, Harm::Kill | Harm::PowerLoss);
             let held_until =
                 self.faults(*to).filter(|fault| fault.harm == Harm::Pause).map(|fault| fault.until).max();
-            match (message, self.cuts(*from, *to).map(|fault| fault.until).max()) {
+            match (message, self.by_input(*from, *to).map(|fault| fault.until).max()) {
                 (Message::Harm(_), _) => return envelope,
                 (Message::Tick | Message::Arrive(_) | Message::Cancel(_), _) if self.has(*to, is_dead) => {
                     let back =
                         self.faults(*to).filter(|fault| is_dead(fault.harm)).map(|fault| fault.until).max();
                     self.post(back.expect("it is dead"), envelope);
                 }
-                (_, Some(until)) if until < *sent + CONNECTION_PATIENCE => self.post(until, envelope),
-                (_, Some(_)) => self.lose(CONNECTION_PATIENCE, envelope),
+                (_, Some(until)) if until < *sent + CONNECTION_TIMEOUT => self.post(until, envelope),
+                (_, Some(_)) => self.lose(CONNECTION_TIMEOUT, envelope),
                 _ if self.has(*to, |harm| harm == Harm::Kill) => self.lose(Duration::ZERO, envelope),
                 _ if self.has(*to, is_dead) => {}
                 _ => match held_until {
@@ -176,22 +176,25 @@ impl Network {
         let stopped = self
             .faults(peer)
             .filter(|fault| matches!(fault.harm, Harm::Kill | Harm::PowerLoss | Harm::Pause));
-        let since =
-            stopped.chain(self.cuts(node, peer)).chain(self.cuts(peer, node)).map(|fault| fault.from).min();
+        let since = stopped
+            .chain(self.by_input(node, peer))
+            .chain(self.by_input(peer, node))
+            .map(|fault| fault.from)
+            .min();
         since.map_or(Duration::ZERO, |since| self.now - since)
     }
 
     /// Whether the transport has given up by now on a call that `node` made to `peer` at `sent`: after a
-    /// reset, or a silence of `patience`.
-    pub fn has_failed(&self, node: Node, peer: Node, sent: Duration, patience: Duration) -> bool {
+    /// reset, or a silence of `timeout`.
+    pub fn has_failed(&self, node: Node, peer: Node, sent: Duration, timeout: Duration) -> bool {
         let involved = self.scenario.faults.iter().filter(|fault| fault.node == peer || fault.node == node);
         involved.filter(|fault| fault.from <= self.now && sent < fault.until).any(|fault| {
             let lasted = fault.until.min(self.now).saturating_sub(fault.from);
             match fault.harm {
                 Harm::Kill => fault.node == peer,
-                Harm::PowerLoss => fault.node == peer && (lasted >= patience || fault.until <= self.now),
-                Harm::Pause => fault.node == peer && lasted >= patience,
-                _ => (fault.cuts(node, peer) || fault.cuts(peer, node)) && lasted >= patience,
+                Harm::PowerLoss => fault.node == peer && (lasted >= timeout || fault.until <= self.now),
+                Harm::Pause => fault.node == peer && lasted >= timeout,
+                _ => (fault.by_input(node, peer) || fault.by_input(peer, node)) && lasted >= timeout,
             }
         })
     }
@@ -203,13 +206,13 @@ impl Network {
         was_killed.then(|| self.scenario.members[worker.index()].zone)
     }
 
-    fn cuts(&self, from: Node, to: Node) -> impl Iterator<Item = &Fault> {
-        self.faults(from).chain(self.faults(to)).filter(move |fault| fault.cuts(from, to))
+    fn by_input(&self, from: Node, to: Node) -> impl Iterator<Item = &Fault> {
+        self.faults(from).chain(self.faults(to)).filter(move |fault| fault.by_input(from, to))
     }
 
     /// A message is lost only with its connection, so a caller that waits for it gets an error.
     fn lose(&mut self, delay: Duration, Envelope { from, to, message, .. }: Envelope) {
-        let reset = Failure::Worker(berth_plan::Code::Unavailable.error("the connection was reset"));
+        let reset = Failure::Worker(berth_types::Code::Unavailable.error("the connection was reset"));
         let (caller, message) = match message {
             Message::Run { query, order, .. } => {
                 (from, Message::Report { query, attempt: order.attempt, outcome: Err(reset), load: None })
@@ -246,7 +249,7 @@ impl Network {
 }
 
 impl Fault {
-    fn cuts(&self, from: Node, to: Node) -> bool {
+    fn by_input(&self, from: Node, to: Node) -> bool {
         let is_between_workers = matches!((from, to), (Node::Worker(_), Node::Worker(_)));
         from != to
             && match self.harm {

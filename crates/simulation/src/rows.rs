@@ -2,28 +2,35 @@
 
 use std::num::Wrapping;
 
-use berth_plan::{Cut, Share, Unit, hash};
+use berth_types::{Assignment, Partition, SplitBy, hash};
 
 pub type Number = Wrapping<u64>;
 
 #[derive(Debug, Clone, Copy)]
 pub struct Row {
-    pub unit: Unit,
-    /// Decides its piece.
+    pub partition: Partition,
+    /// Decides its skew split.
     pub key: u64,
-    /// Every attempt gives each unit the same sum of these.
+    /// Every attempt gives each partition the same sum of these.
     pub value: Number,
-    /// These add up to zero within an attempt, and to anything within a unit.
+    /// These add up to zero within an attempt, and to anything within a partition.
     pub noise: Number,
 }
 
 /// The rows that are a share's, or all of them.
-pub fn select<'a>(rows: &'a [Row], part: Option<(&'a Share, &'a Cut)>) -> impl Iterator<Item = Row> + 'a {
+pub fn select<'a>(
+    rows: &'a [Row],
+    part: Option<(&'a Assignment, &'a SplitBy)>,
+) -> impl Iterator<Item = Row> + 'a {
     rows.iter().copied().filter(move |row| {
-        part.is_none_or(|(share, cut)| {
-            let mut pieces = share.pieces.iter().filter(|piece| piece.unit == row.unit);
-            share.whole.binary_search(&row.unit).is_ok()
-                || pieces.any(|piece| *cut == Cut::Repeat || hash::piece(row.key, piece.of) == piece.index)
+        part.is_none_or(|(assignment, split_by)| {
+            let mut skew_splits =
+                assignment.skew_splits.iter().filter(|skew_split| skew_split.partition == row.partition);
+            assignment.whole.binary_search(&row.partition).is_ok()
+                || skew_splits.any(|skew_split| {
+                    *split_by == SplitBy::Repeat
+                        || hash::skew_split(row.key, skew_split.of) == skew_split.index
+                })
         })
     })
 }

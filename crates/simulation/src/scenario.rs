@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use berth_plan::*;
 use berth_scheduler::placement::layout::Member;
+use berth_types::*;
 use rand::prelude::*;
 
 use crate::data::Data;

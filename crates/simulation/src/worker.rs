@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use berth_plan::{AttemptId, Code, Cut, Input, QueryId, WorkerId};
-use berth_protocol::query::{Failure, Load, Product};
+use berth_protocol::query::{Failure, Load, OutputStats};
 use berth_scheduler::lease::Leases;
 use berth_scheduler::supervisor::{Order, Role};
+use berth_types::{AttemptId, Code, Input, QueryId, SplitBy, WorkerId};
 use rand::prelude::*;
 
 use crate::Bug;
@@ -17,7 +17,7 @@ use crate::rows::{self, Row};
 use crate::scenario::{Harm, Node};
 
 const TICK: Duration = Duration::from_millis(250);
-pub const FETCH_PATIENCE: Duration = Duration::from_millis(1200);
+pub const FETCH_TIMEOUT: Duration = Duration::from_millis(1200);
 const ROW_BYTES: u64 = 1000;
 
 pub struct Worker {
@@ -28,7 +28,7 @@ pub struct Worker {
 #[derive(Default)]
 struct Holdings {
     running: BTreeMap<AttemptId, Attempt>,
-    held: BTreeMap<AttemptId, Vec<Row>>,
+    materialized: BTreeMap<AttemptId, Vec<Row>>,
 }
 
 struct Attempt {
@@ -64,15 +64,16 @@ impl Worker {
                 self.start(attempt, &inline, network);
             }
             Message::Fetch { read, part } => {
-                let held = self.leases.get(read.query).and_then(|holdings| holdings.held.get(&read.source));
-                let part = part.as_deref().map(|(share, cut)| (share, cut));
-                let rows = held.map(|rows| rows::select(rows, part).collect());
+                let materialized =
+                    self.leases.get(read.query).and_then(|holdings| holdings.materialized.get(&read.source));
+                let part = part.as_deref().map(|(assignment, split_by)| (assignment, split_by));
+                let rows = materialized.map(|rows| rows::select(rows, part).collect());
                 network.send(self.node(), from, Message::Page { read, rows });
             }
             Message::Page { read, rows } => self.receive(read, rows, network),
             Message::Computed { query, attempt } => self.finish(query, attempt, network),
             Message::Abort { query, attempt } => {
-                self.leases.get(query).map(|holdings| holdings.held.remove(&attempt));
+                self.leases.get(query).map(|holdings| holdings.materialized.remove(&attempt));
                 self.fail(query, attempt, refusal("aborted"), network);
             }
             Message::Release(query) => {
@@ -88,7 +89,7 @@ impl Worker {
             Message::Harm(Harm::Kill | Harm::PowerLoss) => self.leases = Leases::default(),
             Message::Harm(Harm::LoseOutputs) => {
                 for query in self.queries().collect::<Vec<_>>() {
-                    self.leases.get(query).expect("it is listed").held.clear();
+                    self.leases.get(query).expect("it is listed").materialized.clear();
                 }
             }
             Message::Harm(_) => {}
@@ -131,7 +132,7 @@ impl Worker {
         let mut failed = Vec::new();
         for attempt in self.leases.iter().flat_map(|(_, holdings)| holdings.running.values()) {
             let has_failed =
-                |peer| network.has_failed(self.node(), Node::Worker(peer), attempt.began, FETCH_PATIENCE);
+                |peer| network.has_failed(self.node(), Node::Worker(peer), attempt.began, FETCH_TIMEOUT);
             failed.extend(attempt.awaited.iter().find(|(_, peer)| has_failed(**peer)).map(|(read, _)| *read));
         }
         failed.into_iter().for_each(|read| self.receive(read, None, network));
@@ -145,26 +146,28 @@ impl Worker {
         let scenario = network.scenario.clone();
         let program = &scenario.queries[network.positions[&query]].graph.fragment(task.fragment).program;
         let mut lacks_version = false;
-        for (input, feed) in task.feeds.iter().enumerate() {
-            let cut = match task.role {
-                Role::Relay { partitioned, .. } => partitioned.then_some(&Cut::Repeat),
-                Role::Body => program.inputs[input].is_partitioned().then(|| program.cut(input)),
+        for (input, input_source) in task.input_sources.iter().enumerate() {
+            let split_by = match task.role {
+                Role::Relay { partitioned, .. } => partitioned.then_some(&SplitBy::Repeat),
+                Role::Fragment => program.inputs[input].is_partitioned().then(|| program.split_by(input)),
             };
-            let part = cut.map(|cut| (&task.share, cut));
-            let Some(sources) = feed else {
+            let part = split_by.map(|split_by| (&task.assignment, split_by));
+            let Some(sources) = input_source else {
                 let Input::Scan(scan) = &program.inputs[input] else {
                     unreachable!("an exchange has a feed")
                 };
-                let (table, units) = (&scenario.data.tables[scan.table.0 as usize], task.share.units());
-                let is_stale = !units.iter().all(|bucket| self.can_read(*bucket, network));
+                let (table, partitions) =
+                    (&scenario.data.tables[scan.table.0 as usize], task.assignment.partitions());
+                let is_stale = !partitions.iter().all(|bucket| self.can_read(*bucket, network));
                 lacks_version |= is_stale && network.bug != Some(Bug::StaleReplica);
-                let scanned = units.iter().flat_map(|bucket| rows::select(&table[*bucket as usize], part));
+                let scanned =
+                    partitions.iter().flat_map(|bucket| rows::select(&table[*bucket as usize], part));
                 attempt.inputs.push(scanned.skip(usize::from(is_stale)).collect());
                 continue;
             };
             attempt.inputs.push(rows::select(&inline[input], part).collect());
-            let part = part.map(|(share, cut)| Rc::new((share.clone(), cut.clone())));
-            for &(worker, source) in &sources.held {
+            let part = part.map(|(assignment, split_by)| Rc::new((assignment.clone(), split_by.clone())));
+            for &(worker, source) in &sources.materialized {
                 let read = Read { query, reader: Some(id), input, source };
                 attempt.awaited.insert(read, worker);
                 network.send(self.node(), Node::Worker(worker), Message::Fetch { read, part: part.clone() });
@@ -177,13 +180,13 @@ impl Worker {
         }
     }
 
-    /// A guest needs a holder to copy from.
+    /// A read replica needs a holder to copy from.
     fn can_read(&self, bucket: u32, network: &Network) -> bool {
         let is_fresh = |worker: WorkerId| !network.has(Node::Worker(worker), |harm| harm == Harm::Stale);
-        let serves = |holder: &WorkerId| {
-            is_fresh(*holder) && network.silence(self.node(), Node::Worker(*holder)).is_zero()
+        let serves = |producer: &WorkerId| {
+            is_fresh(*producer) && network.silence(self.node(), Node::Worker(*producer)).is_zero()
         };
-        is_fresh(self.id) && network.scenario.data.map.holders(bucket).iter().any(serves)
+        is_fresh(self.id) && network.scenario.data.map.voters(bucket).iter().any(serves)
     }
 
     fn receive(&mut self, read: Read, rows: Option<Vec<Row>>, network: &mut Network) {
@@ -224,7 +227,7 @@ impl Worker {
         let (task, scenario) = (&attempt.order.task, network.scenario.clone());
         let mut output = match task.role {
             Role::Relay { .. } => attempt.inputs[0].clone(),
-            Role::Body => {
+            Role::Fragment => {
                 let model = &scenario.queries[network.positions[&query]];
                 bodies::run(model, task.fragment, &attempt.inputs, &mut network.random)
             }
@@ -233,21 +236,26 @@ impl Worker {
             output.pop();
         }
         let (rows, bytes) = (output.len() as u64, output.len() as u64 * ROW_BYTES);
-        let mut by_unit: BTreeMap<u32, u64> = BTreeMap::new();
-        output.iter().for_each(|row| *by_unit.entry(row.unit).or_default() += 1);
-        let received =
-            |(feed, rows): (&Option<_>, &Vec<Row>)| if feed.is_some() { rows.len() as u64 } else { 0 };
-        let product = Product {
+        let mut by_partition: BTreeMap<u32, u64> = BTreeMap::new();
+        output.iter().for_each(|row| *by_partition.entry(row.partition).or_default() += 1);
+        let received = |(input_source, rows): (&Option<_>, &Vec<Row>)| {
+            if input_source.is_some() { rows.len() as u64 } else { 0 }
+        };
+        let output_stats = OutputStats {
             rows,
             bytes,
-            is_held: rows > 0 && bytes >= u64::from(attempt.order.inline_bytes_max),
-            heavy: by_unit.into_iter().filter(|(_, rows)| *rows > 1).collect(),
-            received: task.feeds.iter().zip(&attempt.inputs).map(received).collect(),
+            is_materialized: rows > 0 && bytes >= u64::from(attempt.order.inline_bytes_max),
+            heavy: by_partition.into_iter().filter(|(_, rows)| *rows > 1).collect(),
+            received: task.input_sources.iter().zip(&attempt.inputs).map(received).collect(),
         };
-        if product.is_held {
-            self.leases.get(query).expect("it was running").held.insert(id, std::mem::take(&mut output));
+        if output_stats.is_materialized {
+            self.leases
+                .get(query)
+                .expect("it was running")
+                .materialized
+                .insert(id, std::mem::take(&mut output));
         }
-        self.report(&attempt, Ok((product, output)), network);
+        self.report(&attempt, Ok((output_stats, output)), network);
         self.vacate_if_empty(query);
     }
 
@@ -262,7 +270,7 @@ impl Worker {
         if self
             .leases
             .get(query)
-            .is_some_and(|holdings| holdings.running.is_empty() && holdings.held.is_empty())
+            .is_some_and(|holdings| holdings.running.is_empty() && holdings.materialized.is_empty())
         {
             self.leases.vacate(query);
         }
@@ -277,7 +285,7 @@ impl Worker {
     fn report(
         &self,
         attempt: &Attempt,
-        outcome: Result<(Product, Vec<Row>), Failure>,
+        outcome: Result<(OutputStats, Vec<Row>), Failure>,
         network: &mut Network,
     ) {
         let load = Some(self.load(attempt.coordinator, network));

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use berth_plan::Code;
+use berth_types::Code;
 use rand::prelude::*;
 
 use crate::Setup;

@@ -44,7 +44,7 @@ fn every_planted_bug_is_caught() {
         let shows = |seed| simulate(seed, Some(bug)).is_err_and(|violation| is_expected(&violation));
         assert!((0..500).any(shows), "{bug:?} went unnoticed");
     };
-    for bug in [Bug::DroppedRow, Bug::UnitReadTwice, Bug::StaleReplica] {
+    for bug in [Bug::DroppedRow, Bug::PartitionReadTwice, Bug::StaleReplica] {
         caught(bug, |violation| matches!(violation, Violation::WrongAnswer(_)));
     }
     caught(Bug::GoneIsEmpty, |violation| matches!(violation, Violation::InternalError(..)));

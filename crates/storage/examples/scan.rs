@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use arrow::array::*;
-use berth_plan::SegmentId;
-use berth_plan::*;
 use berth_storage::{Arrival, Store, Vote, segment};
+use berth_types::SegmentId;
+use berth_types::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -99,7 +99,7 @@ fn load(store: &Store, table: &Table, buckets: u32, rows_each: usize, flushes: u
     let links: Vec<_> = (0..buckets).map(|bucket| (key(bucket), Head::EMPTY, flushes)).collect();
     assert_eq!(store.link(commit, Vec::new(), &links).unwrap(), []);
     let head = Head::EMPTY.then(commit);
-    let votes: Vec<_> = (0..buckets).map(|bucket| (key(bucket), Vote { head, floor: head })).collect();
+    let votes: Vec<_> = (0..buckets).map(|bucket| (key(bucket), Vote { head, watermark: head })).collect();
     time("compact", buckets, 1, |_| usize::from(store.compact(&votes).unwrap()));
     store.reclaim().unwrap();
     head
@@ -137,7 +137,7 @@ fn main() {
     scan("cold: 30 days, 4 columns", 1, &[DAY, 3, 5, 6], 30, &[]);
     let votes: Vec<_> = heads
         .iter()
-        .map(|&(bucket, head)| (ReplicaKey { table: table.id, bucket }, Vote { head, floor: head }))
+        .map(|&(bucket, head)| (ReplicaKey { table: table.id, bucket }, Vote { head, watermark: head }))
         .collect();
     time("warm the other 5 columns", buckets, 1, |_| {
         store.warm(&votes);

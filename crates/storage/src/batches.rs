@@ -5,7 +5,7 @@ use std::mem::take;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
-use berth_plan::{ColumnType, Error, Result};
+use berth_types::{ColumnType, Error, Result};
 
 use crate::gather::Gather;
 use crate::segment::Shape;

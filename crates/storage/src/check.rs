@@ -6,13 +6,13 @@ use std::sync::Arc;
 
 use arrow::array::StringViewArray;
 use arrow::util::bit_util::get_bit;
-use berth_plan::{ColumnRange, KeySet, TextTest, Value, same_bytes, text_hashes};
+use berth_types::{ColumnRange, KeySet, TextTest, Value, same_bytes, text_hashes};
 
 use crate::decoded::{Decoded, Values, each_width, number, string};
 use crate::select::{Rows, Selection};
 use crate::zone::Zone;
 
-/// A sieve is tried on this many rows, and given up once it has kept over three in four.
+/// A runtime filter is tried on this many rows, and given up once it has kept over three in four.
 const TRIAL_ROWS: usize = 512;
 
 pub(crate) struct Check {
@@ -36,7 +36,7 @@ impl Check {
         Check { column, passes, is_required: true, seen: 0, kept: 0 }
     }
 
-    pub fn sieve(column: usize, passes: Passes) -> Check {
+    pub fn runtime_filter(column: usize, passes: Passes) -> Check {
         Check { is_required: false, ..Check::required(column, passes) }
     }
 
@@ -48,7 +48,7 @@ impl Check {
                 Value::Number(_) => unreachable!("a range has its column's type"),
             })
         };
-        let (sieve, test) = match (text(&range.low), text(&range.high)) {
+        let (runtime_filter, test) = match (text(&range.low), text(&range.high)) {
             (Included(low), Included(high)) if low == high => (
                 KeySet::of_texts(text_hashes(&StringViewArray::from_iter_values([low]))),
                 TextTest::new(move |text| same_bytes(text, high.as_bytes())),
@@ -63,8 +63,9 @@ impl Check {
                 (None, TextTest::new(contains))
             }
         };
-        let sieve = sieve.map(|keys| Check::sieve(range.column, Passes::Among(Arc::new(keys))));
-        sieve.into_iter().chain([Check::required(range.column, Passes::Text(test))])
+        let runtime_filter =
+            runtime_filter.map(|keys| Check::runtime_filter(range.column, Passes::Among(Arc::new(keys))));
+        runtime_filter.into_iter().chain([Check::required(range.column, Passes::Text(test))])
     }
 
     pub fn is_worthwhile(&self) -> bool {

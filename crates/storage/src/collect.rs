@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use berth_plan::{CommitId, Head, Link, ReplicaKey, TableId};
+use berth_types::{CommitId, Head, Link, ReplicaKey, TableId};
 use rustc_hash::FxHashSet;
 
 use crate::Store;
@@ -12,18 +12,18 @@ use crate::store::CHANGES_PER_LOCK;
 
 /// How long fetched segments wait for their link.
 const PULL_GRACE: Duration = Duration::from_secs(600);
-/// A guest has no floor. If a query does read further back than this, it fetches that head again.
-const GUEST_LINKS: usize = 32;
+/// A read replica has no watermark. If a query does read further back than this, it fetches that head again.
+const READ_REPLICA_LINKS: usize = 32;
 
 /// What the cluster asked of this worker at one version. It may be old: whatever has happened since must
 /// come out as a commit that may still win, a table that is not dropped, or a copy that is in use.
 pub trait Intent {
     fn is_dropped(&self, table: TableId) -> bool;
-    /// None for a guest copy.
+    /// None for a read replica copy.
     fn vote(&self, key: ReplicaKey) -> Option<Vote>;
     fn may_still_win(&self, commit: CommitId) -> bool;
-    /// How long a guest copy outlives its last use; None for ever.
-    fn guest_lifetime(&self, table: TableId) -> Option<Duration>;
+    /// How long a read replica copy outlives its last use; None for ever.
+    fn read_replica_lifetime(&self, table: TableId) -> Option<Duration>;
 }
 
 /// What a worker must keep of a bucket whose commits it votes on.
@@ -31,7 +31,7 @@ pub trait Intent {
 pub struct Vote {
     pub head: Head,
     /// No earlier head is read again.
-    pub floor: Head,
+    pub watermark: Head,
 }
 
 impl Store {
@@ -82,7 +82,7 @@ impl Replica {
         }
         // By the clock, not by `now`: only an intent from well after the last use can tell of a move.
         let idle_since = *self.idle_since.get_or_insert_with(Instant::now);
-        intent.guest_lifetime(key.table).is_some_and(|lifetime| now > idle_since + lifetime)
+        intent.read_replica_lifetime(key.table).is_some_and(|lifetime| now > idle_since + lifetime)
             && !self.segments.values().any(|segment| intent.may_still_win(segment.label.commit))
     }
 
@@ -91,7 +91,7 @@ impl Replica {
             return;
         }
         let chain: FxHashSet<Head> = self.chain(head).map(|entry| entry.link.head).collect();
-        // Those that a shortcut passes over may still be read. They go when the floor reaches them.
+        // Those that a shortcut passes over may still be read. They go when the watermark reaches them.
         let lowest = self.chain(head).last().map_or(0, |entry| entry.link.height);
         // A compacted link is committed, so one that is not on the chain is from after the intent.
         let keep = |link: &Link| {
@@ -109,7 +109,7 @@ impl Replica {
 
     /// Those below a shortcut that has enough above it.
     fn drop_old_links(&mut self) {
-        let mut older = self.entries.iter().rev().skip(GUEST_LINKS);
+        let mut older = self.entries.iter().rev().skip(READ_REPLICA_LINKS);
         if let Some(shortcut) =
             older.find(|entry| entry.link.parent == Head::EMPTY && entry.contents.is_some())
         {

@@ -1,13 +1,13 @@
 //! Replaces a chain of links by one link from the empty head, and merges its small segments.
 //!
 //! The head gets such a link, its *shortcut*, at once, since that is what dashboards read. The links below stay
-//! for the queries that read older versions. They go when the floor gets its own, which is marked as compacted.
+//! for the queries that read older versions. They go when the watermark gets its own, which is marked as compacted.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{Array, ArrayRef};
-use berth_plan::{Error, Head, Link, ReplicaKey, Result, SegmentId};
+use berth_types::{Error, Head, Link, ReplicaKey, Result, SegmentId};
 
 use crate::merging::Lots;
 use crate::stored::Segment;
@@ -29,7 +29,7 @@ struct Fold {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Reach {
-    Floor,
+    Watermark,
     Head,
 }
 
@@ -38,7 +38,7 @@ impl Store {
     /// Nothing is synced: the links that it replaces stay on disk until [`Store::reclaim`] has synced their successor.
     pub fn compact(&self, votes: &[(ReplicaKey, Vote)]) -> Result<bool> {
         // The head first, while its links still tell which commit each segment came with.
-        Ok(self.fold_all(votes, Reach::Head)? | self.fold_all(votes, Reach::Floor)?)
+        Ok(self.fold_all(votes, Reach::Head)? | self.fold_all(votes, Reach::Watermark)?)
     }
 
     fn fold_all(&self, votes: &[(ReplicaKey, Vote)], reach: Reach) -> Result<bool> {
@@ -60,21 +60,21 @@ impl Store {
     fn fold(&self, key: ReplicaKey, vote: Vote, reach: Reach) -> Option<Fold> {
         let replicas = self.replicas.read();
         let replica = replicas.get(&key)?;
-        let head = if reach == Reach::Floor { vote.floor } else { vote.head };
+        let head = if reach == Reach::Watermark { vote.watermark } else { vote.head };
         let entry = replica.entry(head).filter(|entry| entry.contents.is_some())?;
         let is_due = match reach {
-            Reach::Floor => replica.entries[0].link.height < entry.link.height,
+            Reach::Watermark => replica.entries[0].link.height < entry.link.height,
             Reach::Head => entry.link.parent != Head::EMPTY,
         };
-        // A load takes several merges. The later ones wait for the floor, which frees the sources of each.
-        let is_at_rest = reach == Reach::Floor && vote.floor == vote.head;
+        // A load takes several merges. The later ones wait for the watermark, which frees the sources of each.
+        let is_at_rest = reach == Reach::Watermark && vote.watermark == vote.head;
         if !(is_due || is_at_rest && entry.link.segments.len() > 1) {
             return None;
         }
         let mut lots = Lots::default();
         for below in replica.chain(head).collect::<Vec<_>>().into_iter().rev() {
             lots.add(below.link.segments.iter().map(|id| replica.segments[id].clone()));
-            // Merging at a floor that the head has left would be for nobody.
+            // Merging at a watermark that the head has left would be for nobody.
             if head == vote.head {
                 lots.join_smallest();
             }
@@ -82,7 +82,7 @@ impl Store {
         if !is_due && lots.iter().all(|lot| lot.len() == 1) {
             return None;
         }
-        let compacted = reach == Reach::Floor;
+        let compacted = reach == Reach::Watermark;
         let Link { height, commit, .. } = entry.link;
         drop(replicas);
         self.merge_lots(

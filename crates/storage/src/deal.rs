@@ -1,12 +1,12 @@
-//! Deals a bucket's rows to pieces, before anything is copied out of the cache.
+//! Deals a bucket's rows to skew splits, before anything is copied out of the cache.
 //!
-//! Replicas merge their segments at different times, so only a row's values can say which piece it is in. Every
-//! piece must therefore look at every row, and the hash is one that a processor works out for several at once.
+//! Replicas merge their segments at different times, so only a row's values can say which skew split it is in. Every
+//! skew split must therefore look at every row, and the hash is one that a processor works out for several at once.
 
 use std::ops::Range;
 
 use arrow::util::bit_util::get_bit;
-use berth_plan::{ColumnType, Piece, hash};
+use berth_types::{ColumnType, SkewSplit, hash};
 
 use crate::decoded::{Decoded, Values, each_width, number, string};
 use crate::select::pick;
@@ -20,7 +20,7 @@ const CHUNK_ROWS: usize = 1024;
 pub(crate) struct Dealer {
     /// Positions in the table.
     by: Vec<(usize, ColumnType)>,
-    /// The piece has the hashes from `first` to `first + span`.
+    /// The skew split has the hashes from `first` to `first + span`.
     first: u32,
     span: u32,
     hashes: Vec<u32>,
@@ -28,8 +28,9 @@ pub(crate) struct Dealer {
 }
 
 impl Dealer {
-    pub fn new(by: Vec<(usize, ColumnType)>, piece: Piece) -> Dealer {
-        let [start, end] = [0, 1].map(|next| ((u64::from(piece.index) + next) << 32) / u64::from(piece.of));
+    pub fn new(by: Vec<(usize, ColumnType)>, skew_split: SkewSplit) -> Dealer {
+        let [start, end] =
+            [0, 1].map(|next| ((u64::from(skew_split.index) + next) << 32) / u64::from(skew_split.of));
         Dealer {
             by,
             first: start as u32,
@@ -39,7 +40,7 @@ impl Dealer {
         }
     }
 
-    /// Appends to `picked` those of `rows` that are the piece's.
+    /// Appends to `picked` those of `rows` that are the skew split's.
     pub fn pick(&mut self, columns: &Columns, rows: Range<usize>, picked: &mut Vec<u32>) {
         let (first, span) = (self.first, self.span);
         for start in rows.clone().step_by(CHUNK_ROWS) {

@@ -3,7 +3,7 @@
 use arrow::array::{Array, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::*;
-use berth_plan::{ColumnType, fingerprint, text_hash};
+use berth_types::{ColumnType, fingerprint, text_hash};
 use rustc_hash::FxHashMap;
 
 use crate::prefetch::{prefetch, prefetch_rows};

@@ -9,7 +9,7 @@ use arrow::array::{
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use arrow::util::bit_util::get_bit;
-use berth_plan::ColumnType;
+use berth_types::ColumnType;
 
 use crate::decoded::{Decoded, Values, each_width, long_string, moved, number};
 use crate::select::Rows;

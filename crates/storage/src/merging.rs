@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use berth_plan::SegmentId;
+use berth_types::SegmentId;
 
 use crate::stored::Segment;
 

@@ -5,7 +5,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::time::UNIX_EPOCH;
 
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 use rustix::fs::{Access, Advice, access, fadvise};
 
 use crate::Store;

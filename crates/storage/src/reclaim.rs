@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use berth_plan::{Link, ReplicaKey, Result};
+use berth_types::{Link, ReplicaKey, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;

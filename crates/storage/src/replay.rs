@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use berth_plan::{Code, Error, ReplicaKey, Result};
+use berth_types::{Code, Error, ReplicaKey, Result};
 
 use crate::Store;
 use crate::log::frame::{self, FORMAT_VERSION, Foreign};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
-use berth_plan::{Head, Link, SegmentId};
+use berth_types::{Head, Link, SegmentId};
 
 use crate::Contents;
 use crate::stored::Segment;

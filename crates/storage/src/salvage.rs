@@ -9,7 +9,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use berth_plan::{Depth, Head, ReplicaKey, Result};
+use berth_types::{Depth, Head, ReplicaKey, Result};
 use rustc_hash::FxHashSet;
 
 use crate::log::{Log, Pack};
@@ -38,7 +38,7 @@ impl Store {
         if self.set_aside_bytes() == 0 || now < *self.set_aside_at.lock() + RELEASE_AFTER {
             return;
         }
-        let owed = votes.flat_map(|(key, vote)| [(key, vote.head), (key, vote.floor)]);
+        let owed = votes.flat_map(|(key, vote)| [(key, vote.head), (key, vote.watermark)]);
         if self.lacking(owed).is_empty() {
             tracing::info!("every replica here is complete: releasing the packs that were set aside");
             self.log.packs().iter().for_each(|pack| pack.set_aside.store(false, SeqCst));
@@ -62,8 +62,8 @@ impl Store {
     }
 
     fn copy_from(&self, disk: &Store, key: ReplicaKey, head: Head) -> Result<()> {
-        let Some(chain) = disk.chain(key, head, Depth::Floor) else { return Ok(()) };
-        let (links, missing) = self.shortfall(key, chain, Depth::Floor);
+        let Some(chain) = disk.chain(key, head, Depth::Watermark) else { return Ok(()) };
+        let (links, missing) = self.shortfall(key, chain, Depth::Watermark);
         for (commit, id) in missing {
             let segment = disk.replicas.read()[&key].segments.get(&id).cloned();
             // A link that lists a segment which is still damaged proves nothing, and the others may be enough.

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_plan::{ColumnType, Cutoff, Piece, Result, Scan, Sieve, Test};
+use berth_types::{ColumnType, Cutoff, Result, RuntimeFilter, Scan, SkewSplit, Test};
 use smallvec::SmallVec;
 
 use crate::batches::Batches;
@@ -64,7 +64,7 @@ struct Filter {
     spans: Vec<(usize, Zone)>,
     /// In the order in which they are made.
     checks: Vec<Check>,
-    /// If only a piece is wanted.
+    /// If only a skew split is wanted.
     dealer: Option<Dealer>,
     /// Of a top N by the column that segments are sorted by.
     cutoff: Option<(usize, Arc<Cutoff>)>,
@@ -104,18 +104,20 @@ impl Scanner {
         self
     }
 
-    /// Reads only one piece of the rows. Their values in `by`, which are positions in a batch, decide which.
-    pub fn piece(mut self, piece: Piece, by: &[usize]) -> Scanner {
+    /// Reads only one skew split of the rows. Their values in `by`, which are positions in a batch, decide which.
+    pub fn skew_split(mut self, skew_split: SkewSplit, by: &[usize]) -> Scanner {
         if let Some((filter, batches)) = &mut self.reader {
-            filter.dealer = Some(Dealer::new(by.iter().map(|at| batches.column(*at)).collect(), piece));
+            filter.dealer = Some(Dealer::new(by.iter().map(|at| batches.column(*at)).collect(), skew_split));
         }
         self
     }
 
-    /// Leaves out the rows that `sieves` reject, as far as that pays.
-    pub fn through(mut self, sieves: Vec<Sieve>) -> Scanner {
+    /// Leaves out the rows that `runtime_filters` reject, as far as that pays.
+    pub fn through(mut self, runtime_filters: Vec<RuntimeFilter>) -> Scanner {
         if let Some((filter, batches)) = &mut self.reader {
-            sieves.into_iter().for_each(|sieve| filter.add(batches.column(sieve.column), sieve.test));
+            runtime_filters.into_iter().for_each(|runtime_filter| {
+                filter.add(batches.column(runtime_filter.column), runtime_filter.test)
+            });
         }
         self
     }
@@ -221,7 +223,7 @@ impl Filter {
             (Some(zone), Passes::Among(_)) => self.spans.push((column, zone)),
             (Some(zone), _) => self.limits.push((column, zone)),
         }
-        self.checks.push(Check::sieve(column, passes));
+        self.checks.push(Check::runtime_filter(column, passes));
     }
 
     fn read(&mut self, store: &Store, mut window: Window, batches: &mut Batches) -> Result<()> {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use berth_plan::{Bucket, Code, CommitId, Depth, Error, Head, Link, ReplicaKey, Result, SegmentId, TableId};
+use berth_types::{Bucket, Code, CommitId, Depth, Error, Head, Link, ReplicaKey, Result, SegmentId, TableId};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -25,7 +25,7 @@ const READ_TOGETHER: usize = 32;
 
 /// How many changes are made before readers, who are on the I/O thread, get the lock back.
 pub(crate) const CHANGES_PER_LOCK: usize = 256;
-/// A guest, which never compacts, takes a peer's compacted chain once its own is this much longer.
+/// A read replica, which never compacts, takes a peer's compacted chain once its own is this much longer.
 const CHAIN_SLACK: usize = 32;
 
 /// An index in memory of every replica, over the log on disk that holds them.
@@ -278,7 +278,7 @@ impl Store {
         let link = |entry: &Entry| entry.link.clone();
         Some(match depth {
             Depth::Head => replica.chain(head).map(link).collect(),
-            Depth::Floor => {
+            Depth::Watermark => {
                 let older = replica.entries.iter().rev().skip_while(|entry| entry.link.head != head);
                 older.filter(|entry| entry.contents.is_some()).map(link).collect()
             }
@@ -294,7 +294,7 @@ impl Store {
     ) -> (Vec<Link>, Vec<(CommitId, SegmentId)>) {
         let (replicas, absent) = (self.replicas.read(), Replica::default());
         let replica = replicas.get(&key).unwrap_or(&absent);
-        if depth == Depth::Floor {
+        if depth == Depth::Watermark {
             chain.retain(|link| !replica.holds(link.head));
         } else if let Some(shared) = chain.iter().position(|link| replica.holds(link.head))
             && replica.chain(chain[shared].head).count() <= chain.len() + CHAIN_SLACK

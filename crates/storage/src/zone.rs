@@ -6,7 +6,7 @@ use std::ops::{Bound, Not, RangeInclusive};
 use arrow::array::{Array, AsArray};
 use arrow::compute::{max, max_boolean, max_string_view, min, min_boolean, min_string_view};
 use arrow::datatypes::*;
-use berth_plan::{ColumnRange, ColumnType, Value};
+use berth_types::{ColumnRange, ColumnType, Value};
 use serde::{Deserialize, Serialize};
 
 /// Bounds on the values that are not NULL. Text is ranked by its first 16 bytes, so that a zone has a

@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
-use berth_plan::SegmentId;
-use berth_plan::*;
 use berth_storage::{Arrival, Intent, ScrubCursor, Store, Vote, segment};
+use berth_types::SegmentId;
+use berth_types::*;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -76,7 +76,7 @@ impl Intent for Catalog {
     fn may_still_win(&self, commit: CommitId) -> bool {
         commit.sequence >= self.lowest_open
     }
-    fn guest_lifetime(&self, _: TableId) -> Option<Duration> {
+    fn read_replica_lifetime(&self, _: TableId) -> Option<Duration> {
         Some(Duration::from_secs(60))
     }
 }
@@ -96,7 +96,7 @@ struct World {
     store: Arc<Store>,
     /// Gets every commit, and no fault.
     peer: (Arc<Store>, TempDir),
-    /// For each bucket, from the floor on: a head, its rows, and whether the store owes it.
+    /// For each bucket, from the watermark on: a head, its rows, and whether the store owes it.
     history: Vec<Vec<(Head, Vec<i64>, bool)>>,
     pending: Vec<Pending>,
     next_sequence: u64,
@@ -119,7 +119,7 @@ impl World {
             pending: Vec::new(),
             next_sequence: 0,
             heard: Catalog {
-                votes: vec![Vote { head: Head::EMPTY, floor: Head::EMPTY }; BUCKETS],
+                votes: vec![Vote { head: Head::EMPTY, watermark: Head::EMPTY }; BUCKETS],
                 lowest_open: 0,
                 dropped: false,
             },
@@ -130,7 +130,7 @@ impl World {
 
     fn catalog(&self) -> Catalog {
         let vote =
-            |history: &Vec<(Head, _, _)>| Vote { head: history.last().unwrap().0, floor: history[0].0 };
+            |history: &Vec<(Head, _, _)>| Vote { head: history.last().unwrap().0, watermark: history[0].0 };
         let lowest_open = self.pending.first().map_or(self.next_sequence, |pending| pending.commit.sequence);
         Catalog { votes: self.history.iter().map(vote).collect(), lowest_open, dropped: false }
     }
@@ -278,11 +278,11 @@ impl World {
                 }
             }
             15 => World::tidy(&self.peer.0, &self.catalog()),
-            16 => self.pull(bucket, Depth::Floor),
+            16 => self.pull(bucket, Depth::Watermark),
             17 if self.random.random() => self.restart(),
             17 => {
                 // A pull is not synced, so it leaves something to tear.
-                self.pull(bucket, Depth::Floor);
+                self.pull(bucket, Depth::Watermark);
                 self.lose_power();
             }
             18 if may_damage => self.damage(),
@@ -305,7 +305,7 @@ impl World {
         self.pending.clear();
         self.history.iter_mut().for_each(|history| drop(history.drain(..history.len() - 1)));
         assert_eq!(self.store.scrub(ScrubCursor::default(), u64::MAX), None);
-        (0..BUCKETS).for_each(|bucket| self.pull(bucket, Depth::Floor));
+        (0..BUCKETS).for_each(|bucket| self.pull(bucket, Depth::Watermark));
         (0..3).for_each(|_| World::tidy(&self.store, &self.catalog()));
         let mut rows = 0;
         for bucket in 0..BUCKETS {
@@ -353,29 +353,29 @@ fn a_pack_that_a_power_cut_left_empty_is_deleted() {
 }
 
 #[test]
-fn a_floor_that_stays_leaves_every_head_readable_and_the_newest_in_few_segments() {
+fn a_watermark_that_stays_leaves_every_head_readable_and_the_newest_in_few_segments() {
     let mut world = World::new(0);
-    let holder = world.peer.0.clone();
+    let voter = world.peer.0.clone();
     for sequence in 0..200 {
         let (commit, row) = (CommitId { writer: WriterId(1), sequence }, sequence as i64);
         let (parent, ..) = *world.history[0].last().unwrap();
         let arrival =
             Arrival { key: key(0), id: SegmentId::staged(commit, 0), commit, bytes: encode(&[row]) };
-        holder.link(commit, vec![arrival], &[(key(0), parent, 1)]).unwrap();
+        voter.link(commit, vec![arrival], &[(key(0), parent, 1)]).unwrap();
         world.history[0].push((parent.then(commit), (0..=row).collect(), false));
         world.next_sequence += 1;
         if sequence % 2 == 1 {
-            World::tidy(&holder, &world.catalog());
+            World::tidy(&voter, &world.catalog());
         }
         world.pull(0, Depth::Head);
         World::tidy(&world.store, &Catalog { votes: Vec::new(), ..world.catalog() });
     }
     for (head, rows, _) in &world.history[0] {
-        assert!(values(&holder, 0, *head).as_ref() == Some(rows));
+        assert!(values(&voter, 0, *head).as_ref() == Some(rows));
     }
     let (newest, rows, _) = world.history[0].last().unwrap();
     assert_eq!(
-        holder.chain(key(0), *newest, Depth::Head).unwrap().iter().flat_map(|link| &link.segments).count(),
+        voter.chain(key(0), *newest, Depth::Head).unwrap().iter().flat_map(|link| &link.segments).count(),
         1
     );
     assert!(values(&world.store, 0, *newest).as_ref() == Some(rows));
@@ -383,7 +383,7 @@ fn a_floor_that_stays_leaves_every_head_readable_and_the_newest_in_few_segments(
 
     let empty = tempfile::tempdir().unwrap();
     world.store = Store::open(empty.path(), 0).unwrap();
-    world.pull(0, Depth::Floor);
+    world.pull(0, Depth::Watermark);
     for (head, rows, _) in &world.history[0] {
         assert!(values(&world.store, 0, *head).as_ref() == Some(rows), "a refilled holder lacks {head}");
     }
@@ -398,8 +398,8 @@ fn replicas_that_compact_at_different_moments_have_the_same_segments() {
         let (parent, ..) = *world.history[0].last().unwrap();
         let (head, bytes) = (parent.then(commit), encode(&vec![0; world.random.random_range(1..300)]));
         world.history[0].push((head, Vec::new(), false));
-        let behind_floor = world.history[0].len().saturating_sub(6);
-        world.history[0].drain(..behind_floor);
+        let behind_watermark = world.history[0].len().saturating_sub(6);
+        world.history[0].drain(..behind_watermark);
         world.next_sequence += 1;
         let is_compared = sequence % 50 == 49;
         for store in &stores {
@@ -420,7 +420,7 @@ fn replicas_that_compact_at_different_moments_have_the_same_segments() {
 }
 
 #[test]
-fn a_guest_copy_goes_only_when_idle_and_decided() {
+fn a_read_replica_copy_goes_only_when_idle_and_decided() {
     let world = World::new(0);
     let (commit, store) = (CommitId { writer: WriterId(1), sequence: 5 }, &world.store);
     let arrival = Arrival { key: key(0), id: SegmentId::staged(commit, 0), commit, bytes: encode(&[7]) };

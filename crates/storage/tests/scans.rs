@@ -7,9 +7,9 @@ use arrow::array::*;
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
-use berth_plan::SegmentId;
-use berth_plan::*;
 use berth_storage::{Arrival, Store, Vote, segment};
+use berth_types::SegmentId;
+use berth_types::*;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -168,7 +168,7 @@ fn fill(store: &Store, random: &mut SmallRng, most_rows: usize) -> Fixture {
         heads.push((bucket, Head::EMPTY.then(COMMIT)));
         if random.random() {
             let head = Head::EMPTY.then(COMMIT);
-            store.compact(&[(key, Vote { head, floor: head })]).unwrap();
+            store.compact(&[(key, Vote { head, watermark: head })]).unwrap();
         }
     }
     Fixture { table, rows, spreads, heads }
@@ -191,7 +191,12 @@ fn random_range(fixture: &Fixture, random: &mut SmallRng) -> Option<ColumnRange>
     (!matches!(kind, ColumnType::Real | ColumnType::Double)).then_some(ColumnRange { column, low, high })
 }
 
-fn random_sieve(fixture: &Fixture, columns: &[usize], column: usize, random: &mut SmallRng) -> Option<Sieve> {
+fn random_runtime_filter(
+    fixture: &Fixture,
+    columns: &[usize],
+    column: usize,
+    random: &mut SmallRng,
+) -> Option<RuntimeFilter> {
     use ColumnType::*;
     let kind = fixture.table.columns[columns[column]].kind;
     if !matches!(kind, SmallInt | Integer | BigInt | Date | Timestamp | TimestampTz | Text) || random.random()
@@ -199,21 +204,21 @@ fn random_sieve(fixture: &Fixture, columns: &[usize], column: usize, random: &mu
         return None;
     }
     if kind == Text && random.random() {
-        return Some(Sieve { column, test: Test::Text(TextTest::new(|text| text.len() % 3 == 0)) });
+        return Some(RuntimeFilter { column, test: Test::Text(TextTest::new(|text| text.len() % 3 == 0)) });
     }
     let share = random.random_range(0.0..1.0);
     let values = fixture.rows.iter().filter_map(|row| row[columns[column]].as_ref());
     let keys = values.filter(|_| random.random_bool(share * share)).map(key);
     let keys = KeySet::of(&keys.collect::<Vec<_>>())?;
     if kind == Text || random.random() {
-        return Some(Sieve { column, test: Test::Among(keys.into()) });
+        return Some(RuntimeFilter { column, test: Test::Among(keys.into()) });
     }
     if random.random() {
-        return Some(Sieve { column, test: Test::Between(keys.least()..=keys.greatest()) });
+        return Some(RuntimeFilter { column, test: Test::Between(keys.least()..=keys.greatest()) });
     }
     let cutoff = Cutoff::default();
     cutoff.narrow(keys.least()..=keys.greatest());
-    Some(Sieve { column, test: Test::Cutoff(cutoff.into()) })
+    Some(RuntimeFilter { column, test: Test::Cutoff(cutoff.into()) })
 }
 
 fn key(value: &Value) -> i64 {
@@ -252,21 +257,27 @@ fn check(seed: u64, most_rows: usize) {
                 .as_ref()
                 .is_some_and(|value| (range.low.as_ref(), range.high.as_ref()).contains(value))
         };
-        let sieves: Vec<_> = (0..columns.len())
-            .filter_map(|column| random_sieve(&fixture, &columns, column, random))
+        let runtime_filters: Vec<_> = (0..columns.len())
+            .filter_map(|column| random_runtime_filter(&fixture, &columns, column, random))
             .collect();
-        let passes = |row: &Row, sieve: &Sieve| passes(&row[columns[sieve.column]], &sieve.test);
-        let select = |ranges: &[&ColumnRange], sieves: &[Sieve]| {
+        let passes = |row: &Row, runtime_filter: &RuntimeFilter| {
+            passes(&row[columns[runtime_filter.column]], &runtime_filter.test)
+        };
+        let select = |ranges: &[&ColumnRange], runtime_filters: &[RuntimeFilter]| {
             let rows = rows.iter().filter(|row| ranges.iter().all(|range| within(row, range)));
-            let rows: Vec<&Row> = rows.filter(|row| sieves.iter().all(|sieve| passes(row, sieve))).collect();
+            let rows: Vec<&Row> = rows
+                .filter(|row| runtime_filters.iter().all(|runtime_filter| passes(row, runtime_filter)))
+                .collect();
             comparable([batch(table, &rows).project(&columns).unwrap()].into_iter())
         };
         let all = ranges.iter().collect::<Vec<_>>();
-        let (least, most) = (select(&all, &sieves), select(&all, &[]));
+        let (least, most) = (select(&all, &runtime_filters), select(&all, &[]));
 
         let scan = scan_of(table, columns.clone(), ranges);
-        let batches =
-            store.scan(store.read(table.id, heads).unwrap(), &scan).through(sieves).map(Result::unwrap);
+        let batches = store
+            .scan(store.read(table.id, heads).unwrap(), &scan)
+            .through(runtime_filters)
+            .map(Result::unwrap);
         let found = comparable(batches.inspect(|batch| assert!((1..=8192).contains(&batch.num_rows()))));
         assert!(includes(&found, &least), "rows are missing from {scan:?} of {table:?}");
         assert!(includes(&most, &found), "rows are made up, or were not skipped, in {scan:?} of {table:?}");
@@ -275,7 +286,7 @@ fn check(seed: u64, most_rows: usize) {
 }
 
 /// A replica that has all the rows in one segment, and in another order, must deal them alike.
-fn check_pieces(seed: u64, most_rows: usize) {
+fn check_skew_splits(seed: u64, most_rows: usize) {
     let (random, directory) = (&mut SmallRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
     let store = Store::open(directory.path(), 1 << 30).unwrap();
     let Fixture { table, rows, heads, .. } = fill(&store, random, most_rows);
@@ -286,12 +297,12 @@ fn check_pieces(seed: u64, most_rows: usize) {
     let (by, of) = ([random.random_range(0..4), random.random_range(0..4)], random.random_range(1..7));
     let mut found = Vec::new();
     for index in 0..of {
-        let [piece, merged] = [&heads[..], &[merged_head]].map(|heads| {
+        let [skew_split, merged] = [&heads[..], &[merged_head]].map(|heads| {
             let scanner = store.scan(store.read(table.id, heads).unwrap(), &scan);
-            comparable(scanner.piece(Piece { unit: 0, index, of }, &by).map(Result::unwrap))
+            comparable(scanner.skew_split(SkewSplit { partition: 0, index, of }, &by).map(Result::unwrap))
         });
-        assert!(piece == merged, "replicas differ on piece {index} of {of} by {by:?} of {table:?}");
-        found.extend(piece);
+        assert!(skew_split == merged, "replicas differ on piece {index} of {of} by {by:?} of {table:?}");
+        found.extend(skew_split);
     }
     found.sort();
     assert!(found == comparable([all].into_iter()), "{of} pieces by {by:?} do not add up to {table:?}");
@@ -302,7 +313,7 @@ proptest! {
     #[test]
     fn small_segments(seed: u64) {
         check(seed, 200);
-        check_pieces(seed, 200);
+        check_skew_splits(seed, 200);
     }
 }
 
@@ -311,7 +322,7 @@ proptest! {
     #[test]
     fn segments_of_several_row_groups(seed: u64) {
         check(seed, 30_000);
-        check_pieces(seed, 30_000);
+        check_skew_splits(seed, 30_000);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use berth_transport::Traffic;
+use berth_rpc::Traffic;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;

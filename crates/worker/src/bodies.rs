@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use berth_engine::Body;
-use berth_plan::{Error, Program, Result};
+use berth_exec::FragmentPlan;
+use berth_types::{Error, Program, Result};
 use bytes::Bytes;
 use quick_cache::sync::Cache;
 
@@ -16,11 +16,11 @@ const BODY_BYTES_MAX: usize = 64 << 10;
 
 pub struct Prepared {
     pub program: Program,
-    pub body: Arc<Body>,
+    pub body: Arc<FragmentPlan>,
 }
 
 /// Keyed by the whole encoding, so that no collision can run the wrong plan.
-pub struct Bodies(Cache<Bytes, Arc<Body>>);
+pub struct Bodies(Cache<Bytes, Arc<FragmentPlan>>);
 
 impl Bodies {
     pub fn new() -> Bodies {
@@ -32,7 +32,7 @@ impl Bodies {
         if let Some(body) = self.0.get(&program.body) {
             return Ok(Prepared { program, body });
         }
-        let body = Arc::new(Body::decode(&program.body)?);
+        let body = Arc::new(FragmentPlan::decode(&program.body)?);
         if program.body.len() <= BODY_BYTES_MAX {
             self.0.insert(program.body.clone(), body.clone());
         }

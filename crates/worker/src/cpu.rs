@@ -12,9 +12,9 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use async_task::{Runnable, Task};
-use berth_plan::{Error, Result};
 use berth_protocol::query::Urgency;
 use berth_telemetry::thread_cpu_time;
+use berth_types::{Error, Result};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -24,7 +24,7 @@ use crate::slowdown::Meter;
 
 const FOREGROUND_US_FOR_EACH_THREAD: u64 = 150_000;
 /// However early it was due, a query gets one part in so many of the cores while others wait.
-const DUE_LATER_BY: u64 = 30;
+const DEADLINE_LATER_BY: u64 = 30;
 /// Work that has begun holds memory. With more of it than this, finishing some comes before sharing the cores.
 const BEGUN_FOR_EACH_THREAD: usize = 8;
 /// Below the I/O thread, and below a coordinator or etcd on the same host, whose waits hold up everyone.
@@ -46,7 +46,7 @@ pub struct Cpu {
 
 /// One attempt's claim on the cores, and its CPU time, which counts toward its query's.
 pub struct Account {
-    due_us: i64,
+    deadline_us: i64,
     is_background: bool,
     own_us: AtomicU64,
     query_us: Arc<AtomicU64>,
@@ -93,7 +93,7 @@ impl Cpu {
 
     pub fn open_account(&self, urgency: Urgency, query_us: Arc<AtomicU64>) -> Arc<Account> {
         Arc::new(Account {
-            due_us: self.began.elapsed().as_micros() as i64 + urgency.due_in_us,
+            deadline_us: self.began.elapsed().as_micros() as i64 + urgency.deadline_in_us,
             is_background: urgency.is_background,
             own_us: AtomicU64::new(0),
             query_us,
@@ -120,8 +120,8 @@ impl Cpu {
         };
         self.meter.lock().turn_waits();
         let is_crowded = Arc::strong_count(&self.begun) > BEGUN_FOR_EACH_THREAD * self.threads;
-        let later_us = if is_crowded { 0 } else { used_us * DUE_LATER_BY };
-        queue.push(Place { due_us: account.due_us + later_us as i64, job }, turn);
+        let later_us = if is_crowded { 0 } else { used_us * DEADLINE_LATER_BY };
+        queue.push(Place { deadline_us: account.deadline_us + later_us as i64, job }, turn);
     }
 
     async fn metered<F: Future>(self: Arc<Self>, account: Arc<Account>, work: F) -> Result<F::Output> {
@@ -143,7 +143,7 @@ impl Cpu {
     fn hasten(&self, job: u64) {
         let mut queues = [self.foreground.get(), self.background.get()].into_iter().flatten();
         if let Some(turn) = queues.find_map(|queue| queue.remove(job)) {
-            self.foreground().push(Place { due_us: i64::MIN, job }, turn);
+            self.foreground().push(Place { deadline_us: i64::MIN, job }, turn);
         }
     }
 
@@ -185,8 +185,8 @@ mod tests {
 
     use super::*;
 
-    fn account(cpu: &Cpu, due_in_s: i64, used_us: u64) -> Arc<Account> {
-        let urgency = Urgency { due_in_us: due_in_s * 1_000_000, is_background: false };
+    fn account(cpu: &Cpu, deadline_in_s: i64, used_us: u64) -> Arc<Account> {
+        let urgency = Urgency { deadline_in_us: deadline_in_s * 1_000_000, is_background: false };
         cpu.open_account(urgency, Arc::new(AtomicU64::new(used_us)))
     }
 
@@ -197,13 +197,13 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn jobs_run_as_they_are_due_and_cpu_time_makes_them_due_later() {
+    async fn jobs_run_as_they_are_deadline_and_cpu_time_makes_them_deadline_later() {
         let (cpu, order) = (Cpu::new(1), Arc::new(Mutex::new(Vec::new())));
         let (release, _occupier) = occupy(&cpu);
         let claims = [("young", 600, 0), ("old but greedy", -601, 140_000), ("old", -600, 0)];
-        let jobs = claims.map(|(name, due_in_s, used_us)| {
+        let jobs = claims.map(|(name, deadline_in_s, used_us)| {
             let order = order.clone();
-            cpu.spawn(account(&cpu, due_in_s, used_us), async move { order.lock().push(name) })
+            cpu.spawn(account(&cpu, deadline_in_s, used_us), async move { order.lock().push(name) })
         });
         drop(release);
         futures::future::try_join_all(jobs).await.unwrap();
@@ -217,10 +217,10 @@ mod tests {
         let job = |_| {
             let (account, begun) = (account(&cpu, 0, 0), Arc::downgrade(&begun));
             cpu.spawn(account.clone(), async move {
-                let held = begun.upgrade().unwrap();
+                let materialized = begun.upgrade().unwrap();
                 account.query_us.store(100_000, Relaxed);
                 tokio::task::yield_now().await;
-                Arc::strong_count(&held)
+                Arc::strong_count(&materialized)
             })
         };
         let jobs: Vec<_> = (0..100).map(job).collect();
@@ -231,11 +231,11 @@ mod tests {
 
     #[tokio::test]
     async fn a_stopped_job_is_freed_before_others_get_their_turn() {
-        let (cpu, held) = (Cpu::new(1), Arc::new(()));
+        let (cpu, materialized) = (Cpu::new(1), Arc::new(()));
         let (release, _occupier) = occupy(&cpu);
-        let watcher = Arc::downgrade(&held);
+        let watcher = Arc::downgrade(&materialized);
         let urgent = cpu.spawn(account(&cpu, -100, 0), async move { watcher.strong_count() });
-        drop(cpu.spawn(account(&cpu, 100, 0), async move { drop(held) }));
+        drop(cpu.spawn(account(&cpu, 100, 0), async move { drop(materialized) }));
         drop(release);
         assert_eq!(urgent.await.unwrap(), 0);
     }
@@ -261,7 +261,7 @@ mod tests {
     #[tokio::test]
     async fn long_turns_step_aside_for_others_but_not_without_limit() {
         let cpu = Cpu::new(1);
-        let (mut held, mut answers) = (Vec::new(), Vec::new());
+        let (mut materialized, mut answers) = (Vec::new(), Vec::new());
         while answers.last() != Some(&false) && answers.len() < 100 {
             let ((release, released), (answer, answered)) =
                 (mpsc::channel::<()>(), tokio::sync::oneshot::channel());
@@ -269,11 +269,11 @@ mod tests {
                 answer.send(crate::run_queue::step_aside()).unwrap();
                 _ = released.recv();
             };
-            held.push((release, cpu.spawn(account(&cpu, 0, 0), long)));
+            materialized.push((release, cpu.spawn(account(&cpu, 0, 0), long)));
             answers.push(answered.await.unwrap());
         }
         assert_eq!(answers.len(), 13);
-        drop(held);
+        drop(materialized);
         assert_eq!(cpu.spawn(account(&cpu, 0, 0), async { 7 }).await.unwrap(), 7);
     }
 

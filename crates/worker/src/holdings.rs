@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
-use berth_engine::QueryMemory;
 use berth_exchange::Buffer;
-use berth_plan::{AttemptId, QueryId};
+use berth_exec::QueryMemory;
 use berth_protocol::query::Renew;
 use berth_scheduler::lease::Leases;
+use berth_types::{AttemptId, QueryId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::RwLock;
@@ -31,17 +31,17 @@ struct Query {
 #[derive(Clone)]
 pub struct Shared {
     pub memory: QueryMemory,
-    /// Lanes share this while they run. One that needs all of the memory takes it for itself.
+    /// Drivers share this while they run. One that needs all of the memory takes it for itself.
     pub room: Arc<RwLock<()>>,
     pub cpu_us: Arc<AtomicU64>,
 }
 
 enum Slot {
     Running { _cancel: DropGuard },
-    Held(Arc<Held>),
+    Materialized(Arc<Materialized>),
 }
 
-pub struct Held {
+pub struct Materialized {
     pub buffer: Buffer,
     /// Serving it is work of the query that made it, and no more urgent than the rest.
     pub account: Arc<Account>,
@@ -88,9 +88,9 @@ impl Holdings {
         })
     }
 
-    pub fn held(&self, query: QueryId, attempt: AttemptId) -> Option<Arc<Held>> {
+    pub fn materialized(&self, query: QueryId, attempt: AttemptId) -> Option<Arc<Materialized>> {
         match self.leases.lock().get(query)?.attempts.get(&attempt)? {
-            Slot::Held(held) => Some(held.clone()),
+            Slot::Materialized(materialized) => Some(materialized.clone()),
             Slot::Running { .. } => None,
         }
     }
@@ -121,10 +121,10 @@ impl Holdings {
 
 impl Tenancy {
     /// False if the attempt was stopped meanwhile.
-    pub fn keep(mut self, held: Held) -> bool {
+    pub fn keep(mut self, materialized: Materialized) -> bool {
         let mut leases = self.holdings.leases.lock();
         if let Some(slot) = leases.get(self.query).and_then(|query| query.attempts.get_mut(&self.attempt)) {
-            *slot = Slot::Held(Arc::new(held));
+            *slot = Slot::Materialized(Arc::new(materialized));
             self.is_kept = true;
         }
         self.is_kept

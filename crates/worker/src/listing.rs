@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use berth_plan::{AttemptId, FragmentId, Incarnation, QueryId};
+use berth_types::{AttemptId, FragmentId, Incarnation, QueryId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::Serialize;

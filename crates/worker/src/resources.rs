@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use berth_replication::Replicas;
-use berth_transport::Network;
+use berth_rpc::Network;
 
 use crate::bodies::Bodies;
 use crate::cpu::Cpu;
@@ -19,7 +19,7 @@ pub struct Resources {
     pub bodies: Bodies,
     pub spill_directory: Arc<Path>,
     pub metrics: Metrics,
-    /// Lanes that wait for other queries to give memory back take turns by this.
+    /// Drivers that wait for other queries to give memory back take turns by this.
     pub memory_queue: tokio::sync::Mutex<()>,
     /// Whether the process has grown well past its limits, by what the kernel says.
     pub is_overgrown: fn() -> bool,

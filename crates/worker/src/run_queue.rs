@@ -30,7 +30,7 @@ thread_local! {
 /// A job has at most one turn waiting, so its number makes the place unique.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place {
-    pub due_us: i64,
+    pub deadline_us: i64,
     pub job: u64,
 }
 
@@ -104,7 +104,7 @@ impl RunQueue {
         lower_priority(self.niceness);
         let _entered = self.runtime.enter();
         SERVES.with(|serves| _ = serves.set(self.clone()));
-        berth_engine::on_long_poll(step_aside);
+        berth_exec::on_long_poll(step_aside);
         while !IS_ASIDE.get() {
             self.next().run();
             (self.after_turn)();

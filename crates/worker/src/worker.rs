@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use berth_engine::Memory;
-use berth_plan::{Code, Incarnation, Result};
+use berth_exec::Memory;
 use berth_protocol::query::{Abort, Done, Failure, Fetch, Load, Page, Release, Renew, Report, Run, Usage};
 use berth_replication::Replicas;
+use berth_rpc::{Network, Router, Server};
 use berth_scheduler::tuning::lease::RENEW_EVERY;
 use berth_telemetry::gauge;
-use berth_transport::{Network, Router, Server};
+use berth_types::{Code, Incarnation, Result};
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
@@ -20,7 +20,7 @@ use crate::attempt::{Attempt, Finished, Kept};
 use crate::bodies::Bodies;
 use crate::cpu::Cpu;
 use crate::fetch;
-use crate::holdings::{Held, Holdings, Tenancy};
+use crate::holdings::{Holdings, Materialized, Tenancy};
 use crate::listing::{Entry, Kind, Listing};
 use crate::metrics::Metrics;
 use crate::resources::Resources;
@@ -173,7 +173,7 @@ impl Worker {
     /// Takes the attempt's slot before it returns, so that an abort that follows finds it.
     fn run(self: &Arc<Self>, run: Run) -> impl Future<Output = Report> + use<> {
         let memory_bytes_max =
-            run.terms.memory_bytes_max.unwrap_or(self.memory_bytes / 2).min(self.memory_bytes);
+            run.limits.memory_bytes_max.unwrap_or(self.memory_bytes / 2).min(self.memory_bytes);
         let tenancy = match self.listing.len() < LISTED_MAX {
             true => {
                 self.holdings.enter(run.query, run.attempt, || self.memory.query(memory_bytes_max as usize))
@@ -210,7 +210,7 @@ impl Worker {
             memory: tenancy.shared.memory.clone(),
             memory_bytes_max,
             room: tenancy.shared.room.clone(),
-            account: self.resources.cpu.open_account(run.terms.urgency, tenancy.shared.cpu_us.clone()),
+            account: self.resources.cpu.open_account(run.limits.urgency, tenancy.shared.cpu_us.clone()),
             cancel: tenancy.cancel.clone(),
             scanned_rows: AtomicU64::new(0),
             streams_us: AtomicU64::new(0),
@@ -228,13 +228,14 @@ impl Worker {
         // A body that saw the cancel ends in an error, which is no fault of the query's.
         let stopped = || self.refusal("stopped the attempt: it was aborted, or its lease ran out");
         let ended = ended.filter(|_| !attempt.cancel.is_cancelled()).ok_or_else(stopped)?;
-        let Finished { product, output, lanes } = ended??;
+        let Finished { output_stats, output, drivers } = ended??;
         let inline = match output {
             Kept::Inline(rows) => rows,
-            Kept::Held(buffer) => {
-                let kind = Kind::Buffer { rows: product.rows, bytes: product.bytes };
+            Kept::Materialized(buffer) => {
+                let kind = Kind::Buffer { rows: output_stats.rows, bytes: output_stats.bytes };
                 let _listed = self.listing.add(Entry { kind, ..entry });
-                let is_kept = tenancy.keep(Held { buffer, account: attempt.account.clone(), _listed });
+                let is_kept =
+                    tenancy.keep(Materialized { buffer, account: attempt.account.clone(), _listed });
                 is_kept.then_some(None).ok_or_else(stopped)?
             }
         };
@@ -243,17 +244,17 @@ impl Worker {
             streams_us: attempt.streams_us.load(Relaxed),
             wall_us: began.elapsed().as_micros() as u64,
             scanned_rows,
-            lanes: lanes as u32,
+            drivers: drivers as u32,
         };
-        Ok(Done { product, inline, usage })
+        Ok(Done { output_stats, inline, usage })
     }
 
     async fn fetch(self: Arc<Self>, fetch: Fetch) -> Option<Page> {
-        let held = self.holdings.held(fetch.query, fetch.attempt)?;
+        let materialized = self.holdings.materialized(fetch.query, fetch.attempt)?;
         let page = self
             .resources
             .cpu
-            .spawn(held.account.clone(), async move { fetch::serve(&held.buffer, &fetch) })
+            .spawn(materialized.account.clone(), async move { fetch::serve(&materialized.buffer, &fetch) })
             .await;
         page.ok()?.inspect_err(|error| tracing::warn!(%error, "a held output cannot be read")).ok()
     }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_catalog::{BucketDelta, ColumnSummary, Commit, Edit, Snapshot, TableDelta};
-use berth_plan::{Bucket, CommitId, ReplicaKey, TableId};
 use berth_protocol::data::StagedSegment;
+use berth_types::{Bucket, CommitId, ReplicaKey, TableId};
 
 use crate::commit::{Part, Proposal};
 use crate::segments::Encoded;

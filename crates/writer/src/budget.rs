@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const WAIT_MAX: Duration = Duration::from_secs(60);

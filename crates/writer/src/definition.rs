@@ -1,8 +1,8 @@
 //! From what CREATE TABLE asks for to a change in the catalog.
 
 use berth_catalog::{Group, NewGroup, Snapshot};
-use berth_plan::{Code, Column, ColumnType, Error, GroupId, Layout, Result, Table};
 use berth_scheduler::placement::layout;
+use berth_types::{Code, Column, ColumnType, Error, GroupId, Layout, Result, Table};
 
 const COLUMNS_MAX: usize = 1600;
 const BUCKETS_MAX: u32 = 65_536;

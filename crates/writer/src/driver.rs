@@ -3,14 +3,14 @@
 use std::pin::{Pin, pin};
 
 use berth_catalog::Edit;
-use berth_plan::{Error, Result, Version};
+use berth_types::{Error, Result, Version};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep_until};
 
 use crate::additions::Additions;
-use crate::commit::{Action, DURATION_MAX, Event, Machine, PATIENCE};
+use crate::commit::{Action, DURATION_MAX, Event, Machine, TIMEOUT};
 use crate::ids::OpenCommit;
 use crate::rows::Rows;
 use crate::{Context, witnesses};
@@ -76,7 +76,7 @@ async fn drive(
                 Action::Link { call, worker, address, message } => {
                     tracing::trace!(%worker, buckets = message.links.len(), "linking");
                     // A task, so that the slowest replica's call outlives the commit and is seen to its end.
-                    let reply = context.network.peer(address).call(&message, PATIENCE);
+                    let reply = context.network.peer(address).call(&message, TIMEOUT);
                     let reply = tokio::spawn(tokio::time::timeout(DURATION_MAX, reply));
                     let reply = async { reply.await.map_err(Error::internal)?.map_err(Error::internal)?? };
                     reply.map(move |reply| Event::Linked(call, reply)).boxed()

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use berth_plan::{Code, Error, Result, Version};
+use berth_types::{Code, Error, Result, Version};
 use futures::future::{join_all, select_all};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;

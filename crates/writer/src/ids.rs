@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::{Catalog, Change, Snapshot};
-use berth_plan::{Code, CommitId, Result, WriterId};
+use berth_types::{Code, CommitId, Result, WriterId};
 use parking_lot::Mutex;
 
 const FENCE_EVERY: Duration = Duration::from_secs(2);
@@ -98,7 +98,7 @@ impl Drop for OpenCommit {
 }
 
 /// For a change on the way to a commit: doubt about that one is no doubt about the client's rows.
-pub(crate) fn nothing_committed(error: berth_plan::Error) -> berth_plan::Error {
+pub(crate) fn nothing_committed(error: berth_types::Error) -> berth_types::Error {
     match error.code {
         Code::OutcomeUnknown => Code::Unavailable.error("the catalog is out of reach; nothing was committed"),
         _ => error,

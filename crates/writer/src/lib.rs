@@ -20,7 +20,7 @@ mod witnesses;
 use std::sync::Arc;
 
 use berth_catalog::Catalog;
-use berth_transport::Network;
+use berth_rpc::Network;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 

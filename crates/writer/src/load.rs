@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use berth_catalog::{Edit, Hold};
-use berth_plan::{Error, Result, Version};
+use berth_types::{Error, Result, Version};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 

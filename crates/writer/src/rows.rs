@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{Array, RecordBatch};
-use berth_plan::{Code, Error, Result, Table, TableId};
+use berth_types::{Code, Error, Result, Table, TableId};
 
 /// What an array costs besides its values, which is what counts when rows come one by one.
 const ARRAY_BYTES: usize = 256;

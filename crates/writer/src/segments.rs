@@ -9,7 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, max, min, take_record_batch};
 use arrow::datatypes::*;
 use berth_catalog::ColumnSummary;
-use berth_plan::{Bucket, Error, Layout, Result, Table, hash};
+use berth_types::{Bucket, Error, Layout, Result, Table, hash};
 use bytes::Bytes;
 use rayon::ThreadPool;
 use rayon::prelude::*;
@@ -170,7 +170,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use arrow::array::{Int64Array, StringViewArray};
-    use berth_plan::{Code, Column, ColumnType, GroupId, TableId};
+    use berth_types::{Code, Column, ColumnType, GroupId, TableId};
 
     use super::*;
 

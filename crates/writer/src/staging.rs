@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use berth_catalog::Snapshot;
-use berth_plan::{CommitId, Error, ReplicaKey, Result, WorkerId};
 use berth_protocol::data::{Addressee, Stage, StagedSegment};
-use berth_transport::Peer;
+use berth_rpc::Peer;
+use berth_types::{CommitId, Error, ReplicaKey, Result, WorkerId};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, sleep};
 
 use crate::Context;
-use crate::commit::{DURATION_MAX, PATIENCE, STUCK_MAX, dropped, fenced, no_majority, too_slow};
+use crate::commit::{DURATION_MAX, STUCK_MAX, TIMEOUT, dropped, fenced, no_majority, too_slow};
 
 const MESSAGE_BYTES: usize = 8 << 20;
 /// So that a worker receives one while it syncs another.
@@ -82,8 +82,8 @@ impl Staging {
                 }
             } else if let Some(key) = short_bucket(&snapshot, &keys, |worker| !is_out(worker)) {
                 if stuck_since.get_or_insert_with(Instant::now).elapsed() >= STUCK_MAX {
-                    let holders = map_of(&snapshot, key).holders(key.bucket).iter();
-                    let failed = holders.filter_map(|worker| Some((*worker, failures.get(worker)?)));
+                    let voters = map_of(&snapshot, key).voters(key.bucket).iter();
+                    let failed = voters.filter_map(|worker| Some((*worker, failures.get(worker)?)));
                     return Err(no_majority(&snapshot, key, failed));
                 }
                 let needed = std::mem::take(&mut withheld).into_iter();
@@ -122,11 +122,11 @@ fn short_bucket(
 ) -> Option<ReplicaKey> {
     keys.iter().copied().find(|key| {
         let map = map_of(snapshot, *key);
-        map.holders(key.bucket).iter().filter(|worker| counts(worker)).count() < map.majority()
+        map.voters(key.bucket).iter().filter(|worker| counts(worker)).count() < map.majority()
     })
 }
 
-fn map_of(snapshot: &Snapshot, key: ReplicaKey) -> &berth_plan::BucketMap {
+fn map_of(snapshot: &Snapshot, key: ReplicaKey) -> &berth_types::BucketMap {
     &snapshot.groups[&snapshot.table(key.table).expect("it was addressed by this snapshot").table.group].map
 }
 
@@ -160,7 +160,7 @@ impl Round<'_> {
 
     async fn send(&self, worker: WorkerId, message: Stage) {
         loop {
-            let reply = self.peer(worker).call(&message, PATIENCE).await;
+            let reply = self.peer(worker).call(&message, TIMEOUT).await;
             match reply.map_err(Error::from).flatten() {
                 Ok(()) => return drop(self.failures.lock().remove(&worker)),
                 Err(error) => drop(self.failures.lock().insert(worker, error)),

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use berth_catalog::{Change, Edit};
-use berth_plan::{Code, Error, Result, Table, TableId, Version};
+use berth_types::{Code, Error, Result, Table, TableId, Version};
 
 use crate::definition::Definition;
 use crate::driver::{self, Contents};

@@ -1,16 +1,16 @@
 //! An embedded catalog is one file, which an old copy can replace. So before a change is confirmed, most
 //! workers put its version on their disks, and a coordinator that starts asks them for it.
 
-use berth_plan::{Code, Result, Version};
 use berth_protocol::data::Addressee;
 use berth_protocol::members::Remember;
+use berth_types::{Code, Result, Version};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustc_hash::FxHashSet;
 use tokio::time::{sleep, timeout};
 
 use crate::Context;
-use crate::commit::{ASK_AGAIN_AFTER, PATIENCE, STUCK_MAX};
+use crate::commit::{ASK_AGAIN_AFTER, STUCK_MAX, TIMEOUT};
 
 const REPLIES_AT_ONCE: usize = 256;
 
@@ -25,8 +25,7 @@ pub(crate) async fn tell(context: &Context, version: Version) -> Result<Version>
         .active_members()
         .map(|(worker, member)| async move {
             let remember = Remember { to: Addressee { cluster, worker }, version };
-            while !matches!(context.network.peer(member.address).call(&remember, PATIENCE).await, Ok(Ok(())))
-            {
+            while !matches!(context.network.peer(member.address).call(&remember, TIMEOUT).await, Ok(Ok(()))) {
                 sleep(ASK_AGAIN_AFTER).await;
             }
             &member.name

@@ -7,7 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use berth_transport::{Pending, Unauthenticated};
+use berth_rpc::{Pending, Unauthenticated};
 use bytes::Bytes;
 use etcd_client::Client;
 use tokio::io::AsyncReadExt;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use berth_catalog::EtcdConfig;
-use berth_transport::Security;
+use berth_rpc::Security;
 use etcd_client::Client;
 use futures::FutureExt;
 use futures::future::select_ok;
@@ -125,7 +125,7 @@ impl Members {
         let open = async {
             let from = self.dialling.from.unwrap_or(std::net::Ipv4Addr::UNSPECIFIED.into());
             let addresses = lookup_host(format!("{}:{}", member.host, self.catch_up_port)).await?;
-            let dials: Vec<_> = addresses.map(|to| berth_transport::connect(from, to).boxed()).collect();
+            let dials: Vec<_> = addresses.map(|to| berth_rpc::connect(from, to).boxed()).collect();
             anyhow::ensure!(!dials.is_empty(), "{} has no address", member.host);
             Ok(self.security.introduce(select_ok(dials).await?.0).await?)
         };

@@ -13,7 +13,7 @@ use super::members::{Members, in_time};
 use super::space::is_full;
 
 const POLL: Duration = Duration::from_millis(50);
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Verdict {
@@ -39,7 +39,7 @@ pub async fn run(mut etcd: Command, client_port: u16, members: &Members) -> Resu
     };
     let verdict = tokio::select! {
         _ = etcd.wait() => return Ok(Verdict::Damaged),
-        verdict = timeout(PATIENCE, judging) => verdict.unwrap_or(Verdict::Unproven),
+        verdict = timeout(TIMEOUT, judging) => verdict.unwrap_or(Verdict::Unproven),
     };
     etcd.kill().await?;
     Ok(verdict)

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use berth_catalog::Catalog;
 use berth_coordinator::Coordinator;
 use berth_frontend::Frontend;
-use berth_plan::Code;
+use berth_types::Code;
 
 use super::signals::StopSignals;
 use super::{Node, discovery, limits};
@@ -87,7 +87,7 @@ async fn serve(args: Args, threads: usize) -> Result<()> {
         threads,
         memory_bytes: args.memory.unwrap_or(host::memory_bytes()? / 100 * 45),
         limits: args.limits.queries(),
-        keeper: args.limits.keeper(),
+        controller: args.limits.controller(),
         writer: berth_writer::Config {
             memory_bytes: args
                 .load_memory

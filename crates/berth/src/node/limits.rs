@@ -44,13 +44,13 @@ pub struct Args {
     #[arg(long, default_value_t = berth_frontend::Config::default().connections_max)]
     pub connections_max: usize,
     /// How long a worker may be away before its buckets are copied to others
-    #[arg(long, default_value_t = berth_keeper::Config::default().replace_after.into())]
+    #[arg(long, default_value_t = berth_controller::Config::default().replace_after.into())]
     replace_after: Span,
     /// The cluster has had workers, so an empty catalog is a lost one. Set it once the first worker has joined
     #[arg(long)]
     established: bool,
     /// How many buckets of co-located tables may be moving at once
-    #[arg(long, default_value_t = positive(berth_keeper::Config::default().moving_buckets_max))]
+    #[arg(long, default_value_t = positive(berth_controller::Config::default().moving_buckets_max))]
     moving_buckets_max: NonZeroUsize,
     /// How much of co-located tables may be on its way to one worker
     #[arg(long, value_parser = settings::bytes, default_value = moving_bytes_default())]
@@ -74,8 +74,8 @@ impl Args {
         }
     }
 
-    pub fn keeper(&self) -> berth_keeper::Config {
-        berth_keeper::Config {
+    pub fn controller(&self) -> berth_controller::Config {
+        berth_controller::Config {
             replace_after: Duration::from(self.replace_after),
             moving_buckets_max: self.moving_buckets_max.get(),
             moving_bytes_per_worker: self.moving_bytes_per_worker as u64,
@@ -89,7 +89,7 @@ fn positive(default: usize) -> NonZeroUsize {
 }
 
 fn moving_bytes_default() -> &'static str {
-    bytesize::ByteSize(berth_keeper::Config::default().moving_bytes_per_worker).to_string().leak()
+    bytesize::ByteSize(berth_controller::Config::default().moving_bytes_per_worker).to_string().leak()
 }
 
 fn resource_group(text: &str) -> Result<ResourceGroup, &'static str> {

@@ -16,7 +16,7 @@ use crate::files;
 #[derive(clap::Args)]
 #[group(id = "logging")]
 pub struct Args {
-    /// Which events to log, such as `debug` or `warn,berth_keeper=info`
+    /// Which events to log, such as `debug` or `warn,berth_controller=info`
     #[arg(long, default_value = "warn,berth=info")]
     log: String,
     /// [default: text on a terminal, json elsewhere]

@@ -15,7 +15,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
-use berth_transport::{Network, Security, Server};
+use berth_rpc::{Network, Security, Server};
 use tokio::net::{TcpListener, TcpSocket};
 
 use crate::credentials::Credentials;

@@ -27,12 +27,12 @@ impl StopSignals {
     }
 
     /// Returns when the node should exit. `drain` is not polled before a SIGTERM.
-    pub async fn until_stopped(mut self, drain: impl Future<Output = ()>, patience: Duration) {
+    pub async fn until_stopped(mut self, drain: impl Future<Output = ()>, timeout: Duration) {
         if self.next().await == SignalKind::terminate() {
             tracing::info!("draining");
             tokio::select! {
                 () = drain => {}
-                () = tokio::time::sleep(patience) => tracing::warn!(?patience, "stopping with work unfinished"),
+                () = tokio::time::sleep(timeout) => tracing::warn!(?timeout, "stopping with work unfinished"),
                 _ = self.next() => {}
             }
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_plan::{ClusterId, CommitId, GroupId, Head, TableId, TableState, Version, WriterId};
+use berth_types::{ClusterId, CommitId, GroupId, Head, TableId, TableState, Version, WriterId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -20,7 +20,7 @@ pub fn with_empty_list<T: DeserializeOwned>(bytes: &[u8]) -> postcard::Result<T>
 pub struct Snapshot {
     cluster: ClusterId,
     version: Version,
-    floor: Version,
+    watermark: Version,
     tables: BTreeMap<String, Arc<TableState>>,
     groups: BTreeMap<GroupId, Arc<Group>>,
     workers: Arc<Vec<Member>>,
@@ -29,7 +29,7 @@ pub struct Snapshot {
     next_group: GroupId,
     next_writer: WriterId,
     retained: BTreeMap<TableId, Retained>,
-    /// Every commit after the floor.
+    /// Every commit after the watermark.
     recent: Vec<(Version, Commit)>,
     turns: Vec<(Version, Turn)>,
 }
@@ -37,7 +37,7 @@ pub struct Snapshot {
 #[derive(Deserialize)]
 struct Retained {
     name: String,
-    floor_heads: Vec<Head>,
+    watermark_heads: Vec<Head>,
     columns: Arc<Vec<ColumnSummary>>,
     dropped: Option<(Version, Arc<TableState>)>,
 }
@@ -51,14 +51,14 @@ struct Commit {
 
 impl From<Snapshot> for crate::Snapshot {
     fn from(old: Snapshot) -> crate::Snapshot {
-        let upgrade = |(id, Retained { name, floor_heads, columns, dropped })| {
-            let history = history(id, floor_heads, &old.recent);
+        let upgrade = |(id, Retained { name, watermark_heads, columns, dropped })| {
+            let history = history(id, watermark_heads, &old.recent);
             (id, snapshot::Retained { name, since: Version(0), history, columns, dropped })
         };
         crate::Snapshot {
             cluster: old.cluster,
             version: old.version,
-            floor: old.floor,
+            watermark: old.watermark,
             tables: old.tables,
             groups: old.groups,
             workers: old.workers,

@@ -8,12 +8,12 @@
 //! The ten bytes are too long for the number that every value of format 1 begins with. So no such value is taken for
 //! a later one, and a build that knows only format 1 fails on a later one instead of misreading it.
 //!
-//! Postcard stores fields by position, so any change to a stored type, in this crate or in `berth_plan`, is a new
+//! Postcard stores fields by position, so any change to a stored type, in this crate or in `berth_types`, is a new
 //! format: raise [`FORMAT`], and keep a reader for the last one.
 
 mod first;
 
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -93,7 +93,7 @@ mod tests {
 
     #[test]
     fn a_build_that_knows_only_the_first_format_fails_on_this_one() {
-        let stored = encode(&Change::Floor(berth_plan::Version(7)));
+        let stored = encode(&Change::Watermark(berth_types::Version(7)));
         assert!(postcard::from_bytes::<u64>(&stored).is_err());
         assert!(postcard::from_bytes::<Change>(&stored).is_err());
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 use redb::{Database, ReadableTable, TableDefinition};
 use rustix::fs::{Advice, fadvise};
 use tokio::sync::Mutex;

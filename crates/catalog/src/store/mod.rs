@@ -6,7 +6,7 @@ mod etcd;
 use std::ops::Range;
 
 use async_trait::async_trait;
-use berth_plan::Result;
+use berth_types::Result;
 
 pub(crate) use embedded::Embedded;
 pub(crate) use etcd::Etcd;

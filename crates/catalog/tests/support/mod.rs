@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use berth_catalog::*;
-use berth_plan::*;
+use berth_types::*;
 
 pub fn joiner(index: u16) -> Joiner {
     let address = ([127, 0, 0, 1], index).into();

@@ -8,8 +8,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 use std::{process, thread};
 
-use berth_plan::{Error, Result};
 use berth_planner::Tables;
+use berth_types::{Error, Result};
 use tokio::runtime::Runtime;
 
 use super::job::{Introspector, Job, Request, message};

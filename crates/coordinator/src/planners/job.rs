@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_engine::error;
-use berth_plan::{Error, Result, TableState, encoded_schema};
+use berth_exec::error;
 use berth_planner::{Description, Options, Tables, submitted};
+use berth_types::{Error, Result, TableState, encoded_schema};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion_proto::protobuf;

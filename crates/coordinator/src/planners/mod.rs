@@ -20,9 +20,9 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_engine::Memory;
-use berth_plan::{Code, Error, Result};
+use berth_exec::Memory;
 use berth_planner::Tables;
+use berth_types::{Code, Error, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 

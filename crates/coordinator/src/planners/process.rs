@@ -9,8 +9,8 @@ use std::process::Stdio;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
-use berth_plan::{Code, Table, TableState};
 use berth_planner::Tables;
+use berth_types::{Code, Table, TableState};
 use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};

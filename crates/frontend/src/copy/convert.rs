@@ -11,7 +11,7 @@ use arrow::datatypes::{
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
 use berth_literals::{Zone, excerpt};
-use berth_plan::{Code, Column, ColumnType, Error};
+use berth_types::{Code, Column, ColumnType, Error};
 
 use super::null_refused;
 use super::text_column::text_column;

@@ -2,7 +2,7 @@
 
 use arrow::array::RecordBatch;
 use berth_literals::excerpt;
-use berth_plan::{Error, Result};
+use berth_types::{Error, Result};
 
 use super::text_column::{TextColumn, text_column};
 use super::{

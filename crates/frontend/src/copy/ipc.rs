@@ -2,7 +2,7 @@
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::datatypes::Schema;
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 
 use super::ipc_messages::{Messages, PREFIX_BYTES, invalid};
 use super::{BATCH_BYTES, BATCH_ROWS, Decoder, Target, convert, malformed};

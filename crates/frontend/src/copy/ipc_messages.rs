@@ -8,7 +8,7 @@ use arrow::array::{Array, ArrayRef, BufferSpec, RecordBatch, layout};
 use arrow::buffer::Buffer;
 use arrow::datatypes::{DataType, SchemaRef};
 use arrow::ipc::{self, Message, reader};
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 
 use super::malformed;
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use berth_literals::Zone;
-use berth_plan::{Code, Column, Error, Result, Table};
+use berth_types::{Code, Column, Error, Result, Table};
 
 use crate::values::Form;
 

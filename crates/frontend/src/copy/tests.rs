@@ -1,7 +1,7 @@
 use arrow::array::{Float64Array, Int32Array, Int64Array, StringArray, StringViewArray};
 use arrow::compute::concat_batches;
 use arrow::ipc::writer::StreamWriter;
-use berth_plan::{ColumnType, GroupId, Layout, TableId};
+use berth_types::{ColumnType, GroupId, Layout, TableId};
 
 use super::*;
 use crate::values::Encoder;

@@ -3,7 +3,7 @@
 use arrow::array::*;
 use arrow::datatypes::*;
 use berth_literals::{self as literals, Zone};
-use berth_plan::{ColumnType, Result};
+use berth_types::{ColumnType, Result};
 
 pub trait TextColumn: Send {
     fn push(&mut self, value: Option<&str>) -> Result<()>;

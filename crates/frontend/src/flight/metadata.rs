@@ -5,7 +5,7 @@ use arrow_flight::error::FlightError;
 use arrow_flight::sql::metadata::SqlInfoDataBuilder;
 use arrow_flight::sql::{Command, SqlInfo, SqlSupportedTransaction};
 use berth_catalog::Catalog;
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 
 use crate::introspection::{DATABASE, Relation, relations};
 use crate::values::portable_schema;

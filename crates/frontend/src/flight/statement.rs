@@ -6,7 +6,7 @@ use arrow_flight::FlightData;
 use arrow_flight::sql::server::PeekableFlightDataStream as Upload;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
 use berth_literals::Zone;
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use berth_writer::TableSpec;
 use bytes::Bytes;
 use datafusion::scalar::ScalarValue;

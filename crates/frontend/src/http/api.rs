@@ -10,7 +10,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use berth_coordinator::{Charge, Mode};
 use berth_literals::Zone;
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
 use serde::Deserialize;

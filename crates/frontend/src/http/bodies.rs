@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use berth_coordinator::Charge;
-use berth_plan::{Error, Result};
+use berth_types::{Error, Result};
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;

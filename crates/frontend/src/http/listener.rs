@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use axum::{Extension, Router};
 use berth_coordinator::Registration;
-use berth_plan::Result;
-use berth_transport::{Pending, Unauthenticated};
+use berth_rpc::{Pending, Unauthenticated};
+use berth_types::Result;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;

@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 
 use super::bodies::Upload;
 use super::listener::Client;

@@ -13,7 +13,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use berth_plan::{Code, Error};
+use berth_types::{Code, Error};
 use serde_json::json;
 
 use crate::Frontend;

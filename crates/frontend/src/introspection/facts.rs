@@ -9,7 +9,7 @@ use arrow::array::{
 use arrow::datatypes::SchemaRef;
 use berth_catalog::Snapshot;
 use berth_coordinator::system_schema;
-use berth_plan::{Layout, Table};
+use berth_types::{Layout, Table};
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 use serde::{Deserialize, Serialize};
 
@@ -44,7 +44,7 @@ pub struct Relation {
     pub oid: i32,
     pub schema: String,
     pub name: String,
-    #[serde(with = "berth_plan::encoded_schema")]
+    #[serde(with = "berth_types::encoded_schema")]
     pub columns: SchemaRef,
     pub rows: u64,
     pub bytes: u64,

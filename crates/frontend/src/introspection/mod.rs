@@ -16,8 +16,8 @@ use std::time::Duration;
 
 use berth_catalog::Edit;
 use berth_coordinator::{Charge, Coordinator, system_schema};
-use berth_plan::{Code, Error, Result};
 use berth_planner::Description;
+use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use datafusion::common::TableReference;
 use datafusion::scalar::ScalarValue;

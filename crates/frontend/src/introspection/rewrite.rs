@@ -3,8 +3,8 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use berth_engine::respell;
-use berth_engine::syntax::{call, folded, is_name};
+use berth_exec::respell;
+use berth_exec::syntax::{call, folded, is_name};
 use datafusion::execution::SessionState;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::*;
@@ -16,11 +16,11 @@ use crate::skim::{self, Lexeme};
 /// Ends a column's name once for each earlier column of that name, since DataFusion wants them unique.
 pub const REPEATED: char = '\u{1}';
 
-pub fn rewrite(statement: &mut Statement, state: &SessionState) -> berth_plan::Result<()> {
+pub fn rewrite(statement: &mut Statement, state: &SessionState) -> berth_types::Result<()> {
     let Statement::Statement(statement) = statement else { return Ok(()) };
     respell(statement);
     let _ = VisitMut::visit(statement, &mut Rewriter { empty: Emptiness(state) });
-    berth_engine::check_available(statement, state)
+    berth_exec::check_available(statement, state)
 }
 
 /// `OPERATOR(pg_catalog.~)` becomes `~`.

@@ -8,9 +8,9 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use berth_coordinator::Introspector;
-use berth_engine::{Memory, RunContext, error};
-use berth_plan::{Code, Error, Result};
+use berth_exec::{Memory, RunContext, error};
 use berth_planner::Description;
+use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
@@ -60,7 +60,7 @@ impl Input {
 fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
     with_plan(runtime, sql, input, async |state, plan| {
         let parameters = berth_planner::parameter_types(&plan).map_err(error)?;
-        let plan = berth_engine::follow_numbers(plan).map_err(error)?;
+        let plan = berth_exec::follow_numbers(plan).map_err(error)?;
         let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
         Ok(Description { parameters, schema: with_plain_names(coerced.unwrap_or(plan).schema().inner()) })
     })
@@ -68,8 +68,7 @@ fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
 
 fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Bytes) -> Result<Bytes> {
     with_plan(runtime, sql, input, async |state, plan| {
-        let plan =
-            plan.with_param_values(parameters).and_then(berth_engine::follow_numbers).map_err(error)?;
+        let plan = plan.with_param_values(parameters).and_then(berth_exec::follow_numbers).map_err(error)?;
         let plan = state.create_physical_plan(&plan).await.map_err(error)?;
         let mut writer = writer(&with_plain_names(&plan.schema()))?;
         // A cancel kills this process.
@@ -77,7 +76,7 @@ fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Byte
             memory: Memory::without_disk(BYTES_MAX).query(BYTES_MAX),
             cancel: Default::default(),
         };
-        let mut stream = berth_engine::run_locally(plan, state.task_ctx(), &context)?;
+        let mut stream = berth_exec::run_locally(plan, state.task_ctx(), &context)?;
         while let Some(batch) = stream.try_next().await? {
             writer.write(&batch).map_err(Error::internal)?;
             if writer.get_ref().len() > BYTES_MAX {

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, SchemaRef};
-use berth_plan::{Error, Result};
+use berth_types::{Error, Result};
 use datafusion::catalog::view::ViewTable;
 use datafusion::catalog::{
     CatalogProvider, CatalogProviderList, MemTable, MemoryCatalogProvider, MemoryCatalogProviderList,
@@ -59,7 +59,7 @@ pub fn state(facts: &Arc<Facts>) -> datafusion::error::Result<SessionState> {
         catalog.register_schema(schema, Arc::new(MemorySchemaProvider::new()))?;
     }
     catalogs.register_catalog(DATABASE.to_owned(), Arc::new(catalog));
-    let base = berth_engine::session();
+    let base = berth_exec::session();
     let config = base.config().clone().with_default_catalog_and_schema(DATABASE, "pg_catalog");
     let mut state = SessionStateBuilder::new_from_existing(base)
         .with_config(config.with_create_default_catalog_and_schema(false))
@@ -67,10 +67,10 @@ pub fn state(facts: &Arc<Facts>) -> datafusion::error::Result<SessionState> {
         .with_type_planner(Arc::new(CatalogTypes))
         .build();
     state.mark_start_execution();
-    berth_engine::set_time_zone(state.config_mut().options_mut(), facts.settings.time_zone());
+    berth_exec::set_time_zone(state.config_mut().options_mut(), facts.settings.time_zone());
     state.register_udtf("pg_get_keywords", POSTGRES.pg_get_keywords.clone());
     for function in functions::all(facts) {
-        state.register_udf(Arc::new(berth_engine::linear(function)))?;
+        state.register_udf(Arc::new(berth_exec::linear(function)))?;
     }
     Ok(state)
 }
@@ -85,7 +85,7 @@ impl TypePlanner for CatalogTypes {
             Some(field) if matches!(written, ast::DataType::Custom(..) | ast::DataType::Regclass) => {
                 Ok(Some(field))
             }
-            _ => berth_engine::type_planner().plan_type_field(written),
+            _ => berth_exec::type_planner().plan_type_field(written),
         }
     }
 }
@@ -116,7 +116,7 @@ pub async fn provide(state: &SessionState, name: &TableReference, facts: &Facts)
     if let Some(provider) = provider {
         schema.register_table(table.to_owned(), provider).map_err(Error::internal)?;
     } else if !super::is_table_function(name) {
-        return Err(berth_engine::reference::missing_table(name));
+        return Err(berth_exec::reference::missing_table(name));
     }
     Ok(())
 }

@@ -9,7 +9,7 @@ mod wire;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use berth_transport::{Pending, Unauthenticated};
+use berth_rpc::{Pending, Unauthenticated};
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::Frontend;

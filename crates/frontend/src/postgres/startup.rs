@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use berth_plan::{Code, Result};
 use berth_protocol::coordinators::SessionKey;
+use berth_types::{Code, Result};
 use pgwire::api::auth::sasl::scram::ScramServerAuth;
 use pgwire::api::auth::sasl::{SCRAM_SHA_256_METHOD, SCRAM_SHA_256_PLUS_METHOD};
 use pgwire::messages::startup::{

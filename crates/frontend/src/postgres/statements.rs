@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use berth_coordinator::{Charge, Quota};
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 use parking_lot::Mutex;
 use pgwire::api::Type;
 

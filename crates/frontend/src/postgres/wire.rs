@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use berth_coordinator::Charge;
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use bytes::{Buf, BytesMut};
 use pgwire::messages::copy::{CopyData, MESSAGE_TYPE_BYTE_COPY_DATA};
 use pgwire::messages::extendedquery::MESSAGE_TYPE_BYTE_PARSE;
@@ -11,7 +11,7 @@ use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::simplequery::MESSAGE_TYPE_BYTE_QUERY;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::timeout;
+use tokio::time;
 use tokio_rustls::TlsAcceptor;
 
 use crate::COPIES_OF_A_REQUEST;
@@ -182,8 +182,8 @@ impl Wire {
         self.output.len() >= FLUSH_BYTES
     }
 
-    /// Gives up on a client that takes nothing for as long as `patience`.
-    pub async fn flush(&mut self, patience: Duration) -> Result<()> {
+    /// Gives up on a client that takes nothing for as long as `timeout`.
+    pub async fn flush(&mut self, timeout: Duration) -> Result<()> {
         loop {
             let unsent = &self.output[self.sent..];
             let step = async {
@@ -193,7 +193,7 @@ impl Wire {
                     self.socket.write(unsent).await
                 }
             };
-            match timeout(patience, step).await {
+            match time::timeout(timeout, step).await {
                 Ok(Ok(len @ 1..)) => self.sent += len,
                 Ok(Ok(0)) if unsent.is_empty() => break,
                 _ => return Err(self.fatal(Code::Cancelled, "the client has stopped reading")),
@@ -206,9 +206,9 @@ impl Wire {
 
     /// Sends what is left, and ends TLS properly: libpq takes anything else for a failure.
     pub async fn close(mut self) {
-        const PATIENCE: Duration = Duration::from_secs(1);
-        if self.flush(PATIENCE).await.is_ok() {
-            let _ = timeout(PATIENCE, self.socket.shutdown()).await;
+        const TIMEOUT: Duration = Duration::from_secs(1);
+        if self.flush(TIMEOUT).await.is_ok() {
+            let _ = time::timeout(TIMEOUT, self.socket.shutdown()).await;
         }
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use futures::{StreamExt, stream};
 use tokio::sync::Mutex;
 

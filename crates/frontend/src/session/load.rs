@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use berth_coordinator::Charge;
 use berth_literals::Zone;
-use berth_plan::{Error, Result, Table};
+use berth_types::{Error, Result, Table};
 
 use super::Session;
 use crate::copy::{Decoder, Format, Target, decoder};

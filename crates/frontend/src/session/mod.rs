@@ -15,8 +15,8 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use berth_coordinator::{Answer, Mode, Quota, Request, Source};
-use berth_plan::{Code, Error, Result};
 use berth_planner::Description;
+use berth_types::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -148,7 +148,7 @@ impl Session {
             Statement::Close(cursor) => self.close(cursor.as_deref())?,
             Statement::Deallocate(name) => done(if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }),
             Statement::DrainWorker(name) => {
-                self.frontend.coordinator.keeper().drain(name).await.map(|()| done("DRAIN WORKER"))?
+                self.frontend.coordinator.controller().drain(name).await.map(|()| done("DRAIN WORKER"))?
             }
             Statement::CancelQuery(id) => {
                 if !self.frontend.coordinator.cancel(id, self.login.viewer()).await? {

@@ -3,7 +3,7 @@
 use std::sync::OnceLock;
 
 use arrow::datatypes::SchemaRef;
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 use pgwire::api::Type;
 
 use super::Session;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
-use berth_plan::{Error, Result};
+use berth_types::{Error, Result};
 
 use super::{Outcome, Session, done, text_row};
 use crate::settings::{self, Settings};

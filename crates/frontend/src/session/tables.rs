@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, Schema};
-use berth_plan::{Code, Column, Error, Result, Table};
+use berth_types::{Code, Column, Error, Result, Table};
 use berth_writer::TableSpec;
 
 use super::{Outcome, Session, done};

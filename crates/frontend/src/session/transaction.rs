@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use berth_catalog::Edit;
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use tokio::sync::Mutex;
 
 use super::{Outcome, Session, done};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::Statement;

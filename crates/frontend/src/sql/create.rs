@@ -1,6 +1,6 @@
 //! CREATE TABLE.
 
-use berth_plan::{Code, Column, ColumnType, Result};
+use berth_types::{Code, Column, ColumnType, Result};
 use berth_writer::TableSpec;
 use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, TimezoneInfo};
 use datafusion::sql::sqlparser::tokenizer::Token;

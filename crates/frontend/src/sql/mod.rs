@@ -8,7 +8,7 @@ mod reader;
 pub mod relations;
 
 use berth_coordinator::Mode;
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use berth_writer::TableSpec;
 
 use crate::copy::Format;

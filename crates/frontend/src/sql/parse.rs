@@ -1,7 +1,7 @@
 //! One statement's text to a [`Statement`].
 
 use berth_coordinator::Mode;
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::query::{query, starts_query};

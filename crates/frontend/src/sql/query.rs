@@ -1,7 +1,7 @@
 //! A query, alone or inside another statement. Only the planner parses it in full.
 
 use berth_coordinator::Mode;
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 
 use super::{Query, relations};
 use crate::skim::{self, Lexeme};

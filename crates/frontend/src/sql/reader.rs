@@ -1,7 +1,7 @@
 //! The pieces that our own statements are read with, over sqlparser's tokens.
 
-use berth_engine::syntax::folded;
-use berth_plan::{Code, Error, Result};
+use berth_exec::syntax::folded;
+use berth_types::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::DataType;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::resolve::resolve_table_references;
@@ -71,7 +71,7 @@ fn read_by(sql: &str) -> Result<Vec<TableReference>> {
         {
             **inner = Statement::Query(source);
         }
-        Ok(resolve_table_references(&statement, true).map_err(berth_engine::error)?.0)
+        Ok(resolve_table_references(&statement, true).map_err(berth_exec::error)?.0)
     })
 }
 

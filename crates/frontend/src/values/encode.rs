@@ -5,12 +5,12 @@ use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::*;
 use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use berth_engine::array_text;
-use berth_engine::print::{
+use berth_exec::array_text;
+use berth_exec::print::{
     clock, date, decimal, double, duration, interval, real, show, timestamp, timestamptz,
 };
 use berth_literals::Zone;
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use bytes::BufMut;
 use pgwire::api::Type;
 

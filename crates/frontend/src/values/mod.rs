@@ -6,7 +6,7 @@ mod parameter;
 mod portable;
 mod types;
 
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 
 pub use encode::Encoder;
 pub use parameter::parameter;

@@ -1,9 +1,9 @@
 //! A bound parameter's bytes to a value.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
-use berth_engine::array_text::{self, ITEMS_MAX};
+use berth_exec::array_text::{self, ITEMS_MAX};
 use berth_literals::{self as literals, Decimal, Interval, Qualifier, Zone};
-use berth_plan::{Code, Error, Result, UTC};
+use berth_types::{Code, Error, Result, UTC};
 use bytes::Buf;
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
@@ -16,7 +16,7 @@ pub fn parameter(pg: &Type, bytes: Option<&[u8]>, form: Form, zone: &Zone) -> Re
     let unsupported = || Code::Unsupported.error(format!("a parameter of type {pg} is not supported"));
     let data_type = arrow_type(pg).ok_or_else(unsupported)?;
     let Some(bytes) = bytes else {
-        return ScalarValue::try_new_null(&data_type).map_err(berth_engine::error);
+        return ScalarValue::try_new_null(&data_type).map_err(berth_exec::error);
     };
     if let Some(item) = item_type(pg) {
         return array(&item, bytes, form, zone);
@@ -112,7 +112,7 @@ fn array(item: &Type, bytes: &[u8], form: Form, zone: &Zone) -> Result<ScalarVal
         other => other,
     };
     let values: Result<Vec<_>, _> = values.iter().map(|value| value.cast_to(&data_type)).collect();
-    Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values.map_err(berth_engine::error)?, &data_type)))
+    Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values.map_err(berth_exec::error)?, &data_type)))
 }
 
 /// One with all 38 digits would have no type in common with a column of another scale.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use berth_plan::{Error, Result};
+use berth_types::{Error, Result};
 
 pub fn portable_schema(schema: &Schema) -> SchemaRef {
     let fields =

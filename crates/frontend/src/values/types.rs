@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, IntervalUnit, TimeUnit};
-use berth_plan::ColumnType;
+use berth_types::ColumnType;
 use pgwire::api::Type;
 
 /// The one Arrow type that values of this type's kind are encoded from.

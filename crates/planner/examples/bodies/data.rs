@@ -8,7 +8,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
 use arrow::compute::{cast, concat_batches, filter_record_batch, max, min};
 use arrow::datatypes::{DataType, Int64Type};
 use berth_freight::Generator;
-use berth_plan::{
+use berth_types::{
     BucketState, Column, ColumnStats, ColumnType, GroupId, Head, Layout, Scan, Table, TableId, TableState,
     Value, hash,
 };
@@ -22,7 +22,7 @@ const BATCH_ROWS: usize = 8192;
 pub struct Loaded {
     pub state: Arc<TableState>,
     /// One for each share, or one in all if the table is replicated.
-    shares: Vec<RecordBatch>,
+    assignments: Vec<RecordBatch>,
 }
 
 pub fn load(generator: &Generator) -> Vec<Loaded> {
@@ -70,17 +70,17 @@ impl Loaded {
             buckets[*bucket as usize].rows += 1;
             buckets[*bucket as usize].bytes += row_bytes;
         }
-        let shares =
+        let assignments =
             if table.layout == Layout::Replicated { vec![rows.clone()] } else { deal(&rows, &homes) };
         let (count, columns) = (rows.num_rows() as u64, rows.columns().par_iter().map(stats).collect());
         let state =
             TableState { table: Arc::new(table), buckets, rows: count, bytes: count * row_bytes, columns };
-        Loaded { state: Arc::new(state), shares }
+        Loaded { state: Arc::new(state), assignments }
     }
 
     /// What storage would give: the scan's buckets, without the rows outside its ranges of numbers.
-    pub fn scan(&self, scan: &Scan, share: usize) -> Vec<RecordBatch> {
-        let rows = &self.shares[if scan.replicated { 0 } else { share }];
+    pub fn scan(&self, scan: &Scan, assignment: usize) -> Vec<RecordBatch> {
+        let rows = &self.assignments[if scan.replicated { 0 } else { assignment }];
         let mut kept: Vec<bool> = buckets_of(rows, &self.state.table)
             .into_iter()
             .map(|bucket| scan.buckets.contains(bucket))
@@ -99,13 +99,15 @@ impl Loaded {
     }
 }
 
-/// Each share's rows, by their units.
-pub fn deal(rows: &RecordBatch, units: &[u32]) -> Vec<RecordBatch> {
-    let share = |share| {
-        let mine = BooleanArray::from_iter(units.iter().map(|unit| *unit as usize % *SHARES == share));
+/// Each share's rows, by their partitions.
+pub fn deal(rows: &RecordBatch, partitions: &[u32]) -> Vec<RecordBatch> {
+    let assignment = |assignment| {
+        let mine = BooleanArray::from_iter(
+            partitions.iter().map(|partition| *partition as usize % *SHARES == assignment),
+        );
         filter_record_batch(rows, &mine).unwrap()
     };
-    (0..*SHARES).into_par_iter().map(share).collect()
+    (0..*SHARES).into_par_iter().map(assignment).collect()
 }
 
 /// Copies, since a slice would be charged for all the memory that it points into.

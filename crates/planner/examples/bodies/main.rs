@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
-use berth_engine::{Body, Memory, Request, RunContext};
+use berth_exec::{FragmentPlan, Memory, Request, RunContext};
 use berth_freight::{Class, Generator};
-use berth_plan::{Fragment, Input, Output, Partitioning, hash};
 use berth_planner::{Options, Tables};
+use berth_types::{Fragment, Input, Output, Partitioning, hash};
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
@@ -31,7 +31,7 @@ const TURNS: usize = 200;
 const SWEEP_BYTES: usize = 4 << 20;
 
 /// The batches of each input.
-type Feed = Vec<Vec<RecordBatch>>;
+type InputSource = Vec<Vec<RecordBatch>>;
 
 struct Bench {
     context: RunContext,
@@ -63,12 +63,12 @@ async fn main() {
         let plan = berth_planner::plan(&query.variants(&generator)[0], &[], &tables, &options).await.unwrap();
         let mut outputs = Vec::new();
         for fragment in &plan.graph.fragments {
-            let feeds = feeds(fragment, &loaded, &outputs);
+            let input_sources = input_sources(fragment, &loaded, &outputs);
             print!("{:26} ", format!("{} {}", query.name, fragment.name));
-            let (times_us, rows) = bench.measure(fragment, &feeds).await;
+            let (times_us, rows) = bench.measure(fragment, &input_sources).await;
             for (total, time) in totals_us.iter_mut().zip(times_us).filter(|_| query.class == Class::Network)
             {
-                *total += time * feeds.len() as u128 * query.weight as u128;
+                *total += time * input_sources.len() as u128 * query.weight as u128;
             }
             outputs.push(route(&fragment.program.output, &rows));
             if !wanted.is_empty() {
@@ -84,35 +84,42 @@ async fn main() {
 
 impl Bench {
     /// Prints a line. Returns the median times to decode, to run on nothing and to run, and the output.
-    async fn measure(&mut self, fragment: &Fragment, feeds: &[Feed]) -> ([u128; 3], RecordBatch) {
+    async fn measure(
+        &mut self,
+        fragment: &Fragment,
+        input_sources: &[InputSource],
+    ) -> ([u128; 3], RecordBatch) {
         let bytes = &fragment.program.body;
-        let body = Body::decode(bytes).unwrap();
+        let body = FragmentPlan::decode(bytes).unwrap();
         let nothing = vec![Vec::new(); fragment.program.inputs.len()];
         let (mut decoding, mut empty, mut running, mut output) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for turn in 0..TURNS {
-            let feed = &feeds[turn % feeds.len()];
-            decoding.push(self.cold(&nothing, async |_| drop(Body::decode(bytes))).await.0);
+            let input_source = &input_sources[turn % input_sources.len()];
+            decoding.push(self.cold(&nothing, async |_| drop(FragmentPlan::decode(bytes))).await.0);
             empty.push(self.cold(&nothing, async |context| run(&body, &nothing, context).await).await.0);
-            let (time, rows) = self.cold(feed, async |context| run(&body, feed, context).await).await;
+            let (time, rows) =
+                self.cold(input_source, async |context| run(&body, input_source, context).await).await;
             running.push(time);
-            if turn < feeds.len() {
+            if turn < input_sources.len() {
                 output.extend(rows);
             }
         }
         let all = |(index, input): (usize, &Input)| {
-            let shares = if input.is_partitioned() { feeds } else { &feeds[..1] };
-            shares.iter().flat_map(|feed| feed[index].clone()).collect()
+            let assignments = if input.is_partitioned() { input_sources } else { &input_sources[..1] };
+            assignments.iter().flat_map(|input_source| input_source[index].clone()).collect()
         };
-        let bulk: Feed = fragment.program.inputs.iter().enumerate().map(all).collect();
+        let bulk: InputSource = fragment.program.inputs.iter().enumerate().map(all).collect();
         let bulk_time = self.cold(&nothing, async |context| run(&body, &bulk, context).await).await.0;
 
         let times_us = [decoding, empty, running].map(median_us);
-        let rows = |feed: &Feed| feed.iter().flatten().map(RecordBatch::num_rows).sum::<usize>();
+        let rows = |input_source: &InputSource| {
+            input_source.iter().flatten().map(RecordBatch::num_rows).sum::<usize>()
+        };
         println!(
             "{:4} {:8} {:6} {:9} {:9} {:9} {:11.1}",
-            feeds.len(),
-            feeds.iter().map(rows).sum::<usize>() / feeds.len(),
+            input_sources.len(),
+            input_sources.iter().map(rows).sum::<usize>() / input_sources.len(),
             bytes.len(),
             times_us[0],
             times_us[1],
@@ -122,10 +129,14 @@ impl Bench {
         (times_us, concat_batches(&fragment.schema, &output).unwrap())
     }
 
-    /// Only `feed` is in the caches, as if it had just been scanned.
-    async fn cold<T>(&mut self, feed: &Feed, work: impl AsyncFnOnce(&RunContext) -> T) -> (Duration, T) {
+    /// Only `input_source` is in the caches, as if it had just been scanned.
+    async fn cold<T>(
+        &mut self,
+        input_source: &InputSource,
+        work: impl AsyncFnOnce(&RunContext) -> T,
+    ) -> (Duration, T) {
         self.sweep.iter_mut().step_by(64).for_each(|byte| *byte = byte.wrapping_add(1));
-        for column in feed.iter().flatten().flat_map(RecordBatch::columns) {
+        for column in input_source.iter().flatten().flat_map(RecordBatch::columns) {
             black_box(column.to_data().buffers()[0].iter().step_by(64).fold(0, |all, byte| all ^ byte));
         }
         let now = || Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
@@ -135,44 +146,44 @@ impl Bench {
     }
 }
 
-async fn run(body: &Body, feed: &Feed, context: &RunContext) -> Vec<RecordBatch> {
-    let feed = feed.clone();
-    let open = move |request: Request| stream::iter(feed[request.index].clone()).map(Ok).boxed();
+async fn run(body: &FragmentPlan, input_source: &InputSource, context: &RunContext) -> Vec<RecordBatch> {
+    let input_source = input_source.clone();
+    let open = move |request: Request| stream::iter(input_source[request.index].clone()).map(Ok).boxed();
     body.run(open, None, context).unwrap().try_collect().await.unwrap()
 }
 
 /// One for each run.
-fn feeds(fragment: &Fragment, tables: &[Loaded], outputs: &[Vec<RecordBatch>]) -> Vec<Feed> {
-    let mut shares: Vec<usize> = match &fragment.partitioning {
+fn input_sources(fragment: &Fragment, tables: &[Loaded], outputs: &[Vec<RecordBatch>]) -> Vec<InputSource> {
+    let mut assignments: Vec<usize> = match &fragment.partitioning {
         Partitioning::Single => vec![0],
-        Partitioning::Buckets { buckets: berth_plan::BucketSet::Only(buckets), .. } => {
+        Partitioning::Buckets { buckets: berth_types::BucketSet::Only(buckets), .. } => {
             buckets.iter().map(|bucket| *bucket as usize % *SHARES).collect()
         }
         _ => (0..*SHARES).collect(),
     };
-    shares.sort_unstable();
-    shares.dedup();
-    let input = |input: &Input, share: usize| match input {
-        Input::Scan(scan) => tables[scan.table.0 as usize].scan(scan, share),
+    assignments.sort_unstable();
+    assignments.dedup();
+    let input = |input: &Input, assignment: usize| match input {
+        Input::Scan(scan) => tables[scan.table.0 as usize].scan(scan, assignment),
         Input::Exchange { from, partitioned } => {
-            data::in_batches(&outputs[from.index()][if *partitioned { share } else { 0 }])
+            data::in_batches(&outputs[from.index()][if *partitioned { assignment } else { 0 }])
         }
     };
-    shares
+    assignments
         .into_par_iter()
-        .map(|share| fragment.program.inputs.iter().map(|each| input(each, share)).collect())
+        .map(|assignment| fragment.program.inputs.iter().map(|each| input(each, assignment)).collect())
         .collect()
 }
 
 fn route(output: &Output, rows: &RecordBatch) -> Vec<RecordBatch> {
-    let units: Vec<u32> = match output {
+    let partitions: Vec<u32> = match output {
         Output::Hash { by } => data::hashes(rows, by).into_iter().map(hash::partition).collect(),
         Output::BucketsOf { by, buckets, .. } => {
             data::hashes(rows, by).into_iter().map(|hash| hash::bucket(hash, *buckets)).collect()
         }
         Output::Gather | Output::Broadcast | Output::Result => return vec![rows.clone()],
     };
-    data::deal(rows, &units)
+    data::deal(rows, &partitions)
 }
 
 fn median_us(mut times: Vec<Duration>) -> u128 {

@@ -10,7 +10,7 @@ use super::distinct::{distinct_values, is_distinct};
 use super::levels::Levels;
 use super::{Distributor, Placed, preferred};
 use crate::split;
-use crate::tree::{Aggregate, Col, ColSet, Node, Op, Phase, Route, Space, Spread, Tree};
+use crate::tree::{Aggregate, Col, ColSet, Distribution, Node, Op, Phase, Route, Space, Tree};
 
 /// One core merges this many in a few milliseconds, which is less than another stage takes.
 const GATHERED_ROWS_MAX: f64 = 200_000.0;
@@ -51,9 +51,9 @@ impl Distributor<'_> {
         let has_phases =
             aggregate.calls.iter().all(|(_, call)| self.gains_by_phases(call, &aggregate, &input));
 
-        if aggregate.sets.is_none() && input.spread.groups_by(&aggregate.groups) {
+        if aggregate.sets.is_none() && input.distribution.groups_by(&aggregate.groups) {
             let local = input.clone().then(whole.clone());
-            if !(has_phases && self.blocks_cutting(&input, &local.tree)) {
+            if !(has_phases && self.blocks_skew_splitting(&input, &local.tree)) {
                 return local;
             }
             // Merging so many groups takes a shuffle, which only the large buckets' need.
@@ -67,10 +67,10 @@ impl Distributor<'_> {
         if let Some(counted) = self.distinct_in_place(&aggregate, &input, &by) {
             return counted;
         }
-        if input.spread == Spread::Everywhere {
+        if input.distribution == Distribution::Everywhere {
             return self.once_if_unrepeatable(input.then(whole));
         }
-        if input.spread.as_single().is_some() || !has_phases {
+        if input.distribution.as_single().is_some() || !has_phases {
             return self.bring_together(input, by).then(whole);
         }
         self.in_two_phases(aggregate, loose, by)
@@ -102,7 +102,7 @@ impl Distributor<'_> {
         let route = if aggregate.keys().is_empty() || partials.tree.rows() + values <= GATHERED_ROWS_MAX {
             Route::Gather
         } else {
-            Route::Units { space: Space::Hash, by: if by.is_empty() { aggregate.keys() } else { by } }
+            Route::Partitions { space: Space::Hash, by: if by.is_empty() { aggregate.keys() } else { by } }
         };
         let mut merged =
             self.send(partials, &route).then(Op::Aggregate(Aggregate { phase: Phase::Final, ..aggregate }));
@@ -115,13 +115,13 @@ impl Distributor<'_> {
         let op = Op::Aggregate(Aggregate { phase: Phase::Partial, ..aggregate.clone() });
         let sets = aggregate.sets.as_ref().map_or(1, |sets| sets.nulled.len()) as f64;
         let rows = input.tree.rows() * sets;
-        let is_grouped = input.spread.groups_by(&aggregate.groups);
+        let is_grouped = input.distribution.groups_by(&aggregate.groups);
         let mut partial = input.then(op);
         if !is_grouped {
-            let rows = self.costs.after_partial(&partial.spread, rows, partial.tree.rows());
+            let rows = self.costs.after_partial(&partial.distribution, rows, partial.tree.rows());
             partial = partial.with_rows(rows);
         }
-        Placed { spread: partial.spread.within(&[]), ..partial }
+        Placed { distribution: partial.distribution.within(&[]), ..partial }
     }
 
     /// The state of a list, and so of a percentile, is all its values. Long lists of numbers still travel
@@ -129,19 +129,19 @@ impl Distributor<'_> {
     fn gains_by_phases(&self, call: &Expr, aggregate: &Aggregate, input: &Placed) -> bool {
         let Some(arguments) = listed(call) else { return !needs_sorted_rows(call) };
         let (rows, groups) = (input.tree.rows(), input.tree.estimate.groups(&aggregate.groups));
-        let lists = self.costs.after_partial(&input.spread, rows, groups);
+        let lists = self.costs.after_partial(&input.distribution, rows, groups);
         arguments.order_by.is_empty()
             && self.columns.kind_of(&arguments.args[0]).is_some_and(|kind| kind.is_numeric())
-            && !input.spread.groups_by(&aggregate.groups)
+            && !input.distribution.groups_by(&aggregate.groups)
             && (lists * ROWS_PER_GROUP_MIN <= rows
-                && rows <= self.costs.runs(&input.spread) * LISTED_VALUES_MAX
+                && rows <= self.costs.runs(&input.distribution) * LISTED_VALUES_MAX
                 || self.options.always_split)
     }
 
     /// Whether finishing the groups in place would keep a large bucket from being cut well.
-    pub(super) fn blocks_cutting(&self, input: &Placed, aggregated: &Node) -> bool {
-        let Spread::Units(units) = &input.spread else { return false };
-        units.is_large()
+    pub(super) fn blocks_skew_splitting(&self, input: &Placed, aggregated: &Node) -> bool {
+        let Distribution::Partitions(partitions) = &input.distribution else { return false };
+        partitions.is_large()
             && split::gain(aggregated, self.columns) < 0.75 * split::gain(&input.tree, self.columns)
     }
 }
@@ -163,5 +163,8 @@ fn one_row() -> Placed {
         produce_one_row: true,
         schema: datafusion::common::DFSchema::empty().into(),
     });
-    Placed { tree: Node::new(Op::Opaque { plan, columns: vec![] }, vec![]), spread: Spread::Everywhere }
+    Placed {
+        tree: Node::new(Op::Opaque { plan, columns: vec![] }, vec![]),
+        distribution: Distribution::Everywhere,
+    }
 }

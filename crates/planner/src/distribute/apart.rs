@@ -2,24 +2,27 @@
 
 use std::rc::Rc;
 
-use berth_plan::{BucketSet, Layout};
+use berth_types::{BucketSet, Layout};
 
 use super::Placed;
-use crate::tree::spread::{NONE, Units};
-use crate::tree::{Node, Op, Route, Spread, Tree, intersect};
+use crate::tree::distribution::{NONE, Partitions};
+use crate::tree::{Distribution, Node, Op, Route, Tree, intersect};
 
 /// The rows of the large buckets, and those of the others. None if there are no others, or if some rows come
 /// from a shuffle, which cannot be told to leave buckets out.
 pub fn large_and_rest(input: &Placed) -> Option<[Placed; 2]> {
-    let Spread::Units(units) = &input.spread else { return None };
-    let large = intersect(&units.large, &units.occupied);
-    let rest = units.except(&large);
+    let Distribution::Partitions(partitions) = &input.distribution else { return None };
+    let large = intersect(&partitions.large, &partitions.occupied);
+    let rest = partitions.except(&large);
     if rest == NONE {
         return None;
     }
     let part = |occupied: BucketSet, large| {
         let tree = only(&input.tree, &occupied)?;
-        Some(Placed { tree, spread: Spread::Units(Units { occupied, large, ..units.clone() }) })
+        Some(Placed {
+            tree,
+            distribution: Distribution::Partitions(Partitions { occupied, large, ..partitions.clone() }),
+        })
     };
     Some([part(large.clone(), large)?, part(rest, NONE)?])
 }
@@ -33,7 +36,7 @@ pub fn only(tree: &Tree, buckets: &BucketSet) -> Option<Tree> {
 fn narrowed(tree: &Tree, buckets: &BucketSet) -> Option<(Tree, Option<f64>)> {
     let mut node = Node::clone(tree);
     let part = match &mut node.op {
-        Op::Exchange { route: Route::Units { .. }, .. } => return None,
+        Op::Exchange { route: Route::Partitions { .. }, .. } => return None,
         Op::Exchange { .. } => None,
         Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => {
             let before = scan.rows();

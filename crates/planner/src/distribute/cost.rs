@@ -1,6 +1,6 @@
 //! What moving and joining rows costs, in nanoseconds of CPU over the whole cluster. Only ratios matter.
 
-use crate::tree::{Node, Op, Route, Space, Spread};
+use crate::tree::{Distribution, Node, Op, Route, Space};
 
 /// One more instance: its messages, and setting up its operators.
 const INSTANCE_NS: f64 = 150_000.0;
@@ -12,7 +12,7 @@ const PROBE_ROW_NS: f64 = 8.0;
 /// A row of a replicated table, for each worker. A third of them run, and test it against the keys of their own rows.
 const REPLICATED_ROW_NS: f64 = 1.5;
 const OUTPUT_BYTE_NS: f64 = 0.4;
-/// However few the workers are, each runs a body once for each of several lanes.
+/// However few the workers are, each runs a body once for each of several drivers.
 const RUNS_MIN: f64 = 16.0;
 /// Work on one core holds up the query while the others wait.
 const SERIAL_PENALTY: f64 = 16.0;
@@ -22,7 +22,7 @@ const HASH_INSTANCES: f64 = 4.0;
 /// Some rows, and where they are.
 #[derive(Debug, Clone, Copy)]
 pub struct Load<'a> {
-    pub spread: &'a Spread,
+    pub distribution: &'a Distribution,
     pub rows: f64,
     pub row_bytes: f64,
 }
@@ -34,8 +34,8 @@ pub struct Costs {
 
 impl Costs {
     /// How many times a fragment's body runs.
-    pub fn runs(&self, spread: &Spread) -> f64 {
-        self.width(spread, self.most_runs())
+    pub fn runs(&self, distribution: &Distribution) -> f64 {
+        self.width(distribution, self.most_runs())
     }
 
     pub fn most_runs(&self) -> f64 {
@@ -43,37 +43,41 @@ impl Costs {
     }
 
     /// The part of its rows that one run has. Light work keeps to a third of the workers.
-    pub fn part_of_one_run(&self, spread: &Spread) -> f64 {
-        (3.0 / self.runs(spread)).min(1.0)
+    pub fn part_of_one_run(&self, distribution: &Distribution) -> f64 {
+        (3.0 / self.runs(distribution)).min(1.0)
     }
 
-    fn instances(&self, spread: &Spread) -> f64 {
-        self.width(spread, self.workers)
+    fn instances(&self, distribution: &Distribution) -> f64 {
+        self.width(distribution, self.workers)
     }
 
-    fn width(&self, spread: &Spread, most: f64) -> f64 {
-        match spread {
-            Spread::Everywhere | Spread::Single(_) => 1.0,
-            Spread::Units(units) if units.is_large() => most,
-            Spread::Units(units) => units.count().min(most),
-            Spread::Arms(arms) => arms.iter().map(|arm| self.width(arm, most)).sum(),
+    fn width(&self, distribution: &Distribution, most: f64) -> f64 {
+        match distribution {
+            Distribution::Everywhere | Distribution::Single(_) => 1.0,
+            Distribution::Partitions(partitions) if partitions.is_large() => most,
+            Distribution::Partitions(partitions) => partitions.count().min(most),
+            Distribution::Arms(arms) => arms.iter().map(|arm| self.width(arm, most)).sum(),
         }
     }
 
     /// Of bringing `load` by `route`, or leaving it where it is, for an operator that runs as `reader`.
-    pub fn bring(&self, load: Load, route: Option<&Route>, reader: &Spread) -> f64 {
+    pub fn bring(&self, load: Load, route: Option<&Route>, reader: &Distribution) -> f64 {
         let once = load.rows * (SEND_ROW_NS + load.row_bytes * SEND_BYTE_NS);
         let rebuilt = (self.runs(reader) - 1.0) * load.rows * BUILD_ROW_NS;
-        let fragment = self.instances(load.spread) * INSTANCE_NS;
+        let fragment = self.instances(load.distribution) * INSTANCE_NS;
         match route {
-            None if *load.spread == Spread::Everywhere => rebuilt * REPLICATED_ROW_NS / BUILD_ROW_NS,
+            None if *load.distribution == Distribution::Everywhere => {
+                rebuilt * REPLICATED_ROW_NS / BUILD_ROW_NS
+            }
             None => 0.0,
-            Some(Route::Gather) => fragment + once * self.runs(load.spread).min(SERIAL_PENALTY),
+            Some(Route::Gather) => fragment + once * self.runs(load.distribution).min(SERIAL_PENALTY),
             Some(Route::Broadcast) => {
                 fragment + once + rebuilt + self.instances(reader) * load.rows * load.row_bytes * SEND_BYTE_NS
             }
-            Some(Route::Units { space: Space::Hash, .. }) => fragment + once + HASH_INSTANCES * INSTANCE_NS,
-            Some(Route::Units { .. }) => fragment + once,
+            Some(Route::Partitions { space: Space::Hash, .. }) => {
+                fragment + once + HASH_INSTANCES * INSTANCE_NS
+            }
+            Some(Route::Partitions { .. }) => fragment + once,
         }
     }
 
@@ -86,7 +90,7 @@ impl Costs {
 
     /// Of a semi join of `load` with some broadcast keys.
     pub fn filter(&self, keys: f64, load: Load) -> f64 {
-        self.runs(load.spread) * keys * BUILD_ROW_NS + load.rows * PROBE_ROW_NS
+        self.runs(load.distribution) * keys * BUILD_ROW_NS + load.rows * PROBE_ROW_NS
     }
 
     /// Of `op` taking the rows of `input`.
@@ -109,8 +113,8 @@ impl Costs {
     }
 
     /// How many rows are left if each run groups its own part of `rows` into at most `groups`.
-    pub fn after_partial(&self, spread: &Spread, rows: f64, groups: f64) -> f64 {
-        let runs = self.runs(spread);
+    pub fn after_partial(&self, distribution: &Distribution, rows: f64, groups: f64) -> f64 {
+        let runs = self.runs(distribution);
         (runs * groups * -(-rows / runs / groups).exp_m1()).max(1.0)
     }
 }

@@ -1,6 +1,6 @@
 //! DISTINCT aggregates, whose state is a set of values that had better not travel.
 //!
-//! If the values are the key of the rows' units, no two runs have the same one, and their counts add up.
+//! If the values are the key of the rows' partitions, no two runs have the same one, and their counts add up.
 //! Otherwise, where too many would meet in a few places, each argument is made distinct by a grouping of its
 //! own, and the results are joined on the groups.
 
@@ -34,7 +34,9 @@ impl Distributor<'_> {
             aggregate.calls.iter().map(|(_, call)| call).filter(|call| is_distinct(call)).collect();
         let is_apart = |call: &&Expr| {
             let value = distinct_argument(call).and_then(|argument| self.column_or_null(&argument));
-            value.is_some_and(|value| input.spread.groups_by(&[&aggregate.groups[..], &[value]].concat()))
+            value.is_some_and(|value| {
+                input.distribution.groups_by(&[&aggregate.groups[..], &[value]].concat())
+            })
         };
         if distinct.is_empty() || aggregate.sets.is_some() || !distinct.iter().all(is_apart) {
             return None;
@@ -45,11 +47,11 @@ impl Distributor<'_> {
         }
         let counted =
             input.clone().then(Op::Aggregate(Aggregate::new(aggregate.groups.clone(), levels.below)));
-        if self.blocks_cutting(input, &counted.tree) {
+        if self.blocks_skew_splitting(input, &counted.tree) {
             return None;
         }
-        let rows = self.costs.after_partial(&input.spread, input.tree.rows(), counted.tree.rows());
-        let counted = Placed { spread: counted.spread.within(&[]), ..counted }.with_rows(rows);
+        let rows = self.costs.after_partial(&input.distribution, input.tree.rows(), counted.tree.rows());
+        let counted = Placed { distribution: counted.distribution.within(&[]), ..counted }.with_rows(rows);
         let added =
             self.in_two_phases(Aggregate::new(aggregate.groups.clone(), levels.above), counted, by.to_vec());
         Some(self.compute(added, &levels.results))

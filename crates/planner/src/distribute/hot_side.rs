@@ -1,19 +1,19 @@
 //! Joins whose hot key is on the side that is only searched for matches, as in `customers LEFT JOIN shipments`.
 //!
-//! Cutting by the key leaves all its rows in one piece. Cutting by rows repeats the preserved side, and no piece
+//! Cutting by the key leaves all its rows in one skew split. Cutting by rows repeats the preserved side, and no skew split
 //! knows whether another found a match. So for the hot buckets an earlier fragment, which any cut suits, finds
 //! out which preserved rows have one. Only the rows that are given without a partner wait for it.
 
 use arrow::datatypes::DataType;
-use berth_plan::{BucketSet, Layout};
+use berth_types::{BucketSet, Layout};
 use datafusion::common::JoinType;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 
 use super::apart::only;
 use super::join::smaller_first;
 use super::{Distributor, Placed};
-use crate::tree::spread::{NONE, Pairing, Units};
-use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Scan, Side, Spread, Tree, intersect};
+use crate::tree::distribution::{NONE, Pairing, Partitions};
+use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Node, Op, Scan, Side, Tree, intersect};
 use crate::{JoinStrategy, split};
 
 /// Keys are hashed, so a bucket only gets this much larger than the mean through a few of them.
@@ -35,13 +35,13 @@ struct Lopsided {
 }
 
 impl Distributor<'_> {
-    /// The join's rows, in the same units, by a plan that can be cut. None if the plain one will do.
+    /// The join's rows, in the same partitions, by a plan that can be cut. None if the plain one will do.
     pub(super) fn around_hot_keys(
         &mut self,
         join: &Join,
         keys: &[(Col, Col)],
         sides: [&Placed; 2],
-        spread: &Spread,
+        distribution: &Distribution,
         needed: &ColSet,
     ) -> Option<Placed> {
         let preserved = Side::of(join.kind).map(|side| side.preserved);
@@ -54,13 +54,13 @@ impl Distributor<'_> {
                 kept: sides[kept].clone(),
                 searched: sides[1 - kept].clone(),
             };
-            self.is_held_up(&lopsided).then(|| self.apart(&lopsided, &hot, spread, needed))?
+            self.is_held_up(&lopsided).then(|| self.apart(&lopsided, &hot, distribution, needed))?
         })
     }
 
     /// A bucket that is large on both sides has many keys, and is better cut by those (journal/skew.md).
     fn hot_buckets(&self, kept: &Placed, searched: &Placed) -> Option<BucketSet> {
-        let Spread::Units(units) = &searched.spread else { return None };
+        let Distribution::Partitions(partitions) = &searched.distribution else { return None };
         let rows = |scan: &Scan, bucket: u32| {
             scan.state.buckets.get(bucket as usize).map_or(0.0, |state| state.rows as f64)
         };
@@ -70,13 +70,13 @@ impl Distributor<'_> {
             kept_scans.iter().map(|scan| rows(scan, bucket) / mean(scan).max(FEW_ROWS)).fold(1.0, f64::max)
         };
         let mut hot = Vec::new();
-        for scan in scans(&searched.tree).into_iter().filter(|_| units.is_large()) {
+        for scan in scans(&searched.tree).into_iter().filter(|_| partitions.is_large()) {
             let (mean, least) = (mean(scan), HOT_ROWS_MIN / scan.fraction_read());
             let is_hot = |bucket: u32| match rows(scan, bucket) {
                 rows if self.options.always_split => rows >= mean,
                 rows => rows >= least && rows >= HOT_OVER_MEAN * mean * swelling(bucket),
             };
-            let is_read = |bucket: u32| scan.buckets.contains(bucket) && units.occupied.contains(bucket);
+            let is_read = |bucket: u32| scan.buckets.contains(bucket) && partitions.occupied.contains(bucket);
             hot.extend(
                 (0..scan.state.buckets.len() as u32).filter(|bucket| is_hot(*bucket) && is_read(*bucket)),
             );
@@ -107,25 +107,35 @@ impl Distributor<'_> {
         &mut self,
         lopsided: &Lopsided,
         hot: &BucketSet,
-        spread: &Spread,
+        distribution: &Distribution,
         needed: &ColSet,
     ) -> Option<Placed> {
         let Lopsided { join, kept, searched, .. } = lopsided;
-        let [Spread::Units(kept_units), Spread::Units(searched_units), Spread::Units(units)] =
-            [&kept.spread, &searched.spread, spread]
+        let [
+            Distribution::Partitions(kept_partitions),
+            Distribution::Partitions(searched_partitions),
+            Distribution::Partitions(partitions),
+        ] = [&kept.distribution, &searched.distribution, distribution]
         else {
             return None;
         };
         let [searched_hot, searched_rest] =
-            [only(&searched.tree, hot)?, only(&searched.tree, &searched_units.except(hot))?];
+            [only(&searched.tree, hot)?, only(&searched.tree, &searched_partitions.except(hot))?];
         // Rows that were shuffled cannot be left out, and find no match in buckets that are not theirs.
         let kept_hot = only(&kept.tree, hot).unwrap_or_else(|| kept.tree.clone());
-        let in_hot = |units: &Units| Units { occupied: intersect(hot, &units.occupied), ..units.clone() };
-        let (is_among, matched) = self.matched(lopsided, &kept_hot, &searched_hot, in_hot(searched_units))?;
+        let in_hot = |partitions: &Partitions| Partitions {
+            occupied: intersect(hot, &partitions.occupied),
+            ..partitions.clone()
+        };
+        let (is_among, matched) =
+            self.matched(lopsided, &kept_hot, &searched_hot, in_hot(searched_partitions))?;
 
         let found = joined(&is_among, JoinType::RightSemi, &matched, &kept_hot);
         let pairs = |kind| {
-            let pairs = Placed { tree: joined(join, kind, &kept_hot, &searched_hot), spread: spread.clone() };
+            let pairs = Placed {
+                tree: joined(join, kind, &kept_hot, &searched_hot),
+                distribution: distribution.clone(),
+            };
             pairs.with_rows(searched_hot.rows()).tree
         };
         let (mut early, mut late) = match join.kind {
@@ -136,8 +146,8 @@ impl Distributor<'_> {
             _ => (vec![], vec![]),
         };
         let others = |kept: &Tree| joined(&is_among, JoinType::RightAnti, &matched, kept);
-        let mut late_units = Units { is_late: true, ..in_hot(units) };
-        match only(&kept.tree, &kept_units.except(hot)) {
+        let mut late_partitions = Partitions { is_late: true, ..in_hot(partitions) };
+        match only(&kept.tree, &kept_partitions.except(hot)) {
             _ if join.kind == JoinType::LeftSemi => {
                 early.push(smaller_first(join, &kept.tree, &searched_rest))
             }
@@ -147,13 +157,17 @@ impl Distributor<'_> {
             }
             None => {
                 late.push(smaller_first(join, &others(&kept.tree), &searched_rest));
-                late_units = units.clone();
+                late_partitions = partitions.clone();
             }
         }
         // In this order the fragment that the late arm waits for is placed first, and the others make way for it.
-        let arms = [(late, Spread::Units(late_units)), (early, spread.clone())].map(|(trees, spread)| {
-            trees.into_iter().map(move |tree| Placed { tree, spread: spread.clone() }.keep(needed))
-        });
+        let arms = [(late, Distribution::Partitions(late_partitions)), (early, distribution.clone())].map(
+            |(trees, distribution)| {
+                trees
+                    .into_iter()
+                    .map(move |tree| Placed { tree, distribution: distribution.clone() }.keep(needed))
+            },
+        );
         Some(Placed::union(arms.into_iter().flatten().collect()))
     }
 
@@ -164,10 +178,10 @@ impl Distributor<'_> {
         lopsided: &Lopsided,
         near: &Tree,
         searched: &Tree,
-        hot: Units,
+        hot: Partitions,
     ) -> Option<(Join, Tree)> {
         let Lopsided { join, keys, kept, .. } = lopsided;
-        let Spread::Units(units) = &kept.spread else { return None };
+        let Distribution::Partitions(partitions) = &kept.distribution else { return None };
         let own_keys: ColSet = keys.iter().map(|key| key.0).collect();
         let read = &own_keys | &Col::used_by(&join.conditions);
         let read: Vec<Col> = near.output.iter().copied().filter(|column| read.contains(column)).collect();
@@ -186,13 +200,13 @@ impl Distributor<'_> {
             ..join.clone()
         };
         let pairing = Pairing { kind: JoinType::RightSemi, keys: &key_copies, nulls_match: join.nulls_match };
-        let route = pairing.route_to(1, units)?;
+        let route = pairing.route_to(1, partitions)?;
 
         let names: Vec<Col> = copies.iter().map(|(copy, _)| *copy).collect();
         let copied =
             Node::compute(near.clone(), copies.iter().map(|(copy, own)| (*copy, own.expr())).collect());
         let tree = joined(join, JoinType::LeftSemi, &copied, searched).keep(&names.iter().copied().collect());
-        let found = Placed { tree, spread: Spread::Units(hot).within(&[]) };
+        let found = Placed { tree, distribution: Distribution::Partitions(hot).within(&[]) };
         let distinct = self.partial(found, &Aggregate::new(names, vec![]));
         Some((is_among, self.send(distinct, &route).tree))
     }

@@ -10,8 +10,8 @@ use super::cost::Load;
 use super::{Distributor, Placed};
 use crate::JoinStrategy;
 use crate::tree::conditions::comparison;
-use crate::tree::spread::Pairing;
-use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Route, Side, Space, Spread, Tree};
+use crate::tree::distribution::Pairing;
+use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Node, Op, Route, Side, Space, Tree};
 
 /// A table of so few rows is built in microseconds, so there is nothing to gain by trusting an estimate.
 const ALWAYS_HELD_ROWS_MAX: f64 = 2000.0;
@@ -25,7 +25,7 @@ pub struct Meeting {
     /// `None` for a side that stays.
     pub routes: [Option<Route>; 2],
     pub strategy: JoinStrategy,
-    pub spread: Spread,
+    pub distribution: Distribution,
     pub cost: f64,
 }
 
@@ -44,8 +44,8 @@ impl Distributor<'_> {
         join.strategy = Some(meeting.strategy);
         let mut arrived = [0, 1].map(|side| match &meeting.routes[side] {
             Some(route) => self.send(lightened[side].clone(), route),
-            None if join.keys.is_empty() && inputs[side].spread.as_single().is_some() => {
-                Placed { spread: inputs[side].spread.clone(), ..lightened[side].clone() }
+            None if join.keys.is_empty() && inputs[side].distribution.as_single().is_some() => {
+                Placed { distribution: inputs[side].distribution.clone(), ..lightened[side].clone() }
             }
             None => inputs[side].clone(),
         });
@@ -55,10 +55,13 @@ impl Distributor<'_> {
         drop_fixed_keys(&mut join, &left.tree, &right.tree);
         let mut joined = left.each(|left| {
             right.clone().each(|right| {
-                let spread = pairing.joined([&left.spread, &right.spread]).expect("the sides have met");
-                let joined = self.around_hot_keys(&join, &keys, [&left, &right], &spread, needed);
-                let joined = joined
-                    .unwrap_or_else(|| Placed { tree: self.held_first(&join, [&left, &right]), spread });
+                let distribution =
+                    pairing.joined([&left.distribution, &right.distribution]).expect("the sides have met");
+                let joined = self.around_hot_keys(&join, &keys, [&left, &right], &distribution, needed);
+                let joined = joined.unwrap_or_else(|| Placed {
+                    tree: self.held_first(&join, [&left, &right]),
+                    distribution,
+                });
                 self.once_if_unrepeatable(joined).keep(needed)
             })
         });
@@ -78,10 +81,11 @@ impl Distributor<'_> {
     pub(super) fn meet(&self, pairing: Pairing, loads: [Load; 2]) -> Meeting {
         let meeting = |(routes, strategy): ([Option<Route>; 2], JoinStrategy)| {
             let arrivals = [0, 1].map(|side| routes[side].as_ref().map(Route::arrival));
-            let spread =
-                pairing.joined([0, 1].map(|side| arrivals[side].as_ref().unwrap_or(loads[side].spread)))?;
-            let cost = (0..2).map(|side| self.costs.bring(loads[side], routes[side].as_ref(), &spread)).sum();
-            Some(Meeting { routes, strategy, spread, cost })
+            let distribution = pairing
+                .joined([0, 1].map(|side| arrivals[side].as_ref().unwrap_or(loads[side].distribution)))?;
+            let cost =
+                (0..2).map(|side| self.costs.bring(loads[side], routes[side].as_ref(), &distribution)).sum();
+            Some(Meeting { routes, strategy, distribution, cost })
         };
         let in_place = meeting(([None, None], JoinStrategy::Colocated));
         if let Some(free) =
@@ -98,12 +102,13 @@ impl Distributor<'_> {
     /// Holds the side that is smaller in one run, which has all of a replicated table, and maybe few
     /// rows of a far larger one.
     fn held_first(&self, join: &Join, sides @ [left, right]: [&Placed; 2]) -> Tree {
-        let is_large =
-            |side: &&Placed| side.spread == Spread::Everywhere && side.tree.rows() > ALWAYS_HELD_ROWS_MAX;
+        let is_large = |side: &&Placed| {
+            side.distribution == Distribution::Everywhere && side.tree.rows() > ALWAYS_HELD_ROWS_MAX
+        };
         if join.keys.is_empty() || !sides.iter().any(is_large) {
             return smaller_first(join, &left.tree, &right.tree);
         }
-        let weights = sides.map(|side| weight(&side.tree) * self.costs.part_of_one_run(&side.spread));
+        let weights = sides.map(|side| weight(&side.tree) * self.costs.part_of_one_run(&side.distribution));
         joined(join, &left.tree, &right.tree, weights[0] <= weights[1])
     }
 
@@ -174,7 +179,7 @@ impl Distributor<'_> {
         let distinct = Aggregate::new(keys, vec![]);
         let fewer = input.clone().each(|arm| self.partial(arm, &distinct));
         match fewer.tree.rows() < input.tree.rows() / 2.0 {
-            true => Placed { spread: input.spread.clone(), ..fewer },
+            true => Placed { distribution: input.distribution.clone(), ..fewer },
             false => input,
         }
     }
@@ -202,15 +207,19 @@ fn moves(pairing: Pairing, loads: [Load; 2]) -> Vec<([Option<Route>; 2], JoinStr
             routes[1 - stays] = Some(route);
             moves.push((routes, strategy));
         };
-        if let Spread::Units(units) = load.spread
-            && let Some(route) = pairing.route_to(stays, units)
+        if let Distribution::Partitions(partitions) = load.distribution
+            && let Some(route) = pairing.route_to(stays, partitions)
         {
             add(
                 route,
-                if units.space == Space::Hash { JoinStrategy::Shuffle } else { JoinStrategy::BucketShuffle },
+                if partitions.space == Space::Hash {
+                    JoinStrategy::Shuffle
+                } else {
+                    JoinStrategy::BucketShuffle
+                },
             );
         }
-        if matches!(load.spread, Spread::Units(_) | Spread::Arms(_)) {
+        if matches!(load.distribution, Distribution::Partitions(_) | Distribution::Arms(_)) {
             add(Route::Broadcast, JoinStrategy::Broadcast);
         }
         add(Route::Gather, JoinStrategy::Broadcast);
@@ -218,7 +227,7 @@ fn moves(pairing: Pairing, loads: [Load; 2]) -> Vec<([Option<Route>; 2], JoinStr
     if !pairing.keys.is_empty() {
         let (left, right) = pairing.keys.iter().copied().unzip();
         moves.push((
-            [left, right].map(|by| Some(Route::Units { space: Space::Hash, by })),
+            [left, right].map(|by| Some(Route::Partitions { space: Space::Hash, by })),
             JoinStrategy::Shuffle,
         ));
     }

@@ -10,7 +10,7 @@ use datafusion::common::JoinType;
 use super::cost::Load;
 use super::{Distributor, Placed};
 use crate::JoinStrategy;
-use crate::tree::{Aggregate, Col, Join, Node, Op, Route, Side, Spread, Tree};
+use crate::tree::{Aggregate, Col, Distribution, Join, Node, Op, Route, Side, Tree};
 
 /// A filter adds a stage that the large side must wait for, and its estimate may be wrong.
 const RETURN_MIN: f64 = 2.0;
@@ -49,10 +49,10 @@ impl Distributor<'_> {
         let names: Vec<Col> = copies.iter().map(|(copy, _)| *copy).collect();
         let mut allowed = self.compute(small.clone(), &copies).keep(&names.iter().copied().collect());
         let mut cost = 0.0;
-        if allowed.spread != Spread::Everywhere {
+        if allowed.distribution != Distribution::Everywhere {
             let distinct = allowed.each(|arm| self.partial(arm, &Aggregate::new(names.clone(), vec![])));
             cost = self.costs.again(&small.tree)
-                + self.costs.bring(distinct.load(), Some(&Route::Broadcast), &large.spread);
+                + self.costs.bring(distinct.load(), Some(&Route::Broadcast), &large.distribution);
             allowed = self.send(distinct, &Route::Broadcast);
         }
         let filter = Filter { allowed: allowed.tree, keys: names.into_iter().zip(own).collect() };
@@ -65,13 +65,15 @@ impl Distributor<'_> {
     }
 
     /// The best place at or below `tree`. Once past an exchange, `fragment` is the spread of the one it is in.
-    fn below(&self, tree: &Tree, filter: &Filter, fragment: Option<&Spread>) -> Option<Filtered> {
-        let here = fragment.filter(|_| !tree.has_states()).map(|spread| self.on_top(tree, filter, spread));
+    fn below(&self, tree: &Tree, filter: &Filter, fragment: Option<&Distribution>) -> Option<Filtered> {
+        let here = fragment
+            .filter(|_| !tree.has_states())
+            .map(|distribution| self.on_top(tree, filter, distribution));
         let deeper = self.in_inputs(tree, filter, fragment);
         here.into_iter().chain(deeper).max_by(|a, b| a.gain.total_cmp(&b.gain))
     }
 
-    fn on_top(&self, tree: &Tree, filter: &Filter, spread: &Spread) -> Filtered {
+    fn on_top(&self, tree: &Tree, filter: &Filter, distribution: &Distribution) -> Filtered {
         let join = Join {
             kind: JoinType::RightSemi,
             mark: None,
@@ -81,12 +83,13 @@ impl Distributor<'_> {
             strategy: Some(JoinStrategy::Broadcast),
         };
         let semi = Node::new(Op::Join(join), vec![filter.allowed.clone(), tree.clone()]);
-        let cost =
-            self.costs.filter(filter.allowed.rows(), Load { spread, rows: tree.rows(), row_bytes: 0.0 });
+        let cost = self
+            .costs
+            .filter(filter.allowed.rows(), Load { distribution, rows: tree.rows(), row_bytes: 0.0 });
         Filtered { kept: semi.rows() / tree.rows(), tree: semi, gain: -cost }
     }
 
-    fn in_inputs(&self, tree: &Tree, filter: &Filter, fragment: Option<&Spread>) -> Option<Filtered> {
+    fn in_inputs(&self, tree: &Tree, filter: &Filter, fragment: Option<&Distribution>) -> Option<Filtered> {
         let keys = filter.keys.iter().map(|(_, own)| *own).collect();
         let are_among = |columns: &[Col]| filter.keys.iter().all(|(_, own)| columns.contains(own));
         let (inputs, fragment) = match &tree.op {

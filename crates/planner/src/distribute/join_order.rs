@@ -7,9 +7,9 @@ use datafusion::logical_expr::Expr;
 
 use super::cost::Load;
 use super::{Distributor, Placed};
+use crate::tree::distribution::Pairing;
 use crate::tree::estimate::{Estimate, KeyPair, Values, matches, selectivity};
-use crate::tree::spread::Pairing;
-use crate::tree::{Col, Spread};
+use crate::tree::{Col, Distribution};
 
 /// Trying every split of every subset takes three to this power steps. More relations are first joined greedily.
 const SEARCHED_EXHAUSTIVELY_MAX: usize = 9;
@@ -36,7 +36,7 @@ pub struct Order {
     pub rows: f64,
     set: Set,
     row_bytes: f64,
-    spread: Spread,
+    distribution: Distribution,
     cost: f64,
 }
 
@@ -106,20 +106,20 @@ impl<'a> Problem<'a> {
 
 impl Order {
     fn load(&self) -> Load<'_> {
-        Load { spread: &self.spread, rows: self.rows, row_bytes: self.row_bytes }
+        Load { distribution: &self.distribution, rows: self.rows, row_bytes: self.row_bytes }
     }
 }
 
 impl Distributor<'_> {
     pub(super) fn best_order(&self, problem: &Problem) -> Rc<Order> {
         let single = |(index, relation): (usize, &Placed)| {
-            let Load { spread, rows, row_bytes } = relation.load();
+            let Load { distribution, rows, row_bytes } = relation.load();
             Rc::new(Order {
                 shape: Shape::Relation(index),
                 rows,
                 set: 1 << index,
                 row_bytes,
-                spread: spread.clone(),
+                distribution: distribution.clone(),
                 cost: 0.0,
             })
         };
@@ -183,14 +183,16 @@ impl Distributor<'_> {
         let row_bytes =
             (a.row_bytes + b.row_bytes - values.iter().map(|(left, _)| left.bytes).sum::<f64>()).max(1.0);
         let tried = if conditions.is_empty() { rows } else { rows.max(candidates) };
-        let work = self.costs.join(loads, Load { spread: &meeting.spread, rows: tried, row_bytes });
-        let repeats = if meeting.spread == Spread::Everywhere { self.costs.most_runs() } else { 1.0 };
+        let work =
+            self.costs.join(loads, Load { distribution: &meeting.distribution, rows: tried, row_bytes });
+        let repeats =
+            if meeting.distribution == Distribution::Everywhere { self.costs.most_runs() } else { 1.0 };
         Order {
             shape: Shape::Join { sides: [a.clone(), b.clone()], keys, conditions },
             rows,
             set: a.set | b.set,
             row_bytes,
-            spread: meeting.spread,
+            distribution: meeting.distribution,
             cost: a.cost + b.cost + meeting.cost + work * repeats,
         }
     }

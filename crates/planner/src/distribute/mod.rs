@@ -26,7 +26,7 @@ pub use aggregate::needs_sorted_rows;
 use cost::{Costs, Load};
 
 use crate::Options;
-use crate::tree::{Col, ColSet, Columns, Node, Op, Route, SortKey, Space, Spread, Tree};
+use crate::tree::{Col, ColSet, Columns, Distribution, Node, Op, Route, SortKey, Space, Tree};
 
 /// Larger literal tables are not sent to every instance inside its body.
 const LITERAL_ROWS_EVERYWHERE_MAX: f64 = 1000.0;
@@ -38,7 +38,7 @@ const ENOUGH_KEYS: f64 = 100.0;
 #[derive(Debug, Clone)]
 pub struct Placed {
     pub tree: Tree,
-    pub spread: Spread,
+    pub distribution: Distribution,
 }
 
 /// The tree with its exchanges, ending in one run that gives `result`.
@@ -68,11 +68,11 @@ struct Distributor<'a> {
 
 impl Placed {
     fn load(&self) -> Load<'_> {
-        Load { spread: &self.spread, rows: self.tree.rows(), row_bytes: self.tree.row_bytes() }
+        Load { distribution: &self.distribution, rows: self.tree.rows(), row_bytes: self.tree.row_bytes() }
     }
 
     fn then(self, op: Op) -> Placed {
-        Placed { tree: Node::new(op, vec![self.tree]), spread: self.spread }
+        Placed { tree: Node::new(op, vec![self.tree]), distribution: self.distribution }
     }
 
     /// Corrects its estimate.
@@ -83,9 +83,12 @@ impl Placed {
     }
 
     fn arms(self) -> Vec<Placed> {
-        let Spread::Arms(spreads) = self.spread else { return vec![self] };
+        let Distribution::Arms(spreads) = self.distribution else { return vec![self] };
         let output = self.tree.output.iter().copied().collect();
-        let arm = |(tree, spread): (&Tree, Spread)| Placed { tree: tree.clone().keep(&output), spread };
+        let arm = |(tree, distribution): (&Tree, Distribution)| Placed {
+            tree: tree.clone().keep(&output),
+            distribution,
+        };
         self.tree.inputs.iter().zip(spreads).map(arm).collect()
     }
 
@@ -96,19 +99,20 @@ impl Placed {
 
     fn keep(self, needed: &ColSet) -> Placed {
         let tree = self.tree.keep(needed);
-        Placed { spread: self.spread.within(&tree.output), tree }
+        Placed { distribution: self.distribution.within(&tree.output), tree }
     }
 
-    /// With its late arms back in the fragment of the others, for an operator that needs a unit's rows together.
+    /// With its late arms back in the fragment of the others, for an operator that needs a partition's rows together.
     fn rejoined(self) -> Placed {
-        let is_late = |arm: &Spread| matches!(arm, Spread::Units(units) if units.is_late);
-        if !matches!(&self.spread, Spread::Arms(arms) if arms.iter().any(is_late)) {
+        let is_late =
+            |arm: &Distribution| matches!(arm, Distribution::Partitions(partitions) if partitions.is_late);
+        if !matches!(&self.distribution, Distribution::Arms(arms) if arms.iter().any(is_late)) {
             return self;
         }
         let estimate = self.tree.estimate.clone();
         let mut rejoined = self.each(|mut arm| {
-            if let Spread::Units(units) = &mut arm.spread {
-                units.is_late = false;
+            if let Distribution::Partitions(partitions) = &mut arm.distribution {
+                partitions.is_late = false;
             }
             arm
         });
@@ -118,26 +122,31 @@ impl Placed {
 
     /// Moves no rows: arms that cannot share a fragment stay apart until an exchange brings them together.
     fn union(arms: Vec<Placed>) -> Placed {
-        let mut parts: Vec<(Spread, Vec<Tree>)> = Vec::new();
+        let mut parts: Vec<(Distribution, Vec<Tree>)> = Vec::new();
         for arm in arms.into_iter().flat_map(Placed::arms) {
-            match parts.iter_mut().find_map(|part| Some((part.0.united(&arm.spread)?, part))) {
-                Some((spread, part)) => {
-                    part.0 = spread;
+            match parts.iter_mut().find_map(|part| Some((part.0.united(&arm.distribution)?, part))) {
+                Some((distribution, part)) => {
+                    part.0 = distribution;
                     part.1.push(arm.tree);
                 }
-                None => parts.push((arm.spread, vec![arm.tree])),
+                None => parts.push((arm.distribution, vec![arm.tree])),
             }
         }
         let whole = |mut trees: Vec<Tree>| {
             if trees.len() == 1 { trees.remove(0) } else { Node::new(Op::Union, trees) }
         };
         let (mut spreads, trees): (Vec<_>, Vec<_>) =
-            parts.into_iter().map(|(spread, trees)| (spread, whole(trees))).unzip();
+            parts.into_iter().map(|(distribution, trees)| (distribution, whole(trees))).unzip();
         if spreads.len() == 1 {
-            return Placed { tree: whole(trees), spread: spreads.remove(0) };
+            return Placed { tree: whole(trees), distribution: spreads.remove(0) };
         }
-        let once = |spread| if spread == Spread::Everywhere { Spread::Single(None) } else { spread };
-        Placed { tree: whole(trees), spread: Spread::Arms(spreads.into_iter().map(once).collect()) }
+        let once = |distribution| {
+            if distribution == Distribution::Everywhere { Distribution::Single(None) } else { distribution }
+        };
+        Placed {
+            tree: whole(trees),
+            distribution: Distribution::Arms(spreads.into_iter().map(once).collect()),
+        }
     }
 }
 
@@ -217,7 +226,7 @@ impl Distributor<'_> {
                 let shared = self.shared(&tree.inputs[0], pairs.iter().map(|(_, there)| *there).collect());
                 self.compute(shared, &copies).keep(&pairs.iter().map(|(here, _)| *here).collect())
             }
-            Op::Exchange { .. } => Placed { tree: tree.clone(), spread: Spread::Single(None) },
+            Op::Exchange { .. } => Placed { tree: tree.clone(), distribution: Distribution::Single(None) },
         };
         placed.keep(needed)
     }
@@ -229,7 +238,7 @@ impl Distributor<'_> {
         input.each(|mut arm| {
             for (copy, value) in values {
                 if let Some(column) = self.columns.unchanged(value) {
-                    arm.spread.add_copy(column, *copy);
+                    arm.distribution.add_copy(column, *copy);
                 }
             }
             self.once_if_unrepeatable(arm.then(Op::Compute(values.to_vec())))
@@ -238,9 +247,9 @@ impl Distributor<'_> {
 
     /// Rows are only everywhere as long as every run computes the same ones.
     fn once_if_unrepeatable(&self, placed: Placed) -> Placed {
-        match placed.spread {
-            Spread::Everywhere if !placed.tree.op.is_repeatable(self.columns) => {
-                Placed { spread: Spread::Single(None), ..placed }
+        match placed.distribution {
+            Distribution::Everywhere if !placed.tree.op.is_repeatable(self.columns) => {
+                Placed { distribution: Distribution::Single(None), ..placed }
             }
             _ => placed,
         }
@@ -257,13 +266,17 @@ impl Distributor<'_> {
         let mut input = |input: &Tree| {
             let placed = self.place(input, &input.output.iter().copied().collect(), &[]);
             // Two gathers in a row, if it is a union, so that each input is one exchange.
-            let placed = if matches!(placed.spread, Spread::Arms(_)) { self.gather(placed) } else { placed };
+            let placed = if matches!(placed.distribution, Distribution::Arms(_)) {
+                self.gather(placed)
+            } else {
+                placed
+            };
             self.send(placed, &Route::Gather).tree
         };
         let inputs = tree.inputs.iter().map(&mut input).collect();
         let is_small = tree.rows() <= LITERAL_ROWS_EVERYWHERE_MAX;
-        let spread = if is_small { Spread::Everywhere } else { Spread::Single(None) };
-        self.once_if_unrepeatable(Placed { tree: Node::new(tree.op.clone(), inputs), spread })
+        let distribution = if is_small { Distribution::Everywhere } else { Distribution::Single(None) };
+        self.once_if_unrepeatable(Placed { tree: Node::new(tree.op.clone(), inputs), distribution })
     }
 
     /// Every use reads the same exchange, and so sees the same rows.
@@ -285,7 +298,7 @@ impl Distributor<'_> {
         let columns = ColSet::from_iter(placed.tree.output.iter().copied());
         let route = match columns.into_iter().max_by(most_varied) {
             Some(column) if placed.tree.rows() > SHARED_ROWS_EVERYWHERE_MAX => {
-                Route::Units { space: Space::Hash, by: vec![column] }
+                Route::Partitions { space: Space::Hash, by: vec![column] }
             }
             _ => Route::Broadcast,
         };
@@ -294,10 +307,10 @@ impl Distributor<'_> {
 
     /// Puts rows that agree on `by` in one run.
     fn bring_together(&mut self, input: Placed, by: Vec<Col>) -> Placed {
-        if by.is_empty() || input.spread.as_single().is_some() {
+        if by.is_empty() || input.distribution.as_single().is_some() {
             return self.gather(input);
         }
-        self.send(input, &Route::Units { space: Space::Hash, by })
+        self.send(input, &Route::Partitions { space: Space::Hash, by })
     }
 
     /// Puts all rows in one run.
@@ -307,11 +320,11 @@ impl Distributor<'_> {
 
     /// Like `gather`, with `early` applied to whatever rows have to be sent.
     fn gather_after(&mut self, input: Placed, early: Option<Op>) -> Placed {
-        if let Some(spread) = input.spread.as_single() {
-            return Placed { spread, ..input };
+        if let Some(distribution) = input.distribution.as_single() {
+            return Placed { distribution, ..input };
         }
-        input.each(|arm| match (&arm.spread, &early) {
-            (Spread::Single(None), _) => arm,
+        input.each(|arm| match (&arm.distribution, &early) {
+            (Distribution::Single(None), _) => arm,
             (_, Some(early)) => self.send(arm.then(early.clone()), &Route::Gather),
             (_, None) => self.send(arm, &Route::Gather),
         })
@@ -325,8 +338,8 @@ impl Distributor<'_> {
                 let filler = self.columns.add("row", &DataType::Boolean);
                 arm = arm.then(Op::Compute(vec![(filler, lit(true))]));
             }
-            let exchange = Op::Exchange { from: arm.spread, route: route.clone() };
-            Placed { tree: Node::new(exchange, vec![arm.tree]).keep(&output), spread: route.arrival() }
+            let exchange = Op::Exchange { from: arm.distribution, route: route.clone() };
+            Placed { tree: Node::new(exchange, vec![arm.tree]).keep(&output), distribution: route.arrival() }
         })
     }
 }

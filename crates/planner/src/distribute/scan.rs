@@ -2,13 +2,13 @@
 
 use std::rc::Rc;
 
-use berth_plan::{BucketSet, Layout};
+use berth_types::{BucketSet, Layout};
 use datafusion::logical_expr::Expr;
 
 use super::{Distributor, Placed};
 use crate::prune;
-use crate::tree::spread::{KeyPart, NONE, Units};
-use crate::tree::{Col, ColSet, Node, Op, Scan, Space, Spread};
+use crate::tree::distribution::{KeyPart, NONE, Partitions};
+use crate::tree::{Col, ColSet, Distribution, Node, Op, Scan, Space};
 
 /// Fewer rows take one core only milliseconds, which is what cutting them up and merging would cost.
 const LARGE_BUCKET_ROWS: f64 = 250_000.0;
@@ -29,28 +29,34 @@ impl Distributor<'_> {
         let mut scan = scan.clone();
         scan.columns.retain(|(column, _)| needed.contains(column));
         if self.in_place {
-            return Placed { tree: Node::new(Op::Scan(scan), vec![]), spread: Spread::Single(None) };
+            return Placed {
+                tree: Node::new(Op::Scan(scan), vec![]),
+                distribution: Distribution::Single(None),
+            };
         }
         let table = scan.state.table.clone();
         let Layout::Bucketed { key, buckets } = &table.layout else {
-            return Placed { tree: Node::new(Op::Scan(scan), vec![]), spread: Spread::Everywhere };
+            return Placed {
+                tree: Node::new(Op::Scan(scan), vec![]),
+                distribution: Distribution::Everywhere,
+            };
         };
         let part = |position: &usize| {
             let exact = scan.columns.iter().filter(|column| column.1 == *position).map(|column| column.0);
             KeyPart { exact: exact.collect(), or_null: vec![] }
         };
-        let mut units = Units {
+        let mut partitions = Partitions {
             space: Space::Buckets { group: table.group, count: *buckets },
             key: key.iter().map(part).collect(),
             occupied: scan.buckets.clone(),
             large: NONE,
             is_late: false,
         };
-        units.large = self.large_buckets(&scan);
-        if units.is_large() {
+        partitions.large = self.large_buckets(&scan);
+        if partitions.is_large() {
             scan.columns.extend(self.column_to_cut_by(&scan, key));
         }
-        Placed { tree: Node::new(Op::Scan(scan), vec![]), spread: Spread::Units(units) }
+        Placed { tree: Node::new(Op::Scan(scan), vec![]), distribution: Distribution::Partitions(partitions) }
     }
 
     /// Those with many rows to read, and more than half of what any one run has to do.
@@ -67,7 +73,7 @@ impl Distributor<'_> {
         })
     }
 
-    /// Pieces are defined by values, so `count(*)` over a large bucket has to read some.
+    /// Skew splits are defined by values, so `count(*)` over a large bucket has to read some.
     fn column_to_cut_by(&mut self, scan: &Scan, key: &[usize]) -> Option<(Col, usize)> {
         let distinct = |position: usize| scan.state.columns.get(position).map_or(0, |stats| stats.distinct);
         let is_read = |position: usize| scan.columns.iter().any(|column| column.1 == position);

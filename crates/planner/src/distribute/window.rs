@@ -48,8 +48,8 @@ impl Distributor<'_> {
         }
         let by = preferred(&window.partition, wanted, input);
         let mut input = self.place(input, &(needed | &window.uses()), &by);
-        if !input.spread.groups_by(&window.partition) {
-            if let (Some(last), None) = (last_rank, input.spread.as_single()) {
+        if !input.distribution.groups_by(&window.partition) {
+            if let (Some(last), None) = (last_rank, input.distribution.as_single()) {
                 input = input.each(|arm| self.first_rows(arm, &window, last));
             }
             input = self.bring_together(input, by);
@@ -76,7 +76,7 @@ impl Distributor<'_> {
     fn first_rows(&mut self, input: Placed, window: &Window, last: u64) -> Placed {
         let rows = input.tree.rows();
         let partitions = input.tree.estimate.groups(&window.partition);
-        let kept = self.costs.after_partial(&input.spread, rows, partitions) * last as f64;
+        let kept = self.costs.after_partial(&input.distribution, rows, partitions) * last as f64;
         if kept > KEPT_EARLY_MAX * rows && !self.options.always_split {
             return input;
         }

@@ -20,7 +20,7 @@ impl Lowering<'_> {
     pub(super) fn aggregate(&mut self, node: &Node, aggregate: &Aggregate) -> Result<Lowered> {
         let mut input = self.lower(&node.inputs[0])?;
         if aggregate.calls.iter().any(|(_, call)| has_order(call)) {
-            input.exec = berth_engine::unordered(input.exec);
+            input.exec = berth_exec::unordered(input.exec);
         }
         let columns = node.op.columns(&node.inputs);
         // A merge never reads the calls' arguments, but it must know their types.

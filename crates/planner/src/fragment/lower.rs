@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_engine::{InputExec, InputNode, unordered};
-use berth_plan::{Fragment, Input};
+use berth_exec::{InputExec, InputNode, unordered};
+use berth_types::{Fragment, Input};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, DFSchema, Result, internal_datafusion_err};
 use datafusion::error::DataFusionError;
@@ -98,7 +98,7 @@ impl<'a> Lowering<'a> {
             Op::Union => {
                 let arms = node.inputs.iter().map(|arm| Ok(self.exactly(arm, &node.output)?.exec));
                 let union = UnionExec::try_new(arms.collect::<Result<_>>()?)?;
-                Ok(Lowered { exec: berth_engine::concat(union), columns: node.output.clone() })
+                Ok(Lowered { exec: berth_exec::concat(union), columns: node.output.clone() })
             }
             Op::Unnest { plan, from, to } => self.unnest(&node.inputs[0], plan, from, to),
             Op::Opaque { plan, columns } => self.opaque(plan, node.inputs.len(), columns),
@@ -256,7 +256,7 @@ impl<'a> Lowering<'a> {
             _ => Ok(Transformed::no(part)),
         });
         // With no files to look at, planning never waits, unless the calling task's budget makes it yield.
-        let exec = futures::executor::block_on(tokio::task::coop::unconstrained(berth_engine::physical(
+        let exec = futures::executor::block_on(tokio::task::coop::unconstrained(berth_exec::physical(
             &numbered.data()?,
         )));
         let exec = exec.map_err(|cause| DataFusionError::External(Box::new(cause)))?;

@@ -9,24 +9,24 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_engine::{Body, error};
-use berth_plan::{
-    BucketSet, Code, Cut, Fragment, FragmentId, Graph, HASH_PARTITIONS, Input, Layout, Output, Partitioning,
-    Program, Result, Split,
+use berth_exec::{FragmentPlan, error};
+use berth_types::{
+    BucketSet, Code, Fragment, FragmentId, Graph, HASH_PARTITIONS, Input, Layout, Output, Partitioning,
+    Program, Result, Split, SplitBy,
 };
 use datafusion::physical_plan::ExecutionPlan;
 
 use self::lower::Lowering;
 use crate::distribute::Placed;
-use crate::split::{self, LeafCut};
-use crate::tree::{Col, Columns, Node, Op, Route, Scan, Space, Spread, Tree, intersect};
+use crate::split::{self, LeafSplitBy};
+use crate::tree::{Col, Columns, Distribution, Node, Op, Route, Scan, Space, Tree, intersect};
 
 pub const FRAGMENTS_MAX: usize = 1000;
 
 /// `result` is the answer's columns, with their names.
 pub fn graph(root: &Placed, result: &[(Col, String)], columns: &Columns) -> Result<Graph> {
     let mut cutter = Cutter { columns, fragments: Vec::new(), done: Vec::new() };
-    cutter.fragment(&root.tree, &root.spread, Destination::Client(result))?;
+    cutter.fragment(&root.tree, &root.distribution, Destination::Client(result))?;
     Ok(Graph { fragments: cutter.fragments })
 }
 
@@ -83,17 +83,25 @@ enum Destination<'a> {
 }
 
 impl Cutter<'_> {
-    fn fragment(&mut self, root: &Tree, spread: &Spread, destination: Destination) -> Result<FragmentId> {
-        let partitioning = partitioning(spread);
+    fn fragment(
+        &mut self,
+        root: &Tree,
+        distribution: &Distribution,
+        destination: Destination,
+    ) -> Result<FragmentId> {
+        let partitioning = partitioning(distribution);
         let leaves = leaves(root);
         let inputs = leaves.iter().map(|leaf| self.input(leaf, &partitioning)).collect::<Result<Vec<_>>>()?;
         let (named, output) = match destination {
             Destination::Client(result) => (Some(result), Output::Result),
             Destination::Exchange(route) => (None, output(route, &root.output)),
         };
-        let cuts = matches!(spread, Spread::Units(_)).then(|| split::best(root, self.columns)).flatten();
-        let split = cuts
-            .map(|cuts| Split { cuts: cuts.iter().zip(&leaves).map(|(by, leaf)| cut(by, leaf)).collect() });
+        let by_input = matches!(distribution, Distribution::Partitions(_))
+            .then(|| split::best(root, self.columns))
+            .flatten();
+        let split = by_input.map(|by_input| Split {
+            by_input: by_input.iter().zip(&leaves).map(|(by, leaf)| cut(by, leaf)).collect(),
+        });
         let name = format!("f{}", self.fragments.len());
         let blueprint = Blueprint { name, root, named, inputs, output, split, partitioning };
         let (fragment, is_volatile) = blueprint.build(&self.fragments, self.columns)?;
@@ -116,18 +124,18 @@ impl Cutter<'_> {
     fn input(&mut self, leaf: &Node, partitioning: &Partitioning) -> Result<Input> {
         match &leaf.op {
             Op::Scan(scan) => Ok(scan_input(scan, partitioning)),
-            Op::Exchange { from: spread, route } => {
+            Op::Exchange { from: distribution, route } => {
                 let source = &leaf.inputs[0];
                 let from = match self.done.iter().find(|done| Rc::ptr_eq(&done.0, source) && done.1 == *route)
                 {
                     Some(done) => done.2,
                     None => {
-                        let from = self.fragment(source, spread, Destination::Exchange(route))?;
+                        let from = self.fragment(source, distribution, Destination::Exchange(route))?;
                         self.done.push((source.clone(), route.clone(), from));
                         from
                     }
                 };
-                Ok(Input::Exchange { from, partitioned: matches!(route, Route::Units { .. }) })
+                Ok(Input::Exchange { from, partitioned: matches!(route, Route::Partitions { .. }) })
             }
             _ => unreachable!("a leaf is a scan or an exchange"),
         }
@@ -151,7 +159,7 @@ pub fn scan_input(scan: &Scan, partitioning: &Partitioning) -> Input {
         }
         _ => None,
     };
-    Input::Scan(berth_plan::Scan { table: table.id, replicated, columns, bucket_key, buckets, ranges })
+    Input::Scan(berth_types::Scan { table: table.id, replicated, columns, bucket_key, buckets, ranges })
 }
 
 /// The scans and exchanges of the fragment at `root`, from left to right.
@@ -172,17 +180,19 @@ fn operators(root: &Node) -> Vec<&Node> {
     found
 }
 
-fn partitioning(spread: &Spread) -> Partitioning {
-    match spread {
-        Spread::Everywhere | Spread::Single(None) => Partitioning::Single,
-        Spread::Single(Some(home)) => {
+fn partitioning(distribution: &Distribution) -> Partitioning {
+    match distribution {
+        Distribution::Everywhere | Distribution::Single(None) => Partitioning::Single,
+        Distribution::Single(Some(home)) => {
             Partitioning::Buckets { group: home.group, buckets: home.buckets.clone() }
         }
-        Spread::Units(units) => match units.space {
-            Space::Buckets { group, .. } => Partitioning::Buckets { group, buckets: units.occupied.clone() },
+        Distribution::Partitions(partitions) => match partitions.space {
+            Space::Buckets { group, .. } => {
+                Partitioning::Buckets { group, buckets: partitions.occupied.clone() }
+            }
             Space::Hash => Partitioning::Hash,
         },
-        Spread::Arms(_) => unreachable!("each arm is sent by itself"),
+        Distribution::Arms(_) => unreachable!("each arm is sent by itself"),
     }
 }
 
@@ -190,19 +200,19 @@ fn output(route: &Route, columns: &[Col]) -> Output {
     match route {
         Route::Gather => Output::Gather,
         Route::Broadcast => Output::Broadcast,
-        Route::Units { space: Space::Hash, by } => Output::Hash { by: positions(by, columns) },
-        Route::Units { space: Space::Buckets { group, count }, by } => {
+        Route::Partitions { space: Space::Hash, by } => Output::Hash { by: positions(by, columns) },
+        Route::Partitions { space: Space::Buckets { group, count }, by } => {
             Output::BucketsOf { group: *group, buckets: *count, by: positions(by, columns) }
         }
     }
 }
 
-fn cut(cut: &LeafCut, leaf: &Node) -> Cut {
+fn cut(cut: &LeafSplitBy, leaf: &Node) -> SplitBy {
     let by = positions(cut.columns(), &leaf.op.columns(&leaf.inputs));
     match cut {
-        LeafCut::Repeat => Cut::Repeat,
-        LeafCut::By(_) => Cut::By(by),
-        LeafCut::Rows(_) => Cut::Rows(by),
+        LeafSplitBy::Repeat => SplitBy::Repeat,
+        LeafSplitBy::By(_) => SplitBy::By(by),
+        LeafSplitBy::Rows(_) => SplitBy::Rows(by),
     }
 }
 
@@ -219,8 +229,8 @@ fn nullable(schema: &Schema) -> SchemaRef {
 
 /// Decodes it too, so that what no worker could run is refused here, by name.
 fn encode(plan: Arc<dyn ExecutionPlan>) -> Result<bytes::Bytes> {
-    let body = berth_engine::encode(plan)?;
-    Body::decode(&body)?;
+    let body = berth_exec::encode(plan)?;
+    FragmentPlan::decode(&body)?;
     Ok(body)
 }
 
@@ -232,18 +242,19 @@ fn merges_only(op: &Op) -> bool {
     }
 }
 
-/// The work of all its operators, over the rows of its units.
+/// The work of all its operators, over the rows of its partitions.
 fn cost_ns_per_row(operators: &[&Node]) -> f64 {
-    let (mut work_ns, mut unit_rows) = (0.0, 0.0);
+    let (mut work_ns, mut partition_rows) = (0.0, 0.0);
     for node in operators {
         let taken: f64 = node.inputs.iter().map(|input| input.rows()).sum();
         work_ns += match &node.op {
             Op::Scan(scan) => {
-                unit_rows += if scan.state.table.layout == Layout::Replicated { 0.0 } else { scan.rows() };
+                partition_rows +=
+                    if scan.state.table.layout == Layout::Replicated { 0.0 } else { scan.rows() };
                 scan.rows() * (0.1 + scan.fraction_read() * (1.0 + scan.columns.len() as f64))
             }
             Op::Exchange { route, .. } => {
-                unit_rows += if matches!(route, Route::Units { .. }) { taken } else { 0.0 };
+                partition_rows += if matches!(route, Route::Partitions { .. }) { taken } else { 0.0 };
                 taken * 10.0
             }
             // A filter sees only the rows that its scan could not skip.
@@ -258,25 +269,25 @@ fn cost_ns_per_row(operators: &[&Node]) -> f64 {
         };
     }
     let rows_in = operators.iter().map(|node| node.rows()).fold(1.0, f64::max);
-    (work_ns / if unit_rows > 0.0 { unit_rows } else { rows_in }).clamp(0.1, 1e6)
+    (work_ns / if partition_rows > 0.0 { partition_rows } else { rows_in }).clamp(0.1, 1e6)
 }
 
-/// In the unit of the leaf that has the most rows in one, since that is the unit to be cut.
+/// In the partition of the leaf that has the most rows in one, since that is the partition to be cut.
 fn reread_ns_per_row(leaves: &[&Node], split: &Split) -> f64 {
     /// For a row that a scan deals in the cache, and for one that is copied and hashed. They are low, because
-    /// what a piece takes beyond them is learned as work, and too high a guess would teach that there is none.
+    /// what a skew split takes beyond them is learned as work, and too high a guess would teach that there is none.
     const DEALT_NS: f64 = 0.7;
     const HASHED_NS: f64 = 3.0;
-    let of_leaf = |(leaf, cut): (&&Node, &Cut)| match (&leaf.op, cut) {
+    let of_leaf = |(leaf, cut): (&&Node, &SplitBy)| match (&leaf.op, cut) {
         (Op::Scan(scan), _) if scan.state.table.layout != Layout::Replicated => {
-            let each_ns = if matches!(cut, Cut::Rows(_)) { DEALT_NS } else { HASHED_NS };
+            let each_ns = if matches!(cut, SplitBy::Rows(_)) { DEALT_NS } else { HASHED_NS };
             Some((scan.largest_share() * scan.rows(), each_ns * scan.fraction_read()))
         }
-        (Op::Exchange { route: Route::Units { .. }, .. }, _) => {
+        (Op::Exchange { route: Route::Partitions { .. }, .. }, _) => {
             Some((leaf.rows() / f64::from(HASH_PARTITIONS), HASHED_NS))
         }
         _ => None,
     };
-    let largest = leaves.iter().zip(&split.cuts).filter_map(of_leaf).max_by(|a, b| a.0.total_cmp(&b.0));
+    let largest = leaves.iter().zip(&split.by_input).filter_map(of_leaf).max_by(|a, b| a.0.total_cmp(&b.0));
     largest.map_or(0.0, |(_, each_ns)| each_ns)
 }

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use arrow::datatypes::DataType;
-use berth_plan::{BucketSet, Fragment, Input};
+use berth_types::{BucketSet, Fragment, Input};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{Column, JoinType};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};

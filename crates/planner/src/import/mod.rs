@@ -7,7 +7,7 @@ mod subquery;
 use std::collections::HashMap;
 
 use arrow::compute::SortOptions;
-use berth_engine::InputNode;
+use berth_exec::InputNode;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinType, NullEquality, Result, internal_err, not_impl_err};
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
@@ -202,7 +202,7 @@ impl Importer<'_> {
         let scan = Scan {
             state: state.clone(),
             columns: columns.iter().copied().zip(positions).collect(),
-            buckets: berth_plan::BucketSet::All,
+            buckets: berth_types::BucketSet::All,
             ranges: Vec::new(),
             enforced: Vec::new(),
         };

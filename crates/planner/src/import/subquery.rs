@@ -113,7 +113,7 @@ impl Importer<'_> {
             let aggregate = Aggregate::new(vec![], [count, first].into_iter().zip(calls).collect());
             tree = Node::new(Op::Aggregate(aggregate), vec![tree]);
             // Checked row by row above the join, as a subquery that no row needs is no error.
-            value = berth_engine::only_row().call(vec![count.expr(), first.expr()]);
+            value = berth_exec::only_row().call(vec![count.expr(), first.expr()]);
         }
         if !decorrelate::is_correlated(&tree) {
             self.attach(scope, JoinType::Inner, None, Decorrelated { tree, conditions: vec![] });

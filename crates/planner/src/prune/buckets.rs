@@ -1,6 +1,6 @@
 //! The buckets that can hold a row that passes a filter.
 
-use berth_plan::{BucketSet, Layout, hash};
+use berth_types::{BucketSet, Layout, hash};
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 

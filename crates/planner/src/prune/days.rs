@@ -6,7 +6,7 @@ use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Date32Array, RecordBatch};
-use berth_plan::{ColumnRange, ColumnType, Layout, Value};
+use berth_types::{ColumnRange, ColumnType, Layout, Value};
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, lit};

@@ -4,8 +4,8 @@ use std::any::TypeId;
 use std::cell::Cell;
 use std::panic::resume_unwind;
 
-use berth_engine::reference::has_type;
-use berth_engine::syntax::{binary, call, cast, whole};
+use berth_exec::reference::has_type;
+use berth_exec::syntax::{binary, call, cast, whole};
 use datafusion::sql::sqlparser::ast::{BinaryOperator, DataType, Expr, UnaryOperator};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;

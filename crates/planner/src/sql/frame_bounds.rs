@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 
 use arrow::datatypes::{DataType, IntervalUnit};
-use berth_engine::syntax::text;
+use berth_exec::syntax::text;
 use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::ast::{

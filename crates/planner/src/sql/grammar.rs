@@ -2,7 +2,7 @@
 
 use std::panic::catch_unwind;
 
-use berth_plan::{Code, Error};
+use berth_types::{Code, Error};
 use squawk_parser::{EntryPoint, LexedStr, StrStep};
 
 /// A longer statement keeps its syntax error.

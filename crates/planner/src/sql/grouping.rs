@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashSet};
 
-use berth_engine::syntax::{folded, has_subquery, item_value};
+use berth_exec::syntax::{folded, has_subquery, item_value};
 use datafusion::sql::sqlparser::ast::{
     Distinct, Expr, GroupByExpr, Select, SelectItem, Value, ValueWithSpan,
 };

@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use berth_engine::search::{any_expression, any_operator};
+use berth_exec::search::{any_expression, any_operator};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::functions_aggregate::expr_fn::max;

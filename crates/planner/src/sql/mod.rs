@@ -26,8 +26,8 @@ mod tokens;
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{DataType, Field, Schema};
-use berth_engine::search::{any_expression, any_operator};
-use berth_plan::Table;
+use berth_exec::search::{any_expression, any_operator};
+use berth_types::Table;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::config::ConfigOptions;
@@ -55,7 +55,7 @@ pub use subquery::{SubqueryCall, has_call};
 
 use crate::{Description, Tables};
 
-pub static SESSION: LazyLock<SessionState> = LazyLock::new(berth_engine::session);
+pub static SESSION: LazyLock<SessionState> = LazyLock::new(berth_exec::session);
 
 pub struct Bound {
     pub plan: LogicalPlan,
@@ -116,10 +116,10 @@ fn resolve(
         }
         other => return not_impl_err!("{}", other.to_string().split_whitespace().next().unwrap_or_default()),
     };
-    let ours = |cause: berth_plan::Error| DataFusionError::External(cause.into());
+    let ours = |cause: berth_types::Error| DataFusionError::External(cause.into());
     resolve::resolve_names(&mut statement, provider).map_err(ours)?;
     *provider.with_names.borrow_mut() = syntax::repair(&mut statement)?;
-    berth_engine::check_available(&statement, &SESSION).map_err(ours)?;
+    berth_exec::check_available(&statement, &SESSION).map_err(ours)?;
     let binder =
         SqlToRel::new_with_options(provider, ParserOptions::from(&SESSION.config_options().sql_parser));
     frame_bounds::as_literals(&mut statement, |offset| {
@@ -168,7 +168,7 @@ fn complete(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan
         plan = parameters::fill_in(plan, parameters)?;
     }
     let plan = set_operations::widen(sort_inputs::pass_on(plan)?, set_operations::other_kind)?;
-    set_operations::widen(berth_engine::follow_numbers(plan)?, set_operations::wider_integer)
+    set_operations::widen(berth_exec::follow_numbers(plan)?, set_operations::wider_integer)
 }
 
 /// Rewrites what DataFusion would get wrong.
@@ -195,5 +195,5 @@ fn is_folded_too_early(plan: &LogicalPlan) -> Result<bool> {
 /// Whether it is constant for one statement only, as `now()` and `'today'` are.
 fn is_stable(expr: &Expr) -> bool {
     matches!(expr, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable)
-        || berth_engine::is_relative_time(expr)
+        || berth_exec::is_relative_time(expr)
 }

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use berth_engine::syntax::folded;
+use berth_exec::syntax::folded;
 use datafusion::sql::sqlparser::ast::{
     Expr, NamedWindowDefinition, NamedWindowExpr, Query, Select, SetExpr, VisitMut, WindowSpec, WindowType,
     visit_expressions_mut,

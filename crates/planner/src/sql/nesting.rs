@@ -7,10 +7,10 @@ use std::collections::{HashMap, VecDeque};
 use std::ops::ControlFlow;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
-use berth_engine::error;
-use berth_engine::search::any_operator;
-use berth_engine::syntax::folded;
-use berth_plan::{Code, Error, Result};
+use berth_exec::error;
+use berth_exec::search::any_operator;
+use berth_exec::syntax::folded;
+use berth_types::{Code, Error, Result};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::sql::parser::{DFParserBuilder, Statement};
@@ -55,7 +55,7 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
         let mut statements = parse(tokens).map_err(|cause| super::grammar::unless_valid(sql, cause))?;
         match (statements.pop_front(), statements.is_empty()) {
             (Some(statement), true) => {
-                check_shape(&statement).and_then(|()| berth_engine::folding(|| work(statement)))
+                check_shape(&statement).and_then(|()| berth_exec::folding(|| work(statement)))
             }
             _ => Err(Code::Syntax.error("expected exactly one statement")),
         }

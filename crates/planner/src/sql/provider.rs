@@ -4,9 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use berth_engine::reference::missing_table;
+use berth_exec::reference::missing_table;
 use berth_literals::Zone;
-use berth_plan::{Table, TableState};
+use berth_types::{Table, TableState};
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::TreeNode;
@@ -61,7 +61,7 @@ impl<'a> Provider<'a> {
 
     pub fn in_zone(mut self, zone: &Zone) -> Provider<'a> {
         if *zone != Zone::default() {
-            berth_engine::set_time_zone(Arc::make_mut(&mut self.analysis), zone);
+            berth_exec::set_time_zone(Arc::make_mut(&mut self.analysis), zone);
         }
         self
     }
@@ -140,7 +140,7 @@ impl ContextProvider for Provider<'_> {
     }
 
     fn get_type_planner(&self) -> Option<Arc<dyn TypePlanner>> {
-        Some(berth_engine::type_planner())
+        Some(berth_exec::type_planner())
     }
 
     fn get_function_meta(&self, name: &str) -> Option<Arc<ScalarUDF>> {

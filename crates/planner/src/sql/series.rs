@@ -4,7 +4,7 @@
 
 use std::mem::replace;
 
-use berth_engine::syntax::{
+use berth_exec::syntax::{
     call, folded, has_part, has_subquery, is_name, plain_arguments, query, query_over, text,
 };
 use datafusion::common::{Result, ScalarValue, UnnestOptions};
@@ -160,7 +160,7 @@ pub fn with_their_types(mut arguments: Vec<Bound>) -> Result<Vec<Bound>> {
     // A step of hours is the same in any zone.
     arguments.truncate(3);
     let kinds: Option<Vec<_>> = arguments.iter().map(|each| Some(each.as_literal()?.data_type())).collect();
-    let Some(kinds) = kinds.as_deref().and_then(berth_engine::series_types) else { return Ok(arguments) };
+    let Some(kinds) = kinds.as_deref().and_then(berth_exec::series_types) else { return Ok(arguments) };
     let values = arguments.iter().filter_map(Bound::as_literal);
     let typed = |(value, kind): (&ScalarValue, _)| match value {
         _ if value.is_null() => Ok(lit(ScalarValue::Null)),

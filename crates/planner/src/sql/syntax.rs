@@ -2,8 +2,8 @@
 
 use std::ops::ControlFlow;
 
-use berth_engine::respell;
-use berth_engine::syntax::{cast, folded, has_part, plain_arguments};
+use berth_exec::respell;
+use berth_exec::syntax::{cast, folded, has_part, plain_arguments};
 use datafusion::common::{Result, not_impl_err};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Join,

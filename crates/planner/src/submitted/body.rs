@@ -4,8 +4,8 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use berth_engine::error;
-use berth_plan::{Code, Error, Fragment, FragmentId, Input, Result, Table};
+use berth_exec::error;
+use berth_types::{Code, Error, Fragment, FragmentId, Input, Result, Table};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::TableScan;
 
@@ -105,14 +105,14 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
     let leaf = |scan: &TableScan, columns: &mut Columns| exchange(scan, columns, &context.fragments);
     let Relation { tree, columns: result } = import(bound, &mut columns, &leaf).map_err(error)?;
     let mut root = distribute::in_place(&tree, &result, &mut columns);
-    let cuts =
+    let by_input =
         spec.split.as_ref().map(|split| split::apply(split, &mut root, &mut columns, &context.fragments));
-    let cuts = cuts.transpose()?;
+    let by_input = by_input.transpose()?;
 
     let leaves = fragment::leaves(&root).into_iter().map(|node| Leaf::of(node, &context.fragments));
     let leaves = leaves.collect::<Result<Vec<_>>>()?;
     let partitioning = layout::partitioning(&leaves)?;
-    layout::check_instances(spec, &root, &leaves, &partitioning, cuts.as_ref())?;
+    layout::check_instances(spec, &root, &leaves, &partitioning, by_input.as_ref())?;
     let fields = bound.plan.schema().fields().iter();
     let fields = fields.map(|field| field.as_ref().clone().with_name(sql::column_name(field.name())));
     let schema = &Schema::new(fields.collect::<Vec<_>>());
@@ -120,7 +120,7 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
     let inputs = leaves.iter().map(|leaf| match leaf {
         Leaf::Scan(scan) => fragment::scan_input(scan, &partitioning),
         Leaf::Received(from, sender) => {
-            Input::Exchange { from: *from, partitioned: sender.program.output.units().is_some() }
+            Input::Exchange { from: *from, partitioned: sender.program.output.partitions().is_some() }
         }
     });
     let named: Vec<_> =
@@ -131,7 +131,7 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
         named: Some(&named),
         inputs: inputs.collect(),
         output,
-        split: cuts,
+        split: by_input,
         partitioning,
     };
     Ok((blueprint.build(&context.fragments, &columns)?.0, target))

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 

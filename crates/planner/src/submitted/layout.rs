@@ -4,8 +4,8 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Schema};
-use berth_plan::{
-    BucketSet, Code, Cut, Fragment, FragmentId, Layout, Output, Partitioning, Result, Split, Table,
+use berth_types::{
+    BucketSet, Code, Fragment, FragmentId, Layout, Output, Partitioning, Result, Split, SplitBy, Table,
 };
 
 use super::document::{OutputSpec, Spec, Whole, find, refusal};
@@ -114,12 +114,12 @@ pub fn check_instances(
     partitioning: &Partitioning,
     split: Option<&Split>,
 ) -> Result<()> {
-    let one_unit = match partitioning {
+    let one_partition = match partitioning {
         Partitioning::Single => true,
         Partitioning::Buckets { buckets: BucketSet::Only(buckets), .. } => buckets.len() <= 1,
         _ => false,
     };
-    if one_unit && split.is_none() {
+    if one_partition && split.is_none() {
         return Ok(());
     }
     if spec.is_result() {
@@ -129,10 +129,14 @@ pub fn check_instances(
              Give it the output \"gather\", and add a fragment that reads it"
         )));
     }
-    let mut by_unit = leaves.iter().map(|leaf| (leaf, leaf.is_partitioned()));
-    repeated(root, &mut by_unit, "instance")?;
+    let mut by_partition = leaves.iter().map(|leaf| (leaf, leaf.is_partitioned()));
+    repeated(root, &mut by_partition, "instance")?;
     if let Some(split) = split {
-        repeated(root, &mut leaves.iter().zip(split.cuts.iter().map(|cut| *cut != Cut::Repeat)), "piece")?;
+        repeated(
+            root,
+            &mut leaves.iter().zip(split.by_input.iter().map(|cut| *cut != SplitBy::Repeat)),
+            "piece",
+        )?;
     }
     Ok(())
 }

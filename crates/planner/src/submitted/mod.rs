@@ -13,7 +13,7 @@ mod substrait;
 
 use std::sync::Arc;
 
-use berth_plan::{FragmentId, Graph, Input, Result};
+use berth_types::{FragmentId, Graph, Input, Result};
 
 use self::body::{Built, Context, Stop};
 use self::document::{Spec, blame, refusal};
@@ -63,7 +63,7 @@ fn build_with_inputs(position: usize, context: &mut Context) -> Result<()> {
     Ok(())
 }
 
-fn cycle(members: &[usize], specs: &[Spec]) -> berth_plan::Error {
+fn cycle(members: &[usize], specs: &[Spec]) -> berth_types::Error {
     let ids: Vec<_> = members.iter().chain(&members[..1]).map(|member| specs[*member].id.as_str()).collect();
     blame(ids[0], refusal(format!("it is part of a cycle: {}", ids.join(" reads "))))
 }

@@ -3,11 +3,11 @@
 use std::rc::Rc;
 
 use arrow::datatypes::SchemaRef;
-use berth_plan::{Fragment, FragmentId};
+use berth_types::{Fragment, FragmentId};
 use datafusion::logical_expr::{LogicalPlan, TableScan, TableSource};
 
 use crate::import::Relation;
-use crate::tree::{Columns, Node, Op, Route, Space, Spread, Tree};
+use crate::tree::{Columns, Distribution, Node, Op, Route, Space, Tree};
 
 /// Another fragment's output, in a logical plan.
 pub struct Received {
@@ -29,11 +29,11 @@ pub fn exchange(scan: &TableScan, columns: &mut Columns, fragments: &[Fragment])
     let mut sender =
         Node::new(Op::Opaque { plan: LogicalPlan::TableScan(scan.clone()), columns: all.clone() }, vec![]);
     Rc::make_mut(&mut sender).estimate.rows = fragments[from.index()].estimated_rows;
-    let route = match fragments[from.index()].program.output.units() {
-        Some(_) => Route::Units { space: Space::Hash, by: Vec::new() },
+    let route = match fragments[from.index()].program.output.partitions() {
+        Some(_) => Route::Partitions { space: Space::Hash, by: Vec::new() },
         None => Route::Broadcast,
     };
-    let tree: Tree = Node::new(Op::Exchange { from: Spread::Single(None), route }, vec![sender]);
+    let tree: Tree = Node::new(Op::Exchange { from: Distribution::Single(None), route }, vec![sender]);
     let read = scan.projection.as_ref().map_or(all.clone(), |read| read.iter().map(|at| all[*at]).collect());
     Some(Relation { tree, columns: read })
 }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use arrow::datatypes::DataType;
-use berth_plan::{Cut, Fragment, Layout, Result, Split};
+use berth_types::{Fragment, Layout, Result, Split, SplitBy};
 
 use super::document::{SplitSpec, refusal};
 use super::layout::{Leaf, hash_alike, positions};
@@ -20,13 +20,16 @@ pub fn apply(
     let inputs =
         leaves(root).into_iter().map(|node| Leaf::of(node, fragments)).collect::<Result<Vec<_>>>()?;
     let (wanted, kind): (_, fn(_) -> _) = match spec {
-        SplitSpec::By { by } => (by_columns(by, &inputs)?, Cut::By),
-        SplitSpec::RowsOf { rows_of } => (by_rows(rows_of, &inputs)?, Cut::Rows),
+        SplitSpec::By { by } => (by_columns(by, &inputs)?, SplitBy::By),
+        SplitSpec::RowsOf { rows_of } => (by_rows(rows_of, &inputs)?, SplitBy::Rows),
     };
-    let mut cuts = Vec::new();
-    cut(root, &mut wanted.into_iter(), columns, &mut cuts);
+    let mut by_input = Vec::new();
+    cut(root, &mut wanted.into_iter(), columns, &mut by_input);
     Ok(Split {
-        cuts: cuts.into_iter().map(|by| if by.is_empty() { Cut::Repeat } else { kind(by) }).collect(),
+        by_input: by_input
+            .into_iter()
+            .map(|by| if by.is_empty() { SplitBy::Repeat } else { kind(by) })
+            .collect(),
     })
 }
 
@@ -76,7 +79,7 @@ fn by_rows(name: &str, inputs: &[Leaf]) -> Result<Wanted> {
     Ok(inputs.iter().map(of_input).collect())
 }
 
-/// Pieces are defined by values, and those that the body reads may be the same in a whole bucket.
+/// Skew splits are defined by values, and those that the body reads may be the same in a whole bucket.
 fn varied_columns(scan: &Scan) -> Vec<usize> {
     let distinct = |position: &usize| scan.state.columns.get(*position).map_or(0, |stats| stats.distinct);
     let is_key = |position: &usize| matches!(&scan.state.table.layout, Layout::Bucketed { key, .. } if key.contains(position));
@@ -91,16 +94,16 @@ fn cut(
     tree: &mut Tree,
     wanted: &mut impl Iterator<Item = Vec<usize>>,
     columns: &mut Columns,
-    cuts: &mut Vec<Vec<usize>>,
+    by_input: &mut Vec<Vec<usize>>,
 ) {
     let node = Rc::make_mut(tree);
     let mut next = || wanted.next().expect("there is one for each leaf");
     let by = match &mut node.op {
         Op::Scan(scan) => next().into_iter().map(|position| read(scan, position, columns)).collect(),
         Op::Exchange { .. } => next(),
-        _ => return node.inputs.iter_mut().for_each(|input| cut(input, wanted, columns, cuts)),
+        _ => return node.inputs.iter_mut().for_each(|input| cut(input, wanted, columns, by_input)),
     };
-    cuts.push(by);
+    by_input.push(by);
 }
 
 /// Where the table's column at `position` is among those that the scan reads.

@@ -1,6 +1,6 @@
 //! The buckets that two scans both read, and those that either does.
 
-use berth_plan::BucketSet;
+use berth_types::BucketSet;
 
 pub fn intersect(a: &BucketSet, b: &BucketSet) -> BucketSet {
     match (a, b) {

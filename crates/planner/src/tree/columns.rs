@@ -54,7 +54,7 @@ pub fn substitute(expr: &Expr, mut with: impl FnMut(Col) -> Expr) -> Expr {
 
 impl Columns {
     pub fn add(&mut self, label: &str, kind: &DataType) -> Col {
-        self.0.push(Arc::new(Field::new(berth_engine::suffix::as_written(label), kind.clone(), true)));
+        self.0.push(Arc::new(Field::new(berth_exec::suffix::as_written(label), kind.clone(), true)));
         Col(self.0.len() as u32 - 1)
     }
 
@@ -115,7 +115,7 @@ fn is_lossless(from: &DataType, to: &DataType) -> bool {
         (Int8 | Int16, Float32) | (Int8 | Int16 | Int32 | Float32, Float64) => true,
         (Utf8 | LargeUtf8 | Utf8View, Utf8 | LargeUtf8 | Utf8View) => true,
         // Arrow's casts to nanoseconds wrap or give NULL outside the years 1677 to 2262.
-        (Date32, Timestamp(unit, zone)) => is_utc(zone) && *unit != TimeUnit::Nanosecond,
+        (Date32, Timestamp(partition, zone)) => is_utc(zone) && *partition != TimeUnit::Nanosecond,
         (Timestamp(from, old_zone), Timestamp(to, new_zone)) => {
             from == to && is_utc(old_zone) && is_utc(new_zone)
         }

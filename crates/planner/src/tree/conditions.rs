@@ -30,7 +30,7 @@ pub fn membership(condition: &Expr) -> Option<(&Expr, Vec<&ScalarValue>)> {
 }
 
 pub fn nanoseconds(value: &ScalarValue) -> Option<i128> {
-    let (count, unit) = match value {
+    let (count, partition) = match value {
         ScalarValue::Date32(days) => return Some(i128::from((*days)?) * NANOSECONDS_IN_DAY),
         ScalarValue::TimestampSecond(count, _) => (count, TimeUnit::Second),
         ScalarValue::TimestampMillisecond(count, _) => (count, TimeUnit::Millisecond),
@@ -38,7 +38,7 @@ pub fn nanoseconds(value: &ScalarValue) -> Option<i128> {
         ScalarValue::TimestampNanosecond(count, _) => (count, TimeUnit::Nanosecond),
         _ => return None,
     };
-    let each = match unit {
+    let each = match partition {
         TimeUnit::Second => 1_000_000_000,
         TimeUnit::Millisecond => 1_000_000,
         TimeUnit::Microsecond => 1_000,

@@ -6,16 +6,16 @@
 mod bucket_sets;
 mod columns;
 pub mod conditions;
+pub mod distribution;
 pub mod estimate;
 mod order;
-pub mod spread;
 
 use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
-use berth_engine::search::any_operator;
-use berth_plan::{BucketSet, ColumnRange, TableState};
+use berth_exec::search::any_operator;
+use berth_types::{BucketSet, ColumnRange, TableState};
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::{JoinType, Result};
 use datafusion::datasource::source_as_provider;
@@ -23,9 +23,9 @@ use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, TableSca
 
 pub use bucket_sets::{intersect, unite};
 pub use columns::{Col, ColSet, Columns, substitute};
+pub use distribution::{Distribution, Route, Space};
 use estimate::Estimate;
 pub use order::{ignores_order, takes_rows_in_order};
-pub use spread::{Route, Space, Spread};
 
 use crate::JoinStrategy;
 
@@ -80,7 +80,7 @@ pub enum Op {
     Shared(Vec<(Col, Col)>),
     /// Its input is another fragment.
     Exchange {
-        from: Spread,
+        from: Distribution,
         route: Route,
     },
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use berth_engine::{Memory, RunContext};
+use berth_exec::{Memory, RunContext};
 use berth_planner::{JoinStrategy, Options};
 use datafusion::catalog::MemoryCatalogProviderList;
 use datafusion::execution::SessionStateBuilder;
@@ -74,7 +74,7 @@ async fn check_query(
 ) -> Result<(), String> {
     use JoinStrategy::*;
     for plan_number in 0..PLANS_FOR_EACH_QUERY {
-        let rng = &mut StdRng::seed_from_u64(berth_plan::hash::bytes(sql.as_bytes()) ^ plan_number);
+        let rng = &mut StdRng::seed_from_u64(berth_types::hash::bytes(sql.as_bytes()) ^ plan_number);
         let options = Options {
             workers: *[1, 4, 600].choose(rng).unwrap(),
             join: *[None, None, Some(Colocated), Some(BucketShuffle), Some(Broadcast), Some(Shuffle)]
@@ -105,7 +105,7 @@ async fn check_query(
 }
 
 fn reference(data: &Data) -> SessionContext {
-    let session = berth_engine::session();
+    let session = berth_exec::session();
     let config = session.config().clone().with_create_default_catalog_and_schema(true);
     let own_catalog = SessionStateBuilder::new_from_existing(session)
         .with_config(config)

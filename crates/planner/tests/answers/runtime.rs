@@ -7,9 +7,10 @@ use std::sync::Arc;
 use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::compute::{cast, concat_batches, take};
 use arrow::datatypes::{DataType, Decimal128Type};
-use berth_engine::{Body, Request, RunContext, Units};
-use berth_plan::{
-    Cut, Fragment, Graph, Input, Layout, Output, Partitioning, Piece, Result, Scan, Unit, Value, hash,
+use berth_exec::{FragmentPlan, Partitions, Request, RunContext};
+use berth_types::{
+    Fragment, Graph, Input, Layout, Output, Partition, Partitioning, Result, Scan, SkewSplit, SplitBy, Value,
+    hash,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::StdRng;
@@ -18,10 +19,10 @@ use rand::{RngExt, SeedableRng};
 
 use crate::tables::Data;
 
-/// An input's rows, and the unit of each if it is partitioned.
+/// An input's rows, and the partition of each if it is partitioned.
 struct Rows {
     batch: RecordBatch,
-    units: Option<Vec<Unit>>,
+    partitions: Option<Vec<Partition>>,
 }
 
 pub async fn run(graph: &Graph, data: &Data, context: &RunContext, rng: &mut StdRng) -> Result<RecordBatch> {
@@ -35,58 +36,66 @@ pub async fn run(graph: &Graph, data: &Data, context: &RunContext, rng: &mut Std
             }
         };
         let inputs: Arc<[Rows]> = fragment.program.inputs.iter().map(read).collect();
-        let body = Body::decode(&fragment.program.body)?;
+        let body = FragmentPlan::decode(&fragment.program.body)?;
         let mut output = Vec::new();
-        for lane in lanes(fragment, &inputs, rng) {
+        for driver in drivers(fragment, &inputs, rng) {
             let partitioned: Vec<_> = fragment.program.inputs.iter().map(Input::is_partitioned).collect();
-            let units = Units { count: lane.len(), in_first_part: rng.random_range(1..4), partitioned };
+            let partitions =
+                Partitions { count: driver.len(), in_first_part: rng.random_range(1..4), partitioned };
             let (inputs, program, seed) = (inputs.clone(), fragment.program.clone(), rng.random());
             let open = move |Request { index, part, .. }| {
-                let part = &lane[part.unwrap_or(0..lane.len())];
-                let batches =
-                    batches_of(&inputs[index], part, program.cut(index), &mut StdRng::seed_from_u64(seed));
+                let part = &driver[part.unwrap_or(0..driver.len())];
+                let batches = batches_of(
+                    &inputs[index],
+                    part,
+                    program.split_by(index),
+                    &mut StdRng::seed_from_u64(seed),
+                );
                 stream::iter(batches).map(Ok).boxed()
             };
-            output.extend(body.run(open, Some(units), context)?.try_collect::<Vec<_>>().await?);
+            output.extend(body.run(open, Some(partitions), context)?.try_collect::<Vec<_>>().await?);
         }
         outputs.push(concat_batches(&fragment.schema, &output).unwrap());
     }
     Ok(outputs.pop().unwrap())
 }
 
-/// Covers the units exactly once. A piece has a lane to itself, and a whole unit is piece 0 of 1.
-fn lanes(fragment: &Fragment, inputs: &[Rows], rng: &mut StdRng) -> Vec<Vec<Piece>> {
-    let mut units: BTreeSet<Unit> =
-        inputs.iter().flat_map(|rows| rows.units.iter().flatten().copied()).collect();
+/// Covers the partitions exactly once. A skew split has a driver to itself, and a whole partition is skew split 0 of 1.
+fn drivers(fragment: &Fragment, inputs: &[Rows], rng: &mut StdRng) -> Vec<Vec<SkewSplit>> {
+    let mut partitions: BTreeSet<Partition> =
+        inputs.iter().flat_map(|rows| rows.partitions.iter().flatten().copied()).collect();
     if let Partitioning::Buckets { buckets, .. } = &fragment.partitioning {
-        units.retain(|unit| buckets.contains(*unit));
+        partitions.retain(|partition| buckets.contains(*partition));
     }
-    let mut lanes = vec![Vec::new(); rng.random_range(1..=5)];
-    let whole_lanes = lanes.len();
-    for unit in units {
+    let mut drivers = vec![Vec::new(); rng.random_range(1..=5)];
+    let whole_drivers = drivers.len();
+    for partition in partitions {
         if fragment.program.split.is_some() && rng.random_bool(0.25) {
             let of = rng.random_range(2..=3);
-            lanes.extend((0..of).map(|index| vec![Piece { unit, index, of }]));
+            drivers.extend((0..of).map(|index| vec![SkewSplit { partition, index, of }]));
         } else {
-            lanes[rng.random_range(0..whole_lanes)].push(Piece { unit, index: 0, of: 1 });
+            drivers[rng.random_range(0..whole_drivers)].push(SkewSplit { partition, index: 0, of: 1 });
         }
     }
-    lanes.retain(|lane| !lane.is_empty());
-    if lanes.is_empty() { vec![vec![]] } else { lanes }
+    drivers.retain(|driver| !driver.is_empty());
+    if drivers.is_empty() { vec![vec![]] } else { drivers }
 }
 
-fn batches_of(rows: &Rows, lane: &[Piece], cut: &Cut, rng: &mut StdRng) -> Vec<RecordBatch> {
-    let cut_by = match cut {
-        Cut::By(columns) => Some(hashes(&rows.batch, columns)),
-        Cut::Rows(columns) => Some(hashes(&rows.batch, columns).into_iter().map(hash::mix).collect()),
-        Cut::Repeat => None,
+fn batches_of(rows: &Rows, driver: &[SkewSplit], split_by: &SplitBy, rng: &mut StdRng) -> Vec<RecordBatch> {
+    let cut_by = match split_by {
+        SplitBy::By(columns) => Some(hashes(&rows.batch, columns)),
+        SplitBy::Rows(columns) => Some(hashes(&rows.batch, columns).into_iter().map(hash::mix).collect()),
+        SplitBy::Repeat => None,
     };
     let is_here = |row: &usize| {
-        let in_piece =
-            |piece: &Piece| cut_by.as_ref().is_none_or(|by| hash::piece(by[*row], piece.of) == piece.index);
-        rows.units
-            .as_ref()
-            .is_none_or(|units| lane.iter().any(|piece| piece.unit == units[*row] && in_piece(piece)))
+        let in_skew_split = |skew_split: &SkewSplit| {
+            cut_by.as_ref().is_none_or(|by| hash::skew_split(by[*row], skew_split.of) == skew_split.index)
+        };
+        rows.partitions.as_ref().is_none_or(|partitions| {
+            driver
+                .iter()
+                .any(|skew_split| skew_split.partition == partitions[*row] && in_skew_split(skew_split))
+        })
     };
     let mut chosen: Vec<usize> = (0..rows.batch.num_rows()).filter(is_here).collect();
     chosen.shuffle(rng);
@@ -96,14 +105,14 @@ fn batches_of(rows: &Rows, lane: &[Piece], cut: &Cut, rng: &mut StdRng) -> Vec<R
 /// Skips all that it may.
 fn scanned(scan: &Scan, data: &Data) -> Rows {
     let (table, batch) = &data.0[&scan.table];
-    let buckets: Option<Vec<Unit>> = match &table.layout {
+    let buckets: Option<Vec<Partition>> = match &table.layout {
         Layout::Bucketed { key, buckets } => {
             Some(hashes(batch, key).iter().map(|hash| hash::bucket(*hash, *buckets)).collect())
         }
         Layout::Replicated => None,
     };
     let is_read = |row: &usize| {
-        let in_range = |range: &berth_plan::ColumnRange| {
+        let in_range = |range: &berth_types::ColumnRange| {
             stored(batch.column(range.column), *row)
                 .is_some_and(|value| (range.low.as_ref(), range.high.as_ref()).contains(&value))
         };
@@ -111,8 +120,8 @@ fn scanned(scan: &Scan, data: &Data) -> Rows {
             && scan.ranges.iter().all(in_range)
     };
     let read: Vec<usize> = (0..batch.num_rows()).filter(is_read).collect();
-    let units = buckets.as_ref().map(|buckets| read.iter().map(|row| buckets[*row]).collect());
-    Rows { batch: taken(&batch.project(&scan.columns).unwrap(), &read), units }
+    let partitions = buckets.as_ref().map(|buckets| read.iter().map(|row| buckets[*row]).collect());
+    Rows { batch: taken(&batch.project(&scan.columns).unwrap(), &read), partitions }
 }
 
 fn stored(column: &dyn Array, row: usize) -> Option<Value> {
@@ -126,14 +135,14 @@ fn stored(column: &dyn Array, row: usize) -> Option<Value> {
 }
 
 fn routed(batch: &RecordBatch, output: &Output) -> Rows {
-    let units = match output {
+    let partitions = match output {
         Output::Hash { by } => Some(hashes(batch, by).into_iter().map(hash::partition).collect()),
         Output::BucketsOf { buckets, by, .. } => {
             Some(hashes(batch, by).iter().map(|hash| hash::bucket(*hash, *buckets)).collect())
         }
         _ => None,
     };
-    Rows { batch: batch.clone(), units }
+    Rows { batch: batch.clone(), partitions }
 }
 
 fn hashes(batch: &RecordBatch, columns: &[usize]) -> Vec<u64> {

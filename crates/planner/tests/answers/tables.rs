@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::compute::cast;
-use berth_plan::{BucketState, Column, ColumnStats, ColumnType, GroupId, Layout, Table, TableId, TableState};
 use berth_planner::Tables;
+use berth_types::{
+    BucketState, Column, ColumnStats, ColumnType, GroupId, Layout, Table, TableId, TableState,
+};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use berth_plan::{
+use berth_planner::Tables;
+use berth_types::{
     BucketState, Column, ColumnStats, ColumnType, GroupId, Layout, Table, TableId, TableState, hash,
 };
-use berth_planner::Tables;
 
 pub fn tables() -> Tables {
     let blocks = include_str!("catalog.txt").split("\n\n").filter(|block| !block.starts_with('#'));
@@ -38,7 +38,7 @@ fn table(id: TableId, block: &str) -> TableState {
 
 fn column(line: &str, rows: u64) -> (Column, ColumnStats) {
     let words: Vec<&str> = line.split_whitespace().collect();
-    let (kind, unit) = match words[1] {
+    let (kind, partition) = match words[1] {
         "boolean" => (ColumnType::Boolean, 1.0),
         "integer" => (ColumnType::Integer, 1.0),
         "bigint" => (ColumnType::BigInt, 1.0),
@@ -49,7 +49,8 @@ fn column(line: &str, rows: u64) -> (Column, ColumnStats) {
         _ => (ColumnType::Text, 1.0),
     };
     let stats = ColumnStats {
-        range: matches!(words[1], "date" | "timestamp").then_some((20_089.0 * unit, 20_818.0 * unit)),
+        range: matches!(words[1], "date" | "timestamp")
+            .then_some((20_089.0 * partition, 20_818.0 * partition)),
         distinct: words[2].parse::<f64>().unwrap() as u64,
         nulls: (number(line, "nulls").unwrap_or(0.0) * rows as f64) as u64,
     };

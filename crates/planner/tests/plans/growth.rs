@@ -1,7 +1,7 @@
 //! A plan grows with its statement, and no faster.
 
-use berth_plan::Code;
 use berth_planner::Options;
+use berth_types::Code;
 
 use crate::catalog;
 
@@ -51,7 +51,7 @@ fn statements(n: usize) -> Vec<String> {
     all
 }
 
-async fn operators(sql: &str) -> berth_plan::Result<usize> {
+async fn operators(sql: &str) -> berth_types::Result<usize> {
     let options = Options { workers: 600, ..Options::default() };
     let graph = berth_planner::plan(sql, &[], &catalog::tables(), &options).await?.graph;
     graph.check()?;

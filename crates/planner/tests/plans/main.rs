@@ -11,10 +11,10 @@ mod statements;
 use std::fmt::Write;
 use std::path::Path;
 
-use berth_engine::Body;
+use berth_exec::FragmentPlan;
 use berth_freight::Generator;
-use berth_plan::{BucketSet, Cut, Fragment, Output, Partitioning};
 use berth_planner::Options;
+use berth_types::{BucketSet, Fragment, Output, Partitioning, SplitBy};
 
 #[tokio::test]
 async fn freight() {
@@ -54,7 +54,7 @@ async fn check(name: &str, queries: Vec<String>) {
 }
 
 fn heading(fragment: &Fragment) -> String {
-    let units = match &fragment.partitioning {
+    let partitions = match &fragment.partitioning {
         Partitioning::Single => "once".into(),
         Partitioning::Buckets { buckets: BucketSet::All, .. } => "all buckets".into(),
         Partitioning::Buckets { buckets: BucketSet::Only(some), .. } => {
@@ -67,18 +67,19 @@ fn heading(fragment: &Fragment) -> String {
         Output::Hash { by } => format!("hash by {by:?}"),
         other => format!("{other:?}").to_lowercase(),
     };
-    let cut = |cut: &Cut| match cut {
-        Cut::Repeat => "repeat".into(),
-        Cut::By(columns) => format!("{columns:?}"),
-        Cut::Rows(columns) => format!("rows{columns:?}"),
+    let split_by = |split_by: &SplitBy| match split_by {
+        SplitBy::Repeat => "repeat".into(),
+        SplitBy::By(columns) => format!("{columns:?}"),
+        SplitBy::Rows(columns) => format!("rows{columns:?}"),
     };
-    let cuts = fragment.program.split.iter().flat_map(|split| &split.cuts).map(cut).collect::<Vec<_>>();
-    let split = if cuts.is_empty() { String::new() } else { format!(", split {}", cuts.join(" ")) };
+    let by_input =
+        fragment.program.split.iter().flat_map(|split| &split.by_input).map(split_by).collect::<Vec<_>>();
+    let split = if by_input.is_empty() { String::new() } else { format!(", split {}", by_input.join(" ")) };
     // Those cost several times as much to set up.
-    let operators = if Body::decode(&fragment.program.body).unwrap().is_direct() {
+    let operators = if FragmentPlan::decode(&fragment.program.body).unwrap().is_direct() {
         ""
     } else {
         ", DataFusion's operators"
     };
-    format!("{}: {units} -> {output}{split}{operators}", fragment.name)
+    format!("{}: {partitions} -> {output}{split}{operators}", fragment.name)
 }

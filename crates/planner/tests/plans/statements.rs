@@ -1,8 +1,8 @@
 //! What goes in and comes out beside the graph: parameters, names, INSERT, and refusals.
 
 use arrow::datatypes::DataType;
-use berth_plan::{BucketSet, Code, Partitioning, Result};
 use berth_planner::{Options, Plan};
+use berth_types::{BucketSet, Code, Partitioning, Result};
 use datafusion::common::ScalarValue;
 
 use crate::catalog::tables;

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
-use berth_plan::*;
 use berth_protocol::data::{Addressee, BucketLink, Link, Stage, StagedSegment};
 use berth_protocol::members::*;
 use berth_replication::{Config, Replicas};
-use berth_transport::{Call, Network, Router, Security, Server};
+use berth_rpc::{Call, Network, Router, Security, Server};
+use berth_types::*;
 use parking_lot::Mutex;
 use tempfile::TempDir;
 use tokio::sync::watch;
@@ -20,18 +20,18 @@ use tokio::task::JoinSet;
 pub const CLUSTER: ClusterId = ClusterId(77);
 pub const BUCKETS: u32 = 3;
 /// Workers 0 to 2 vote on every bucket; this one on none.
-pub const GUEST: usize = 3;
+pub const READ_REPLICA: usize = 3;
 
 #[derive(Clone)]
 pub struct Catalog {
     pub cluster: ClusterId,
     pub version: u64,
     pub head: Head,
-    pub floor: Head,
+    pub watermark: Head,
     pub next_sequence: u64,
     pub dropped: bool,
     /// The last from each worker, and how many it has sent.
-    pub check_ins: [(Option<CheckIn>, usize); 4],
+    pub heartbeats: [(Option<Heartbeat>, usize); 4],
 }
 
 pub struct Worker {
@@ -80,26 +80,29 @@ pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 impl Catalog {
-    fn answer(&mut self, check_in: CheckIn) -> CheckedIn {
-        let worker: usize = check_in.name.parse().unwrap();
-        let replica =
-            |key: ReplicaKey| AssignedReplica { bucket: key.bucket, head: self.head, floor: self.floor };
-        let replicas = keys().filter(|_| worker != GUEST).map(replica).collect();
-        let assignment = Assignment {
+    fn answer(&mut self, heartbeat: Heartbeat) -> CheckedIn {
+        let worker: usize = heartbeat.name.parse().unwrap();
+        let replica = |key: ReplicaKey| AssignedReplica {
+            bucket: key.bucket,
+            head: self.head,
+            watermark: self.watermark,
+        };
+        let replicas = keys().filter(|_| worker != READ_REPLICA).map(replica).collect();
+        let desired_state = DesiredState {
             version: Version(self.version),
             stamp: self.version,
-            floor: Version(0),
+            watermark: Version(0),
             tables: if self.dropped { Vec::new() } else { vec![AssignedTable { table: table(), replicas }] },
             next_table: TableId(1),
             fences: Fences { next_writer: WriterId(2), open: vec![(WriterId(1), self.next_sequence)] },
         };
-        let assignment = (check_in.settled != Some(assignment.stamp)).then_some(assignment);
-        self.check_ins[worker] = (Some(check_in), self.check_ins[worker].1 + 1);
-        CheckedIn { cluster: self.cluster, worker: WorkerId(worker as u32), assignment }
+        let desired_state = (heartbeat.settled != Some(desired_state.stamp)).then_some(desired_state);
+        self.heartbeats[worker] = (Some(heartbeat), self.heartbeats[worker].1 + 1);
+        CheckedIn { cluster: self.cluster, worker: WorkerId(worker as u32), desired_state }
     }
 
-    fn holders(&self) -> Vec<SocketAddr> {
-        self.check_ins[..GUEST].iter().filter_map(|(last, _)| Some(last.as_ref()?.address)).collect()
+    fn voters(&self) -> Vec<SocketAddr> {
+        self.heartbeats[..READ_REPLICA].iter().filter_map(|(last, _)| Some(last.as_ref()?.address)).collect()
     }
 }
 
@@ -109,23 +112,23 @@ pub fn addressee(worker: usize) -> Addressee {
 
 impl Cluster {
     pub async fn start() -> Cluster {
-        let (head, check_ins) = (Head::EMPTY, Default::default());
+        let (head, heartbeats) = (Head::EMPTY, Default::default());
         let catalog = Catalog {
             cluster: CLUSTER,
             version: 1,
             head,
-            floor: head,
+            watermark: head,
             next_sequence: 0,
             dropped: false,
-            check_ins,
+            heartbeats,
         };
         let catalog = Arc::new(Mutex::new(catalog));
         let (server, mut router) = (bind(), Router::default());
         let shared = catalog.clone();
-        router.on(move |check_in: CheckIn| std::future::ready(Ok(shared.lock().answer(check_in))));
+        router.on(move |heartbeat: Heartbeat| std::future::ready(Ok(shared.lock().answer(heartbeat))));
         let shared = catalog.clone();
         router.on(move |locate: Locate| {
-            std::future::ready(Ok(vec![shared.lock().holders(); locate.keys.len()]))
+            std::future::ready(Ok(vec![shared.lock().voters(); locate.keys.len()]))
         });
         let address = server.address();
         tokio::spawn(server.serve(router));
@@ -260,14 +263,14 @@ impl Cluster {
     }
 
     /// Until it has had time to act on the catalog as it is now.
-    pub async fn await_check_ins(&self, worker: usize) {
-        let before = self.catalog.lock().check_ins[worker].1;
-        until("check-ins", || self.catalog.lock().check_ins[worker].1 >= before + 3).await;
+    pub async fn await_heartbeats(&self, worker: usize) {
+        let before = self.catalog.lock().heartbeats[worker].1;
+        until("check-ins", || self.catalog.lock().heartbeats[worker].1 >= before + 3).await;
     }
 
     /// Stops the other voters, so that `worker` has nothing but its own disk.
     pub async fn leave_alone(&mut self, worker: usize) {
-        for other in (0..GUEST).filter(|other| *other != worker) {
+        for other in (0..READ_REPLICA).filter(|other| *other != worker) {
             self.stop_worker(other).await;
         }
     }

@@ -5,8 +5,8 @@ mod cluster;
 use std::fs;
 use std::os::unix::fs::FileExt;
 
-use berth_plan::{ClusterId, Head};
 use berth_protocol::data::CatchUp;
+use berth_types::{ClusterId, Head};
 use cluster::*;
 
 const VOTERS: &[usize] = &[0, 1, 2];
@@ -37,7 +37,7 @@ async fn a_worker_that_was_away_catches_up_from_peers_that_have_compacted() {
     for _ in 0..20 {
         cluster.commit(&[1, 2], 3).await;
     }
-    cluster.change(|catalog| catalog.floor = catalog.head);
+    cluster.change(|catalog| catalog.watermark = catalog.head);
     let is_compact = |cluster: &Cluster, worker| {
         let usage = cluster.replicas(worker).usage();
         (usage.links, usage.segments) == (3, 6)
@@ -62,7 +62,7 @@ async fn a_link_fetches_its_missing_parent_or_is_refused() {
     cluster.commit(&[], 10).await;
     assert_eq!(cluster.call(0, &cluster.link(0, &[1])).await.unwrap().refused, keys().collect::<Vec<_>>());
     assert!(!cluster.answers(0).await);
-    let lagging = || cluster.catalog.lock().check_ins[0].0.as_ref().unwrap().lagging.len();
+    let lagging = || cluster.catalog.lock().heartbeats[0].0.as_ref().unwrap().lagging.len();
     until("a report of lagging replicas", || lagging() == 3).await;
 }
 
@@ -75,38 +75,39 @@ async fn damage_is_refused_and_then_repaired() {
         pack.write_all_at(b"rot", 20_000).unwrap();
     }
     assert!(!cluster.answers(0).await);
-    cluster.await_check_ins(0).await;
+    cluster.await_heartbeats(0).await;
     cluster.leave_alone(0).await;
     assert!(cluster.answers(0).await);
 }
 
 #[tokio::test]
-async fn a_guest_fetches_on_demand_and_keeps_its_chain_short() {
+async fn a_read_replica_fetches_on_demand_and_keeps_its_chain_short() {
     let mut cluster = Cluster::start().await;
     cluster.stop_worker(2).await;
     for _ in 0..40 {
         cluster.commit(&[0, 1], 2).await;
-        assert!(cluster.answers(GUEST).await);
+        assert!(cluster.answers(READ_REPLICA).await);
     }
-    cluster.change(|catalog| catalog.floor = catalog.head);
+    cluster.change(|catalog| catalog.watermark = catalog.head);
     until("compaction", || [0, 1].iter().all(|&worker| cluster.replicas(worker).usage().links == 3)).await;
     cluster.commit(&[0, 1], 2).await;
-    assert!(cluster.answers(GUEST).await);
-    until("collection", || cluster.replicas(GUEST).usage().segments == 6).await;
+    assert!(cluster.answers(READ_REPLICA).await);
+    until("collection", || cluster.replicas(READ_REPLICA).usage().segments == 6).await;
 }
 
 #[tokio::test]
-async fn a_newcomer_keeps_its_copy_under_assignments_from_before_the_move() {
+async fn a_learner_keeps_its_copy_under_desired_states_from_before_the_move() {
     let mut cluster = Cluster::start().await;
     cluster.commit(VOTERS, 10).await;
     let head = cluster.catalog.lock().head;
-    let catch_up = |head| CatchUp { to: addressee(GUEST), heads: keys().map(|key| (key, head)).collect() };
-    assert_eq!(cluster.call(GUEST, &catch_up(Head(5))).await.unwrap().len(), 3);
-    assert_eq!(cluster.call(GUEST, &catch_up(head)).await.unwrap(), []);
+    let catch_up =
+        |head| CatchUp { to: addressee(READ_REPLICA), heads: keys().map(|key| (key, head)).collect() };
+    assert_eq!(cluster.call(READ_REPLICA, &catch_up(Head(5))).await.unwrap().len(), 3);
+    assert_eq!(cluster.call(READ_REPLICA, &catch_up(head)).await.unwrap(), []);
     cluster.change(|_| ());
-    cluster.await_check_ins(GUEST).await;
-    cluster.leave_alone(GUEST).await;
-    assert!(cluster.answers(GUEST).await);
+    cluster.await_heartbeats(READ_REPLICA).await;
+    cluster.leave_alone(READ_REPLICA).await;
+    assert!(cluster.answers(READ_REPLICA).await);
 }
 
 #[tokio::test]
@@ -115,7 +116,7 @@ async fn aborted_commits_and_dropped_tables_are_collected() {
     cluster.commit(VOTERS, 10).await;
     cluster.call(0, &cluster.link(0, &[1])).await.unwrap();
     cluster.change(|_| ());
-    cluster.await_check_ins(0).await;
+    cluster.await_heartbeats(0).await;
     assert_eq!(cluster.replicas(0).usage().segments, 6, "it may still win");
     cluster.change(|catalog| catalog.next_sequence += 1);
     until("collection", || cluster.replicas(0).usage().segments == 3).await;
@@ -129,13 +130,13 @@ async fn an_older_catalog_or_another_cluster_deletes_nothing() {
     let mut cluster = Cluster::start().await;
     cluster.commit(&[0], 10).await;
     cluster.leave_alone(0).await;
-    cluster.await_check_ins(0).await;
+    cluster.await_heartbeats(0).await;
     assert!(cluster.open(0, "127.0.0.1:1".parse().unwrap()).is_err(), "the disk is locked");
     for (id, version) in [(CLUSTER, 1), (ClusterId(5), 100)] {
         cluster.stop_worker(0).await;
         cluster.change(|catalog| (catalog.cluster, catalog.version, catalog.dropped) = (id, version, true));
         cluster.start_worker(0).await;
-        cluster.await_check_ins(0).await;
+        cluster.await_heartbeats(0).await;
         assert!(cluster.answers(0).await);
     }
     let mut foreign = cluster.link(0, &[1]);

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use berth_plan::Code;
+use berth_types::Code;
 
 use crate::admission::{Ticket, Verdict};
 
@@ -220,7 +220,7 @@ mod tests {
     }
 
     #[test]
-    fn groups_that_both_wait_share_by_weight() {
+    fn groups_that_both_wait_assignment_by_weight() {
         let mut admission = admission(ALONE);
         flood(&mut admission, 0..80, Class::Normal, 0);
         flood(&mut admission, 100..150, Class::Normal, 1);

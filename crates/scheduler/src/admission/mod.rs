@@ -17,9 +17,9 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
-use berth_plan::{Incarnation, Result};
 use berth_protocol::coordinators::InFlight;
 use berth_protocol::query::Urgency;
+use berth_types::{Incarnation, Result};
 
 use self::capacity::{Capacity, CapacityQueue, Claim, Class, Rules};
 use self::deadlines::{Concurrency, Deadlines};
@@ -113,8 +113,8 @@ impl Default for AdmissionLimits {
 
 impl Priority {
     pub fn urgency(self, now: Duration) -> Urgency {
-        let due_in_us = self.deadline.as_micros() as i64 - now.as_micros() as i64;
-        Urgency { due_in_us, is_background: self.is_background }
+        let deadline_in_us = self.deadline.as_micros() as i64 - now.as_micros() as i64;
+        Urgency { deadline_in_us, is_background: self.is_background }
     }
 }
 

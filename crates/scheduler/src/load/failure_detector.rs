@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use berth_plan::Zone;
+use berth_types::Zone;
 
 use crate::tuning::failure_detector::{HALF_LIFE, TIMEOUT_MAX, TIMEOUT_MIN, TIMES_THE_COMMON};
 
@@ -38,9 +38,9 @@ impl FailureDetector {
 mod tests {
     use super::*;
 
-    fn timeout(detector: &mut FailureDetector, elapsed_s: u64, is_silent: fn(u16) -> bool) -> u128 {
+    fn timeout(detector: &mut FailureDetector, elapsed_s: u64, is_suspected: fn(u16) -> bool) -> u128 {
         let silence =
-            |worker| (Zone(worker % 3), Duration::from_millis(if is_silent(worker) { 200 } else { 0 }));
+            |worker| (Zone(worker % 3), Duration::from_millis(if is_suspected(worker) { 200 } else { 0 }));
         detector.observe(Duration::from_secs(elapsed_s), (0..600).map(silence));
         detector.timeout().as_millis()
     }

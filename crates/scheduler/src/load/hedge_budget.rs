@@ -2,7 +2,7 @@
 //! attempts fill.
 
 use crate::placement::{Health, WorkerView};
-use crate::supervisor::Race;
+use crate::supervisor::HedgeReason;
 use crate::tuning::hedging::{BUDGET_PART, BUDGET_US_MAX, OVERHEAD_US, SUSPECTED_PART_MAX};
 
 #[derive(Default)]
@@ -16,15 +16,15 @@ impl HedgeBudget {
         self.saved_us = (self.saved_us + cost_us as f64 * BUDGET_PART).min(BUDGET_US_MAX);
     }
 
-    pub fn try_spend(&mut self, why: Race, cost_us: u64, workers: &[WorkerView]) -> bool {
+    pub fn try_spend(&mut self, why: HedgeReason, cost_us: u64, workers: &[WorkerView]) -> bool {
         match why {
-            Race::Forced => true,
+            HedgeReason::Forced => true,
             // The suspected worker is doing no work, so this hedge adds none.
-            Race::Silent => {
+            HedgeReason::Suspected => {
                 let suspected = workers.iter().filter(|view| view.health == Health::Suspect).count();
                 suspected as f64 <= workers.len() as f64 * SUSPECTED_PART_MAX
             }
-            Race::Lagging => {
+            HedgeReason::Straggler => {
                 let is_affordable = self.saved_us > 0.0;
                 if is_affordable {
                     self.saved_us -= cost_us as f64 + OVERHEAD_US;

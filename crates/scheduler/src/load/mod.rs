@@ -16,15 +16,15 @@ mod speed_factors;
 
 use std::time::Duration;
 
-use berth_plan::{WorkerId, Zone};
 use berth_protocol::query::Load;
+use berth_types::{WorkerId, Zone};
 
 use self::failure_detector::FailureDetector;
 use self::hedge_budget::HedgeBudget;
 use self::speed_factors::SpeedFactors;
 pub use self::speed_factors::SpeedSample;
 use crate::placement::{Choice, Health, Policy, Work, WorkerView};
-use crate::supervisor::{Cause, Race};
+use crate::supervisor::{Cause, HedgeReason};
 use crate::tuning::lease::TERM;
 use crate::tuning::load::{RECENT_HALF_LIFE, SLOWDOWN_NOTICED, SPEED_SAMPLE_COST_US_MIN};
 
@@ -209,7 +209,7 @@ impl LoadTracker {
     }
 
     /// Takes the hedge's cost from the budget, if that allows it.
-    pub fn try_hedge(&mut self, why: Race, cost_us: u64) -> bool {
+    pub fn try_hedge(&mut self, why: HedgeReason, cost_us: u64) -> bool {
         self.hedge_budget.try_spend(why, cost_us, &self.views)
     }
 

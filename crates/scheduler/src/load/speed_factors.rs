@@ -3,7 +3,7 @@
 //! A worker's own meter sees that it is short of CPU time, but not that it does less with it. Its *speed factor* is
 //! the CPU time that it needs for some work over the median worker's: 1.5 for an older processor, say.
 
-use berth_plan::WorkerId;
+use berth_types::WorkerId;
 
 use crate::tuning::load::{
     SPEED_FACTOR_MAX, SPEED_LEARNING_RATE, SPEED_SAMPLE_COST_US_MIN, SPEED_SAMPLES_MIN,

@@ -1,6 +1,6 @@
 //! Work whose input comes over exchanges, to as many workers as it pays for.
 
-use berth_plan::{Share, WorkerId};
+use berth_types::{Assignment, WorkerId};
 
 use crate::placement::schedule::{Schedule, Slot, largest_first};
 use crate::placement::score::Penalty;
@@ -9,14 +9,14 @@ use crate::placement::width::{self, Pool};
 use crate::placement::{Choice, Health, Instance, Problem, Reason, Solution, Unplaceable, Width};
 
 pub fn place(problem: &Problem, prefer: &[WorkerId]) -> Result<Solution, Unplaceable> {
-    let candidates = candidates(problem, prefer).ok_or(Unplaceable { unit: None })?;
+    let candidates = candidates(problem, prefer).ok_or(Unplaceable { partition: None })?;
     let mut schedule = Schedule::new(problem, 0.0);
     if problem.work.is_empty() {
         let slot = schedule
             .best(candidates.iter().map(|worker| (*worker, Penalty::default())), 0.0, 0)
             .expect("a candidate");
         let (worker, cost_us) = (schedule.planned()[slot].worker, problem.fixed_cost_us as u64);
-        let instances = vec![Instance { worker, share: Share::default(), cost_us }];
+        let instances = vec![Instance { worker, assignment: Assignment::default(), cost_us }];
         return Ok(Solution { instances, reason: Reason::Once });
     }
     let cost_us = problem.total_cost_us();
@@ -32,11 +32,12 @@ pub fn place(problem: &Problem, prefer: &[WorkerId]) -> Result<Solution, Unplace
     let everyone = || chosen.iter().map(|worker| (*worker, Penalty::default()));
     for (rank, &position) in positions[..large].iter().enumerate() {
         let work = &problem.work[position];
-        let salt = u64::from(work.unit);
-        if let Some(pieces) = splitter.cut(work, rank, cores, pool.wait_us()) {
-            for piece in pieces.iter() {
-                let slot = schedule.best(everyone(), pieces.each_us, u64::from(piece.index) << 32 | salt);
-                schedule.give_piece(piece, pieces.each_us, slot.expect("a candidate"));
+        let salt = u64::from(work.partition);
+        if let Some(skew_splits) = splitter.cut(work, rank, cores, pool.wait_us()) {
+            for skew_split in skew_splits.iter() {
+                let slot =
+                    schedule.best(everyone(), skew_splits.each_us, u64::from(skew_split.index) << 32 | salt);
+                schedule.give_skew_split(skew_split, skew_splits.each_us, slot.expect("a candidate"));
             }
         } else {
             let slot = schedule.best(everyone(), work.cost_us, salt);
@@ -78,7 +79,7 @@ fn soonest(
         let slot = schedule.slot(worker);
         let planned = &schedule.planned()[slot];
         match problem.policy.choice {
-            Choice::Random => (berth_plan::hash::mix(problem.seed ^ u64::from(worker.0)) >> 40) as f32,
+            Choice::Random => (berth_types::hash::mix(problem.seed ^ u64::from(worker.0)) >> 40) as f32,
             Choice::Tracked | Choice::LeastLoaded => planned.finish_us() + cost_us * planned.time_per_cost,
         }
     };
@@ -87,7 +88,7 @@ fn soonest(
     ranked.into_iter().take(count).map(|(_, worker)| worker).collect()
 }
 
-/// Gives each worker one run of neighbouring units, which a producer can send as one slice, so long that
+/// Gives each worker one run of neighbouring partitions, which a producer can send as one slice, so long that
 /// all finish together.
 fn deal_runs(problem: &Problem, schedule: &mut Schedule, workers: &[WorkerId], positions: &[usize]) {
     let mut slots: Vec<Slot> = workers.iter().map(|worker| schedule.slot(*worker)).collect();
@@ -96,7 +97,7 @@ fn deal_runs(problem: &Problem, schedule: &mut Schedule, workers: &[WorkerId], p
     let levelled = problem.policy.choice == Choice::Tracked && problem.policy.width != Width::Widest;
     let finish_us = |slot: Slot| if levelled { f64::from(planned[slot].finish_us()) } else { 0.0 };
     let speed = |slot: Slot| 1.0 / f64::from(planned[slot].time_per_cost);
-    // Units that cost nothing still take their turn.
+    // Partitions that cost nothing still take their turn.
     let weight = |position: usize| f64::from(problem.work[position].cost_us).max(1e-3);
     slots.sort_by(|a, b| finish_us(*a).total_cmp(&finish_us(*b)));
 

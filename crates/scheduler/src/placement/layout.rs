@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use berth_plan::hash::mix;
-use berth_plan::{Bucket, BucketMap, WorkerId, Zone};
+use berth_types::hash::mix;
+use berth_types::{Bucket, BucketMap, WorkerId, Zone};
 use rustc_hash::FxHashMap;
 
 use crate::tuning::placement::COPYSETS;
@@ -29,13 +29,13 @@ pub fn deal(buckets: u32, replicas: usize, members: &[Member], seed: u64) -> Buc
     let fair = buckets * replicas / members.len();
     let mut held = vec![0; members.len()];
     let mut shared: Vec<FxHashMap<usize, usize>> = vec![FxHashMap::default(); members.len()];
-    let mut holders = Vec::with_capacity(buckets * replicas);
-    while holders.len() < buckets * replicas {
+    let mut voters = Vec::with_capacity(buckets * replicas);
+    while voters.len() < buckets * replicas {
         // Runs shorten towards the end, so that the counts come out even. Single buckets reuse old teams.
-        let left = buckets - holders.len() / replicas;
+        let left = buckets - voters.len() / replicas;
         let run = (fair / COPYSETS).min(left / members.len()).max(1);
         let new_team = run > 1;
-        let draw = mix(mix(seed) ^ holders.len() as u64);
+        let draw = mix(mix(seed) ^ voters.len() as u64);
         let mut team: Vec<usize> = Vec::with_capacity(replicas);
         while team.len() < replicas {
             let free = (0..members.len()).filter(|member| !team.contains(member));
@@ -57,9 +57,9 @@ pub fn deal(buckets: u32, replicas: usize, members: &[Member], seed: u64) -> Buc
             held[member] += run;
             team.iter().for_each(|mate| *shared[member].entry(*mate).or_default() += run);
         }
-        holders.extend(team.iter().map(|member| members[*member].id).cycle().take(run * replicas));
+        voters.extend(team.iter().map(|member| members[*member].id).cycle().take(run * replicas));
     }
-    settled(BucketMap::new(replicas, holders), members)
+    settled(BucketMap::new(replicas, voters), members)
 }
 
 /// Uneven zones can leave a new map a few moves short of even, and those cost nothing while it is empty.
@@ -70,10 +70,7 @@ fn settled(mut map: BucketMap, members: &[Member]) -> BucketMap {
             return map;
         }
         for Move { bucket, from, to } in moves {
-            map.holders_mut(bucket)
-                .iter_mut()
-                .filter(|holder| **holder == from)
-                .for_each(|holder| *holder = to);
+            map.voters_mut(bucket).iter_mut().filter(|voter| **voter == from).for_each(|voter| *voter = to);
         }
     }
 }
@@ -83,7 +80,7 @@ fn settled(mut map: BucketMap, members: &[Member]) -> BucketMap {
 /// there is nothing to gain.
 pub fn moves(map: &BucketMap, members: &[Member], most: usize) -> Vec<Move> {
     let mut mover = Mover::new(map, members);
-    let replicas = || (0..map.buckets()).flat_map(|b| map.holders(b).iter().map(move |holder| (b, *holder)));
+    let replicas = || (0..map.buckets()).flat_map(|b| map.voters(b).iter().map(move |voter| (b, *voter)));
     for urgent in [Gain::Evacuates, Gain::AddsZone] {
         for (bucket, from) in replicas() {
             if mover.moves.len() < most {
@@ -92,8 +89,8 @@ pub fn moves(map: &BucketMap, members: &[Member], most: usize) -> Vec<Move> {
         }
     }
     let mut buckets_of: BTreeMap<WorkerId, Vec<Bucket>> = BTreeMap::new();
-    for (bucket, holder) in replicas().filter(|(_, holder)| mover.zones.contains_key(holder)) {
-        buckets_of.entry(holder).or_default().push(bucket);
+    for (bucket, voter) in replicas().filter(|(_, voter)| mover.zones.contains_key(voter)) {
+        buckets_of.entry(voter).or_default().push(bucket);
     }
     // Always from the fullest, or a bucket could leave a worker that then has to be given another.
     while mover.moves.len() < most
@@ -126,8 +123,8 @@ struct Mover<'a> {
 impl<'a> Mover<'a> {
     fn new(map: &'a BucketMap, members: &[Member]) -> Mover<'a> {
         let mut held: FxHashMap<_, _> = members.iter().map(|member| (member.id, 0)).collect();
-        for holder in (0..map.buckets()).flat_map(|bucket| map.holders(bucket)) {
-            held.entry(*holder).and_modify(|count| *count += 1);
+        for voter in (0..map.buckets()).flat_map(|bucket| map.voters(bucket)) {
+            held.entry(*voter).and_modify(|count| *count += 1);
         }
         let mut emptiest: BTreeMap<Zone, BTreeSet<_>> = BTreeMap::new();
         for member in members {
@@ -138,9 +135,9 @@ impl<'a> Mover<'a> {
     }
 
     fn try_move(&mut self, bucket: Bucket, from: WorkerId, gain: Gain) -> bool {
-        let holders = self.map.holders(bucket);
+        let voters = self.map.voters(bucket);
         let crowd = |zone: Zone| {
-            holders.iter().filter(|holder| **holder != from && self.zones.get(holder) == Some(&zone)).count()
+            voters.iter().filter(|voter| **voter != from && self.zones.get(voter) == Some(&zone)).count()
         };
         let now = self.zones.get(&from).map(|zone| (crowd(*zone), self.held[&from]));
         let hopeless = match (gain, now) {
@@ -152,7 +149,7 @@ impl<'a> Mover<'a> {
             return false;
         }
         let offers = self.emptiest.iter().filter_map(|(zone, members)| {
-            let (held, to) = members.iter().find(|(_, member)| !holders.contains(member))?;
+            let (held, to) = members.iter().find(|(_, member)| !voters.contains(member))?;
             Some((crowd(*zone), *held, *to))
         });
         let Some((crowd, held, to)) = offers.min() else { return false };

@@ -12,7 +12,7 @@ mod score;
 mod skew;
 mod width;
 
-pub use policy::{Choice, Cutting, Policy, Width};
+pub use policy::{Choice, Policy, SkewSplitting, Width};
 pub use problem::{Health, Home, Instance, Problem, Reason, Solution, Unplaceable, Work, WorkerView};
 pub use read_replicas::ReadReplicas;
 

@@ -3,13 +3,13 @@
 use std::fmt;
 use std::str::FromStr;
 
-use berth_plan::{Code, Error};
+use berth_types::{Code, Error};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Policy {
     pub choice: Choice,
     pub width: Width,
-    pub cutting: Cutting,
+    pub skew_splitting: SkewSplitting,
     /// Whether popular buckets are also read from their read replicas.
     pub uses_read_replicas: bool,
     /// Whether a heavy fragment gives less to workers whose processors have proved slower.
@@ -18,8 +18,8 @@ pub struct Policy {
 
 impl Default for Policy {
     fn default() -> Policy {
-        let (choice, width, cutting) = Default::default();
-        Policy { choice, width, cutting, uses_read_replicas: true, uses_speed_factors: true }
+        let (choice, width, skew_splitting) = Default::default();
+        Policy { choice, width, skew_splitting, uses_read_replicas: true, uses_speed_factors: true }
     }
 }
 
@@ -76,12 +76,12 @@ setting!(
 );
 
 setting!(
-    /// Which units are cut into pieces, where the fragment allows it.
-    Cutting {
+    /// Which partitions are cut into skew splits, where the fragment allows it.
+    SkewSplitting {
         /// Those that would hold up the rest.
         Auto = "auto",
         Off = "off",
-        /// The largest few dozen however small they are, and onto guests too.
+        /// The largest few dozen however small they are, and onto read replicas too.
         Always = "always",
     }
 );

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use berth_plan::{Bucket, BucketMap, Piece, Share, Unit, WorkerId, Zone};
+use berth_types::{Assignment, Bucket, BucketMap, Partition, SkewSplit, WorkerId, Zone};
 
 use crate::placement::Policy;
 use crate::tuning::placement::RECENT_WEIGHT;
@@ -18,7 +18,7 @@ pub struct Problem<'a> {
     pub workers: &'a [WorkerView],
     /// Never used: they have already failed this work.
     pub avoid: &'a [WorkerId],
-    /// The part of a unit's cost that each of its pieces repeats. None if no unit may be cut.
+    /// The part of a partition's cost that each of its skew splits repeats. None if no partition may be cut.
     pub reread: Option<f32>,
     /// The CPU time that one more instance costs, whatever its share.
     pub fixed_cost_us: f32,
@@ -28,9 +28,9 @@ pub struct Problem<'a> {
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Work {
-    pub unit: Unit,
-    /// Set if an earlier placement cut the unit. A piece is never cut again.
-    pub piece: Option<Piece>,
+    pub partition: Partition,
+    /// Set if an earlier placement cut the partition. A skew split is never cut again.
+    pub skew_split: Option<SkewSplit>,
     /// CPU time on a worker of normal speed.
     pub cost_us: f32,
 }
@@ -38,7 +38,7 @@ pub struct Work {
 /// Where the work's input is.
 #[derive(Debug, Clone, Copy)]
 pub enum Home<'a> {
-    /// Units are buckets. `extra` names the guests that keep copies of popular ones.
+    /// Partitions are buckets. `extra` names the read replicas that keep copies of popular ones.
     Replicas { map: &'a BucketMap, extra: &'a BTreeMap<Bucket, Vec<WorkerId>> },
     /// The input comes over exchanges. `prefer` holds the workers of the widest child.
     Anywhere { prefer: &'a [WorkerId] },
@@ -76,7 +76,7 @@ pub struct Solution {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Instance {
     pub worker: WorkerId,
-    pub share: Share,
+    pub assignment: Assignment,
     /// What to charge the worker, the fixed cost included.
     pub cost_us: u64,
 }
@@ -99,12 +99,12 @@ pub enum Reason {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
-#[error("{}", match .unit {
-    Some(unit) => format!("no worker that holds bucket {unit} can be reached"),
+#[error("{}", match .partition {
+    Some(partition) => format!("no worker that holds bucket {partition} can be reached"),
     None => "no worker can be reached".to_owned(),
 })]
 pub struct Unplaceable {
-    pub unit: Option<Unit>,
+    pub partition: Option<Partition>,
 }
 
 impl Problem<'_> {

@@ -1,9 +1,9 @@
-//! Guest copies for buckets that stay popular, given up when they cool.
+//! Read replica copies for buckets that stay popular, given up when they cool.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use berth_plan::{Bucket, BucketMap, GroupId, WorkerId};
+use berth_types::{Bucket, BucketMap, GroupId, WorkerId};
 use rustc_hash::FxHashMap;
 
 use crate::placement::replicas::notable_us;
@@ -30,7 +30,7 @@ struct Demand {
     /// Since it was last forgotten.
     total_us: f64,
     cores: f64,
-    guests: usize,
+    read_replicas: usize,
 }
 
 impl Demand {
@@ -49,7 +49,7 @@ impl ReadReplicas {
         self.all.since_tick_us += work.iter().map(|work| work.cost_us).sum::<f32>() as f64;
         let fixed_us = fixed_cost_us / work.len() as f32;
         for work in work.iter().filter(|work| work.cost_us > notable_us) {
-            self.charge(group, work.unit, work.cost_us + fixed_us);
+            self.charge(group, work.partition, work.cost_us + fixed_us);
         }
     }
 
@@ -66,7 +66,7 @@ impl ReadReplicas {
         self.extra.values().flat_map(BTreeMap::values).map(Vec::len).sum()
     }
 
-    /// Takes in the charges of the last `elapsed`, and chooses the guests anew. `maps` gives none for a group
+    /// Takes in the charges of the last `elapsed`, and chooses the read replicas anew. `maps` gives none for a group
     /// that has been dropped. `bytes` is a bucket's size in the largest table of its group.
     pub fn tick<'a>(
         &mut self,
@@ -94,16 +94,17 @@ impl ReadReplicas {
         hottest.sort_unstable_by(|a, b| b.1.cores.total_cmp(&a.1.cores).then(a.0.cmp(b.0)));
         self.extra.clear();
         for (rank, (&(group, bucket), demand)) in hottest.into_iter().enumerate() {
-            let holders = maps(group).expect("dropped groups are forgotten").holders(bucket);
-            let needed = |limit: f64| ((demand.cores / limit).ceil() as usize).saturating_sub(holders.len());
+            let voters = maps(group).expect("dropped groups are forgotten").voters(bucket);
+            let needed = |limit: f64| ((demand.cores / limit).ceil() as usize).saturating_sub(voters.len());
             let paid_for =
                 || (demand.total_us / (COPY_US_A_BYTE * bytes(group, bucket).max(1) as f64)) as usize;
             let most = if rank < BUCKETS_MAX { FOR_A_BUCKET_MAX.min(paid_for()) } else { 0 };
-            demand.guests = demand.guests.clamp(needed(limit), needed(HYSTERESIS * limit)).min(most);
-            let others = up().map(|(worker, _)| worker).filter(|worker| !holders.contains(worker));
-            let guests = rendezvous(bucket, demand.guests, others, workers);
-            if !guests.is_empty() {
-                self.extra.entry(group).or_default().insert(bucket, guests);
+            demand.read_replicas =
+                demand.read_replicas.clamp(needed(limit), needed(HYSTERESIS * limit)).min(most);
+            let others = up().map(|(worker, _)| worker).filter(|worker| !voters.contains(worker));
+            let read_replicas = rendezvous(bucket, demand.read_replicas, others, workers);
+            if !read_replicas.is_empty() {
+                self.extra.entry(group).or_default().insert(bucket, read_replicas);
             }
         }
     }
@@ -111,45 +112,46 @@ impl ReadReplicas {
 
 #[cfg(test)]
 mod tests {
-    use berth_plan::Zone;
+    use berth_types::Zone;
 
     use super::*;
 
     #[test]
-    fn a_bucket_gains_guests_while_it_is_popular_and_then_loses_them() {
+    fn a_bucket_gains_read_replicas_while_it_is_popular_and_then_loses_them() {
         let map = BucketMap::new(3, (0..6).map(WorkerId).collect());
         let workers = vec![WorkerView::idle(Zone(0), 1); 60];
-        let mut read_replicas = ReadReplicas::default();
+        let mut demand = ReadReplicas::default();
         let mut run = |seconds: u32, cost_us: f32| {
             for _ in 0..seconds {
-                read_replicas.charge(GroupId(0), 0, cost_us / 10.0);
-                read_replicas.charge(GroupId(0), 1, 10_000.0);
-                read_replicas.tick(Duration::from_secs(1), |_| Some(&map), |_, _| 1 << 20, &workers);
+                demand.charge(GroupId(0), 0, cost_us / 10.0);
+                demand.charge(GroupId(0), 1, 10_000.0);
+                demand.tick(Duration::from_secs(1), |_| Some(&map), |_, _| 1 << 20, &workers);
             }
-            assert!(!read_replicas.extra(GroupId(0)).contains_key(&1));
-            read_replicas.extra(GroupId(0)).get(&0).cloned().unwrap_or_default()
+            assert!(!demand.extra(GroupId(0)).contains_key(&1));
+            demand.extra(GroupId(0)).get(&0).cloned().unwrap_or_default()
         };
         assert_eq!(run(1, 1e6), [], "one busy second is no trend");
-        let guests = run(20, 1e6);
-        assert_eq!(guests.len(), 10);
-        assert!(guests.iter().all(|guest| !map.holders(0).contains(guest)));
-        assert_eq!(run(20, 0.7e6), guests, "a dip moves no copy");
-        assert!(run(20, 1.5e6).starts_with(&guests), "new guests join the old ones");
+        let read_replicas = run(20, 1e6);
+        assert_eq!(read_replicas.len(), 10);
+        assert!(read_replicas.iter().all(|read_replica| !map.voters(0).contains(read_replica)));
+        assert_eq!(run(20, 0.7e6), read_replicas, "a dip moves no copy");
+        assert!(run(20, 1.5e6).starts_with(&read_replicas), "new guests join the old ones");
         assert_eq!(run(30, 0.0), []);
     }
 
     #[test]
-    fn a_huge_bucket_waits_until_it_has_paid_for_each_guest_and_zones_take_turns() {
+    fn a_huge_bucket_waits_until_it_has_paid_for_each_read_replica_and_zones_take_turns() {
         let map = BucketMap::new(3, (0..3).map(WorkerId).collect());
         let workers: Vec<_> = (0..60).map(|id| WorkerView::idle(Zone(id % 3), 1)).collect();
-        let mut read_replicas = ReadReplicas::default();
+        let mut demand = ReadReplicas::default();
         let mut run = |seconds: u32| {
             for _ in 0..seconds {
-                read_replicas.charge(GroupId(0), 0, 1e6);
-                read_replicas.tick(Duration::from_secs(1), |_| Some(&map), |_, _| 10_000_000_000, &workers);
+                demand.charge(GroupId(0), 0, 1e6);
+                demand.tick(Duration::from_secs(1), |_| Some(&map), |_, _| 10_000_000_000, &workers);
             }
-            let guests = read_replicas.extra(GroupId(0)).get(&0).cloned().unwrap_or_default();
-            [0, 1, 2].map(|zone| guests.iter().filter(|guest| guest.0 % 3 == zone).count())
+            let read_replicas = demand.extra(GroupId(0)).get(&0).cloned().unwrap_or_default();
+            [0, 1, 2]
+                .map(|zone| read_replicas.iter().filter(|read_replica| read_replica.0 % 3 == zone).count())
         };
         assert_eq!(run(40), [0; 3]);
         assert_eq!(run(120), [1; 3]);

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use berth_plan::hash::mix;
-use berth_plan::{Bucket, BucketMap, WorkerId, Zone};
+use berth_types::hash::mix;
+use berth_types::{Bucket, BucketMap, WorkerId, Zone};
 use smallvec::SmallVec;
 
 use crate::placement::schedule::{Schedule, Slot, largest_first};
@@ -21,7 +21,7 @@ fn is_few(buckets: usize, workers: usize) -> bool {
     buckets < (workers / 2).max(8)
 }
 
-/// The cost above which a bucket is worth a guest's copy. A query that reads all buckets alike favours none.
+/// The cost above which a bucket is worth a read replica's copy. A query that reads all buckets alike favours none.
 pub fn notable_us(work: &[Work], workers: usize) -> f32 {
     let mean_us = || work.iter().map(|work| work.cost_us).sum::<f32>() / work.len() as f32;
     if is_few(work.len(), workers) { f32::NEG_INFINITY } else { OUTLIER * mean_us() }
@@ -93,9 +93,9 @@ impl Solver<'_> {
         let ordinary_us = self.splitter.threshold_us().min(self.notable_us);
         let mut open = Vec::new();
         for (position, work) in problem.work.iter().enumerate() {
-            let mut holders =
-                self.map.holders(work.unit).iter().filter_map(|holder| *slots.get(holder.index())?);
-            match (holders.next(), holders.next()) {
+            let mut voters =
+                self.map.voters(work.partition).iter().filter_map(|voter| *slots.get(voter.index())?);
+            match (voters.next(), voters.next()) {
                 (Some(slot), None) if work.cost_us <= ordinary_us => self.schedule.give(position, slot),
                 _ => open.push(position),
             }
@@ -146,24 +146,24 @@ impl Solver<'_> {
 
     fn choose(&mut self, position: usize) -> Result<(), Unplaceable> {
         let work = &self.problem.work[position];
-        let holders = self.map.holders(work.unit);
-        let salt = u64::from(work.unit);
+        let voters = self.map.voters(work.partition);
+        let salt = u64::from(work.partition);
         let slot = if work.cost_us <= self.notable_us {
-            self.schedule.best(holders.iter().map(|holder| (*holder, Penalty::default())), work.cost_us, salt)
+            self.schedule.best(voters.iter().map(|voter| (*voter, Penalty::default())), work.cost_us, salt)
         } else {
             self.schedule.best(self.copies_with_penalties(work).into_iter(), work.cost_us, salt)
         };
-        self.schedule.give(position, slot.ok_or(Unplaceable { unit: Some(work.unit) })?);
+        self.schedule.give(position, slot.ok_or(Unplaceable { partition: Some(work.partition) })?);
         Ok(())
     }
 
     /// The copies of a bucket that stands out, each with what speaks against it besides its queue.
     fn copies_with_penalties(&self, work: &Work) -> SmallVec<[(WorkerId, Penalty); 8]> {
         let Problem { workers, fixed_cost_us, .. } = *self.problem;
-        let (holders, copies) = (self.map.holders(work.unit), self.copies(work.unit));
+        let (voters, copies) = (self.map.voters(work.partition), self.copies(work.partition));
         // Where loads are close, a bucket keeps going to one holder, whose cache is then warm.
-        let warm = holders[mix(u64::from(work.unit)) as usize % holders.len()];
-        let cold_voter_us = if copies.len() > holders.len() { 0.0 } else { fixed_cost_us / 2.0 };
+        let warm = voters[mix(u64::from(work.partition)) as usize % voters.len()];
+        let cold_voter_us = if copies.len() > voters.len() { 0.0 } else { fixed_cost_us / 2.0 };
         // A read replica may first have to fetch or decode the bucket, which for a large one takes as long again.
         let cold_read_replica_us = (work.cost_us - LARGE_FOR_A_READ_REPLICA * fixed_cost_us).max(0.0);
         let recent_us =
@@ -173,7 +173,7 @@ impl Solver<'_> {
         let cap_us = work.cost_us + fixed_cost_us;
         let penalty = |worker: &WorkerId| {
             let excess_us = recent_us(worker) - least_us;
-            let cold_cache_us = match holders.contains(worker) {
+            let cold_cache_us = match voters.contains(worker) {
                 _ if *worker == warm => 0.0,
                 true => cold_voter_us,
                 false => cold_read_replica_us,
@@ -183,51 +183,61 @@ impl Solver<'_> {
         copies.iter().map(|worker| (*worker, penalty(worker))).collect()
     }
 
-    /// Places the work in pieces, if it is worth cutting.
+    /// Places the work in skew splits, if it is worth cutting.
     fn cut(&mut self, position: usize, rank: usize) -> bool {
         let problem = self.problem;
         let work = &problem.work[position];
         if work.cost_us <= self.splitter.threshold_us() {
             return false;
         }
-        let mut copies = self.copies(work.unit);
+        let mut copies = self.copies(work.partition);
         copies.retain(|worker| problem.health(*worker) == Health::Up);
         let views = copies.iter().map(|worker| &problem.workers[worker.index()]);
         let Some(wait_us) = views.clone().map(|view| view.wait_us()).reduce(f32::min) else { return false };
         let cores = views.map(|view| view.cores).sum();
-        let Some(pieces) = self.splitter.cut(work, rank, cores, wait_us) else { return false };
-        // Pieces keep to the first copies that have cores enough, whose caches are then warm. A later copy may
+        let Some(skew_splits) = self.splitter.cut(work, rank, cores, wait_us) else { return false };
+        // Skew splits keep to the first copies that have cores enough, whose caches are then warm. A later copy may
         // never have been fetched, and the later it is the likelier that is. But queues on the first copies mean
         // that the bucket is in demand, and needs all that it has.
-        let first = copies.iter().take(pieces.of.into());
+        let first = copies.iter().take(skew_splits.of.into());
         let queued_us: f32 = first.map(|worker| problem.workers[worker.index()].wait_us()).sum();
-        let late_copy = if queued_us < pieces.each_us { LATE_COPY } else { 0.0 };
+        let late_copy = if queued_us < skew_splits.each_us { LATE_COPY } else { 0.0 };
         let cold = |cold_cache_us| Penalty { cold_cache_us, recent_load_us: 0.0 };
         let (mut candidates, mut cores_before) = (Vec::new(), 0u32);
         for &worker in &copies {
-            let spare = cores_before.checked_sub(u32::from(pieces.of));
-            let lateness = spare.map_or(0.0, |spare| 1.0 + spare as f32 / f32::from(pieces.of) * late_copy);
-            candidates.push((worker, cold(lateness * pieces.each_us)));
+            let spare = cores_before.checked_sub(u32::from(skew_splits.of));
+            let lateness =
+                spare.map_or(0.0, |spare| 1.0 + spare as f32 / f32::from(skew_splits.of) * late_copy);
+            candidates.push((worker, cold(lateness * skew_splits.each_us)));
             cores_before += problem.workers[worker.index()].cores;
         }
-        let guests = self.splitter.guests(work.unit, pieces.guests, self.map.holders(work.unit), &copies);
-        candidates.extend(guests.into_iter().map(|guest| (guest, cold(pieces.each_us / 4.0))));
-        for piece in pieces.iter() {
-            let salt = u64::from(piece.index) << 32 | u64::from(work.unit);
-            let slot =
-                self.schedule.best(candidates.iter().copied(), pieces.each_us, salt).expect("a holder is up");
-            self.schedule.give_piece(piece, pieces.each_us, slot);
+        let read_replicas = self.splitter.read_replicas(
+            work.partition,
+            skew_splits.read_replicas,
+            self.map.voters(work.partition),
+            &copies,
+        );
+        candidates.extend(
+            read_replicas.into_iter().map(|read_replica| (read_replica, cold(skew_splits.each_us / 4.0))),
+        );
+        for skew_split in skew_splits.iter() {
+            let salt = u64::from(skew_split.index) << 32 | u64::from(work.partition);
+            let slot = self
+                .schedule
+                .best(candidates.iter().copied(), skew_splits.each_us, salt)
+                .expect("a holder is up");
+            self.schedule.give_skew_split(skew_split, skew_splits.each_us, slot);
         }
         true
     }
 
-    /// The holders, and the bucket's guests for as long as a holder is there to bring them up to date.
+    /// The holders, and the bucket's read replicas for as long as a holder is there to bring them up to date.
     fn copies(&self, bucket: Bucket) -> SmallVec<[WorkerId; 8]> {
-        let mut copies = SmallVec::from_slice(self.map.holders(bucket));
-        if let Some(guests) = self.extra.get(&bucket)
-            && copies.iter().any(|holder| self.problem.health(*holder) == Health::Up)
+        let mut copies = SmallVec::from_slice(self.map.voters(bucket));
+        if let Some(read_replicas) = self.extra.get(&bucket)
+            && copies.iter().any(|voter| self.problem.health(*voter) == Health::Up)
         {
-            copies.extend_from_slice(guests);
+            copies.extend_from_slice(read_replicas);
         }
         copies
     }

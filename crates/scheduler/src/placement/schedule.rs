@@ -1,7 +1,7 @@
 //! The choices made so far, and when each worker would finish because of them.
 
-use berth_plan::hash::mix;
-use berth_plan::{Piece, Share, WorkerId};
+use berth_types::hash::mix;
+use berth_types::{Assignment, SkewSplit, WorkerId};
 
 use crate::placement::score::{Penalty, Score};
 use crate::placement::{Choice, Health, Instance, Problem};
@@ -20,7 +20,7 @@ pub struct Schedule<'a> {
     planned: Vec<Planned>,
     /// For each of the problem's work, the slot that has it whole.
     whole: Vec<u32>,
-    pieces: Vec<(Slot, Piece)>,
+    skew_splits: Vec<(Slot, SkewSplit)>,
 }
 
 /// What one worker has been given so far.
@@ -49,7 +49,7 @@ impl<'a> Schedule<'a> {
             slot_of: vec![NOBODY; problem.workers.len() + 1],
             planned: Vec::new(),
             whole: vec![NOBODY; problem.work.len()],
-            pieces: Vec::new(),
+            skew_splits: Vec::new(),
         }
     }
 
@@ -128,8 +128,8 @@ impl<'a> Schedule<'a> {
         self.charge(slot, self.problem.work[position].cost_us);
     }
 
-    pub fn give_piece(&mut self, piece: Piece, cost_us: f32, slot: Slot) {
-        self.pieces.push((slot, piece));
+    pub fn give_skew_split(&mut self, skew_split: SkewSplit, cost_us: f32, slot: Slot) {
+        self.skew_splits.push((slot, skew_split));
         self.charge(slot, cost_us);
     }
 
@@ -155,25 +155,25 @@ impl<'a> Schedule<'a> {
     }
 
     pub fn instances(self) -> Vec<Instance> {
-        let share = |planned: &Planned| Share {
+        let assignment = |planned: &Planned| Assignment {
             whole: Vec::with_capacity(planned.parts as usize),
-            pieces: Vec::new(),
+            skew_splits: Vec::new(),
         };
-        let mut shares: Vec<Share> = self.planned.iter().map(share).collect();
+        let mut assignments: Vec<Assignment> = self.planned.iter().map(assignment).collect();
         for (work, slot) in self.problem.work.iter().zip(self.whole).filter(|(_, slot)| *slot != NOBODY) {
-            match work.piece {
-                Some(piece) => shares[slot as Slot].pieces.push(piece),
-                None => shares[slot as Slot].whole.push(work.unit),
+            match work.skew_split {
+                Some(skew_split) => assignments[slot as Slot].skew_splits.push(skew_split),
+                None => assignments[slot as Slot].whole.push(work.partition),
             }
         }
-        for (slot, piece) in self.pieces {
-            shares[slot].pieces.push(piece);
+        for (slot, skew_split) in self.skew_splits {
+            assignments[slot].skew_splits.push(skew_split);
         }
-        let used = self.planned.iter().zip(shares).filter(|(planned, _)| planned.parts > 0);
-        used.map(|(planned, mut share)| {
-            share.pieces.sort_unstable();
+        let used = self.planned.iter().zip(assignments).filter(|(planned, _)| planned.parts > 0);
+        used.map(|(planned, mut assignment)| {
+            assignment.skew_splits.sort_unstable();
             let cost_us = (planned.cost_us + self.problem.fixed_cost_us) as u64;
-            Instance { worker: planned.worker, share, cost_us }
+            Instance { worker: planned.worker, assignment, cost_us }
         })
         .collect()
     }

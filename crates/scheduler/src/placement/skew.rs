@@ -1,10 +1,10 @@
-//! Which units are cut, into how many pieces, and which guests may help with them.
+//! Which partitions are cut, into how many skew splits, and which read replicas may help with them.
 
-use berth_plan::hash::mix;
-use berth_plan::{Piece, Unit, WorkerId, Zone};
+use berth_types::hash::mix;
+use berth_types::{Partition, SkewSplit, WorkerId, Zone};
 use rustc_hash::FxHashMap;
 
-use crate::placement::{Cutting, Health, Problem, Work, WorkerView};
+use crate::placement::{Health, Problem, SkewSplitting, Work, WorkerView};
 use crate::tuning::skew::{
     FORCED_MAX, REREAD_MIN, REREAD_OVER_WORK_MAX, SAVING_FOR_A_COPY_MIN, SPLIT_AIM, SPLIT_AIM_MIN,
     SPLIT_COST_MIN, SPLIT_MARGIN, SPLITS_MAX, WITH_READ_REPLICAS_MAX,
@@ -17,16 +17,16 @@ pub struct SkewSplitter<'a> {
 }
 
 #[derive(Debug, Clone, Copy)]
-pub struct Pieces {
-    unit: Unit,
+pub struct SkewSplits {
+    partition: Partition,
     pub of: u16,
     pub each_us: f32,
-    pub guests: usize,
+    pub read_replicas: usize,
 }
 
-impl Pieces {
-    pub fn iter(self) -> impl Iterator<Item = Piece> {
-        (0..self.of).map(move |index| Piece { unit: self.unit, index, of: self.of })
+impl SkewSplits {
+    pub fn iter(self) -> impl Iterator<Item = SkewSplit> {
+        (0..self.of).map(move |index| SkewSplit { partition: self.partition, index, of: self.of })
     }
 }
 
@@ -37,23 +37,23 @@ impl<'a> SkewSplitter<'a> {
 
     /// Work that costs this or less is never cut.
     pub fn threshold_us(&self) -> f32 {
-        match self.problem.policy.cutting {
+        match self.problem.policy.skew_splitting {
             _ if self.problem.reread.is_none() => f32::INFINITY,
-            Cutting::Auto => 1.25 * self.fair_us,
-            Cutting::Off => f32::INFINITY,
-            Cutting::Always => f32::NEG_INFINITY,
+            SkewSplitting::Auto => 1.25 * self.fair_us,
+            SkewSplitting::Off => f32::INFINITY,
+            SkewSplitting::Always => f32::NEG_INFINITY,
         }
     }
 
-    /// `rank` counts the larger units. Those who can run it without a copy have `cores` in all, and the
+    /// `rank` counts the larger partitions. Those who can run it without a copy have `cores` in all, and the
     /// first of them is free in `wait_us`.
-    pub fn cut(&self, work: &Work, rank: usize, cores: u32, wait_us: f32) -> Option<Pieces> {
-        if work.piece.is_some() || work.cost_us <= self.threshold_us() {
+    pub fn cut(&self, work: &Work, rank: usize, cores: u32, wait_us: f32) -> Option<SkewSplits> {
+        if work.skew_split.is_some() || work.cost_us <= self.threshold_us() {
             return None;
         }
         let reread = self.problem.reread?.clamp(REREAD_MIN, 1.0);
-        let (of, guests) = if self.problem.policy.cutting == Cutting::Always {
-            let draw = mix(self.problem.seed ^ u64::from(work.unit));
+        let (of, read_replicas) = if self.problem.policy.skew_splitting == SkewSplitting::Always {
+            let draw = mix(self.problem.seed ^ u64::from(work.partition));
             (if rank < FORCED_MAX { 2 + (draw % 3) as u16 } else { 1 }, usize::from(draw >> 62 == 0))
         } else {
             // Cutting adds work, which a long queue cannot afford for a gain that is small beside it.
@@ -72,33 +72,37 @@ impl<'a> SkewSplitter<'a> {
             }
         };
         let each_us = SPLIT_MARGIN * work.cost_us * (reread + (1.0 - reread) / f32::from(of));
-        (of > 1).then_some(Pieces { unit: work.unit, of, each_us, guests })
+        (of > 1).then_some(SkewSplits { partition: work.partition, of, each_us, read_replicas })
     }
 
-    /// The next `count` in the order that gave the unit those `copies` that are not on its `holders`.
-    pub fn guests(
+    /// The next `count` in the order that gave the partition those `copies` that are not on its `voters`.
+    pub fn read_replicas(
         &self,
-        unit: Unit,
+        partition: Partition,
         count: usize,
-        holders: &[WorkerId],
+        voters: &[WorkerId],
         copies: &[WorkerId],
     ) -> Vec<WorkerId> {
         if count == 0 {
             return Vec::new();
         }
-        let up = |worker: &WorkerId| self.problem.health(*worker) == Health::Up && !holders.contains(worker);
-        let order =
-            rendezvous(unit, count + copies.len(), self.problem.everyone().filter(up), self.problem.workers);
-        order.into_iter().filter(|guest| !copies.contains(guest)).take(count).collect()
+        let up = |worker: &WorkerId| self.problem.health(*worker) == Health::Up && !voters.contains(worker);
+        let order = rendezvous(
+            partition,
+            count + copies.len(),
+            self.problem.everyone().filter(up),
+            self.problem.workers,
+        );
+        order.into_iter().filter(|read_replica| !copies.contains(read_replica)).take(count).collect()
     }
 }
 
-/// The first `count` of `workers` in an order that depends on `unit` alone. Every query of every
-/// coordinator therefore asks the same guests, and finds the copy that the first one made.
+/// The first `count` of `workers` in an order that depends on `partition` alone. Every query of every
+/// coordinator therefore asks the same read replicas, and finds the copy that the first one made.
 ///
 /// Zones take turns, since a query that keeps to one can only use the copies that are in it.
 pub fn rendezvous(
-    unit: Unit,
+    partition: Partition,
     count: usize,
     workers: impl Iterator<Item = WorkerId>,
     views: &[WorkerView],
@@ -107,7 +111,7 @@ pub fn rendezvous(
         return Vec::new();
     }
     let mut ranked: Vec<_> =
-        workers.map(|worker| (mix(u64::from(unit) << 32 | u64::from(worker.0)), worker)).collect();
+        workers.map(|worker| (mix(u64::from(partition) << 32 | u64::from(worker.0)), worker)).collect();
     ranked.sort_unstable();
     let mut turns = FxHashMap::<Zone, u64>::default();
     for (rank, worker) in &mut ranked {

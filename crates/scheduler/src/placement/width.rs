@@ -1,6 +1,6 @@
 //! How many workers a fragment's cost pays for.
 
-use berth_plan::{WorkerId, Zone};
+use berth_types::{WorkerId, Zone};
 
 use crate::placement::{Choice, Health, Problem, Width};
 use crate::tuning::placement::{PAYBACK, SERIAL_PART};
@@ -57,7 +57,7 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
         all.add(problem, worker);
     }
     let finish_us = |zone: usize| {
-        let tie_break = (berth_plan::hash::mix(!problem.seed ^ zone as u64) >> 54) as f32 / 1024.0;
+        let tie_break = (berth_types::hash::mix(!problem.seed ^ zone as u64) >> 54) as f32 / 1024.0;
         let pool = &zones[zone];
         let handicap_us = pool.recent_load_us / pool.workers as f32 + tie_break * problem.fixed_cost_us;
         pool.wait_us() + pool.run_us(cost_us) + handicap_us

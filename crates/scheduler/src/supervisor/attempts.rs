@@ -1,12 +1,12 @@
-//! Exact cover. Attempts form trees: the stand-ins of an attempt divide its share among them, to redo it
-//! or to race it. A share is covered by its own attempt or by all of its stand-ins, and never by a mix.
+//! Exact cover. Attempts form trees: the replacements of an attempt divide its share among them, to retry it
+//! or to hedge it. A share is covered by its own attempt or by all of its replacements, and never by a mix.
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_plan::{AttemptId, WorkerId};
-use berth_protocol::query::Product;
+use berth_protocol::query::OutputStats;
+use berth_types::{AttemptId, WorkerId};
 
 use crate::supervisor::{Action, Task};
 
@@ -16,15 +16,15 @@ pub struct Attempt {
     pub started: Duration,
     pub state: State,
     pub parent: Option<AttemptId>,
-    pub stand_ins: Vec<AttemptId>,
-    pub times_raced: u8,
+    pub replacements: Vec<AttemptId>,
+    pub times_hedged: u8,
 }
 
 #[derive(Debug, PartialEq)]
 pub enum State {
     Running,
-    Done(Product),
-    /// Only its stand-ins can cover it now.
+    Done(OutputStats),
+    /// Only its replacements can cover it now.
     Out,
     /// Neither it nor its share is wanted any more.
     Dropped,
@@ -59,20 +59,20 @@ impl Attempts {
             started: now,
             state,
             parent,
-            stand_ins: Vec::new(),
-            times_raced: 0,
+            replacements: Vec::new(),
+            times_hedged: 0,
         });
         if let Some(parent) = parent {
-            self[parent].stand_ins.push(id);
+            self[parent].replacements.push(id);
         }
         id
     }
 
     /// Accepts a running attempt and ends its rivals. True if that covers its root.
-    pub fn accept(&mut self, id: AttemptId, product: Product, actions: &mut Vec<Action>) -> bool {
+    pub fn accept(&mut self, id: AttemptId, output_stats: OutputStats, actions: &mut Vec<Action>) -> bool {
         assert_eq!(self[id].state, State::Running);
-        self[id].state = State::Done(product);
-        self.drop_stand_ins(id, actions);
+        self[id].state = State::Done(output_stats);
+        self.drop_replacements(id, actions);
         let mut covered = id;
         while let Some(parent) = self[covered].parent {
             if !self.is_covered(parent) {
@@ -89,21 +89,21 @@ impl Attempts {
     }
 
     fn is_covered(&self, id: AttemptId) -> bool {
-        let Attempt { state, stand_ins, .. } = &self[id];
+        let Attempt { state, replacements, .. } = &self[id];
         matches!(state, State::Done(_))
-            || !stand_ins.is_empty() && stand_ins.iter().all(|id| self.is_covered(*id))
+            || !replacements.is_empty() && replacements.iter().all(|id| self.is_covered(*id))
     }
 
     /// The attempts that cover `roots`, which must all be covered.
-    pub fn accepted(&self, roots: &[AttemptId]) -> Vec<(AttemptId, &Product)> {
+    pub fn accepted(&self, roots: &[AttemptId]) -> Vec<(AttemptId, &OutputStats)> {
         let mut accepted = Vec::with_capacity(roots.len());
         let mut pending: Vec<AttemptId> = roots.iter().rev().copied().collect();
         while let Some(id) = pending.pop() {
             match &self[id].state {
-                State::Done(product) => accepted.push((id, product)),
+                State::Done(output_stats) => accepted.push((id, output_stats)),
                 _ => {
-                    assert!(!self[id].stand_ins.is_empty(), "{id} is not covered");
-                    pending.extend(self[id].stand_ins.iter().rev());
+                    assert!(!self[id].replacements.is_empty(), "{id} is not covered");
+                    pending.extend(self[id].replacements.iter().rev());
                 }
             }
         }
@@ -113,18 +113,18 @@ impl Attempts {
     /// Gives up an attempt, with all that stand in for it.
     pub fn drop_tree(&mut self, id: AttemptId, actions: &mut Vec<Action>) {
         self.end(id, State::Dropped, actions);
-        self.drop_stand_ins(id, actions);
+        self.drop_replacements(id, actions);
     }
 
-    pub fn drop_stand_ins(&mut self, id: AttemptId, actions: &mut Vec<Action>) {
-        for stand_in in std::mem::take(&mut self[id].stand_ins) {
-            self.drop_tree(stand_in, actions);
+    pub fn drop_replacements(&mut self, id: AttemptId, actions: &mut Vec<Action>) {
+        for start_replacements in std::mem::take(&mut self[id].replacements) {
+            self.drop_tree(start_replacements, actions);
         }
     }
 
     /// Frees whatever its worker may still have of it.
     pub fn end(&mut self, id: AttemptId, state: State, actions: &mut Vec<Action>) {
-        if let State::Running | State::Done(Product { is_held: true, .. }) =
+        if let State::Running | State::Done(OutputStats { is_materialized: true, .. }) =
             std::mem::replace(&mut self[id].state, state)
         {
             actions.push(Action::Abort { attempt: id, worker: self[id].worker });

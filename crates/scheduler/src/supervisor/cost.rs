@@ -1,16 +1,18 @@
-//! What each unit of a fragment will cost, from the catalog's sizes and the inputs' real ones.
+//! What each partition of a fragment will cost, from the catalog's sizes and the inputs' real ones.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_plan::{BucketSet, Fragment, HASH_PARTITIONS, Partitioning, Share, TableId, TableState, Unit};
+use berth_types::{
+    Assignment, BucketSet, Fragment, HASH_PARTITIONS, Partition, Partitioning, TableId, TableState,
+};
 
 /// What is known of a query's size before it runs.
 #[derive(Debug, Clone, Default)]
 pub struct Sizes {
     /// Every table that it scans, as of its version.
     pub tables: BTreeMap<TableId, Arc<TableState>>,
-    /// For each fragment, the CPU time for a row of its units.
+    /// For each fragment, the CPU time for a row of its partitions.
     pub ns_per_row: Vec<f64>,
 }
 
@@ -18,15 +20,15 @@ pub struct Sizes {
 #[derive(Debug, Default)]
 pub(crate) struct Shuffled {
     pub rows: u64,
-    pub heavy: BTreeMap<Unit, u64>,
+    pub heavy: BTreeMap<Partition, u64>,
 }
 
-/// The units that can give output. Those with no rows in any input cannot, and are left out.
+/// The partitions that can give output. Those with no rows in any input cannot, and are left out.
 pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled: &Shuffled) -> Vec<Work> {
     let scans: Vec<_> = fragment.program.scans().filter(|scan| !scan.replicated).collect();
     let tables: Vec<_> =
         scans.iter().map(|scan| (&scan.buckets, &sizes.tables[&scan.table].buckets)).collect();
-    let all_units = match fragment.partitioning {
+    let all_partitions = match fragment.partitioning {
         Partitioning::Single => return Vec::new(),
         Partitioning::Hash => HASH_PARTITIONS,
         Partitioning::Buckets { group, .. } => {
@@ -34,15 +36,17 @@ pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled
             member.expect("the sizes include a table of every group").table.buckets()
         }
     };
-    let spread = shuffled.rows.saturating_sub(shuffled.heavy.values().sum()) as f32 / all_units as f32;
+    let spread = shuffled.rows.saturating_sub(shuffled.heavy.values().sum()) as f32 / all_partitions as f32;
     let us_per_row = ns_per_row as f32 / 1000.0;
-    let work_of = |unit: Unit| {
-        let scanned =
-            tables.iter().filter(|(read, _)| read.contains(unit)).map(|(_, all)| all[unit as usize].rows);
-        let rows = scanned.sum::<u64>() + shuffled.heavy.get(&unit).unwrap_or(&0);
+    let work_of = |partition: Partition| {
+        let scanned = tables
+            .iter()
+            .filter(|(read, _)| read.contains(partition))
+            .map(|(_, all)| all[partition as usize].rows);
+        let rows = scanned.sum::<u64>() + shuffled.heavy.get(&partition).unwrap_or(&0);
         (rows > 0 || shuffled.rows > 0).then_some(Work {
-            unit,
-            piece: None,
+            partition,
+            skew_split: None,
             cost_us: (rows as f32 + spread) * us_per_row,
         })
     };
@@ -52,25 +56,30 @@ pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled
             work.extend(buckets.iter().copied().filter_map(work_of))
         }
         _ => {
-            work.reserve(all_units as usize);
-            work.extend((0..all_units).filter_map(work_of))
+            work.reserve(all_partitions as usize);
+            work.extend((0..all_partitions).filter_map(work_of))
         }
     }
     work
 }
 
-/// The part of `all` that is in `share`, to be placed again.
-pub(crate) fn work_in(all: &[Work], share: &Share) -> Vec<Work> {
-    let cost_us =
-        |unit| all[all.binary_search_by_key(&unit, |work| work.unit).expect("a placed unit")].cost_us;
-    let whole = share.whole.iter().map(|&unit| Work { unit, piece: None, cost_us: cost_us(unit) });
-    let pieces = share.pieces.iter().map(|&piece| Work {
-        unit: piece.unit,
-        piece: Some(piece),
-        cost_us: cost_us(piece.unit) / f32::from(piece.of),
+/// The part of `all` that is in `assignment`, to be placed again.
+pub(crate) fn work_in(all: &[Work], assignment: &Assignment) -> Vec<Work> {
+    let cost_us = |partition| {
+        all[all.binary_search_by_key(&partition, |work| work.partition).expect("a placed unit")].cost_us
+    };
+    let whole = assignment.whole.iter().map(|&partition| Work {
+        partition,
+        skew_split: None,
+        cost_us: cost_us(partition),
     });
-    let mut work: Vec<Work> = whole.chain(pieces).collect();
-    work.sort_by_key(|work| (work.unit, work.piece));
+    let skew_splits = assignment.skew_splits.iter().map(|&skew_split| Work {
+        partition: skew_split.partition,
+        skew_split: Some(skew_split),
+        cost_us: cost_us(skew_split.partition) / f32::from(skew_split.of),
+    });
+    let mut work: Vec<Work> = whole.chain(skew_splits).collect();
+    work.sort_by_key(|work| (work.partition, work.skew_split));
     work
 }
 use crate::placement::Work;

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeMap;
 
-use berth_plan::WorkerId;
+use berth_types::WorkerId;
 
 use crate::supervisor::{Routing, Sources};
 use crate::tuning::exchange::{
@@ -49,12 +49,12 @@ impl Exchange<'_> {
     /// At most: a row without sources, or a column without readers, has no relays.
     pub fn streams(&self, grid: Option<Grid>) -> usize {
         // What the coordinator forwards rides in messages that are sent anyway.
-        let sources = self.sources.held.len();
+        let sources = self.sources.materialized.len();
         grid.map_or(sources * self.readers, |grid| sources * grid.columns + self.readers * grid.rows)
     }
 
     fn bytes(&self) -> u64 {
-        self.sources.inline_bytes + self.sources.held_bytes
+        self.sources.inline_bytes + self.sources.materialized_bytes
     }
 
     fn relays_by_bytes(&self) -> usize {
@@ -68,7 +68,7 @@ impl Exchange<'_> {
     /// Its sides are powers of two, so that there are few grids, and each is used often.
     fn grid(&self, relays: usize) -> Grid {
         let side = |wanted: usize| 1 << wanted.max(1).ilog2();
-        let (sources, workers) = (self.sources.held.len().max(1), self.workers.max(1));
+        let (sources, workers) = (self.sources.materialized.len().max(1), self.workers.max(1));
         if !self.partitioned {
             return Grid { rows: 1, columns: side(relays.min(self.readers.isqrt())), workers };
         }
@@ -87,7 +87,7 @@ impl Exchange<'_> {
                 let second_hop_us = copies(columns) * self.bytes() as f64 * BYTE_US;
                 // Small broadcasts are not worth the wait for another stage, whatever they cost.
                 let stage_us = BROADCAST_BYTES_FROM_ONE_RELAY as f64 * COORDINATOR_BYTE_US / 2.0;
-                let wait_us = if self.sources.held.is_empty() { stage_us } else { 0.0 };
+                let wait_us = if self.sources.materialized.is_empty() { stage_us } else { 0.0 };
                 streams_us
                     + forwarded_us(columns)
                     + second_hop_us
@@ -117,8 +117,8 @@ impl Grid {
 
     pub(crate) fn relay_cost_us(self, sources: &Sources, partitioned: bool) -> u64 {
         let relays_sharing = if partitioned { self.rows * self.columns } else { 1 };
-        let bytes = (sources.inline_bytes + sources.held_bytes) as f64 / relays_sharing as f64;
-        (RELAY_US + bytes * BYTE_US + (sources.held.len() / self.rows) as f64 * STREAM_US) as u64
+        let bytes = (sources.inline_bytes + sources.materialized_bytes) as f64 / relays_sharing as f64;
+        (RELAY_US + bytes * BYTE_US + (sources.materialized.len() / self.rows) as f64 * STREAM_US) as u64
     }
 
     /// The rows that have sources. The first row also gets what the coordinator has.
@@ -127,8 +127,8 @@ impl Grid {
         if !all.inline.is_empty() {
             rows.entry(0).or_default().inline = all.inline.clone();
         }
-        for &(worker, attempt) in &all.held {
-            rows.entry(self.row_of(worker)).or_default().held.push((worker, attempt));
+        for &(worker, attempt) in &all.materialized {
+            rows.entry(self.row_of(worker)).or_default().materialized.push((worker, attempt));
         }
         rows
     }
@@ -136,13 +136,13 @@ impl Grid {
 
 #[cfg(test)]
 mod tests {
-    use berth_plan::AttemptId;
+    use berth_types::AttemptId;
 
     use super::*;
 
     fn streams(sources: u32, readers: usize, bytes: u64) -> (usize, Option<Grid>) {
-        let held = (0..sources).map(|source| (WorkerId(source), AttemptId(source))).collect();
-        let sources = Sources { held, rows: 1, held_bytes: bytes, ..Sources::default() };
+        let materialized = (0..sources).map(|source| (WorkerId(source), AttemptId(source))).collect();
+        let sources = Sources { materialized, rows: 1, materialized_bytes: bytes, ..Sources::default() };
         let exchange = Exchange { sources: &sources, readers, workers: 600, partitioned: true };
         let grid = exchange.route(Routing::Cheapest);
         (exchange.streams(grid), grid)

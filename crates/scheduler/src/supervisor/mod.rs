@@ -14,6 +14,6 @@ pub use preview::{Preview, estimate_us, preview};
 pub use query::Supervisor;
 pub use stage::Summary;
 pub use vocabulary::{
-    Action, Cause, Cluster, Delivery, Demand, Event, Feeds, Options, Order, Race, Role, Routing, Sources,
-    Task,
+    Action, Cause, Cluster, Delivery, Demand, Event, HedgeReason, InputSources, Options, Order, Role,
+    Routing, Sources, Task,
 };

@@ -1,6 +1,6 @@
 //! What a query would cost and where it would run, from estimates alone.
 
-use berth_plan::{BucketSet, Fragment, Graph, Input, WorkerId};
+use berth_types::{BucketSet, Fragment, Graph, Input, WorkerId};
 
 use crate::placement::{Solution, Unplaceable, Work};
 use crate::supervisor::cost::{self, Shuffled};

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_plan::{AttemptId, WorkerId};
+use berth_types::{AttemptId, WorkerId};
 
 use crate::placement::{Instance, Work};
 use crate::supervisor::Sources;
@@ -28,7 +28,7 @@ pub(crate) struct Stage {
     pub relays: Vec<AttemptId>,
     pub has_lost_a_relay: bool,
     pub roots: Vec<AttemptId>,
-    pub pace: Pace,
+    pub progress: Progress,
     pub summary: Summary,
 }
 
@@ -44,7 +44,7 @@ pub(crate) enum Phase {
 
 /// How the attempts of the present phase are getting on.
 #[derive(Default)]
-pub(crate) struct Pace {
+pub(crate) struct Progress {
     pub started: Duration,
     pub count: usize,
     pub uncovered: usize,
@@ -64,11 +64,11 @@ pub struct Summary {
     pub streams: usize,
 }
 
-impl Pace {
-    pub fn new(now: Duration, costs_us: impl ExactSizeIterator<Item = u64>) -> Pace {
+impl Progress {
+    pub fn new(now: Duration, costs_us: impl ExactSizeIterator<Item = u64>) -> Progress {
         let count = costs_us.len();
         let mean_cost_us = costs_us.sum::<u64>() / count.max(1) as u64;
-        Pace { started: now, count, uncovered: count, mean_cost_us, most_took: None }
+        Progress { started: now, count, uncovered: count, mean_cost_us, most_took: None }
     }
 
     /// True for the last.

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_plan::{AttemptId, BucketMap, Error, FragmentId, GroupId, Share, WorkerId, Zone};
-use berth_protocol::query::{Failure, Product};
+use berth_protocol::query::{Failure, OutputStats};
+use berth_types::{Assignment, AttemptId, BucketMap, Error, FragmentId, GroupId, WorkerId, Zone};
 
 use crate::placement::{Home, Policy, Problem, ReadReplicas, Solution, Unplaceable, Work, WorkerView, place};
 use crate::tuning::FIXED_COST_US;
@@ -14,18 +14,18 @@ use crate::tuning::FIXED_COST_US;
 pub trait Cluster {
     fn workers(&self) -> usize;
     /// It has not answered even a probe for a while. A worker that is only busy still does.
-    fn is_silent(&self, worker: WorkerId) -> bool;
+    fn is_suspected(&self, worker: WorkerId) -> bool;
     /// Its lease from this coordinator may have run out within this time, and its outputs with it.
     fn may_have_lapsed(&self, worker: WorkerId, within: Duration) -> bool;
     fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable>;
-    /// Takes from a budget that all queries share, so that racing never becomes a storm.
-    fn may_race(&mut self, why: Race, cost_us: u64) -> bool;
+    /// Takes from a budget that all queries share, so that hedging never becomes a storm.
+    fn may_hedge(&mut self, why: HedgeReason, cost_us: u64) -> bool;
 }
 
 /// Work that is to be placed on workers.
 pub struct Demand<'a> {
     pub work: &'a [Work],
-    /// Whose replicas the units are. With none, any worker will do, and those in `prefer` come first.
+    /// Whose replicas the partitions are. With none, any worker will do, and those in `prefer` come first.
     pub group: Option<GroupId>,
     pub prefer: &'a [WorkerId],
     pub avoid: &'a [WorkerId],
@@ -38,8 +38,8 @@ pub struct Options {
     /// What one fragment's attempts together may send back in their replies.
     pub inline_bytes: u32,
     pub routing: Routing,
-    /// Races every first attempt from its start. For tests.
-    pub always_race: bool,
+    /// Hedges every first attempt from its start. For tests.
+    pub always_hedge: bool,
 }
 
 /// Whether readers fetch an exchange from its sources, or by way of relays.
@@ -54,7 +54,7 @@ pub enum Routing {
 pub enum Event {
     /// The first event, and then one every few tens of milliseconds.
     Tick,
-    Done(AttemptId, Product),
+    Done(AttemptId, OutputStats),
     /// Also when its worker is out of reach.
     Failed(AttemptId, Failure),
     /// Its worker, in this zone, was alive when it was sent, and has ended without having been asked to stop.
@@ -91,14 +91,14 @@ pub struct Task {
     /// For a relay, the fragment that will read it.
     pub fragment: FragmentId,
     pub role: Role,
-    pub share: Share,
-    pub feeds: Feeds,
+    pub assignment: Assignment,
+    pub input_sources: InputSources,
     pub cost_us: u64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
-    Body,
+    Fragment,
     /// Collects part of this input of the fragment, for one column of its grid.
     Relay {
         input: usize,
@@ -109,23 +109,23 @@ pub enum Role {
 }
 
 /// One for each input of a body, with none for a scan. A relay has one.
-pub type Feeds = Arc<[Option<Arc<Sources>>]>;
+pub type InputSources = Arc<[Option<Arc<Sources>>]>;
 
 /// The attempts that a reader must read, and no others. Attempts without rows are left out.
 #[derive(Debug, Clone, Default)]
 pub struct Sources {
     /// Those whose rows came back to the coordinator.
     pub inline: Vec<AttemptId>,
-    pub held: Vec<(WorkerId, AttemptId)>,
+    pub materialized: Vec<(WorkerId, AttemptId)>,
     pub rows: u64,
     pub inline_bytes: u64,
-    pub held_bytes: u64,
+    pub materialized_bytes: u64,
 }
 
 #[derive(Debug, Clone)]
 pub enum Delivery {
     /// The coordinator runs the result fragment itself, over rows that it already has.
-    Merge(Feeds),
+    Merge(InputSources),
     /// The result is one attempt's output, or has no rows.
     Read(Arc<Sources>),
 }
@@ -133,17 +133,17 @@ pub enum Delivery {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Cause {
     First,
-    Redo { of: AttemptId },
-    Race { of: AttemptId, why: Race },
+    Retry { of: AttemptId },
+    Hedge { of: AttemptId, why: HedgeReason },
 }
 
 /// Why an attempt is run again elsewhere while it is still running.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Race {
+pub enum HedgeReason {
     /// Its worker has stopped answering.
-    Silent,
+    Suspected,
     /// Its siblings finished long ago.
-    Lagging,
+    Straggler,
     Forced,
 }
 
@@ -169,22 +169,22 @@ impl Demand<'_> {
 
 impl Default for Options {
     fn default() -> Options {
-        Options { inline_bytes: 8 << 20, routing: Routing::Cheapest, always_race: false }
+        Options { inline_bytes: 8 << 20, routing: Routing::Cheapest, always_hedge: false }
     }
 }
 
 impl Sources {
-    pub(crate) fn add(&mut self, attempt: AttemptId, worker: WorkerId, product: &Product) {
-        if product.rows == 0 {
+    pub(crate) fn add(&mut self, attempt: AttemptId, worker: WorkerId, output_stats: &OutputStats) {
+        if output_stats.rows == 0 {
             return;
         }
-        self.rows += product.rows;
-        if product.is_held {
-            self.held.push((worker, attempt));
-            self.held_bytes += product.bytes;
+        self.rows += output_stats.rows;
+        if output_stats.is_materialized {
+            self.materialized.push((worker, attempt));
+            self.materialized_bytes += output_stats.bytes;
         } else {
             self.inline.push(attempt);
-            self.inline_bytes += product.bytes;
+            self.inline_bytes += output_stats.bytes;
         }
     }
 }

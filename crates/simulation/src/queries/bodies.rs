@@ -1,14 +1,14 @@
 //! Bodies as arithmetic in which any lost, repeated or misrouted row changes the answer.
 //!
 //! A partitioned body is a join: each row of a driving input is multiplied by a hash of the other inputs'
-//! rows in its unit, and by a hash of the broadcast ones. The products are added up, so any exact cover gives
+//! rows in its partition, and by a hash of the broadcast ones. The products are added up, so any exact cover gives
 //! the same sum. An attempt spreads its sum over rows at random, so no two attempts can be mixed.
 
 use std::collections::BTreeMap;
 use std::num::Wrapping;
 
-use berth_plan::hash::mix;
-use berth_plan::{FragmentId, Input, Partitioning, Unit};
+use berth_types::hash::mix;
+use berth_types::{FragmentId, Input, Partition, Partitioning};
 use rand::prelude::*;
 
 use super::{Query, Role};
@@ -23,12 +23,12 @@ pub fn run(query: &Query, id: FragmentId, inputs: &[Vec<Row>], random: &mut StdR
     if query.graph.fragment(id).partitioning == Partitioning::Single {
         return spread(query, id, Wrapping(whole), random);
     }
-    let mut matched: BTreeMap<Unit, Number> = BTreeMap::new();
+    let mut matched: BTreeMap<Partition, Number> = BTreeMap::new();
     for row in with(Role::Matched).flatten() {
-        *matched.entry(row.unit).or_default() += row.value;
+        *matched.entry(row.partition).or_default() += row.value;
     }
     let joined = |row: &Row| {
-        let partner = matched.get(&row.unit).copied().unwrap_or_default();
+        let partner = matched.get(&row.partition).copied().unwrap_or_default();
         (row.value * Wrapping(mix(partner.0) | 1) + row.noise) * Wrapping(whole | 1)
     };
     match with(Role::Driving).flatten().map(joined).reduce(|a, b| a + b) {
@@ -38,21 +38,21 @@ pub fn run(query: &Query, id: FragmentId, inputs: &[Vec<Row>], random: &mut StdR
 }
 
 fn spread(query: &Query, id: FragmentId, total: Number, random: &mut StdRng) -> Vec<Row> {
-    let units = query.graph.fragment(id).program.output.units().unwrap_or(1);
+    let partitions = query.graph.fragment(id).program.output.partitions().unwrap_or(1);
     let mut rows = Vec::new();
-    let mut pair = |[first, second]: [Unit; 2], value: Number, random: &mut StdRng| {
+    let mut pair = |[first, second]: [Partition; 2], value: Number, random: &mut StdRng| {
         let (part, noise): (Number, Number) = (random.random(), random.random());
         let (part, noise) = if first == second { (part, Wrapping(0)) } else { (Wrapping(0), noise) };
-        rows.push(Row { unit: first, key: random.random(), value: part, noise });
-        rows.push(Row { unit: second, key: random.random(), value: value - part, noise: -noise });
+        rows.push(Row { partition: first, key: random.random(), value: part, noise });
+        rows.push(Row { partition: second, key: random.random(), value: value - part, noise: -noise });
     };
     for target in 0..3 {
-        // Every fragment has the same targets, so that rows meet there and those units are heavy.
-        pair([target % units; 2], total * Wrapping(1 << target), random);
+        // Every fragment has the same targets, so that rows meet there and those partitions are heavy.
+        pair([target % partitions; 2], total * Wrapping(1 << target), random);
     }
     for _ in 0..random.random_range(0..5) {
-        let ends = [random.random_range(0..units), random.random_range(0..units)];
-        if ends.iter().all(|unit| query.unpruned.contains(*unit)) {
+        let ends = [random.random_range(0..partitions), random.random_range(0..partitions)];
+        if ends.iter().all(|partition| query.unpruned.contains(*partition)) {
             pair(ends, Wrapping(0), random);
         }
     }
@@ -71,7 +71,7 @@ pub fn reference(query: &Query, tables: &[Vec<Vec<Row>>], random: &mut StdRng) -
             if let (Partitioning::Buckets { buckets, .. }, true) =
                 (&fragment.partitioning, input.is_partitioned())
             {
-                rows.retain(|row| buckets.contains(row.unit));
+                rows.retain(|row| buckets.contains(row.partition));
             }
             rows
         };

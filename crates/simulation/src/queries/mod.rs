@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::datatypes::Schema;
-use berth_plan::*;
-use berth_scheduler::placement::{Choice, Cutting, Policy, Width};
+use berth_scheduler::placement::{Choice, Policy, SkewSplitting, Width};
 use berth_scheduler::supervisor::{Options, Routing};
+use berth_types::*;
 use rand::prelude::*;
 
 use crate::data::{Data, GROUP};
@@ -31,9 +31,9 @@ pub struct Query {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Role {
-    /// Partitioned, and divided among pieces.
+    /// Partitioned, and divided among skew splits.
     Driving,
-    /// Partitioned, and repeated for each piece.
+    /// Partitioned, and repeated for each skew split.
     Matched,
     Whole,
 }
@@ -60,12 +60,16 @@ impl Query {
             options: Options {
                 inline_bytes: *[0, 20_000, 8 << 20].choose(random).expect("a size"),
                 routing: routings[random.random_range(0..if is_large { 2 } else { 3 })],
-                always_race: random.random_bool(0.15),
+                always_hedge: random.random_bool(0.15),
             },
             policy: Policy {
                 choice: if random.random_bool(0.1) { Choice::Random } else { Choice::Tracked },
                 width: if random.random_bool(0.5) { Width::Widest } else { Width::Auto },
-                cutting: if random.random_bool(0.4) { Cutting::Always } else { Cutting::Auto },
+                skew_splitting: if random.random_bool(0.4) {
+                    SkewSplitting::Always
+                } else {
+                    SkewSplitting::Auto
+                },
                 ..Policy::default()
             },
             answer: 0,
@@ -114,9 +118,10 @@ impl Builder<'_> {
         }
         let (inputs, roles): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
         let may_split = output != Output::Result && partitioning != Partitioning::Single;
-        let cut = |role: &Role| if *role == Role::Driving { Cut::By(vec![0]) } else { Cut::Repeat };
+        let split_by =
+            |role: &Role| if *role == Role::Driving { SplitBy::By(vec![0]) } else { SplitBy::Repeat };
         let split = (may_split && self.random.random_bool(0.6))
-            .then(|| Split { cuts: roles.iter().map(cut).collect() });
+            .then(|| Split { by_input: roles.iter().map(split_by).collect() });
         self.fragments.push(Fragment {
             name: self.fragments.len().to_string(),
             partitioning,
@@ -159,7 +164,7 @@ impl Builder<'_> {
     }
 
     fn exchange(&mut self, output: Output, depth: u32) -> Input {
-        let partitioned = output.units().is_some();
+        let partitioned = output.partitions().is_some();
         let again = self.fragments.iter().position(|fragment| fragment.program.output == output);
         let from = match again.filter(|_| self.random.random_bool(0.4)) {
             Some(position) => FragmentId(position as u16),

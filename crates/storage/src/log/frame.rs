@@ -1,4 +1,4 @@
-//! The unit of appending to a pack: a header, a manifest, and the segments that the manifest lists.
+//! The partition of appending to a pack: a header, a manifest, and the segments that the manifest lists.
 //!
 //! ```text
 //! | be 72 "berth" | version | manifest's length | its checksum | manifest: labels, links | segment | segment ...
@@ -12,7 +12,7 @@
 
 use std::io;
 
-use berth_plan::{CommitId, Link, ReplicaKey, SegmentId};
+use berth_types::{CommitId, Link, ReplicaKey, SegmentId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 

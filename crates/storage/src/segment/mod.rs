@@ -14,7 +14,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices, take_arrays};
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_plan::{ColumnType, Error, Result, Table};
+use berth_types::{ColumnType, Error, Result, Table};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 

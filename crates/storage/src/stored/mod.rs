@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use arrow::array::ArrayRef;
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::SmallVec;

@@ -1,58 +1,68 @@
-//! Divides a share into lanes. The body runs once for each, so lanes give an attempt both its parallelism
+//! Divides a share into drivers. The body runs once for each, so drivers give an attempt both its parallelism
 //! and a bound on its hash tables, with no operator having to know.
 
-use berth_plan::{Share, Unit};
+use berth_types::{Assignment, Partition};
 
-/// A lane's fixed cost is a fraction of a millisecond.
-const LANE_COST_US_MIN: u64 = 8_000;
+/// A driver's fixed cost is a fraction of a millisecond.
+const DRIVER_COST_US_MIN: u64 = 8_000;
 
-/// What is known of an attempt when its lanes are chosen.
+/// What is known of an attempt when its drivers are chosen.
 pub struct Outlook {
     pub cost_us: u64,
-    /// Of the inputs that lanes divide among them.
+    /// Of the inputs that drivers divide among them.
     pub partitioned_bytes: u64,
-    /// Of the inputs that every lane reads whole, and may build a hash table of.
+    /// Of the inputs that every driver reads whole, and may build a hash table of.
     pub repeated_bytes: u64,
-    pub lane_bytes_max: u64,
+    pub driver_bytes_max: u64,
     pub threads: usize,
 }
 
 impl Outlook {
-    fn lanes(&self) -> u64 {
+    fn drivers(&self) -> u64 {
         let worth_repeating = self.partitioned_bytes / (2 * self.repeated_bytes).max(1);
-        let for_speed = (self.cost_us / LANE_COST_US_MIN).min(self.threads as u64);
-        let for_memory = self.partitioned_bytes.div_ceil(self.lane_bytes_max);
+        let for_speed = (self.cost_us / DRIVER_COST_US_MIN).min(self.threads as u64);
+        let for_memory = self.partitioned_bytes.div_ceil(self.driver_bytes_max);
         for_speed.max(for_memory).min(worth_repeating).max(1)
     }
 }
 
-/// Each piece is a lane, and they come first since they are the largest. There is always at least one.
-pub fn divide(share: &Share, outlook: &Outlook, weight: impl Fn(Unit) -> u64) -> Vec<Share> {
-    let mut lanes: Vec<Share> =
-        share.pieces.iter().map(|piece| Share { whole: Vec::new(), pieces: vec![*piece] }).collect();
-    let count = outlook.lanes();
-    if count == 1 || share.whole.len() <= 1 {
-        lanes.extend((lanes.is_empty() || !share.whole.is_empty()).then(|| Share::of(share.whole.clone())));
-        return lanes;
+/// Each skew split is a driver, and they come first since they are the largest. There is always at least one.
+pub fn divide(
+    assignment: &Assignment,
+    outlook: &Outlook,
+    weight: impl Fn(Partition) -> u64,
+) -> Vec<Assignment> {
+    let mut drivers: Vec<Assignment> = assignment
+        .skew_splits
+        .iter()
+        .map(|skew_split| Assignment { whole: Vec::new(), skew_splits: vec![*skew_split] })
+        .collect();
+    let count = outlook.drivers();
+    if count == 1 || assignment.whole.len() <= 1 {
+        drivers.extend(
+            (drivers.is_empty() || !assignment.whole.is_empty())
+                .then(|| Assignment::of(assignment.whole.clone())),
+        );
+        return drivers;
     }
-    let weights: Vec<u64> = share.whole.iter().map(|unit| weight(*unit) + 1).collect();
-    let lane_weight = weights.iter().sum::<u64>().div_ceil(count);
-    let (mut lane, mut filled) = (Share::default(), 0);
-    for (&unit, weight) in share.whole.iter().zip(weights) {
-        lane.whole.push(unit);
+    let weights: Vec<u64> = assignment.whole.iter().map(|partition| weight(*partition) + 1).collect();
+    let driver_weight = weights.iter().sum::<u64>().div_ceil(count);
+    let (mut driver, mut filled) = (Assignment::default(), 0);
+    for (&partition, weight) in assignment.whole.iter().zip(weights) {
+        driver.whole.push(partition);
         filled += weight;
-        if filled >= lane_weight {
-            lanes.push(std::mem::take(&mut lane));
+        if filled >= driver_weight {
+            drivers.push(std::mem::take(&mut driver));
             filled = 0;
         }
     }
-    lanes.extend((!lane.is_empty()).then_some(lane));
-    lanes
+    drivers.extend((!driver.is_empty()).then_some(driver));
+    drivers
 }
 
 #[cfg(test)]
 mod tests {
-    use berth_plan::Piece;
+    use berth_types::SkewSplit;
 
     use super::*;
 
@@ -60,27 +70,28 @@ mod tests {
         cost_us: 900,
         partitioned_bytes: 1000,
         repeated_bytes: 0,
-        lane_bytes_max: 1000,
+        driver_bytes_max: 1000,
         threads: 4,
     };
 
-    fn sizes(share: &Share, outlook: Outlook) -> Vec<usize> {
-        divide(share, &outlook, |_| 9).iter().map(|lane| lane.whole.len()).collect()
+    fn sizes(assignment: &Assignment, outlook: Outlook) -> Vec<usize> {
+        divide(assignment, &outlook, |_| 9).iter().map(|driver| driver.whole.len()).collect()
     }
 
     #[test]
-    fn lanes_follow_cost_and_memory() {
-        let share = Share::of(0..20);
-        assert_eq!(sizes(&share, LIGHT), [20]);
-        assert_eq!(sizes(&share, Outlook { cost_us: 1_000_000, ..LIGHT }), [5; 4]);
-        assert_eq!(sizes(&share, Outlook { lane_bytes_max: 100, ..LIGHT }), [2; 10]);
-        assert_eq!(sizes(&share, Outlook { cost_us: 1_000_000, repeated_bytes: 900, ..LIGHT }), [20]);
+    fn drivers_follow_cost_and_memory() {
+        let assignment = Assignment::of(0..20);
+        assert_eq!(sizes(&assignment, LIGHT), [20]);
+        assert_eq!(sizes(&assignment, Outlook { cost_us: 1_000_000, ..LIGHT }), [5; 4]);
+        assert_eq!(sizes(&assignment, Outlook { driver_bytes_max: 100, ..LIGHT }), [2; 10]);
+        assert_eq!(sizes(&assignment, Outlook { cost_us: 1_000_000, repeated_bytes: 900, ..LIGHT }), [20]);
     }
 
     #[test]
-    fn the_empty_share_runs_once_and_pieces_add_no_empty_lane() {
-        assert_eq!(divide(&Share::default(), &LIGHT, |_| 0), [Share::default()]);
-        let cut = Share { whole: Vec::new(), pieces: vec![Piece { unit: 3, index: 0, of: 2 }] };
-        assert_eq!(divide(&cut, &LIGHT, |_| 0), [cut]);
+    fn the_empty_assignment_runs_once_and_skew_splits_add_no_empty_driver() {
+        assert_eq!(divide(&Assignment::default(), &LIGHT, |_| 0), [Assignment::default()]);
+        let split_by =
+            Assignment { whole: Vec::new(), skew_splits: vec![SkewSplit { partition: 3, index: 0, of: 2 }] };
+        assert_eq!(divide(&split_by, &LIGHT, |_| 0), [split_by]);
     }
 }

@@ -1,18 +1,18 @@
 //! One attempt, from its inputs to its output.
 
 mod division;
-mod lanes;
+mod drivers;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use berth_engine::{QueryMemory, Reservation};
 use berth_exchange::{Budget, Buffer, Builder, Room};
-use berth_plan::{Bucket, Code, Cut, Error, Head, Input, Result, Scan, Share, Unit};
-use berth_protocol::query::{Failure, Feed, Job, Product, Run};
+use berth_exec::{QueryMemory, Reservation};
+use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::Contents;
 use berth_telemetry::thread_cpu_time;
+use berth_types::{Assignment, Bucket, Code, Error, Head, Input, Partition, Result, Scan, SplitBy};
 use bytes::Bytes;
 use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
@@ -24,9 +24,9 @@ use crate::fetch;
 use crate::listing::Listed;
 use crate::resources::Resources;
 
-/// Beyond this a lane's hash table gains nothing, and misses the processor's caches more.
-const LANE_BYTES_MAX: u64 = 64 << 20;
-/// A guess that is only used to size lanes.
+/// Beyond this a driver's hash table gains nothing, and misses the processor's caches more.
+const DRIVER_BYTES_MAX: u64 = 64 << 20;
+/// A guess that is only used to size drivers.
 const BYTES_FOR_EACH_VALUE: u64 = 12;
 /// A reader takes in full pages at about this rate. Whatever more it spends is the price of many small ones.
 const COLLECTED_BYTES_A_US: u64 = 500;
@@ -46,14 +46,14 @@ pub struct Attempt {
 }
 
 pub struct Finished {
-    pub product: Product,
+    pub output_stats: OutputStats,
     pub output: Kept,
-    pub lanes: usize,
+    pub drivers: usize,
 }
 
 pub enum Kept {
     Inline(Option<Bytes>),
-    Held(Buffer),
+    Materialized(Buffer),
 }
 
 /// An input that is wholly on this worker.
@@ -65,30 +65,31 @@ enum Ready {
 
 impl Attempt {
     pub async fn finish(self: Arc<Self>) -> Result<Finished, Failure> {
-        let (buffer, received, lanes) = match &self.run.job {
-            Job::Body(program) => self.run_body(Arc::new(self.worker.bodies.prepare(program)?)).await?,
+        let (buffer, received, drivers) = match &self.run.job {
+            Job::Fragment(program) => self.run_body(Arc::new(self.worker.bodies.prepare(program)?)).await?,
             Job::Relay { partitioned } => {
-                let buffer = self.collect(&self.run.feeds[0], partitioned.then_some(&Cut::Repeat)).await?;
+                let buffer =
+                    self.collect(&self.run.input_sources[0], partitioned.then_some(&SplitBy::Repeat)).await?;
                 let received = vec![buffer.rows()];
                 (buffer, received, 0)
             }
         };
-        let inline_bytes_max = u64::from(self.run.terms.inline_bytes_max);
-        let is_held = buffer.rows() > 0 && buffer.bytes() >= inline_bytes_max;
-        let product = Product {
+        let inline_bytes_max = u64::from(self.run.limits.inline_bytes_max);
+        let is_materialized = buffer.rows() > 0 && buffer.bytes() >= inline_bytes_max;
+        let output_stats = OutputStats {
             rows: buffer.rows(),
             bytes: buffer.bytes(),
-            is_held,
+            is_materialized,
             heavy: buffer.heavy().to_vec(),
             received,
         };
-        let output = match is_held {
-            true => Kept::Held(buffer),
+        let output = match is_materialized {
+            true => Kept::Materialized(buffer),
             false => Kept::Inline(
                 buffer.page(None, 0, usize::MAX)?.rows.as_ref().map(berth_exchange::encode).transpose()?,
             ),
         };
-        Ok(Finished { product, output, lanes })
+        Ok(Finished { output_stats, output, drivers })
     }
 
     async fn run_body(
@@ -96,21 +97,22 @@ impl Attempt {
         prepared: Arc<Prepared>,
     ) -> Result<(Buffer, Vec<u64>, usize), Failure> {
         let program = &prepared.program;
-        assert_eq!(program.inputs.len(), self.run.feeds.len());
+        assert_eq!(program.inputs.len(), self.run.input_sources.len());
         let mut inputs = Vec::with_capacity(program.inputs.len());
-        for (index, (input, feed)) in program.inputs.iter().zip(&self.run.feeds).enumerate() {
-            inputs.push(match (input, feed) {
-                (Input::Scan(scan), Feed::Heads(heads)) => self.read(scan, heads).await?,
+        for (index, (input, input_source)) in program.inputs.iter().zip(&self.run.input_sources).enumerate() {
+            inputs.push(match (input, input_source) {
+                (Input::Scan(scan), InputSource::Heads(heads)) => self.read(scan, heads).await?,
                 _ => Ready::Rows(Arc::new(
-                    self.collect(feed, input.is_partitioned().then(|| program.cut(index))).await?,
+                    self.collect(input_source, input.is_partitioned().then(|| program.split_by(index)))
+                        .await?,
                 )),
             });
         }
         let received =
             inputs.iter().map(|input| if let Ready::Rows(rows) = input { rows.rows() } else { 0 }).collect();
-        let shares = self.divide(&program.inputs, &inputs);
-        let output = lanes::run(self, &prepared, inputs.into(), &shares).await?;
-        Ok((output, received, shares.len()))
+        let assignments = self.divide(&program.inputs, &inputs);
+        let output = drivers::run(self, &prepared, inputs.into(), &assignments).await?;
+        Ok((output, received, assignments.len()))
     }
 
     async fn read(&self, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<Ready> {
@@ -128,32 +130,40 @@ impl Attempt {
         }
     }
 
-    /// `cut` is given for a partitioned input.
-    async fn collect(&self, feed: &Feed, cut: Option<&Cut>) -> Result<Buffer, Failure> {
-        let (buffer, used_us) = timed(self.receive(feed, cut)).await;
+    /// `split_by` is given for a partitioned input.
+    async fn collect(
+        &self,
+        input_source: &InputSource,
+        split_by: Option<&SplitBy>,
+    ) -> Result<Buffer, Failure> {
+        let (buffer, used_us) = timed(self.receive(input_source, split_by)).await;
         let buffer = buffer?;
         self.streams_us.fetch_add(used_us.saturating_sub(buffer.bytes() / COLLECTED_BYTES_A_US), Relaxed);
         Ok(buffer)
     }
 
-    async fn receive(&self, feed: &Feed, cut: Option<&Cut>) -> Result<Buffer, Failure> {
-        let Feed::Rows { inline, held } = feed else {
+    async fn receive(
+        &self,
+        input_source: &InputSource,
+        split_by: Option<&SplitBy>,
+    ) -> Result<Buffer, Failure> {
+        let InputSource::Rows { inline, materialized } = input_source else {
             return Err(Error::internal("buckets for an exchange").into());
         };
-        let mut builder = self.builder(cut.is_some());
+        let mut builder = self.builder(split_by.is_some());
         for rows in inline {
             builder.push(berth_exchange::decode(rows.clone())?)?;
         }
-        if !held.is_empty() {
-            self.worker.metrics.streams.inc_by(held.len() as u64);
-            let part = cut.map(|cut| (self.run.share.clone(), cut.clone()));
+        if !materialized.is_empty() {
+            self.worker.metrics.streams.inc_by(materialized.len() as u64);
+            let part = split_by.map(|split_by| (self.run.assignment.clone(), split_by.clone()));
             let wanted = fetch::Wanted {
                 query: self.run.query,
                 coordinator: self.run.coordinator,
                 part,
-                held,
+                materialized,
                 turn: self.run.attempt.0 as usize,
-                patience: self.run.terms.patience,
+                timeout: self.run.limits.timeout,
             };
             fetch::collect(&self.worker, wanted, &mut builder).await?;
         }
@@ -161,7 +171,7 @@ impl Attempt {
     }
 
     /// Some operators hold far more than they reserve. So when the process itself has grown too large, the
-    /// lanes that have read enough to be the cause give way.
+    /// drivers that have read enough to be the cause give way.
     fn outgrown(&self, read_bytes: u64) -> Option<Error> {
         (read_bytes > self.memory_bytes_max / 2 && (self.worker.is_overgrown)()).then(|| {
             let name = &self.worker.name;
@@ -179,18 +189,21 @@ impl Attempt {
         Builder::new(is_routed, Some(Room { budget, spill_directory: self.worker.spill_directory.clone() }))
     }
 
-    fn divide(&self, inputs: &[Input], ready: &[Ready]) -> Vec<Share> {
+    fn divide(&self, inputs: &[Input], ready: &[Ready]) -> Vec<Assignment> {
         let cpu = &self.worker.cpu;
         let outlook = Outlook {
             cost_us: self.run.cost_us,
             partitioned_bytes: input_bytes(inputs, ready, Input::is_partitioned),
             repeated_bytes: input_bytes(inputs, ready, |input| !input.is_partitioned()),
-            lane_bytes_max: (self.memory_bytes_max / 8 / cpu.threads() as u64).clamp(1 << 20, LANE_BYTES_MAX),
+            driver_bytes_max: (self.memory_bytes_max / 8 / cpu.threads() as u64)
+                .clamp(1 << 20, DRIVER_BYTES_MAX),
             threads: cpu.idle_threads() + 1,
         };
         let partitioned = || inputs.iter().zip(ready).filter(|(input, _)| input.is_partitioned());
-        let rows = |unit| partitioned().filter_map(|(_, ready)| ready.bucket(unit)).map(Contents::rows).sum();
-        division::divide(&self.run.share, &outlook, rows)
+        let rows = |partition| {
+            partitioned().filter_map(|(_, ready)| ready.bucket(partition)).map(Contents::rows).sum()
+        };
+        division::divide(&self.run.assignment, &outlook, rows)
     }
 }
 
@@ -211,9 +224,9 @@ impl Ready {
         }
     }
 
-    fn bucket(&self, unit: Unit) -> Option<&Contents> {
+    fn bucket(&self, partition: Partition) -> Option<&Contents> {
         let Ready::Buckets(buckets, contents) = self else { return None };
-        Some(&contents[buckets.binary_search(&unit).ok()?])
+        Some(&contents[buckets.binary_search(&partition).ok()?])
     }
 }
 

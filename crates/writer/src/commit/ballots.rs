@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use berth_catalog::Snapshot;
-use berth_plan::{Code, CommitId, Error, Head, ReplicaKey, Result, WorkerId};
 use berth_protocol::data::{Addressee, BucketLink, Link, Linked, Stage};
+use berth_types::{Code, CommitId, Error, Head, ReplicaKey, Result, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Action, Part, dropped, no_majority};
@@ -29,14 +29,14 @@ struct Ballot {
     part: Part,
     parent: Head,
     majority: usize,
-    voters: Vec<Voter>,
+    recipients: Vec<Recipient>,
 }
 
 #[derive(Clone, Copy)]
-struct Voter {
+struct Recipient {
     worker: WorkerId,
-    /// A newcomer is sent the commit too, but its answer does not count.
-    is_holder: bool,
+    /// A learner is sent the commit too, but its answer does not count.
+    is_voter: bool,
     vote: Vote,
     /// Its last answer was no. It stays set while the worker is asked again.
     has_failed: bool,
@@ -51,22 +51,22 @@ enum Vote {
 }
 
 impl Ballot {
-    fn holders(&self) -> impl Iterator<Item = &Voter> {
-        self.voters.iter().filter(|voter| voter.is_holder)
+    fn voters(&self) -> impl Iterator<Item = &Recipient> {
+        self.recipients.iter().filter(|recipient| recipient.is_voter)
     }
 
     fn is_carried(&self) -> bool {
-        self.holders().filter(|voter| voter.vote == Vote::Yes).count() >= self.majority
+        self.voters().filter(|recipient| recipient.vote == Vote::Yes).count() >= self.majority
     }
 
     fn is_hopeless(&self) -> bool {
-        self.holders().filter(|voter| !voter.has_failed).count() < self.majority
+        self.voters().filter(|recipient| !recipient.has_failed).count() < self.majority
     }
 }
 
 impl Ballots {
     pub fn new(commit: CommitId, parts: Vec<Part>) -> Ballots {
-        let ballot = |part| Ballot { part, parent: Head::EMPTY, majority: 1, voters: Vec::new() };
+        let ballot = |part| Ballot { part, parent: Head::EMPTY, majority: 1, recipients: Vec::new() };
         Ballots {
             commit,
             short: parts.len(),
@@ -90,17 +90,17 @@ impl Ballots {
             let group = &snapshot.groups[&state.table.group];
             let parent = state.buckets[bucket as usize].head;
             if std::mem::replace(&mut ballot.parent, parent) != parent {
-                is_relinked |= !ballot.voters.is_empty();
-                ballot.voters.iter_mut().for_each(|voter| voter.vote = Vote::Unasked);
+                is_relinked |= !ballot.recipients.is_empty();
+                ballot.recipients.iter_mut().for_each(|recipient| recipient.vote = Vote::Unasked);
             }
-            let voter = |worker| {
-                let is_holder = group.map.holders(bucket).contains(&worker);
-                match ballot.voters.iter().find(|voter| voter.worker == worker) {
-                    Some(known) => Voter { is_holder, ..*known },
-                    None => Voter { worker, is_holder, vote: Vote::Unasked, has_failed: false },
+            let recipient = |worker| {
+                let is_voter = group.map.voters(bucket).contains(&worker);
+                match ballot.recipients.iter().find(|recipient| recipient.worker == worker) {
+                    Some(known) => Recipient { is_voter, ..*known },
+                    None => Recipient { worker, is_voter, vote: Vote::Unasked, has_failed: false },
                 }
             };
-            ballot.voters = group.recipients(bucket).map(voter).collect();
+            ballot.recipients = group.recipients(bucket).map(recipient).collect();
             ballot.majority = group.map.majority();
         }
         self.short = self.ballots.iter().filter(|ballot| !ballot.is_carried()).count();
@@ -112,10 +112,12 @@ impl Ballots {
         let mut asked: BTreeMap<WorkerId, Vec<(usize, Head)>> = BTreeMap::new();
         for (index, ballot) in self.ballots.iter_mut().enumerate() {
             let is_short = !ballot.is_carried();
-            for voter in &mut ballot.voters {
-                if voter.vote == Vote::Unasked || (voter.vote == Vote::No && voter.is_holder && is_short) {
-                    voter.vote = Vote::Asked;
-                    asked.entry(voter.worker).or_default().push((index, ballot.parent));
+            for recipient in &mut ballot.recipients {
+                if recipient.vote == Vote::Unasked
+                    || (recipient.vote == Vote::No && recipient.is_voter && is_short)
+                {
+                    recipient.vote = Vote::Asked;
+                    asked.entry(recipient.worker).or_default().push((index, ballot.parent));
                 }
             }
         }
@@ -153,12 +155,14 @@ impl Ballots {
             let ballot = &mut self.ballots[index];
             let was_carried = ballot.is_carried();
             let is_yes = refused.as_ref().is_ok_and(|refused| !refused.contains(&ballot.part.key));
-            let voter = ballot.voters.iter_mut().find(|voter| voter.worker == worker);
-            let Some(voter) = voter.filter(|voter| ballot.parent == parent && voter.vote != Vote::Yes) else {
+            let recipient = ballot.recipients.iter_mut().find(|recipient| recipient.worker == worker);
+            let Some(recipient) =
+                recipient.filter(|recipient| ballot.parent == parent && recipient.vote != Vote::Yes)
+            else {
                 continue;
             };
-            voter.vote = if is_yes { Vote::Yes } else { Vote::No };
-            voter.has_failed = !is_yes;
+            recipient.vote = if is_yes { Vote::Yes } else { Vote::No };
+            recipient.has_failed = !is_yes;
             is_refused |= !is_yes && !was_carried;
             self.short -= usize::from(!was_carried && ballot.is_carried());
         }
@@ -172,8 +176,9 @@ impl Ballots {
     /// Why some bucket gets no majority unless a worker changes its answer.
     pub fn hopeless(&self, snapshot: &Snapshot) -> Option<Error> {
         let ballot = self.ballots.iter().find(|ballot| ballot.is_hopeless())?;
-        let failed = ballot.holders().filter(|voter| voter.has_failed);
-        let failures = failed.filter_map(|voter| Some((voter.worker, self.failures.get(&voter.worker)?)));
+        let failed = ballot.voters().filter(|recipient| recipient.has_failed);
+        let failures =
+            failed.filter_map(|recipient| Some((recipient.worker, self.failures.get(&recipient.worker)?)));
         Some(no_majority(snapshot, ballot.part.key, failures))
     }
 }

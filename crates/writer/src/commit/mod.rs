@@ -19,15 +19,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::{Change, Commit, Place, Snapshot, Swap};
-use berth_plan::{Code, Error, ReplicaKey, Result, Version, WorkerId};
 use berth_protocol::data::{Link, Linked, StagedSegment};
+use berth_types::{Code, Error, ReplicaKey, Result, Version, WorkerId};
 
 use crate::ids::nothing_committed;
 use ballots::Ballots;
 pub(crate) use ballots::CallId;
 
 /// Of a worker's silence. Nothing waits for it while the other replicas answer.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(3);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const LOOK_FOR_TURN_EVERY: Duration = Duration::from_millis(3);

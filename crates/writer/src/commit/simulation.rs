@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use berth_catalog::{BucketDelta, Incoming, Joiner, SessionId, TableDelta, Ticket};
-use berth_plan::{ClusterId, Column, ColumnType, CommitId, GroupId, Head, TableId, WriterId};
+use berth_types::{ClusterId, Column, ColumnType, CommitId, GroupId, Head, TableId, WriterId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -15,7 +15,7 @@ const WORKERS: u32 = 5;
 const BUCKETS: u32 = 4;
 const WRITERS: usize = 3;
 const COMMITS_EACH: u64 = 20;
-const FLOOR_LAG: u64 = 50;
+const WATERMARK_LAG: u64 = 50;
 const GROUP: GroupId = GroupId(0);
 
 #[derive(Clone, Copy)]
@@ -144,8 +144,8 @@ impl World {
     fn begin(&mut self, writer: usize) {
         let id = CommitId { writer: WriterId(writer as u64), sequence: self.begun[writer] };
         let version = self.catalog.version;
-        if version.0 > self.catalog.floor.0 + 2 * FLOOR_LAG {
-            self.append(version, &Change::Floor(Version(version.0 - FLOOR_LAG))).unwrap();
+        if version.0 > self.catalog.watermark.0 + 2 * WATERMARK_LAG {
+            self.append(version, &Change::Watermark(Version(version.0 - WATERMARK_LAG))).unwrap();
         }
         self.begun[writer] += 1;
         let (mut tables, mut parts) = (Vec::new(), Vec::new());
@@ -251,7 +251,7 @@ impl World {
         }
         let map = &self.catalog.groups[&GROUP].map;
         for (key, head) in (0..BUCKETS).flat_map(|bucket| self.heads(bucket)) {
-            let holding = map.holders(key.bucket).iter().filter(|worker| self.holds(**worker, key, head));
+            let holding = map.voters(key.bucket).iter().filter(|worker| self.holds(**worker, key, head));
             assert!(holding.count() >= map.majority(), "no majority holds {key}");
         }
         Ok(Swap::Won(self.catalog.version))
@@ -276,8 +276,8 @@ impl World {
         } else {
             let (bucket, to) =
                 (self.random.random_range(0..BUCKETS), WorkerId(self.random.random_range(0..WORKERS)));
-            let from = Some(group.map.holders(bucket)[self.random.random_range(0..3)]);
-            if !group.map.holders(bucket).contains(&to) {
+            let from = Some(group.map.voters(bucket)[self.random.random_range(0..3)]);
+            if !group.map.voters(bucket).contains(&to) {
                 let incoming = vec![Incoming { bucket, from, to, since: version }];
                 self.append(version, &Change::PlanMoves { group: GROUP, incoming }).unwrap();
             }

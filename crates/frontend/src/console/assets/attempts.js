@@ -41,7 +41,7 @@ export function troubleOf({ worker, standIns, state }) {
     Lost: state === "Failed" ? `${worker.name} failed` : `${worker.name}'s work was lost`,
     Silent: `${worker.name} went silent`,
     Lagging: `${worker.name} fell behind the others`,
-    Forced: `berth.racing is set to race ${worker.name}`,
+    Forced: `berth.hedging is set to race ${worker.name}`,
   }[standIns[0].trouble];
 }
 

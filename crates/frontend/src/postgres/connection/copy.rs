@@ -1,7 +1,7 @@
 //! The messages of COPY, to the client and from it.
 
 use arrow::ipc::writer::StreamWriter;
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use pgwire::messages::PgWireFrontendMessage as Received;
 use pgwire::messages::copy::{
     CopyDone, CopyInResponse, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA as COPY_DATA,

@@ -7,7 +7,7 @@ mod results;
 use std::time::Duration;
 
 use berth_coordinator::Registration;
-use berth_plan::{Code, Error, Result};
+use berth_types::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::PgWireFrontendMessage as Received;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};

@@ -3,7 +3,7 @@
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use berth_literals::Zone;
-use berth_plan::{Code, Result};
+use berth_types::{Code, Result};
 use bytes::BufMut;
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW as DATA_ROW, RowDescription};
 

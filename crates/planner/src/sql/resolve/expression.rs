@@ -2,10 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use berth_engine::reference::has_type;
-use berth_engine::suffix::NAME_SUFFIX;
-use berth_engine::syntax::{cast, folded, text};
-use berth_plan::{Code, Error, Result};
+use berth_exec::reference::has_type;
+use berth_exec::suffix::NAME_SUFFIX;
+use berth_exec::syntax::{cast, folded, text};
+use berth_types::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, ArrayElemTypeDef, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
     ObjectName, ObjectNamePart, Query, TypedString, VisitMut, VisitorMut, visit_expressions_mut,

@@ -1,8 +1,8 @@
 //! What a FROM clause brings into sight.
 
-use berth_engine::error;
-use berth_engine::syntax::{binary, call, folded, joined};
-use berth_plan::{Code, Result};
+use berth_exec::error;
+use berth_exec::syntax::{binary, call, folded, joined};
+use berth_types::{Code, Result};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, Join, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableAliasColumnDef,
@@ -74,8 +74,8 @@ impl Resolver<'_> {
             let (a, b) = (take(&mut left, name, "left")?, take(&mut right, name, "right")?);
             equalities.push(binary(a.clone(), BinaryOperator::Eq, b.clone()));
             let value = match kept {
-                Kept::Left => berth_engine::merged(a, b),
-                Kept::Right => berth_engine::merged(b, a),
+                Kept::Left => berth_exec::merged(a, b),
+                Kept::Right => berth_exec::merged(b, a),
                 Kept::OnlyLeft => a,
                 Kept::OnlyRight => b,
                 Kept::Either => call("coalesce", [a, b]),

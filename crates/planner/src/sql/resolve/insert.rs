@@ -1,8 +1,8 @@
 //! The columns that an INSERT fills.
 
-use berth_engine::error;
-use berth_engine::syntax::folded;
-use berth_plan::{Code, Result};
+use berth_exec::error;
+use berth_exec::syntax::folded;
+use berth_types::{Code, Result};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{Insert, TableObject};
 

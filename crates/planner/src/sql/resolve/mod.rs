@@ -23,7 +23,7 @@ mod query;
 mod scope;
 mod select;
 
-use berth_plan::Result;
+use berth_types::Result;
 use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::sql::sqlparser::ast::Statement;
 

@@ -2,8 +2,8 @@
 
 use std::mem::replace;
 
-use berth_engine::syntax::{folded, query, whole};
-use berth_plan::{Code, Result};
+use berth_exec::syntax::{folded, query, whole};
+use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast::{
     Expr, LimitClause, OrderBy, OrderByExpr, OrderByKind, Query, SetExpr, SetOperator, TableAlias, With,
 };

@@ -1,7 +1,7 @@
 //! What names mean at one place in a statement.
 
-use berth_engine::suffix::NAME_SUFFIX;
-use berth_plan::{Code, Error, Result};
+use berth_exec::suffix::NAME_SUFFIX;
+use berth_types::{Code, Error, Result};
 use datafusion::logical_expr::planner::ContextProvider;
 use datafusion::sql::sqlparser::ast::{Expr, Ident};
 

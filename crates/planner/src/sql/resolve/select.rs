@@ -2,8 +2,8 @@
 
 use std::collections::HashSet;
 
-use berth_engine::syntax::folded;
-use berth_plan::{Code, Result};
+use berth_exec::syntax::folded;
+use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::ast::{
     AccessExpr, DataType, Distinct, Expr, GroupByExpr, OrderByExpr, Select, SelectItem,
     SelectItemQualifiedWildcardKind, SetExpr, TimezoneInfo, TrimWhereField,

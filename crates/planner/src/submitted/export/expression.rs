@@ -3,8 +3,8 @@
 //! DataFusion's unparser drops an aggregate's ORDER BY and the brackets around NOT, so it only names types.
 
 use arrow::datatypes::DataType;
-use berth_engine::error;
-use berth_plan::Result;
+use berth_exec::error;
+use berth_types::Result;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::{NullTreatment, Sort};
 use datafusion::logical_expr::{Expr, Operator, WindowFrame, WindowFrameBound, cast, col};

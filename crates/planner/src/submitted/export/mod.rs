@@ -8,12 +8,12 @@ mod select;
 
 use std::rc::Rc;
 
-use berth_plan::{BucketSet, Code, Error, Layout, Partitioning, Result};
+use berth_types::{BucketSet, Code, Error, Layout, Partitioning, Result};
 
 use self::select::Writer;
 use super::document::{Document, OutputSpec, Spec, SplitSpec, Whole};
 use crate::fragment::leaves;
-use crate::tree::{Col, Columns, Node, Op, Route, Space, Spread, Tree};
+use crate::tree::{Col, Columns, Distribution, Node, Op, Route, Space, Tree};
 use crate::{Distributed, Options, Tables, distributed, split, sql};
 
 /// The JSON of a plan that gives the same answer as `sql`.
@@ -27,7 +27,7 @@ pub async fn export(sql: &str, tables: &Tables, options: &Options) -> Result<Str
         let mut exporter = Exporter { tables, writer: Writer::new(&columns), fragments: Vec::new() };
         exporter.add_inputs(&root.tree)?;
         let body = exporter.writer.answer(&root.tree, result.into_iter())?;
-        exporter.push(&root.tree, &root.spread, body, OutputSpec::Whole(Whole::Result));
+        exporter.push(&root.tree, &root.distribution, body, OutputSpec::Whole(Whole::Result));
         Ok(exporter.fragments)
     })?;
     let (specs, must_run_once): (Vec<_>, Vec<_>) = fragments.into_iter().unzip();
@@ -77,7 +77,7 @@ impl Exporter<'_> {
                 // Beside one bucket the two are the same, but only this may be submitted.
                 Route::Gather if !has_buckets => OutputSpec::Whole(Whole::Gather),
                 Route::Gather | Route::Broadcast => OutputSpec::Whole(Whole::Broadcast),
-                Route::Units { space, by } => self.routed(*space, by)?,
+                Route::Partitions { space, by } => self.routed(*space, by)?,
             };
             let id = self.push(source, from, body, output);
             self.writer.sent.push((source.clone(), route.clone(), id));
@@ -93,9 +93,9 @@ impl Exporter<'_> {
         Ok(OutputSpec::BucketsOf { buckets_of: member.table.name.clone(), by })
     }
 
-    fn push(&mut self, root: &Tree, spread: &Spread, body: String, output: OutputSpec) -> String {
+    fn push(&mut self, root: &Tree, distribution: &Distribution, body: String, output: OutputSpec) -> String {
         let id = format!("f{}", self.fragments.len());
-        let runs_once = !matches!(spread, Spread::Units(_));
+        let runs_once = !matches!(distribution, Distribution::Partitions(_));
         let split = if runs_once { None } else { split_by(root, self.writer.columns) };
         self.fragments
             .push((Spec { id: id.clone(), sql: Some(body), substrait: None, output, split }, runs_once));
@@ -118,7 +118,7 @@ fn split_by(root: &Node, columns: &Columns) -> Option<SplitSpec> {
                 };
                 names.push(cut.columns().iter().map(name).collect::<Option<_>>()?);
             }
-            Op::Exchange { route: Route::Units { .. }, .. } => return None,
+            Op::Exchange { route: Route::Partitions { .. }, .. } => return None,
             _ => {}
         }
     }

@@ -6,7 +6,7 @@ mod join;
 use std::ops::Bound;
 
 use arrow::datatypes::DataType;
-use berth_plan::{BucketSet, ColumnType, Layout, Value};
+use berth_types::{BucketSet, ColumnType, Layout, Value};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
@@ -116,8 +116,8 @@ impl Estimate {
 
     /// Dashboards group by these, and there are far fewer months than instants.
     fn calendar_value(&self, call: &ScalarFunction) -> Option<Values> {
-        let [Expr::Literal(unit, _), instant] = call.args.as_slice() else { return None };
-        let (days, in_cycle) = match unit.try_as_str()??.to_ascii_lowercase().as_str() {
+        let [Expr::Literal(partition, _), instant] = call.args.as_slice() else { return None };
+        let (days, in_cycle) = match partition.try_as_str()??.to_ascii_lowercase().as_str() {
             "minute" => (1.0 / 1440.0, 60.0),
             "hour" => (1.0 / 24.0, 24.0),
             "day" | "dow" | "isodow" => (1.0, 31.0),
@@ -182,14 +182,14 @@ impl Estimate {
                 let excess = (rows - all * read / f64::from(*buckets)).max(0.0);
                 distinct = (rows / (all / distinct + excess / read)).max(1.0);
             }
-            let unit = match kind {
+            let partition = match kind {
                 ColumnType::Timestamp | ColumnType::TimestampTz => MICROSECONDS_IN_DAY,
                 _ => 1.0,
             };
             let values = Values {
                 distinct,
                 domain: distinct,
-                range: stats.range.map(|(low, high)| (low / unit, high / unit)),
+                range: stats.range.map(|(low, high)| (low / partition, high / partition)),
                 null_fraction: (stats.nulls as f64 / all).min(1.0),
                 bytes: kind.arrow().primitive_width().unwrap_or(if kind == ColumnType::Text { 24 } else { 1 })
                     as f64,
@@ -246,13 +246,13 @@ impl Scan {
             let range = self.ranges.iter().find(|range| range.column == sorted)?;
             let stats = self.state.columns.get(sorted)?;
             let (least, greatest) = stats.range?;
-            let unit = match self.state.table.columns[sorted].kind {
+            let partition = match self.state.table.columns[sorted].kind {
                 ColumnType::Decimal { scale, .. } => 10f64.powi(i32::from(scale)),
                 _ => 1.0,
             };
             let number = |bound: &Bound<Value>| match bound {
                 Bound::Included(Value::Number(number)) | Bound::Excluded(Value::Number(number)) => {
-                    Some(*number as f64 / unit)
+                    Some(*number as f64 / partition)
                 }
                 _ => None,
             };

@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-use berth_plan::{AttemptId, Code, Result, Zone};
 use berth_protocol::query::Failure;
+use berth_types::{AttemptId, Code, Result, Zone};
 
 use crate::supervisor::{Cluster, Supervisor};
 use crate::tuning::recovery::DEATHS_TOGETHER;
@@ -23,7 +23,7 @@ impl Supervisor {
     pub(super) fn count_death(&mut self, id: AttemptId, zone: Zone, cluster: &mut dyn Cluster) -> Result<()> {
         let first = *self.trouble.death.get_or_insert(Death { attempt: id, zone, at: self.now });
         let (attempt, first_worker) = (&self.attempts[id], self.attempts[first.attempt].worker);
-        // An attempt that was sent afterwards, as a redo is, met a death of its own.
+        // An attempt that was sent afterwards, as a retry is, met a death of its own.
         let is_same_fault = id == first.attempt
             || attempt.started < first.at
                 && (attempt.worker == first_worker

@@ -9,18 +9,18 @@ mod relaying;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_plan::{
-    AttemptId, BucketSet, Cut, Error, Fragment, FragmentId, Graph, Input, Output, Partitioning, Result,
+use berth_protocol::query::OutputStats;
+use berth_types::{
+    AttemptId, BucketSet, Error, Fragment, FragmentId, Graph, Input, Output, Partitioning, Result, SplitBy,
     WorkerId,
 };
-use berth_protocol::query::Product;
 
 use self::recovery::Trouble;
 use crate::placement::{Instance, Solution, Unplaceable, Work};
 use crate::supervisor::attempts::{Attempts, State};
 use crate::supervisor::cost::{self, Shuffled};
 use crate::supervisor::grid::Exchange;
-use crate::supervisor::stage::{Pace, Phase, Stage};
+use crate::supervisor::stage::{Phase, Progress, Stage};
 use crate::supervisor::*;
 use crate::tuning::exchange::REPLY_BYTES_MAX;
 
@@ -66,7 +66,7 @@ impl Supervisor {
             {
                 Ok(())
             }
-            Event::Done(id, product) => self.accept(id, product, cluster),
+            Event::Done(id, output_stats) => self.accept(id, output_stats, cluster),
             Event::Failed(id, failure) => self.recover(id, failure, cluster),
             Event::Died(id, zone) => self.count_death(id, zone, cluster),
             Event::Undelivered(id) => self.read_again(id, cluster),
@@ -90,32 +90,39 @@ impl Supervisor {
     fn start_ready_stages(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
         for id in (0..self.stages.len() as u16).map(FragmentId) {
             if matches!(self.stages[id.index()].phase, Phase::Waiting)
-                && let Some(feeds) = self.feeds(id)
+                && let Some(input_sources) = self.input_sources(id)
             {
-                self.start_stage(id, feeds, cluster)?;
+                self.start_stage(id, input_sources, cluster)?;
             }
         }
         Ok(())
     }
 
     /// None until every input is complete.
-    fn feeds(&self, id: FragmentId) -> Option<Feeds> {
-        let feed = |input: &Input| match input {
+    fn input_sources(&self, id: FragmentId) -> Option<InputSources> {
+        let input_source = |input: &Input| match input {
             Input::Scan(_) => Some(None),
             Input::Exchange { from, .. } => match &self.stages[from.index()].phase {
                 Phase::Complete(sources) => Some(Some(sources.clone())),
                 _ => None,
             },
         };
-        self.graph.fragment(id).program.inputs.iter().map(feed).collect()
+        self.graph.fragment(id).program.inputs.iter().map(input_source).collect()
     }
 
-    fn start_stage(&mut self, id: FragmentId, feeds: Feeds, cluster: &mut dyn Cluster) -> Result<()> {
+    fn start_stage(
+        &mut self,
+        id: FragmentId,
+        input_sources: InputSources,
+        cluster: &mut dyn Cluster,
+    ) -> Result<()> {
         let graph = self.graph.clone();
         let fragment = graph.fragment(id);
-        if may_merge(fragment) && feeds.iter().flatten().all(|sources| sources.held.is_empty()) {
+        if may_merge(fragment)
+            && input_sources.iter().flatten().all(|sources| sources.materialized.is_empty())
+        {
             self.stages[id.index()].phase = Phase::Running;
-            self.actions.push(Action::Deliver(Delivery::Merge(feeds)));
+            self.actions.push(Action::Deliver(Delivery::Merge(input_sources)));
             return Ok(());
         }
         let (shuffled, prefer) = self.survey_inputs(fragment);
@@ -132,7 +139,7 @@ impl Supervisor {
             reason: Some(solution.reason),
             ..Summary::default()
         };
-        for (input, sources) in fragment.program.inputs.iter().zip(feeds.iter()) {
+        for (input, sources) in fragment.program.inputs.iter().zip(input_sources.iter()) {
             let exchange = sources.as_deref().map(|sources| Exchange {
                 sources,
                 readers: summary.instances,
@@ -144,7 +151,7 @@ impl Supervisor {
             summary.grids.push(grid);
         }
         self.stages[id.index()] = Stage { work, prefer, summary, ..Stage::default() };
-        match self.start_relays(id, &feeds, &solution.instances, cluster) {
+        match self.start_relays(id, &input_sources, &solution.instances, cluster) {
             true => self.stages[id.index()].phase = Phase::Relaying(solution.instances),
             false => self.start_instances(id, solution.instances, cluster),
         }
@@ -158,10 +165,10 @@ impl Supervisor {
         for input in &fragment.program.inputs {
             let Input::Exchange { from, partitioned } = input else { continue };
             let accepted = self.attempts.accepted(&self.stages[from.index()].roots);
-            for (_, product) in accepted.iter().filter(|_| *partitioned) {
-                shuffled.rows += product.rows;
-                for (unit, rows) in &product.heavy {
-                    *shuffled.heavy.entry(*unit).or_default() += rows;
+            for (_, output_stats) in accepted.iter().filter(|_| *partitioned) {
+                shuffled.rows += output_stats.rows;
+                for (partition, rows) in &output_stats.heavy {
+                    *shuffled.heavy.entry(*partition).or_default() += rows;
                 }
             }
             if accepted.len() > widest.len() {
@@ -183,36 +190,36 @@ impl Supervisor {
     }
 
     fn start_instances(&mut self, id: FragmentId, instances: Vec<Instance>, cluster: &mut dyn Cluster) {
-        let direct = self.feeds(id).expect("a stage is reset when an input is");
+        let direct = self.input_sources(id).expect("a stage is reset when an input is");
         let relayed = self.relayed_sources(id);
         let stage = &mut self.stages[id.index()];
-        stage.pace = Pace::new(self.now, instances.iter().map(|instance| instance.cost_us));
+        stage.progress = Progress::new(self.now, instances.iter().map(|instance| instance.cost_us));
         stage.phase = Phase::Running;
-        for Instance { worker, share, cost_us } in instances {
-            let feed = |(input, direct): (usize, &Option<_>)| match &relayed[input] {
+        for Instance { worker, assignment, cost_us } in instances {
+            let input_source = |(input, direct): (usize, &Option<_>)| match &relayed[input] {
                 Some((grid, columns)) => Some(columns[&grid.column_of(worker)].clone()),
                 None => direct.clone(),
             };
-            let feeds = match relayed.iter().any(Option::is_some) {
-                true => direct.iter().enumerate().map(feed).collect(),
+            let input_sources = match relayed.iter().any(Option::is_some) {
+                true => direct.iter().enumerate().map(input_source).collect(),
                 false => direct.clone(),
             };
             let root = self.run(
-                Task { fragment: id, role: Role::Body, share, feeds, cost_us },
+                Task { fragment: id, role: Role::Fragment, assignment, input_sources, cost_us },
                 worker,
                 Cause::First,
             );
             self.stages[id.index()].roots.push(root);
-            if self.options.always_race {
-                self.race(root, Race::Forced, cluster);
+            if self.options.always_hedge {
+                self.hedge(root, HedgeReason::Forced, cluster);
             }
         }
     }
 
     fn sources(&self, roots: &[AttemptId]) -> Sources {
         let mut sources = Sources::default();
-        for (id, product) in self.attempts.accepted(roots) {
-            sources.add(id, self.attempts[id].worker, product);
+        for (id, output_stats) in self.attempts.accepted(roots) {
+            sources.add(id, self.attempts[id].worker, output_stats);
         }
         sources
     }
@@ -220,14 +227,14 @@ impl Supervisor {
     fn run(&mut self, task: Task, worker: WorkerId, cause: Cause) -> AttemptId {
         let inline_bytes_max = match task.role {
             Role::Relay { .. } => 0,
-            Role::Body => {
+            Role::Fragment => {
                 let instances = self.stages[task.fragment.index()].summary.instances as u32;
                 (self.options.inline_bytes / instances).min(REPLY_BYTES_MAX)
             }
         };
         let parent = match cause {
             Cause::First => None,
-            Cause::Redo { of } | Cause::Race { of, .. } => Some(of),
+            Cause::Retry { of } | Cause::Hedge { of, .. } => Some(of),
         };
         let task = Arc::new(task);
         let attempt = self.attempts.start(task.clone(), worker, parent, self.now);
@@ -235,13 +242,18 @@ impl Supervisor {
         attempt
     }
 
-    fn accept(&mut self, attempt: AttemptId, product: Product, cluster: &mut dyn Cluster) -> Result<()> {
+    fn accept(
+        &mut self,
+        attempt: AttemptId,
+        output_stats: OutputStats,
+        cluster: &mut dyn Cluster,
+    ) -> Result<()> {
         let id = self.attempts[attempt].task.fragment;
         let stage = &mut self.stages[id.index()];
-        let replaces_a_relay = stage.has_lost_a_relay && self.attempts[attempt].task.role != Role::Body;
-        if !self.attempts.accept(attempt, product, &mut self.actions)
+        let replaces_a_relay = stage.has_lost_a_relay && self.attempts[attempt].task.role != Role::Fragment;
+        if !self.attempts.accept(attempt, output_stats, &mut self.actions)
             || replaces_a_relay
-            || !stage.pace.cover_one(self.now)
+            || !stage.progress.cover_one(self.now)
         {
             return Ok(());
         }
@@ -253,7 +265,7 @@ impl Supervisor {
         let sources = Arc::new(self.sources(&self.stages[id.index()].roots));
         self.stages[id.index()].phase = Phase::Complete(sources.clone());
         if self.graph.fragment(id).program.output == Output::Result {
-            assert!(sources.inline.len() + sources.held.len() <= 1, "a result has one instance");
+            assert!(sources.inline.len() + sources.materialized.len() <= 1, "a result has one instance");
             self.actions.push(Action::Deliver(Delivery::Read(sources)));
         }
         self.start_ready_stages(cluster)
@@ -265,12 +277,13 @@ impl Supervisor {
         let Fragment { name, partitioning, program, .. } = self.graph.fragment(id);
         let accepted = self.attempts.accepted(&self.stages[id.index()].roots);
         let is_pruned = matches!(partitioning, Partitioning::Buckets { buckets: BucketSet::Only(_), .. });
-        let is_cut = accepted.iter().any(|(id, _)| !self.attempts[*id].task.share.pieces.is_empty());
-        for (input, sources) in self.feeds(id).expect("its inputs are complete").iter().enumerate() {
+        let is_cut =
+            accepted.iter().any(|(id, _)| !self.attempts[*id].task.assignment.skew_splits.is_empty());
+        for (input, sources) in self.input_sources(id).expect("its inputs are complete").iter().enumerate() {
             let Some(sources) = sources else { continue };
-            let mut received = accepted.iter().map(|(_, product)| product.received[input]);
+            let mut received = accepted.iter().map(|(_, output_stats)| output_stats.received[input]);
             let is_exact = if program.inputs[input].is_partitioned() {
-                let is_repeated = is_cut && *program.cut(input) == Cut::Repeat;
+                let is_repeated = is_cut && *program.split_by(input) == SplitBy::Repeat;
                 let received: u64 = received.sum();
                 (is_pruned || received >= sources.rows) && (is_repeated || received <= sources.rows)
             } else {

@@ -1,14 +1,16 @@
-//! One query, when things fail: redo what was lost, race what is late, and give up within bounds.
+//! One query, when things fail: retry what was lost, hedge what is late, and give up within bounds.
 
 use std::time::Duration;
 
-use berth_plan::{AttemptId, Code, Error, FragmentId, Result, WorkerId};
 use berth_protocol::query::Failure;
+use berth_types::{AttemptId, Code, Error, FragmentId, Result, WorkerId};
 
 use super::deaths::Death;
 use crate::placement::{Instance, Unplaceable};
 use crate::supervisor::attempts::{Attempt, State};
-use crate::supervisor::{Cause, Cluster, Demand, Feeds, Race, Role, Supervisor, Task, cost, query};
+use crate::supervisor::{
+    Cause, Cluster, Demand, HedgeReason, InputSources, Role, Supervisor, Task, cost, query,
+};
 use crate::tuning::hedging::HEDGES_OF_ONE_ATTEMPT_MAX;
 use crate::tuning::recovery::{
     ATTEMPTS_MAX, FAILING_FOR_MAX, QUIET_SPELL, RETRY_PAUSE, TRIES_MAX, WAIT_FOR_WORKERS_MAX,
@@ -19,7 +21,7 @@ use crate::tuning::recovery::{
 pub(super) struct Trouble {
     /// The workers that were blamed for exchanges that failed.
     pub shunned: Vec<WorkerId>,
-    /// Attempts that are out and could not be given stand-ins yet, each with the time of its next try.
+    /// Attempts that are out and could not be given replacements yet, each with the time of its next try.
     /// One that waits for a relay, and not for workers, is due at once.
     unplaced: Vec<(AttemptId, Duration)>,
     /// While, at every tick, something has had nowhere to run.
@@ -48,7 +50,7 @@ impl Supervisor {
                 continue;
             }
             match self.now >= due {
-                true => self.redo(id, &[], cluster)?,
+                true => self.retry(id, &[], cluster)?,
                 false => self.trouble.unplaced.push((id, due)),
             }
         }
@@ -58,8 +60,8 @@ impl Supervisor {
             self.trouble.stuck.take_if(|stuck| stuck.last_seen < self.now);
         }
         for id in self.attempts.ids() {
-            if let Some(why) = self.reason_to_race(id, cluster) {
-                self.race(id, why, cluster);
+            if let Some(why) = self.reason_to_hedge(id, cluster) {
+                self.hedge(id, why, cluster);
             }
         }
         Ok(())
@@ -91,16 +93,21 @@ impl Supervisor {
     }
 
     pub(super) fn replace(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
-        if self.retire(id) { self.redo(id, &self.tried(id), cluster) } else { Ok(()) }
+        if self.retire(id) { self.retry(id, &self.tried(id), cluster) } else { Ok(()) }
     }
 
     /// For an attempt whose worker is not to blame. Anywhere else its share would be divided among many holders,
     /// and every reader would have to dial them all.
     pub(super) fn repeat(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
         let Attempt { worker, task, .. } = &self.attempts[id];
-        let same = Instance { worker: *worker, share: task.share.clone(), cost_us: task.cost_us };
-        match self.current_feeds(id).filter(|_| self.has_tries_left(id) && !cluster.is_silent(same.worker)) {
-            Some(feeds) if self.retire(id) => self.stand_in(Cause::Redo { of: id }, id, vec![same], &feeds),
+        let same = Instance { worker: *worker, assignment: task.assignment.clone(), cost_us: task.cost_us };
+        match self
+            .current_input_sources(id)
+            .filter(|_| self.has_tries_left(id) && !cluster.is_suspected(same.worker))
+        {
+            Some(input_sources) if self.retire(id) => {
+                self.start_replacements(Cause::Retry { of: id }, id, vec![same], &input_sources)
+            }
             Some(_) => {}
             None => self.replace(id, cluster)?,
         }
@@ -110,33 +117,33 @@ impl Supervisor {
     /// Ends an attempt, and says whether its share now needs another.
     fn retire(&mut self, id: AttemptId) -> bool {
         self.attempts.end(id, State::Out, &mut self.actions);
-        if !self.attempts[id].stand_ins.is_empty() {
+        if !self.attempts[id].replacements.is_empty() {
             return false;
         }
         let is_running = |parent: &AttemptId| self.attempts[*parent].state == State::Running;
-        let raced = self.attempts.line(id).filter_map(|attempt| attempt.parent).find(is_running);
-        if let Some(raced) = raced {
-            // The race is off, not the query: the attempt that was raced may yet finish.
-            self.attempts.drop_stand_ins(raced, &mut self.actions);
+        let hedged = self.attempts.line(id).filter_map(|attempt| attempt.parent).find(is_running);
+        if let Some(hedged) = hedged {
+            // The hedge is off, not the query: the attempt that was hedged may yet finish.
+            self.attempts.drop_replacements(hedged, &mut self.actions);
         }
-        raced.is_none()
+        hedged.is_none()
     }
 
     fn has_tries_left(&self, id: AttemptId) -> bool {
         self.attempts.line(id).count() < TRIES_MAX && self.attempts.len() < ATTEMPTS_MAX
     }
 
-    fn redo(&mut self, id: AttemptId, avoid: &[WorkerId], cluster: &mut dyn Cluster) -> Result<()> {
+    fn retry(&mut self, id: AttemptId, avoid: &[WorkerId], cluster: &mut dyn Cluster) -> Result<()> {
         let fragment = self.attempts[id].task.fragment;
         if !self.has_tries_left(id) {
             return Err(self.give_up(fragment, "every worker that was tried has failed it"));
         }
-        let Some(feeds) = self.current_feeds(id) else {
+        let Some(input_sources) = self.current_input_sources(id) else {
             self.trouble.unplaced.push((id, self.now));
             return Ok(());
         };
         match self.place_again(id, avoid, cluster) {
-            Ok(instances) => self.stand_in(Cause::Redo { of: id }, id, instances, &feeds),
+            Ok(instances) => self.start_replacements(Cause::Retry { of: id }, id, instances, &input_sources),
             Err(unplaceable) => {
                 self.trouble.unplaced.push((id, self.now + RETRY_PAUSE));
                 self.wait_for_workers(fragment, unplaceable)?;
@@ -145,31 +152,31 @@ impl Supervisor {
         Ok(())
     }
 
-    fn reason_to_race(&self, id: AttemptId, cluster: &dyn Cluster) -> Option<Race> {
+    fn reason_to_hedge(&self, id: AttemptId, cluster: &dyn Cluster) -> Option<HedgeReason> {
         let attempt = &self.attempts[id];
         if attempt.state != State::Running
-            || !attempt.stand_ins.is_empty()
-            || attempt.times_raced >= HEDGES_OF_ONE_ATTEMPT_MAX
+            || !attempt.replacements.is_empty()
+            || attempt.times_hedged >= HEDGES_OF_ONE_ATTEMPT_MAX
         {
             return None;
         }
-        if cluster.is_silent(attempt.worker) {
-            return Some(Race::Silent);
+        if cluster.is_suspected(attempt.worker) {
+            return Some(HedgeReason::Suspected);
         }
-        let pace = &self.stages[attempt.task.fragment.index()].pace;
+        let progress = &self.stages[attempt.task.fragment.index()].progress;
         let is_first = attempt.parent.is_none();
-        (is_first && pace.is_lagging(self.now - attempt.started, attempt.task.cost_us))
-            .then_some(Race::Lagging)
+        (is_first && progress.is_lagging(self.now - attempt.started, attempt.task.cost_us))
+            .then_some(HedgeReason::Straggler)
     }
 
-    pub(super) fn race(&mut self, id: AttemptId, why: Race, cluster: &mut dyn Cluster) {
-        let Some(feeds) = self.current_feeds(id) else { return };
-        if !self.has_tries_left(id) || !cluster.may_race(why, self.attempts[id].task.cost_us) {
+    pub(super) fn hedge(&mut self, id: AttemptId, why: HedgeReason, cluster: &mut dyn Cluster) {
+        let Some(input_sources) = self.current_input_sources(id) else { return };
+        if !self.has_tries_left(id) || !cluster.may_hedge(why, self.attempts[id].task.cost_us) {
             return;
         }
-        self.attempts[id].times_raced += 1;
+        self.attempts[id].times_hedged += 1;
         if let Ok(instances) = self.place_again(id, &self.tried(id), cluster) {
-            self.stand_in(Cause::Race { of: id, why }, id, instances, &feeds);
+            self.start_replacements(Cause::Hedge { of: id, why }, id, instances, &input_sources);
         }
     }
 
@@ -186,7 +193,7 @@ impl Supervisor {
         let task = &self.attempts[id].task;
         let stage = &self.stages[task.fragment.index()];
         let Role::Relay { input, row, column, .. } = task.role else {
-            let work = cost::work_in(&stage.work, &task.share);
+            let work = cost::work_in(&stage.work, &task.assignment);
             let (fragment, ns_per_row) =
                 (self.graph.fragment(task.fragment), self.sizes.ns_per_row[task.fragment.index()]);
             let demand = Demand { avoid, ..query::demand(fragment, ns_per_row, &work, &stage.prefer) };
@@ -196,13 +203,23 @@ impl Supervisor {
         let prefer = &stage.summary.grids[input].expect("a relay's input has a grid").crossing(row, column);
         let anywhere = Demand { work: &[], group: None, prefer, avoid, reread: None };
         let worker = self.place(&anywhere, cluster)?.instances[0].worker;
-        Ok(vec![Instance { worker, share: task.share.clone(), cost_us: task.cost_us }])
+        Ok(vec![Instance { worker, assignment: task.assignment.clone(), cost_us: task.cost_us }])
     }
 
-    fn stand_in(&mut self, cause: Cause, of: AttemptId, instances: Vec<Instance>, feeds: &Feeds) {
+    fn start_replacements(
+        &mut self,
+        cause: Cause,
+        of: AttemptId,
+        instances: Vec<Instance>,
+        input_sources: &InputSources,
+    ) {
         let task = self.attempts[of].task.clone();
-        for Instance { worker, share, cost_us } in instances {
-            self.run(Task { share, cost_us, feeds: feeds.clone(), ..*task }, worker, cause);
+        for Instance { worker, assignment, cost_us } in instances {
+            self.run(
+                Task { assignment, cost_us, input_sources: input_sources.clone(), ..*task },
+                worker,
+                cause,
+            );
         }
     }
 
@@ -213,7 +230,7 @@ impl Supervisor {
         if self.now - stuck.since < WAIT_FOR_WORKERS_MAX {
             return Ok(());
         }
-        Err(match unplaceable.unit {
+        Err(match unplaceable.partition {
             Some(bucket) => self.give_up(
                 fragment,
                 &format!("no reachable replica has bucket {bucket} at the query's version"),

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_plan::{AttemptId, FragmentId, Share, WorkerId};
+use berth_types::{Assignment, AttemptId, FragmentId, WorkerId};
 
 use crate::placement::Instance;
 use crate::supervisor::grid::Grid;
-use crate::supervisor::stage::Pace;
-use crate::supervisor::{Cause, Cluster, Demand, Feeds, Role, Sources, Supervisor, Task};
+use crate::supervisor::stage::Progress;
+use crate::supervisor::{Cause, Cluster, Demand, InputSources, Role, Sources, Supervisor, Task};
 
 /// What each column of a grid has collected, for the columns that have readers.
 pub(super) type Columns = BTreeMap<usize, Arc<Sources>>;
@@ -18,36 +18,43 @@ impl Supervisor {
     pub(super) fn start_relays(
         &mut self,
         id: FragmentId,
-        feeds: &Feeds,
+        input_sources: &InputSources,
         readers: &[Instance],
         cluster: &mut dyn Cluster,
     ) -> bool {
         let grids = self.stages[id.index()].summary.grids.clone();
         let mut relays = Vec::new();
         for (input, grid) in grids.into_iter().enumerate().filter_map(|(input, grid)| Some((input, grid?))) {
-            let sources = feeds[input].as_ref().expect("only an exchange has a grid");
+            let sources = input_sources[input].as_ref().expect("only an exchange has a grid");
             let partitioned = self.graph.fragment(id).program.inputs[input].is_partitioned();
             let cost_us = grid.relay_cost_us(sources, partitioned);
-            let feed = |(row, sources)| (row, [Some(Arc::new(sources))].into());
-            let rows: Vec<(usize, Feeds)> = grid.rows_of(sources).into_iter().map(feed).collect();
+            let input_source = |(row, sources)| (row, [Some(Arc::new(sources))].into());
+            let rows: Vec<(usize, InputSources)> =
+                grid.rows_of(sources).into_iter().map(input_source).collect();
             let mut columns: BTreeMap<usize, Vec<&Instance>> = BTreeMap::new();
             for reader in readers {
                 columns.entry(grid.column_of(reader.worker)).or_default().push(reader);
             }
             for (column, members) in columns {
-                let share = if partitioned { units_of(&members) } else { Share::default() };
-                for (row, feeds) in &rows {
+                let assignment = if partitioned { partitions_of(&members) } else { Assignment::default() };
+                for (row, input_sources) in &rows {
                     let worker =
                         self.relay_site(&grid.crossing(*row, column), cluster).unwrap_or(members[0].worker);
                     let role = Role::Relay { input, row: *row, column, partitioned };
-                    let task =
-                        Task { fragment: id, role, share: share.clone(), feeds: feeds.clone(), cost_us };
+                    let task = Task {
+                        fragment: id,
+                        role,
+                        assignment: assignment.clone(),
+                        input_sources: input_sources.clone(),
+                        cost_us,
+                    };
                     relays.push(self.run(task, worker, Cause::First));
                 }
             }
         }
         let stage = &mut self.stages[id.index()];
-        stage.pace = Pace::new(self.now, relays.iter().map(|relay| self.attempts[*relay].task.cost_us));
+        stage.progress =
+            Progress::new(self.now, relays.iter().map(|relay| self.attempts[*relay].task.cost_us));
         stage.relays = relays;
         !stage.relays.is_empty()
     }
@@ -70,24 +77,24 @@ impl Supervisor {
         relayed
     }
 
-    /// The feeds for a stand-in of `id`. Its column's relays may have been replaced since it started, and
+    /// The feeds for a replacement of `id`. Its column's relays may have been replaced since it started, and
     /// while one is being replaced there are none.
-    pub(super) fn current_feeds(&self, id: AttemptId) -> Option<Feeds> {
+    pub(super) fn current_input_sources(&self, id: AttemptId) -> Option<InputSources> {
         let task = &self.attempts[id].task;
         let stage = &self.stages[task.fragment.index()];
-        if task.role != Role::Body || !stage.has_lost_a_relay {
-            return Some(task.feeds.clone());
+        if task.role != Role::Fragment || !stage.has_lost_a_relay {
+            return Some(task.input_sources.clone());
         }
         let first_worker = self.attempts.line(id).last().expect("a line has a root").worker;
-        let feed = |(input, grid): (usize, &Option<Grid>)| {
-            let Some(grid) = grid else { return Some(task.feeds[input].clone()) };
+        let input_source = |(input, grid): (usize, &Option<Grid>)| {
+            let Some(grid) = grid else { return Some(task.input_sources[input].clone()) };
             let column = (input, grid.column_of(first_worker));
             let relays: Vec<_> =
                 stage.relays.iter().copied().filter(|id| self.column(*id) == column).collect();
             let is_whole = relays.iter().all(|relay| self.attempts.is_root_covered(*relay));
             is_whole.then(|| Some(Arc::new(self.sources(&relays))))
         };
-        stage.summary.grids.iter().enumerate().map(feed).collect()
+        stage.summary.grids.iter().enumerate().map(input_source).collect()
     }
 
     /// A relay's input, and its column in that input's grid.
@@ -99,9 +106,10 @@ impl Supervisor {
     }
 }
 
-fn units_of(instances: &[&Instance]) -> Share {
-    let mut units: Vec<_> = instances.iter().flat_map(|instance| instance.share.units()).collect();
-    units.sort_unstable();
-    units.dedup();
-    Share::of(units)
+fn partitions_of(instances: &[&Instance]) -> Assignment {
+    let mut partitions: Vec<_> =
+        instances.iter().flat_map(|instance| instance.assignment.partitions()).collect();
+    partitions.sort_unstable();
+    partitions.dedup();
+    Assignment::of(partitions)
 }

@@ -1,6 +1,6 @@
 //! Aggregates as SQL. Between two phases, a call's state is one column, or a sum and a count.
 
-use berth_plan::Result;
+use berth_types::Result;
 use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::functions_aggregate::sum::sum_udaf;
 use datafusion::logical_expr::Expr;

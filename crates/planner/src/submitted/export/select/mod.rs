@@ -6,8 +6,8 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use arrow::datatypes::DataType;
-use berth_engine::error;
-use berth_plan::Result;
+use berth_exec::error;
+use berth_types::Result;
 use datafusion::common::JoinType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::utils::quote_identifier;

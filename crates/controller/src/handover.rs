@@ -1,0 +1,157 @@
+//! Makes learners voters, at a version whose heads they have said they hold.
+//!
+//! Commits keep changing those heads. So it asks for what is new, and swaps for the buckets that stood still
+//! meanwhile. For those that never do, it takes a turn among the writers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_catalog::{Change, Incoming, Place, Snapshot, Swap, Ticket};
+use berth_protocol::data::{Addressee, CatchUp};
+use berth_types::{GroupId, Head, ReplicaKey, Result, WorkerId};
+use futures::future::join_all;
+use rustc_hash::FxHashSet;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::{Controller, moves};
+
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// The worker goes on fetching after this, since the move is on record.
+const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(10);
+const TRIES_BEFORE_QUEUEING: u32 = 2;
+const TRIES_IN_TURN: u32 = 5;
+const LOOK_FOR_TURN_EVERY: Duration = Duration::from_millis(5);
+
+pub(crate) struct Handover<'a> {
+    controller: &'a Controller,
+    group: GroupId,
+    ticket: Ticket,
+    snapshot: Arc<Snapshot>,
+    /// Those that it is still trying to finish.
+    moves: Vec<Incoming>,
+    /// What learners have said they hold, synced.
+    held: FxHashSet<(WorkerId, ReplicaKey, Head)>,
+    pub unreachable: Vec<WorkerId>,
+    pub has_moved: bool,
+}
+
+impl Handover<'_> {
+    pub fn new(controller: &Controller, group: GroupId) -> Handover<'_> {
+        let snapshot = controller.catalog.cached();
+        Handover {
+            moves: moves::unhindered(&snapshot, group, controller.catalog.roll().oldest_load()),
+            controller,
+            group,
+            ticket: Ticket(rand::random()),
+            snapshot,
+            held: FxHashSet::default(),
+            unreachable: Vec::new(),
+            has_moved: false,
+        }
+    }
+
+    /// Leaves the moves whose learners are still fetching for another time.
+    pub async fn run(&mut self) -> Result<()> {
+        let mut round = Duration::ZERO;
+        for _ in 0..TRIES_BEFORE_QUEUEING {
+            let began = Instant::now();
+            self.catch_up().await;
+            round = began.elapsed();
+            if self.moves.is_empty() {
+                return Ok(());
+            }
+            self.refresh().await?;
+            let ready = self.ready();
+            if !ready.is_empty() {
+                self.swap(&ready).await?;
+            }
+        }
+        if self.moves.is_empty() { Ok(()) } else { self.run_in_turn(round).await }
+    }
+
+    async fn run_in_turn(&mut self, round: Duration) -> Result<()> {
+        let tables = self.snapshot.tables_and_drafts_in(self.group).map(|state| state.table.id).collect();
+        let (mut place, began) = (Place::new(self.ticket, tables), Instant::now());
+        self.controller.catalog.change(|_| Ok(Some(place.take(round)))).await?;
+        self.refresh().await?;
+        while place.is_queued(&self.snapshot) && place.must_wait(&self.snapshot, began.elapsed()) {
+            sleep(LOOK_FOR_TURN_EVERY).await;
+            self.refresh().await?;
+        }
+        for _ in 0..TRIES_IN_TURN {
+            if !place.is_queued(&self.snapshot) {
+                break;
+            }
+            self.catch_up().await;
+            self.refresh().await?;
+            // Even with none ready, since it gives up the turn.
+            self.swap(&self.ready()).await?;
+        }
+        Ok(())
+    }
+
+    async fn swap(&mut self, ready: &[Incoming]) -> Result<()> {
+        let buckets = ready.iter().map(|incoming| incoming.bucket).collect();
+        let finish = Change::FinishMoves { group: self.group, buckets, ticket: self.ticket };
+        if let Swap::Won(version) = self.controller.catalog.append(self.snapshot.version, &finish).await? {
+            tracing::info!(group = self.group.0, buckets = ready.len(), %version, "moved buckets");
+            self.has_moved |= !ready.is_empty();
+        }
+        self.refresh().await
+    }
+
+    /// Forgets the moves that are over, or that another coordinator has replaced.
+    async fn refresh(&mut self) -> Result<()> {
+        self.snapshot = self.controller.catalog.latest().await?;
+        let group = self.snapshot.groups.get(&self.group);
+        self.moves.retain(|it| group.and_then(|group| group.incoming(it.bucket)) == Some(it));
+        Ok(())
+    }
+
+    /// A group gains a replica for all of its buckets at once, or for none.
+    fn ready(&self) -> Vec<Incoming> {
+        let is_ready = |incoming: &Incoming| self.missing(*incoming).next().is_none();
+        let ready: Vec<Incoming> = self.moves.iter().copied().filter(is_ready).collect();
+        let is_part = |first: &Incoming| {
+            first.from.is_none() && ready.len() < self.snapshot.groups[&self.group].incoming.len()
+        };
+        if ready.first().is_some_and(is_part) { Vec::new() } else { ready }
+    }
+
+    /// Empty heads count too, so that no bucket is given to a worker that does not answer.
+    fn missing(&self, Incoming { bucket, to, .. }: Incoming) -> impl Iterator<Item = (ReplicaKey, Head)> {
+        self.snapshot
+            .tables_and_drafts_in(self.group)
+            .map(move |state| {
+                (ReplicaKey { table: state.table.id, bucket }, state.buckets[bucket as usize].head)
+            })
+            .filter(move |&(key, head)| !self.held.contains(&(to, key, head)))
+    }
+
+    /// Afterwards only the moves remain that could take effect at `snapshot`.
+    async fn catch_up(&mut self) {
+        let mut wanted: BTreeMap<WorkerId, Vec<(ReplicaKey, Head)>> = BTreeMap::new();
+        for &incoming in &self.moves {
+            wanted.entry(incoming.to).or_default().extend(self.missing(incoming));
+        }
+        let calls = wanted.into_iter().filter(|(_, heads)| !heads.is_empty()).map(|(worker, heads)| {
+            let call = CatchUp { to: Addressee { cluster: self.snapshot.cluster, worker }, heads };
+            let peer = self.controller.network.peer(self.snapshot.workers[worker.index()].address);
+            let reply = timeout(CATCH_UP_WAIT_MAX, peer.call(&call, TIMEOUT));
+            async move { (worker, call.heads, reply.await) }
+        });
+        for (worker, heads, reply) in join_all(calls).await {
+            match reply {
+                Ok(Ok(Ok(lacking))) => {
+                    let lacking = FxHashSet::from_iter(lacking);
+                    let fetched = heads.into_iter().filter(|(key, _)| !lacking.contains(key));
+                    self.held.extend(fetched.map(|(key, head)| (worker, key, head)));
+                }
+                Ok(_) => self.unreachable.push(worker),
+                Err(_still_fetching) => {}
+            }
+        }
+        self.moves = self.ready();
+    }
+}

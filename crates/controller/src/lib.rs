@@ -1,0 +1,118 @@
+//! The cluster's upkeep: members, bucket maps, fences and the watermark.
+//!
+//! Every coordinator answers heartbeats. One at a time does the rest, and if two believe that they are the
+//! one, the catalog's swap still keeps each change right.
+
+mod absence;
+mod desired_state;
+#[cfg(test)]
+mod fixture;
+mod handover;
+mod heartbeat;
+mod mover;
+mod moves;
+mod upkeep;
+mod witnesses;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_catalog::{Catalog, Change, MemberState, Snapshot};
+use berth_protocol::members::{Heartbeat, Locate};
+use berth_rpc::{Network, Router};
+use berth_types::{Code, Incarnation, ReplicaKey, Result, WorkerId};
+
+#[derive(Debug, Clone)]
+pub struct Config {
+    /// How long a worker may be away before its buckets are copied to others.
+    pub replace_after: Duration,
+    /// How many of one group's buckets may be moving at once.
+    pub moving_buckets_max: usize,
+    /// How many bytes of one group may be on their way to one worker. One bucket always may.
+    pub moving_bytes_per_worker: u64,
+    /// The cluster has had workers, so a catalog without any has lost its disk.
+    pub is_established: bool,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Config {
+            replace_after: Duration::from_secs(60),
+            moving_buckets_max: 1024,
+            moving_bytes_per_worker: 256 << 20,
+            is_established: false,
+        }
+    }
+}
+
+pub struct Controller {
+    catalog: Catalog,
+    network: Network,
+    incarnation: Incarnation,
+    config: Config,
+    desk: heartbeat::Desk,
+}
+
+impl Controller {
+    /// From here on, an embedded catalog serves nothing until its workers have vouched for it.
+    pub fn new(
+        catalog: Catalog,
+        network: Network,
+        incarnation: Incarnation,
+        config: Config,
+    ) -> Arc<Controller> {
+        let desk = heartbeat::Desk::new(catalog.clone(), config.is_established);
+        Arc::new(Controller { desk, catalog, network, incarnation, config })
+    }
+
+    pub fn route(self: &Arc<Self>, router: &mut Router) {
+        let controller = self.clone();
+        router.on(move |call: Heartbeat| {
+            let controller = controller.clone();
+            async move { controller.desk.heartbeat(call).await }
+        });
+        let catalog = self.catalog.clone();
+        router.on(move |call: Locate| {
+            let catalog = catalog.clone();
+            async move { desired_state::locate(&catalog, &call.keys).await }
+        });
+    }
+
+    /// Never returns.
+    pub async fn run(self: Arc<Self>) {
+        tokio::join!(self.desk.admit_joiners(), self.keep_up(), self.watch_workers(), self.move_buckets());
+    }
+
+    /// An error if this coordinator must not serve, because its catalog is or may be behind its workers.
+    pub fn check(&self) -> Result<()> {
+        self.catalog.trust().check()
+    }
+
+    /// As reported lately by the workers that check in with this coordinator.
+    pub fn lagging(&self) -> Vec<(WorkerId, ReplicaKey)> {
+        self.desk.lagging()
+    }
+
+    /// Returns once it is on record. The worker may be stopped when its state is [`MemberState::Removed`].
+    pub async fn drain(&self, name: &str) -> Result<()> {
+        self.catalog.change(|snapshot| dismissal(snapshot, name)).await.map(drop)
+    }
+
+    fn is_in_charge(&self) -> bool {
+        self.check().is_ok()
+            && self.catalog.coordinators().first().is_none_or(|it| it.incarnation == self.incarnation)
+    }
+}
+
+fn dismissal(snapshot: &Snapshot, name: &str) -> Result<Option<Change>> {
+    let (id, member) = snapshot.member_named(name).ok_or_else(|| {
+        Code::InvalidStatement.error(format!("there is no worker \"{name}\"; system.workers lists them"))
+    })?;
+    let needed = absence::workers_needed(snapshot);
+    if member.state == MemberState::Active && snapshot.active_members().count() <= needed {
+        return Err(Code::InvalidStatement.error(format!(
+            "cannot drain \"{name}\": the cluster needs {needed} active workers for its replicas; add one first"
+        )));
+    }
+    Ok((!member.dismissed).then(|| Change::Drain { workers: vec![id], dismissed: true }))
+}

@@ -1,0 +1,92 @@
+//! Keeps each group's next moves on record, and hands over the buckets that have arrived.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_catalog::{Change, Group, Member, Snapshot};
+use berth_types::{GroupId, Result, WorkerId};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::{Instant, sleep};
+
+use crate::handover::Handover;
+use crate::{Controller, moves};
+
+const IDLE_EVERY: Duration = Duration::from_millis(500);
+const BUSY_EVERY: Duration = Duration::from_millis(100);
+/// Workers tend to join in crowds, and a plan for the first would be undone for the next.
+const MEMBERS_SETTLE_FOR: Duration = Duration::from_secs(2);
+const MEMBERS_SETTLE_MAX: Duration = Duration::from_secs(30);
+const SHUN_FOR: Duration = Duration::from_secs(5);
+
+struct Mover<'a> {
+    controller: &'a Controller,
+    /// Learners that were out of reach, and when.
+    shunned: FxHashMap<WorkerId, Instant>,
+    /// Groups that needed no move with these members.
+    balanced: FxHashMap<GroupId, (Arc<Group>, Arc<Vec<Member>>)>,
+}
+
+impl Controller {
+    pub(crate) async fn move_buckets(&self) {
+        let mut mover =
+            Mover { controller: self, shunned: FxHashMap::default(), balanced: FxHashMap::default() };
+        let mut members = self.catalog.cached().workers.clone();
+        let mut is_busy = false;
+        loop {
+            sleep(if is_busy { BUSY_EVERY } else { IDLE_EVERY }).await;
+            let began = Instant::now();
+            while members != self.catalog.cached().workers && began.elapsed() < MEMBERS_SETTLE_MAX {
+                members = self.catalog.cached().workers.clone();
+                sleep(MEMBERS_SETTLE_FOR).await;
+            }
+            is_busy = self.is_in_charge() && mover.round().await;
+        }
+    }
+}
+
+impl Mover<'_> {
+    /// Says whether any move took effect.
+    async fn round(&mut self) -> bool {
+        let snapshot = self.controller.catalog.cached();
+        self.shunned.retain(|_, at| at.elapsed() < SHUN_FOR);
+        self.balanced.retain(|group, _| snapshot.groups.contains_key(group));
+        let mut has_moved = false;
+        for &group in snapshot.groups.keys() {
+            match self.advance(group).await {
+                Ok(moved) => has_moved |= moved,
+                Err(error) => tracing::debug!(%error, %group, "moves must wait"),
+            }
+        }
+        has_moved
+    }
+
+    async fn plan(&mut self, id: GroupId) -> Result<()> {
+        let snapshot = self.controller.catalog.cached();
+        let Some(group) = snapshot.groups.get(&id) else { return Ok(()) };
+        let is_unchanged =
+            |(known, members): &(_, _)| Arc::ptr_eq(known, group) && Arc::ptr_eq(members, &snapshot.workers);
+        if self.balanced.get(&id).is_some_and(is_unchanged) {
+            return Ok(());
+        }
+        let shunned: FxHashSet<WorkerId> = self.shunned.keys().copied().collect();
+        let plan = |snapshot: &Snapshot| {
+            snapshot.tables_and_drafts_in(id).next()?;
+            let incoming = moves::wanted(snapshot, id, &self.controller.config, &shunned);
+            (incoming != snapshot.groups[&id].incoming).then_some(Change::PlanMoves { group: id, incoming })
+        };
+        if plan(&snapshot).is_some() {
+            self.controller.catalog.change(|snapshot| Ok(plan(snapshot))).await?;
+        } else if group.incoming.is_empty() && shunned.is_empty() {
+            self.balanced.insert(id, (group.clone(), snapshot.workers.clone()));
+        }
+        Ok(())
+    }
+
+    async fn advance(&mut self, group: GroupId) -> Result<bool> {
+        self.plan(group).await?;
+        let mut handover = Handover::new(self.controller, group);
+        let outcome = handover.run().await;
+        self.shunned.extend(handover.unreachable.iter().map(|&worker| (worker, Instant::now())));
+        outcome.map(|()| handover.has_moved)
+    }
+}

@@ -1,0 +1,96 @@
+//! What workers remember is the evidence that a catalog has been wiped or rolled back. A worker that was wiped
+//! along with it remembers nothing, so the coordinator's settings also say whether the cluster is new.
+
+use berth_catalog::{Catalog, Snapshot, Trust};
+use berth_protocol::members::Heartbeat;
+use berth_types::{Code, Error, Result, TableId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+pub(crate) struct Witnesses {
+    catalog: Catalog,
+    is_established: bool,
+    /// The workers that have had no objection, and whether each remembered anything when it first came.
+    heard: Mutex<FxHashMap<String, bool>>,
+}
+
+impl Witnesses {
+    pub fn new(catalog: Catalog, is_established: bool) -> Witnesses {
+        // etcd's members check each other. A single file has nobody else to do that.
+        if catalog.is_embedded() && !catalog.cached().workers.is_empty() {
+            catalog.set_trust(Trust::Unconfirmed);
+        }
+        Witnesses { catalog, is_established, heard: Mutex::default() }
+    }
+
+    /// Refuses a worker of another cluster, and stops the catalog if the worker has seen further.
+    pub async fn hear(&self, worker: &Heartbeat) -> Result<()> {
+        let mut snapshot = self.catalog.cached();
+        if let Some((cluster, version)) = worker.seen {
+            if cluster != snapshot.cluster {
+                return Err(self.other_cluster(&snapshot, worker));
+            }
+            if version > snapshot.version && !self.catalog.is_embedded() {
+                snapshot = self.catalog.sync().await?;
+            }
+            if version > snapshot.version {
+                self.refuse(format!(
+                    "the catalog is behind its workers: it is at version {}, and worker \"{}\" has seen version \
+                     {version}. Serving it would lose commits; put the newest copy of the catalog back and restart",
+                    snapshot.version, worker.name
+                ));
+            }
+        } else if self.is_established
+            && snapshot.workers.is_empty()
+            && self.catalog.sync().await?.workers.is_empty()
+        {
+            self.refuse(
+                "the catalog is empty, but this cluster is `established`; put its catalog back and restart. To \
+                 start a new cluster, empty the workers' data directories and take that setting back"
+                    .into(),
+            );
+        }
+        if self.catalog.trust() == Trust::Unconfirmed {
+            self.count(&snapshot, worker);
+        }
+        self.catalog.trust().check()
+    }
+
+    /// Most workers were told of every confirmed change, so any half of them includes one that knows the
+    /// last. If so many have lost their disks that no half is left, all have to say so.
+    fn count(&self, snapshot: &Snapshot, worker: &Heartbeat) {
+        let mut heard = self.heard.lock();
+        if snapshot.member_named(&worker.name).is_some() {
+            heard.entry(worker.name.clone()).or_insert(worker.seen.is_some());
+        }
+        if snapshot.half_of_the_workers(|member| heard.get(&member.name) == Some(&true))
+            || snapshot.active_members().all(|(_, member)| heard.contains_key(&member.name))
+        {
+            self.catalog.set_trust(Trust::Confirmed);
+        }
+    }
+
+    fn other_cluster(&self, snapshot: &Snapshot, worker: &Heartbeat) -> Error {
+        // A stray worker must not stop a cluster that is in use. Having workers is no sign of that, since one that
+        // lost its disk along with the catalog's joins without a doubt.
+        if snapshot.next_table == TableId(0) {
+            self.refuse(format!(
+                "the catalog is empty, but worker \"{}\" holds data of an earlier one; put that catalog back, or \
+                 empty the workers' data directories to start a new cluster, and restart",
+                worker.name
+            ));
+        }
+        Code::Forbidden.error(format!(
+            "worker \"{}\" holds data of another cluster than this one, {}; point it at its own coordinators, or \
+             empty its data directory",
+            worker.name, snapshot.cluster
+        ))
+    }
+
+    fn refuse(&self, reason: String) {
+        if !matches!(self.catalog.trust(), Trust::Refused(_)) {
+            tracing::error!("{reason}");
+        }
+        self.catalog.set_trust(Trust::Refused(Code::Unavailable.error(reason)));
+    }
+}

@@ -1,0 +1,372 @@
+//! Carries out one supervisor's orders, and tells it what came of them. Every decision is the supervisor's.
+
+mod delivery;
+mod forward;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use berth_exchange::Selection;
+use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, Trouble};
+use berth_protocol::query::{
+    Abort, AttemptLimits, Failure, InputSource, Job, Release, Report, Run, Source, Usage,
+};
+use berth_rpc::{Peer, Sign, Unreachable};
+use berth_scheduler::load::SpeedSample;
+use berth_scheduler::supervisor::{
+    Action, Cause, Event, HedgeReason, Order, Role, Sizes, Sources, Supervisor, Task,
+};
+use berth_scheduler::tuning::FIXED_COST_US;
+use berth_types::{Assignment, AttemptId, FragmentId, Head, Input, Result, Scan, SplitBy, WorkerId};
+use futures::StreamExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use rustc_hash::FxHashMap;
+
+pub use self::delivery::{Pages, Rows};
+use self::forward::Forwarder;
+use crate::admission::Permit;
+use crate::fleet::Reservation;
+use crate::plans::Planned;
+use crate::records::Live;
+use crate::workers::Workers;
+use crate::{Quota, explain};
+
+const TICK: Duration = Duration::from_millis(50);
+/// How long a worker may be silent before its attempt fails. It is hedged long before, unless the budget for
+/// hedges is spent.
+const TIMEOUT: Duration = Duration::from_millis(2500);
+/// Giving up on a worker can cost a query all that it has done, so it waits about as long as it has run.
+/// Where workers are silent only because they are starved, its retries then slow down instead of adding to that.
+const TIMEOUT_MAX: Duration = Duration::from_secs(8);
+/// For a worker that has closed its connection to refuse another, which its kernel does at once.
+const REDIAL_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// An attempt that got no reply.
+struct Lost {
+    cause: Unreachable,
+    /// The worker's process ended after the attempt was sent.
+    has_ended: bool,
+}
+
+impl Lost {
+    /// A worker that is paused or cut off is silent, and one that was dead already refuses the call. A connection can
+    /// also be reset under a worker that lives, so it is dialled again.
+    async fn examine(cause: Unreachable, peer: Peer, abort: Abort) -> Lost {
+        let has_ended = cause.sign == Sign::Closed
+            && peer.call(&abort, REDIAL_TIMEOUT).await.is_err_and(|again| again.sign != Sign::Other);
+        Lost { cause, has_ended }
+    }
+}
+
+/// The I/O of one admitted query. Dropping it frees all that the query has on workers.
+pub struct QueryExecution {
+    pub(crate) workers: Workers,
+    pub(crate) live: Arc<Live>,
+    pub(crate) planned: Arc<Planned>,
+    forwarder: Forwarder,
+    quota: Quota,
+    supervisor: Supervisor,
+    sizes: Sizes,
+    /// Kept until the last row has been read.
+    permit: Permit,
+    admitted: Instant,
+    calls: FuturesUnordered<BoxFuture<'static, (AttemptId, Result<Report, Lost>)>>,
+    reservations: FxHashMap<AttemptId, Reservation>,
+    /// The attempts that are running or whose output is held.
+    on_workers: FxHashMap<AttemptId, WorkerId>,
+}
+
+impl QueryExecution {
+    pub fn new(
+        workers: Workers,
+        live: Arc<Live>,
+        planned: Arc<Planned>,
+        permit: Permit,
+        quota: Quota,
+    ) -> QueryExecution {
+        let sizes = planned.sizes(&workers.snapshot, planned.costs.ns_per_row());
+        QueryExecution {
+            supervisor: Supervisor::new(planned.graph.clone(), sizes.clone(), workers.settings.supervisor),
+            workers,
+            live,
+            planned,
+            forwarder: Forwarder::new(quota.empty_charge()),
+            quota,
+            sizes,
+            permit,
+            admitted: Instant::now(),
+            calls: FuturesUnordered::new(),
+            reservations: FxHashMap::default(),
+            on_workers: FxHashMap::default(),
+        }
+    }
+
+    pub async fn run(&mut self) -> Result<Rows> {
+        let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + TICK, TICK);
+        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let mut event = Event::Tick;
+        loop {
+            let now = Duration::from_micros(self.live.elapsed_us());
+            let mut undelivered = None;
+            let mut placed = None;
+            self.workers.just_cut.clear();
+            for action in self.supervisor.handle(now, event, &mut self.workers) {
+                match action {
+                    Action::Run(order) => {
+                        if placed.replace(order.task.fragment) != Some(order.task.fragment) {
+                            explain::note_placement(&self.live, order.task.fragment, &self.supervisor);
+                        }
+                        self.start(order)?
+                    }
+                    Action::Abort { attempt, worker } => self.abort(attempt, worker),
+                    Action::Fail(error) => return Err(error),
+                    Action::Deliver(delivery) => match self.deliver(delivery).await? {
+                        Ok(rows) => {
+                            self.learn();
+                            return Ok(rows);
+                        }
+                        Err(producer) => undelivered = Some(Event::Undelivered(producer)),
+                    },
+                }
+            }
+            event = match undelivered {
+                Some(event) => event,
+                None => tokio::select! {
+                    Some((attempt, reply)) = self.calls.next() => self.hear(attempt, reply)?,
+                    _ = ticks.tick() => Event::Tick,
+                },
+            };
+        }
+    }
+
+    fn start(&mut self, Order { attempt, worker, task, cause, inline_bytes_max }: Order) -> Result<()> {
+        let coordinator = self.workers.coordinator.clone();
+        let reservation = coordinator.fleet.reserve(worker, task.cost_us, cause);
+        let (job, input_sources) = self.job(&task)?;
+        let run = Run {
+            query: self.live.id,
+            fragment: task.fragment,
+            attempt,
+            coordinator: coordinator.address,
+            job,
+            assignment: task.assignment.clone(),
+            input_sources,
+            cost_us: task.cost_us,
+            limits: AttemptLimits {
+                inline_bytes_max,
+                memory_bytes_max: self.workers.settings.query_memory_bytes,
+                urgency: self.permit.urgency(),
+                timeout: self.fetch_timeout(),
+            },
+        };
+        let reply = reservation.peer.call(&run, self.timeout(TIMEOUT));
+        let (peer, abort) = (reservation.peer.clone(), Abort { query: self.live.id, attempt });
+        self.calls.push(Box::pin(async move {
+            match reply.await {
+                Ok(report) => (attempt, Ok(report)),
+                Err(cause) => (attempt, Err(Box::pin(Lost::examine(cause, peer, abort)).await)),
+            }
+        }));
+        self.on_workers.insert(attempt, worker);
+        self.note_start(&task, worker, cause, reservation.backlog_us);
+        self.reservations.insert(attempt, reservation);
+        Ok(())
+    }
+
+    fn timeout(&self, least: Duration) -> Duration {
+        self.admitted.elapsed().clamp(least, TIMEOUT_MAX)
+    }
+
+    /// How long a reader waits for a silent worker that holds its input. Losing an output costs more than a hedge.
+    fn fetch_timeout(&self) -> Duration {
+        self.timeout(2 * self.workers.coordinator.fleet.tracker().suspicion_timeout())
+    }
+
+    fn job(&mut self, task: &Task) -> Result<(Job, Vec<InputSource>)> {
+        let planned = self.planned.clone();
+        let program = &planned.graph.fragment(task.fragment).program;
+        if let Role::Relay { partitioned, .. } = task.role {
+            let sources = task.input_sources[0].as_ref().expect("a relay has sources");
+            let input_source =
+                self.rows_input_source(sources, &task.assignment, partitioned.then_some(&SplitBy::Repeat))?;
+            return Ok((Job::Relay { partitioned }, vec![input_source]));
+        }
+        let input_source = |(index, input): (usize, &Input)| match (input, &task.input_sources[index]) {
+            (Input::Scan(scan), _) => Ok(self.heads_input_source(scan, &task.assignment)),
+            (Input::Exchange { partitioned, .. }, sources) => {
+                let sources = sources.as_ref().expect("an exchange has sources");
+                self.rows_input_source(
+                    sources,
+                    &task.assignment,
+                    partitioned.then(|| program.split_by(index)),
+                )
+            }
+        };
+        let input_sources = program.inputs.iter().enumerate().map(input_source).collect::<Result<_>>()?;
+        Ok((Job::Fragment(planned.programs[task.fragment.index()].clone()), input_sources))
+    }
+
+    fn heads_input_source(&self, scan: &Scan, assignment: &Assignment) -> InputSource {
+        let state = &self.sizes.tables[&scan.table].buckets;
+        let buckets = if scan.replicated { vec![0] } else { assignment.partitions() };
+        let read = buckets.into_iter().filter(|bucket| scan.replicated || scan.buckets.contains(*bucket));
+        InputSource::Heads(
+            read.map(|bucket| (bucket, state[bucket as usize].head))
+                .filter(|(_, head)| *head != Head::EMPTY)
+                .collect(),
+        )
+    }
+
+    fn rows_input_source(
+        &mut self,
+        sources: &Arc<Sources>,
+        assignment: &Assignment,
+        split_by: Option<&SplitBy>,
+    ) -> Result<InputSource> {
+        let inline = self
+            .forwarder
+            .encoded(sources, || split_by.map(|split_by| Selection::new(assignment, split_by)))?;
+        let members = &self.workers.snapshot.workers;
+        let address = |worker: WorkerId| match members.get(worker.index()) {
+            Some(member) => member.address,
+            None => self.workers.coordinator.fleet.peer(worker).address(),
+        };
+        let materialized = sources
+            .materialized
+            .iter()
+            .map(|&(worker, attempt)| Source { worker, address: address(worker), attempt })
+            .collect();
+        Ok(InputSource::Rows { inline, materialized })
+    }
+
+    fn abort(&mut self, attempt: AttemptId, worker: WorkerId) {
+        self.reservations.remove(&attempt);
+        if self.on_workers.remove(&attempt).is_some() {
+            self.workers.coordinator.fleet.peer(worker).notify(&Abort { query: self.live.id, attempt });
+        }
+        let record = &mut self.live.record().attempts[attempt.0 as usize];
+        if record.state != AttemptState::Failed {
+            record.state = AttemptState::Aborted;
+            record.ended_us.get_or_insert(self.live.elapsed_us());
+        }
+    }
+
+    /// Records an attempt's reply, and turns it into an event for the supervisor.
+    fn hear(&mut self, attempt: AttemptId, reply: Result<Report, Lost>) -> Result<Event> {
+        let mut query = self.live.record();
+        let worker = query.attempts[attempt.0 as usize].worker;
+        let fleet = &self.workers.coordinator.fleet;
+        let has_ended = reply.as_ref().is_err_and(|lost| lost.has_ended);
+        let death = has_ended.then(|| fleet.tracker().zone_if_in_service(fleet.now(), worker)).flatten();
+        fleet.tracker().observe(worker, reply.as_ref().ok().map(|report| report.load));
+        let outcome =
+            reply.map_or_else(|lost| Err(Failure::Worker(lost.cause.into())), |report| report.outcome);
+        query.totals.cpu_us += outcome.as_ref().map_or(0, |done| done.usage.cpu_us);
+        let record = &mut query.attempts[attempt.0 as usize];
+        if self.reservations.remove(&attempt).is_some() {
+            self.permit.progress(record.cost_us);
+            record.ended_us = Some(self.live.elapsed_us());
+            record.state = if outcome.is_ok() { AttemptState::Done } else { AttemptState::Failed };
+        }
+        let done = match outcome {
+            Ok(done) => done,
+            Err(_) if let Some(zone) = death => return Ok(Event::Died(attempt, zone)),
+            Err(failure) => return Ok(Event::Failed(attempt, failure)),
+        };
+        (record.rows, record.bytes, record.usage) =
+            (done.output_stats.rows, done.output_stats.bytes, done.usage);
+        if !done.output_stats.is_materialized {
+            self.on_workers.remove(&attempt);
+        }
+        if let Some(rows) = done.inline {
+            self.forwarder.keep(attempt, rows)?;
+        }
+        Ok(Event::Done(attempt, done.output_stats))
+    }
+
+    fn note_start(&self, task: &Task, worker: WorkerId, cause: Cause, backlog_us: u64) {
+        let query = &mut *self.live.record();
+        let replaces = match cause {
+            Cause::First => None,
+            Cause::Retry { of } => Some((of, Trouble::Lost)),
+            Cause::Hedge { of, why: HedgeReason::Suspected } => Some((of, Trouble::Suspected)),
+            Cause::Hedge { of, why: HedgeReason::Straggler } => Some((of, Trouble::Straggler)),
+            Cause::Hedge { of, why: HedgeReason::Forced } => Some((of, Trouble::Forced)),
+        };
+        let (cause, count) = match cause {
+            Cause::First => (AttemptCause::First, &mut query.totals.instances),
+            Cause::Retry { .. } => (AttemptCause::Retry, &mut query.totals.retries),
+            Cause::Hedge { .. } => (AttemptCause::Hedge, &mut query.totals.hedges),
+        };
+        *count += 1;
+        query.attempts.push(AttemptRecord {
+            fragment: task.fragment,
+            worker,
+            is_relay: task.role != Role::Fragment,
+            cause,
+            replaces,
+            partitions: task.assignment.whole.len() as u32,
+            skew_splits: task.assignment.skew_splits.len() as u32,
+            cost_us: task.cost_us,
+            backlog_us,
+            started_us: self.live.elapsed_us(),
+            ended_us: None,
+            state: AttemptState::Running,
+            rows: 0,
+            bytes: 0,
+            usage: Usage::default(),
+        });
+    }
+
+    /// Corrects the plan's costs by the CPU time that its attempts really took. What they spent on streams is
+    /// left out: a dearer fragment gets more instances, and they would then need more streams.
+    /// How they differ among themselves corrects the workers' speed factors.
+    fn learn(&self) {
+        /// The part of the fixed cost that is spent inside an attempt, and so shows in its CPU time.
+        const FIXED_INSIDE_US: f64 = 0.4 * FIXED_COST_US as f64;
+        let mut estimated_and_observed_us = vec![(0.0, 0.0); self.sizes.ns_per_row.len()];
+        let mut samples = vec![Vec::new(); self.sizes.ns_per_row.len()];
+        let query = self.live.record();
+        for attempt in
+            query.attempts.iter().filter(|attempt| attempt.state == AttemptState::Done && !attempt.is_relay)
+        {
+            let (estimated_us, observed_us) = &mut estimated_and_observed_us[attempt.fragment.index()];
+            *estimated_us += (attempt.cost_us as f64 - f64::from(FIXED_COST_US)).max(0.0);
+            let cpu_us = attempt.usage.cpu_us.saturating_sub(attempt.usage.streams_us) as f64;
+            *observed_us += (cpu_us - FIXED_INSIDE_US).max(cpu_us / 4.0);
+            if attempt.skew_splits == 0 {
+                let sample =
+                    SpeedSample { worker: attempt.worker, cost_us: attempt.cost_us, cpu_us: cpu_us as u64 };
+                samples[attempt.fragment.index()].push(sample);
+            }
+        }
+        for samples in samples.iter().filter(|samples| samples.len() > 1) {
+            self.workers.coordinator.fleet.tracker().learn_speeds(samples);
+        }
+        for (fragment, (estimated_us, observed_us)) in (0..).map(FragmentId).zip(estimated_and_observed_us) {
+            if estimated_us >= 1.0 {
+                self.planned
+                    .costs
+                    .learn(fragment, self.sizes.ns_per_row[fragment.index()] * observed_us / estimated_us);
+            }
+        }
+    }
+}
+
+impl Drop for QueryExecution {
+    fn drop(&mut self) {
+        let mut workers: Vec<WorkerId> = self.on_workers.values().copied().collect();
+        workers.sort_unstable();
+        workers.dedup();
+        for worker in workers {
+            self.workers.coordinator.fleet.peer(worker).notify(&Release { query: self.live.id });
+        }
+        let ended_us = self.live.elapsed_us();
+        for attempt in
+            self.live.record().attempts.iter_mut().filter(|attempt| attempt.state == AttemptState::Running)
+        {
+            (attempt.state, attempt.ended_us) = (AttemptState::Aborted, Some(ended_us));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! A decoded fragment body, and one run of it.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::task::Poll;
+
+use berth_types::{Error, Result};
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream};
+use tokio_util::sync::CancellationToken;
+
+use crate::bounds::meter::{self, Meter, cancelled};
+use crate::bounds::repetition::portions;
+use crate::direct::{self, Flow, Step};
+use crate::operators::Operators;
+use crate::run::{Batches, Partitions, Request, Run};
+use crate::yielding::{Turn, yielding};
+use crate::{QueryMemory, codec, error};
+
+#[derive(Debug, Clone)]
+pub struct RunContext {
+    pub memory: QueryMemory,
+    pub cancel: CancellationToken,
+}
+
+/// May be run any number of times, also at once.
+pub struct FragmentPlan(Kind);
+
+enum Kind {
+    Direct(Arc<dyn Step>),
+    Operators(Operators),
+}
+
+impl FragmentPlan {
+    pub fn decode(bytes: &Bytes) -> Result<FragmentPlan> {
+        let node = codec::parse(bytes)?;
+        let decode = || match direct::compile(&node) {
+            Some(step) => Ok(FragmentPlan(Kind::Direct(step))),
+            None => Ok(FragmentPlan(Kind::Operators(Operators::new(&node)?))),
+        };
+        contain(|| meter::folding(decode))
+    }
+
+    /// Whether all its operators are our own.
+    pub fn is_direct(&self) -> bool {
+        matches!(self.0, Kind::Direct(..))
+    }
+
+    /// The batches that `open` gives must have the right types; names and nullability are put on here.
+    /// The output ends after its first error. Dropping it, or cancelling, frees all that the run holds.
+    pub fn run(
+        &self,
+        open: impl Fn(Request) -> Batches + Send + Sync + 'static,
+        partitions: Option<Partitions>,
+        context: &RunContext,
+    ) -> Result<Batches> {
+        if context.cancel.is_cancelled() {
+            return Err(cancelled());
+        }
+        let run = Run {
+            open: Arc::new(open),
+            partitions: partitions.map(Arc::new),
+            runtime: context.memory.runtime(),
+        };
+        let start = || match &self.0 {
+            Kind::Direct(step) => Ok(step.clone().start(&run, Vec::new())),
+            Kind::Operators(operators) => Ok(yielding(operators.start(run)?).boxed()),
+        };
+        Ok(supervised(contain(|| meter::folding(start))?, context))
+    }
+}
+
+pub(crate) fn supervised(output: Flow, context: &RunContext) -> Batches {
+    let mut output = Some(portions(output));
+    let mut meter = Some(Meter::new(&context.memory, context.cancel.clone()));
+    let mut turn = Turn::default();
+    let mut cancel = Box::pin(context.cancel.clone().cancelled_owned());
+    let batches = stream::poll_fn(move |cx| {
+        let Some(running) = &mut output else { return Poll::Ready(None) };
+        let polled = match cancel.poll_unpin(cx) {
+            Poll::Ready(()) => Err(cancelled()),
+            Poll::Pending => {
+                contain(|| Ok(meter::during(&mut meter, || turn.poll(|| running.poll_next_unpin(cx)))))
+            }
+        };
+        let next = match polled {
+            Ok(next) => std::task::ready!(next).map(|batch| batch.map_err(error)),
+            Err(cause) => Some(Err(cause)),
+        };
+        if !matches!(next, Some(Ok(_))) {
+            output = None;
+        }
+        Poll::Ready(next)
+    });
+    batches.boxed()
+}
+
+/// A panic in an operator fails its query, and no other.
+fn contain<T>(work: impl FnOnce() -> Result<T>) -> Result<T> {
+    catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|payload| Err(Error::from_panic(payload)))
+}

@@ -1,0 +1,57 @@
+//! LIKE for patterns that are only words and `%` signs, where Arrow would compile a regex for every batch.
+
+use berth_types::same_bytes;
+use datafusion::physical_expr::expressions::{LikeExpr, Literal};
+use memchr::memmem::Finder;
+
+pub(super) struct Words {
+    first: Vec<u8>,
+    between: Vec<Finder<'static>>,
+    last: Vec<u8>,
+    ignores_case: bool,
+    is_negated: bool,
+}
+
+impl Words {
+    pub fn of(like: &LikeExpr) -> Option<Words> {
+        let pattern = like.pattern().downcast_ref::<Literal>()?.value().try_as_str()??;
+        let ignores_case = like.case_insensitive();
+        if pattern.contains(['_', '\\']) || ignores_case && !pattern.is_ascii() {
+            return None;
+        }
+        let pattern = if ignores_case { &pattern.to_ascii_lowercase() } else { pattern };
+        let [first, between @ .., last] = &pattern.split('%').collect::<Vec<_>>()[..] else { return None };
+        let between = between.iter().map(|word| Finder::new(word).into_owned()).collect();
+        let [first, last] = [first, last].map(|word| word.as_bytes().to_vec());
+        Some(Words { first, between, last, ignores_case, is_negated: like.negated() })
+    }
+
+    /// Whether Arrow has no quick way of its own.
+    pub fn would_need_regex(&self) -> bool {
+        let ends = [&self.first, &self.last].into_iter().filter(|word| !word.is_empty());
+        self.ignores_case || ends.count() + self.between.len() > 1
+    }
+
+    /// `None` if that depends on the case of letters beyond ASCII.
+    pub fn is_true_of(&self, text: &[u8]) -> Option<bool> {
+        let are_found = match self.ignores_case {
+            false => self.are_in(text),
+            true if text.is_ascii() => self.are_in(&text.to_ascii_lowercase()),
+            true => return None,
+        };
+        Some(are_found != self.is_negated)
+    }
+
+    fn are_in(&self, text: &[u8]) -> bool {
+        let Some((start, rest)) = text.split_at_checked(self.first.len()) else { return false };
+        let Some(middle) = rest.len().checked_sub(self.last.len()) else { return false };
+        let after = |rest: &'_ [u8], word: &Finder| word.find(rest).map(|at| at + word.needle().len());
+        same_bytes(start, &self.first)
+            && same_bytes(&rest[middle..], &self.last)
+            && self
+                .between
+                .iter()
+                .try_fold(0, |at, word| Some(at + after(&rest[at..middle], word)?))
+                .is_some()
+    }
+}

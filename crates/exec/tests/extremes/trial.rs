@@ -1,0 +1,124 @@
+//! Plans and runs statements under a small memory limit, cancels them soon, and sees what they took.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Once, mpsc};
+use std::time::Duration;
+
+use berth_exec::{FragmentPlan, InputNode, Memory, Request, RunContext, encode, error, physical, session};
+use berth_types::{Code, Result};
+use datafusion::catalog::MemTable;
+use datafusion::common::tree_node::{Transformed, TransformedResult};
+use datafusion::config::Dialect;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::prelude::SessionContext;
+use datafusion::sql::parser::Statement;
+use futures::executor::block_on;
+use futures::{StreamExt, stream};
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::heap;
+use crate::values::TABLE;
+
+const LIMIT_BYTES: usize = 64 << 20;
+/// What a thread holds without a reservation, and a buffer that has just doubled but is not yet written to.
+const SLACK_BYTES: usize = 80 << 20;
+const CANCEL_AFTER: Duration = Duration::from_millis(150);
+/// The promise. It is held against CPU time, which a busy machine does not stretch.
+const FREED_WITHIN: Duration = Duration::from_secs(10);
+const THREADS: usize = 8;
+
+/// Fails if any of them takes too much. Gives how each ended.
+pub fn run_all(statements: &[String]) -> Vec<Result<()>> {
+    let (next, breaches, outcomes) =
+        (AtomicUsize::new(0), Mutex::new(Vec::new()), Mutex::new(vec![Ok(()); statements.len()]));
+    static REGISTER: Once = Once::new();
+    REGISTER.call_once(|| {
+        let provider = MemTable::try_new(TABLE.schema(), vec![vec![]]).unwrap();
+        SessionContext::new_with_state(session()).register_table("x", Arc::new(provider)).unwrap();
+    });
+    let work = || {
+        let dir = tempfile::tempdir().unwrap();
+        let memory = Memory::new(usize::MAX, dir.path().into()).unwrap();
+        while let at = next.fetch_add(1, Relaxed)
+            && let Some(sql) = statements.get(at)
+        {
+            let (before, mut outcome) = (cpu_time(), Ok(()));
+            let peak_bytes = heap::peak_bytes(sql, || outcome = run(sql, &memory));
+            let used = cpu_time() - before;
+            if peak_bytes > LIMIT_BYTES + SLACK_BYTES || used > FREED_WITHIN || memory.used_bytes() > 0 {
+                breaches
+                    .lock()
+                    .unwrap()
+                    .push(format!("{} MiB and {used:.1?} in {sql:.300}", peak_bytes >> 20));
+            }
+            outcomes.lock().unwrap()[at] = outcome;
+        }
+    };
+    std::thread::scope(|scope| {
+        for _ in 0..THREADS {
+            std::thread::Builder::new().stack_size(16 << 20).spawn_scoped(scope, work).unwrap();
+        }
+    });
+    let breaches = breaches.into_inner().unwrap();
+    assert!(breaches.is_empty(), "\n{}", breaches.join("\n"));
+    outcomes.into_inner().unwrap()
+}
+
+fn run(sql: &str, memory: &Memory) -> Result<()> {
+    let planned = std::panic::catch_unwind(|| berth_exec::folding(|| block_on(plan(sql))));
+    let (body, inputs) = planned.unwrap_or_else(|payload| Err(berth_types::Error::from_panic(payload)))?;
+    let context = RunContext { memory: memory.query(LIMIT_BYTES), cancel: Default::default() };
+    let (_running, ended) = mpsc::channel::<()>();
+    let cancel = context.cancel.clone();
+    std::thread::spawn(move || {
+        _ = ended.recv_timeout(CANCEL_AFTER);
+        cancel.cancel();
+    });
+    let open =
+        move |request: Request| stream::iter([Ok(TABLE.project(&inputs[request.index]).unwrap())]).boxed();
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    runtime.block_on(async {
+        let mut batches = body.run(open, None, &context)?;
+        while let Some(rows) = batches.next().await {
+            // Whoever gets a batch copies it.
+            let bytes = berth_types::batch_bytes(&rows?);
+            drop(std::hint::black_box(Vec::<u8>::with_capacity(bytes)));
+        }
+        Ok(())
+    })
+}
+
+/// With the columns of `x` that each input reads.
+async fn plan(sql: &str) -> Result<(FragmentPlan, Vec<Vec<usize>>)> {
+    let session = session();
+    let mut statement = session.sql_to_statement(sql, &Dialect::PostgreSQL).map_err(error)?;
+    if let Statement::Statement(statement) = &mut statement {
+        berth_exec::respell(statement);
+    }
+    let plan =
+        session.statement_to_plan(statement).await.and_then(berth_exec::follow_numbers).map_err(error)?;
+    let mut inputs = Vec::new();
+    let plan = session.optimize(&plan).map_err(error)?.transform_up_with_subqueries(|node| match node {
+        LogicalPlan::TableScan(scan) if scan.table_name.table() == "x" => {
+            inputs.push(scan.projection.unwrap_or((0..TABLE.num_columns()).collect()));
+            Ok(Transformed::yes(InputNode::plan(inputs.len() - 1, scan.projected_schema, None)))
+        }
+        other => Ok(Transformed::no(other)),
+    });
+    let plan = physical(&plan.data().map_err(error)?).await?;
+    Ok((FragmentPlan::decode(&encode(plan)?)?, inputs))
+}
+
+/// Whether it got as far as to be run.
+pub fn was_run(outcome: &Result<()>) -> bool {
+    outcome.as_ref().err().is_none_or(|cause| {
+        !matches!(
+            cause.code,
+            Code::Syntax | Code::InvalidStatement | Code::UndefinedFunction | Code::UndefinedColumn
+        )
+    })
+}
+
+fn cpu_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap()
+}

@@ -1,0 +1,68 @@
+//! The newest assignment, in the form that upkeep asks questions of.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use berth_protocol::members::DesiredState;
+use berth_storage::{Intent, Vote};
+use berth_types::{CommitId, Head, Layout, ReplicaKey, TableId};
+
+/// Much longer than an assignment can be out of date, so that one which predates a move never drops the
+/// learner's copy.
+const READ_REPLICA_LIFETIME: Duration = Duration::from_secs(90);
+
+#[derive(Clone)]
+pub(crate) struct Current {
+    /// Its tables ascend by id, and their replicas by bucket.
+    pub desired_state: Arc<DesiredState>,
+    /// When the heartbeat was sent that last found it current.
+    pub confirmed_at: Instant,
+}
+
+impl Current {
+    pub fn new(mut desired_state: DesiredState, confirmed_at: Instant) -> Current {
+        desired_state.tables.sort_by_key(|assigned| assigned.table.id);
+        for assigned in &mut desired_state.tables {
+            assigned.replicas.sort_by_key(|replica| replica.bucket);
+        }
+        Current { desired_state: Arc::new(desired_state), confirmed_at }
+    }
+
+    pub fn heads(&self) -> Vec<(ReplicaKey, Head)> {
+        self.votes().map(|(key, vote)| (key, vote.head)).filter(|(_, head)| *head != Head::EMPTY).collect()
+    }
+
+    pub fn votes(&self) -> impl Iterator<Item = (ReplicaKey, Vote)> {
+        self.desired_state.tables.iter().flat_map(|assigned| {
+            assigned.replicas.iter().map(|replica| {
+                let key = ReplicaKey { table: assigned.table.id, bucket: replica.bucket };
+                (key, Vote { head: replica.head, watermark: replica.watermark })
+            })
+        })
+    }
+
+    fn table(&self, table: TableId) -> Option<&berth_protocol::members::AssignedTable> {
+        let tables = &self.desired_state.tables;
+        Some(&tables[tables.binary_search_by_key(&table, |assigned| assigned.table.id).ok()?])
+    }
+}
+
+impl Intent for Current {
+    fn is_dropped(&self, table: TableId) -> bool {
+        table < self.desired_state.next_table && self.table(table).is_none()
+    }
+
+    fn vote(&self, key: ReplicaKey) -> Option<Vote> {
+        let replicas = &self.table(key.table)?.replicas;
+        let replica = replicas[replicas.binary_search_by_key(&key.bucket, |replica| replica.bucket).ok()?];
+        Some(Vote { head: replica.head, watermark: replica.watermark })
+    }
+
+    fn may_still_win(&self, commit: CommitId) -> bool {
+        self.desired_state.fences.may_still_win(commit)
+    }
+
+    fn read_replica_lifetime(&self, table: TableId) -> Option<Duration> {
+        (self.table(table)?.table.layout != Layout::Replicated).then_some(READ_REPLICA_LIFETIME)
+    }
+}

@@ -1,0 +1,99 @@
+//! Asks a coordinator, every few seconds, what this worker should hold, and remembers how far it had got.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use berth_protocol::members::{CheckedIn, Heartbeat, Remember};
+use berth_rpc::Router;
+use berth_types::{Code, Error, Result};
+
+use crate::Replicas;
+use crate::desired_state::Current;
+
+const INTERVAL: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_millis(300);
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// For a coordinator that answers probes, and nothing else.
+const DEADLINE: Duration = Duration::from_secs(15);
+
+impl Replicas {
+    pub(crate) fn route_versions(self: &Arc<Self>, router: &mut Router) {
+        let this = self.clone();
+        router.on(move |Remember { to, version }| {
+            let this = this.clone();
+            async move {
+                this.check_addressee(to)?;
+                let remember = move || this.identity.remember_for_good(version);
+                tokio::task::spawn_blocking(remember).await.map_err(Error::internal)?
+            }
+        });
+    }
+
+    pub(crate) async fn keep_checking_in(self: &Arc<Self>) {
+        // Spreads the workers over the coordinators.
+        let mut turn = usize::from(rand::random::<u16>());
+        let mut last_failure = None;
+        loop {
+            let coordinators = self.config.coordinators.borrow().clone();
+            let outcome = match coordinators.get(turn % coordinators.len().max(1)) {
+                Some(&coordinator) => self.heartbeat(coordinator).await,
+                None => Err(Code::Unavailable.error("no coordinator is known yet")),
+            };
+            let pause = match outcome {
+                Ok(()) => {
+                    last_failure = None;
+                    INTERVAL
+                }
+                Err(error) => {
+                    if last_failure.is_none_or(|at: Instant| at.elapsed() > 30 * INTERVAL) {
+                        tracing::warn!(%error, "cannot check in, and will keep trying");
+                        last_failure = Some(Instant::now());
+                    }
+                    turn += 1;
+                    RETRY
+                }
+            };
+            tokio::time::sleep(pause.mul_f64(rand::random_range(0.75..1.25))).await;
+        }
+    }
+
+    async fn heartbeat(self: &Arc<Self>, coordinator: SocketAddr) -> Result<()> {
+        let held = self.current.borrow().clone();
+        let seen = self.identity.version();
+        let heartbeat = Heartbeat {
+            name: self.config.name.clone(),
+            zone: self.config.zone.clone(),
+            address: self.config.address,
+            cores: self.config.cores,
+            seen: self.identity.cluster().map(|cluster| (cluster, seen)),
+            settled: held.as_ref().map(|held| held.desired_state.stamp),
+            lagging: self.lagging.lock().iter().copied().collect(),
+            has_failed_disk: self.check_disk().is_err(),
+        };
+        let sent_at = Instant::now();
+        let CheckedIn { cluster, worker, desired_state } =
+            self.call_within(coordinator, &heartbeat, TIMEOUT, DEADLINE).await?;
+
+        let version = desired_state.as_ref().map(|desired_state| desired_state.version);
+        if version.is_some() || self.identity.joined() != Some((cluster, worker)) {
+            let this = self.clone();
+            let record = move || {
+                // A worker whose disk is full must still get its assignment, which lets it make room.
+                let remember = |version| this.identity.remember(version).ok();
+                this.identity.join(cluster, worker).map(|()| version.map(remember))
+            };
+            tokio::task::spawn_blocking(record).await.map_err(Error::internal)??;
+        }
+        if let Some(version) = version.filter(|version| *version < seen) {
+            return Err(Code::Unavailable
+                .error(format!("{coordinator} is at version {version}, behind this worker's {seen}")));
+        }
+        *self.coordinator.lock() = Some(coordinator);
+        self.current.send_replace(match desired_state {
+            Some(desired_state) => Some(Current::new(desired_state, sent_at)),
+            None => held.map(|held| Current { confirmed_at: sent_at, ..held }),
+        });
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use berth_rpc::{Call, Channel, Network, Router, Security, Server};
+use serde::{Deserialize, Serialize};
+
+#[derive(Serialize, Deserialize)]
+struct Echo {
+    after_ms: u64,
+    bytes: bytes::Bytes,
+}
+
+impl Call for Echo {
+    const NUMBER: u16 = 1;
+    const CHANNEL: Channel = Channel::Control;
+    type Reply = bytes::Bytes;
+}
+
+const LOCAL: Ipv4Addr = Ipv4Addr::LOCALHOST;
+const PATIENT: Duration = Duration::from_secs(60);
+
+fn echo(after_ms: u64, length: usize) -> Echo {
+    Echo { after_ms, bytes: (0..length).map(|index| index as u8).collect() }
+}
+
+fn start(build: &str) -> (berth_rpc::Peer, tokio::task::JoinHandle<()>) {
+    let server = Server::bind((LOCAL, 0).into(), Security::plain(build)).unwrap();
+    let peer = Network::new(LOCAL.into(), Security::plain("a")).peer(server.address());
+    let mut router = Router::default();
+    router.on(|echo: Echo| async move {
+        assert_ne!(echo.after_ms, u64::MAX, "asked to panic");
+        tokio::time::sleep(Duration::from_millis(echo.after_ms)).await;
+        echo.bytes
+    });
+    (peer, tokio::spawn(server.serve(router)))
+}
+
+#[tokio::test]
+async fn replies_find_their_calls_whatever_their_size_and_order() {
+    let (peer, _server) = start("a");
+    let calls = [echo(50, 0), echo(0, 9 << 20), echo(10, 5000), echo(0, 1)];
+    let replies = futures::future::join_all(calls.iter().map(|call| peer.call(call, PATIENT))).await;
+    for (call, reply) in calls.iter().zip(replies) {
+        assert!(reply.unwrap() == call.bytes);
+    }
+}
+
+#[tokio::test]
+async fn a_busy_peer_outlasts_any_timeout() {
+    let (peer, _server) = start("a");
+    assert!(peer.call(&echo(1500, 1), Duration::from_millis(300)).await.is_ok());
+}
+
+#[tokio::test]
+async fn a_silent_peer_fails_the_call() {
+    let deaf = std::net::TcpListener::bind((LOCAL, 0)).unwrap();
+    let peer = Network::new(LOCAL.into(), Security::plain("a")).peer(deaf.local_addr().unwrap());
+    let error = peer.call(&echo(0, 1), Duration::from_millis(300)).await.unwrap_err();
+    assert!(error.reason.contains("silent"), "{error}");
+    assert!(peer.silence() >= Duration::from_millis(300));
+}
+
+#[tokio::test]
+async fn a_peer_that_is_only_slow_to_accept_is_not_dialled_again() {
+    let starved = std::net::TcpListener::bind((LOCAL, 0)).unwrap();
+    let peer = Network::new(LOCAL.into(), Security::plain("a")).peer(starved.local_addr().unwrap());
+    for _ in 0..2 {
+        assert!(peer.call(&echo(0, 1), Duration::from_millis(2500)).await.is_err());
+    }
+    starved.set_nonblocking(true).unwrap();
+    assert_eq!(starved.incoming().map_while(Result::ok).count(), 1);
+}
+
+#[tokio::test]
+async fn a_panicking_handler_fails_the_call_and_the_next_one_dials_again() {
+    let (peer, _server) = start("a");
+    assert!(peer.call(&echo(u64::MAX, 1), PATIENT).await.is_err());
+    assert!(peer.call(&echo(0, 1), PATIENT).await.is_ok());
+}
+
+#[tokio::test]
+async fn other_builds_are_refused_by_name() {
+    let (peer, _server) = start("b");
+    let error = peer.call(&echo(0, 1), PATIENT).await.unwrap_err();
+    assert!(error.reason.contains("it is build b and this node is a"), "{error}");
+}

@@ -1,0 +1,288 @@
+//! The fragment graph: the scheduler's input, whether the planner cut it or a client did.
+//!
+//! A graph never says how many instances run, or where. Its one promise is that running a fragment's
+//! body over any shares that cover its partitions exactly once, in any number of runs, gives the right output.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Bucket, Error, FragmentId, GroupId, Result, TableId};
+
+/// Rows are hashed to this many partitions however wide the exchange is, so that its width can be chosen
+/// after its bytes are known. It divides evenly by most widths up to 600.
+pub const HASH_PARTITIONS: u32 = 2400;
+
+/// A query, cut into fragments.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Graph {
+    /// Each after all that it reads. The last, and no other, has [`Output::Result`].
+    pub fragments: Vec<Fragment>,
+}
+
+/// A part of a query that runs without moving rows: it reads tables and other fragments' outputs, and has one
+/// output.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Fragment {
+    pub name: String,
+    pub partitioning: Partitioning,
+    #[serde(with = "with_buckets")]
+    pub program: Arc<Program>,
+    #[serde(with = "crate::encoded_schema")]
+    pub schema: SchemaRef,
+    /// It neither joins nor generates rows, so its work is bounded by its input. A coordinator may run
+    /// such a fragment itself, if that input is small.
+    pub merges_only: bool,
+    /// The planner's guess at the CPU time for each row of its partitions, until one has been observed.
+    pub cost_ns_per_row: f64,
+    /// Likewise, what each skew split of a partition spends on finding its own rows among the partition's.
+    pub reread_ns_per_row: f64,
+    /// The planner's guess at its output, from which EXPLAIN sizes its readers.
+    pub estimated_rows: f64,
+    /// The operators, one on each line, for EXPLAIN.
+    pub outline: String,
+}
+
+/// What the partitions of a fragment's shares are.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Partitioning {
+    /// No input is partitioned: the body runs exactly once.
+    Single,
+    /// `buckets` holds every bucket that can give output: those that any scan reads, and those that a
+    /// bucket shuffle can send rows to. With one bucket or none, and no split, the body runs exactly once.
+    Buckets {
+        group: GroupId,
+        buckets: BucketSet,
+    },
+    Hash,
+}
+
+/// The buckets that pruning has left.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BucketSet {
+    #[default]
+    All,
+    /// Ascending.
+    Only(Vec<Bucket>),
+}
+
+/// All that an instance needs to know of its fragment.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Program {
+    /// An encoded physical plan, whose leaves name `inputs` by position. No input is named twice.
+    pub body: Bytes,
+    pub inputs: Vec<Input>,
+    pub output: Output,
+    /// Without one, no partition may be cut.
+    pub split: Option<Split>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub enum Input {
+    Scan(Scan),
+    /// Another fragment's output: the rows of the share's partitions if that output is partitioned, else all.
+    Exchange {
+        from: FragmentId,
+        partitioned: bool,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Scan {
+    pub table: TableId,
+    /// A replicated table is read whole by every run of the body, whatever the share.
+    pub replicated: bool,
+    /// The table's columns to read, in this order. May be empty, as for `count(*)`.
+    pub columns: Vec<usize>,
+    /// The position among those of the bucket key, if that is one integer, and the table's number of buckets.
+    pub bucket_key: Option<(usize, u32)>,
+    /// A worker is told the buckets of its own share, and so is spared this list.
+    #[serde(skip)]
+    pub buckets: BucketSet,
+    /// Rows outside any of these are skipped, NULLs too.
+    pub ranges: Vec<ColumnRange>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ColumnRange {
+    /// A position in the table, not in [`Scan::columns`].
+    pub column: usize,
+    pub low: Bound<Value>,
+    pub high: Bound<Value>,
+}
+
+/// A value as its column stores it. Floats have none: their order is too easy to get wrong.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Value {
+    /// An integer, an unscaled decimal, days, microseconds, or a boolean as 0 or 1.
+    Number(i128),
+    Text(String),
+}
+
+/// Where a fragment's rows go.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Output {
+    /// To the one instance of each reader.
+    Gather,
+    /// To every instance of each reader.
+    Broadcast,
+    Hash {
+        by: Vec<usize>,
+    },
+    /// To wherever the reader reads the bucket that these columns hash to.
+    BucketsOf {
+        group: GroupId,
+        buckets: u32,
+        by: Vec<usize>,
+    },
+    /// To the client, in order.
+    Result,
+}
+
+/// How one large partition may be cut into skew splits without changing the fragment's output.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Split {
+    /// One for each of [`Program::inputs`]. Inputs that are not partitioned are repeated.
+    pub by_input: Vec<SplitBy>,
+}
+
+/// What the skew splits of a partition read of one input.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SplitBy {
+    /// Every skew split reads all of the partition.
+    Repeat,
+    /// Each row goes to the skew split that these columns of the input hash to.
+    By(Vec<usize>),
+    /// Likewise, but no other input has to agree on the hash, so a scan may use a cheaper one.
+    Rows(Vec<usize>),
+}
+
+impl Graph {
+    /// What the scheduler relies on. A graph that broke one of these could lose or repeat rows unnoticed.
+    pub fn check(&self) -> Result<()> {
+        for (index, fragment) in self.fragments.iter().enumerate() {
+            if let Err(broken) = self.check_fragment(index, fragment) {
+                return Err(Error::internal(format!("fragment {} {broken}", fragment.name)));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_fragment(&self, index: usize, fragment: &Fragment) -> Result<(), &'static str> {
+        let Program { inputs, output, split, .. } = &*fragment.program;
+        let require = |holds: bool, broken| if holds { Ok(()) } else { Err(broken) };
+        let runs_once = match &fragment.partitioning {
+            Partitioning::Single => true,
+            Partitioning::Buckets { buckets: BucketSet::Only(buckets), .. } => {
+                buckets.len() <= 1 && split.is_none()
+            }
+            _ => false,
+        };
+        require((*output == Output::Result) == (index + 1 == self.fragments.len()), "is out of order")?;
+        require(*output != Output::Result || runs_once, "gives the result from several instances")?;
+        require(
+            split.as_ref().is_none_or(|split| split.by_input.len() == inputs.len()),
+            "has a malformed split",
+        )?;
+        for input in inputs {
+            let fits = match (input, &fragment.partitioning) {
+                (Input::Scan(_), Partitioning::Buckets { .. }) => true,
+                (Input::Scan(scan), _) => scan.replicated || scan.buckets == BucketSet::Only(Vec::new()),
+                (Input::Exchange { from, partitioned }, partitioning) => {
+                    require(from.index() < index, "reads a later fragment")?;
+                    match (&self.fragment(*from).program.output, partitioning) {
+                        (Output::Hash { .. }, Partitioning::Hash) => *partitioned,
+                        (Output::BucketsOf { group, .. }, Partitioning::Buckets { group: own, .. }) => {
+                            *partitioned && group == own
+                        }
+                        (Output::Gather | Output::Broadcast, _) => !*partitioned,
+                        _ => false,
+                    }
+                }
+            };
+            require(fits, "has an input that is partitioned otherwise")?;
+        }
+        Ok(())
+    }
+
+    pub fn fragment(&self, id: FragmentId) -> &Fragment {
+        &self.fragments[id.index()]
+    }
+
+    pub fn result(&self) -> &Fragment {
+        self.fragments.last().expect("a graph has a result fragment")
+    }
+}
+
+impl Program {
+    /// How a skew split is cut from this input.
+    pub fn split_by(&self, input: usize) -> &SplitBy {
+        self.split.as_ref().map_or(&SplitBy::Repeat, |split| &split.by_input[input])
+    }
+
+    pub fn scans(&self) -> impl Iterator<Item = &Scan> {
+        self.inputs.iter().filter_map(|input| match input {
+            Input::Scan(scan) => Some(scan),
+            Input::Exchange { .. } => None,
+        })
+    }
+}
+
+impl Input {
+    pub fn is_partitioned(&self) -> bool {
+        match self {
+            Input::Scan(scan) => !scan.replicated,
+            Input::Exchange { partitioned, .. } => *partitioned,
+        }
+    }
+}
+
+impl Output {
+    /// How many partitions rows are routed to, if they are routed.
+    pub fn partitions(&self) -> Option<u32> {
+        match self {
+            Output::Hash { .. } => Some(HASH_PARTITIONS),
+            Output::BucketsOf { buckets, .. } => Some(*buckets),
+            Output::Gather | Output::Broadcast | Output::Result => None,
+        }
+    }
+}
+
+impl BucketSet {
+    pub fn contains(&self, bucket: Bucket) -> bool {
+        match self {
+            BucketSet::All => true,
+            BucketSet::Only(buckets) => buckets.binary_search(&bucket).is_ok(),
+        }
+    }
+}
+
+/// A program with its scans' buckets, which its own encoding leaves out.
+mod with_buckets {
+    use serde::de::Error;
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(program: &Program, serializer: S) -> Result<S::Ok, S::Error> {
+        let buckets = program.inputs.iter().filter_map(|input| match input {
+            Input::Scan(scan) => Some(&scan.buckets),
+            Input::Exchange { .. } => None,
+        });
+        (program, buckets.collect::<Vec<_>>()).serialize(serializer)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Arc<Program>, D::Error> {
+        let (mut program, buckets) = <(Program, Vec<BucketSet>)>::deserialize(deserializer)?;
+        let mut buckets = buckets.into_iter();
+        for input in &mut program.inputs {
+            if let Input::Scan(scan) = input {
+                scan.buckets = buckets.next().ok_or_else(|| D::Error::missing_field("buckets"))?;
+            }
+        }
+        Ok(Arc::new(program))
+    }
+}

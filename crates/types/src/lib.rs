@@ -1,0 +1,32 @@
+//! The words that every other crate uses: tables, the fragment graph, shares, identifiers, errors and
+//! the bucket hash. Nothing here does I/O. `docs/glossary.md` explains the words.
+
+mod assignment;
+mod batch;
+mod bucket_map;
+pub mod encoded_schema;
+mod error;
+mod graph;
+pub mod hash;
+mod ids;
+mod link;
+mod runtime_filter;
+mod table;
+mod text;
+
+pub use assignment::{Assignment, Partition, SkewSplit};
+pub use batch::batch_bytes;
+pub use bucket_map::BucketMap;
+pub use error::{Code, Error, Result};
+pub use graph::{
+    BucketSet, ColumnRange, Fragment, Graph, HASH_PARTITIONS, Input, Output, Partitioning, Program, Scan,
+    Split, SplitBy, Value,
+};
+pub use ids::{
+    AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, QueryId, ReplicaKey,
+    TableId, Version, WorkerId, WriterId, Zone,
+};
+pub use link::{Depth, Link, SegmentId};
+pub use runtime_filter::{Cutoff, KeySet, RuntimeFilter, Test, TextTest};
+pub use table::{BucketState, Column, ColumnStats, ColumnType, Layout, Table, TableState, UTC};
+pub use text::{fingerprint, same_bytes, text_hash, text_hashes};

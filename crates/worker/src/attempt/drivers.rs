@@ -1,0 +1,263 @@
+//! Runs the body once for each of an attempt's drivers, and again in smaller drivers if it runs out of memory.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use berth_exchange::{Buffer, Builder, Selection};
+use berth_exec::{Batches, Partitions, Request, RunContext};
+use berth_types::{
+    Assignment, Bucket, Code, Error, Input, Result, RuntimeFilter, Scan, SplitBy, batch_bytes,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+
+use super::{Attempt, Ready, input_bytes};
+use crate::bodies::Prepared;
+
+/// A body reads this much at once before it knows how many rows its scans leave out.
+const FIRST_PART_BYTES: u64 = 8 << 20;
+/// How long a driver waits for other queries to give memory back, before its query is refused as busy.
+const MEMORY_WAIT_MAX: Duration = Duration::from_secs(20);
+/// The driver at the head of the queue may run for long, so the others try again this often.
+const MEMORY_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
+const MEMORY_RETRY_PAUSE: Duration = Duration::from_millis(20);
+
+/// What an attempt's drivers share.
+struct Drivers {
+    attempt: Arc<Attempt>,
+    prepared: Arc<Prepared>,
+    inputs: Arc<[Ready]>,
+    /// Each driver keeps its rows until it has ended, so that it can be run again at any point. That costs a copy.
+    is_careful: bool,
+    is_only_driver: bool,
+    partitions_in_first_part: usize,
+    /// The fewest partitions, from two up, with which a driver has run out of memory.
+    too_many_partitions: AtomicUsize,
+    /// A driver ran out of memory with some of its rows in the output.
+    is_spoiled: AtomicBool,
+    output: Mutex<Option<Builder>>,
+}
+
+enum Ran {
+    Whole,
+    /// None of its rows is in the output, so it can be run again.
+    ShortOfMemory(Error),
+}
+
+/// The output of all the drivers together, one for each of `assignments`.
+pub(super) async fn run(
+    attempt: &Arc<Attempt>,
+    prepared: &Arc<Prepared>,
+    inputs: Arc<[Ready]>,
+    assignments: &[Assignment],
+) -> Result<Buffer> {
+    let program = &prepared.program;
+    let partitioned_bytes = input_bytes(&program.inputs, &inputs, Input::is_partitioned).max(1);
+    let partitions_in_first_part =
+        (attempt.run.assignment.whole.len() as u64 * FIRST_PART_BYTES / partitioned_bytes).max(1) as usize;
+    let drivers = |is_careful| {
+        Arc::new(Drivers {
+            attempt: attempt.clone(),
+            prepared: prepared.clone(),
+            inputs: inputs.clone(),
+            is_careful,
+            is_only_driver: assignments.len() == 1,
+            partitions_in_first_part,
+            too_many_partitions: AtomicUsize::new(usize::MAX),
+            is_spoiled: AtomicBool::new(false),
+            output: Mutex::new(Some(attempt.builder(program.output.partitions().is_some()))),
+        })
+    };
+    let quick = drivers(false);
+    match quick.run_all(assignments).await {
+        Err(error) if error.code == Code::OutOfMemory && quick.is_spoiled.load(Relaxed) => {
+            drop(quick);
+            drivers(true).run_all(assignments).await
+        }
+        output => output,
+    }
+}
+
+impl Drivers {
+    async fn run_all(self: &Arc<Self>, assignments: &[Assignment]) -> Result<Buffer> {
+        let Attempt { worker, account, .. } = &*self.attempt;
+        if assignments.len() == 1 || worker.cpu.threads() == 1 {
+            for assignment in assignments {
+                self.clone().run(assignment.clone()).await?;
+            }
+        } else {
+            let running = stream::iter(assignments.to_vec())
+                .map(|assignment| worker.cpu.spawn(account.clone(), self.clone().run(assignment)));
+            let ended = running.buffer_unordered(worker.cpu.threads()).map(Result::flatten);
+            ended.try_collect::<()>().await?;
+        }
+        let output = self.output.lock().take().expect("the output is taken once");
+        output.finish()
+    }
+
+    /// Drivers are sized by a guess. One that runs out of memory is run in halves, and at the last with none of
+    /// the query's other drivers beside it.
+    async fn run(self: Arc<Self>, assignment: Assignment) -> Result<()> {
+        let (mut pending, mut is_everything) = (vec![assignment], self.is_only_driver);
+        while let Some(mut assignment) = pending.pop() {
+            let partitions = assignment.whole.len();
+            if partitions < self.too_many_partitions.load(Relaxed) {
+                let beside_others = self.attempt.room.read().await;
+                let Ran::ShortOfMemory(_) = self.run_once(&assignment, is_everything).await? else {
+                    continue;
+                };
+                drop(beside_others);
+                self.too_many_partitions.fetch_min(partitions.max(2), Relaxed);
+            }
+            if partitions >= 2 {
+                is_everything = false;
+                pending.extend([Assignment::of(assignment.whole.split_off(partitions / 2)), assignment]);
+                continue;
+            }
+            self.run_alone(&assignment, is_everything).await?;
+        }
+        Ok(())
+    }
+
+    /// Runs a driver with none of the query's others beside it. If other queries have the memory that it needs,
+    /// it queues for that: drivers that all tried again at once would only take it from each other.
+    async fn run_alone(self: &Arc<Self>, assignment: &Assignment, is_everything: bool) -> Result<()> {
+        let _alone = self.attempt.room.write().await;
+        let (began, mut first_in_queue) = (Instant::now(), None);
+        while let Ran::ShortOfMemory(error) = self.run_once(assignment, is_everything).await? {
+            let error = self.attempt.memory.busy_if_crowded_out(error);
+            if error.code != Code::Busy || began.elapsed() > MEMORY_WAIT_MAX {
+                return Err(error);
+            }
+            match first_in_queue {
+                None => {
+                    first_in_queue =
+                        timeout(MEMORY_QUEUE_TIMEOUT, self.attempt.worker.memory_queue.lock()).await.ok()
+                }
+                Some(_) => sleep(MEMORY_RETRY_PAUSE.max(began.elapsed() / 8)).await,
+            }
+        }
+        Ok(())
+    }
+
+    async fn run_once(self: &Arc<Self>, assignment: &Assignment, is_everything: bool) -> Result<Ran> {
+        let Prepared { program, body } = &*self.prepared;
+        let read_bytes = Arc::new(AtomicU64::new(0));
+        let partitions = (assignment.skew_splits.is_empty()
+            && assignment.whole.len() > self.partitions_in_first_part)
+            .then(|| Partitions {
+                count: assignment.whole.len(),
+                in_first_part: self.partitions_in_first_part,
+                partitioned: program.inputs.iter().map(Input::is_partitioned).collect(),
+            });
+        let (drivers, assignment, counter) = (self.clone(), assignment.clone(), read_bytes.clone());
+        let open = move |Request { index, part, runtime_filters }| {
+            let counter = counter.clone();
+            let count = move |batch: &_| _ = counter.fetch_add(batch_bytes(batch) as u64, Relaxed);
+            let part = part.map(|part| Assignment::of(assignment.whole[part].iter().copied()));
+            let rows = drivers.input(
+                index,
+                part.as_ref().unwrap_or(&assignment),
+                is_everything && part.is_none(),
+                runtime_filters,
+            );
+            rows.inspect_ok(count).boxed()
+        };
+        let context = RunContext { memory: self.attempt.memory.clone(), cancel: self.attempt.cancel.clone() };
+        let (mut batches, mut has_output) = (body.run(open, partitions, &context)?, false);
+        let mut batches = stream::poll_fn(|context| match self.attempt.outgrown(read_bytes.load(Relaxed)) {
+            Some(error) => Poll::Ready(Some(Err(error))),
+            None => batches.poll_next_unpin(context),
+        });
+        let give =
+            |routed| self.output.lock().as_mut().expect("lanes end before the output is taken").push(routed);
+        let mut kept = self.is_careful.then(|| self.attempt.builder(program.output.partitions().is_some()));
+        while let Some(batch) = batches.next().await {
+            let batch = match batch {
+                Err(error) if error.code == Code::OutOfMemory && !has_output => {
+                    return Ok(Ran::ShortOfMemory(error));
+                }
+                batch => batch.inspect_err(|_| self.is_spoiled.store(true, Relaxed))?,
+            };
+            let routed = berth_exchange::route(&batch, &program.output)?;
+            match &mut kept {
+                Some(kept) => kept.push(routed)?,
+                None => {
+                    has_output |= batch.num_rows() > 0;
+                    give(routed)?
+                }
+            }
+        }
+        for routed in
+            kept.map(Builder::finish).transpose()?.into_iter().flat_map(|kept| Arc::new(kept).read(None))
+        {
+            give(routed?)?;
+            tokio::task::yield_now().await;
+        }
+        Ok(Ran::Whole)
+    }
+
+    fn input(
+        &self,
+        index: usize,
+        assignment: &Assignment,
+        is_everything: bool,
+        runtime_filters: Vec<RuntimeFilter>,
+    ) -> Batches {
+        let program = &self.prepared.program;
+        match (&self.inputs[index], &program.inputs[index]) {
+            (Ready::Buckets(buckets, contents), Input::Scan(scan)) => {
+                let attempt = self.attempt.clone();
+                let wanted = buckets_to_read(scan, assignment, is_everything, &runtime_filters);
+                let mut scanner =
+                    attempt.worker.replicas.scan(contents.clone(), scan).through(runtime_filters);
+                if let Some(wanted) = wanted {
+                    scanner = scanner.only(
+                        wanted.iter().filter_map(|partition| buckets.binary_search(partition).ok()).collect(),
+                    );
+                }
+                if let (&[skew_split], SplitBy::Rows(by)) =
+                    (assignment.skew_splits.as_slice(), program.split_by(index))
+                {
+                    scanner = scanner.skew_split(skew_split, by);
+                }
+                let batches = stream::iter(scanner).inspect_ok(move |batch| {
+                    _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed)
+                });
+                match (assignment.skew_splits.as_slice(), program.split_by(index).clone()) {
+                    (&[skew_split], SplitBy::By(by)) if !scan.replicated => batches
+                        .map(move |batch| berth_exchange::keep_skew_split(&batch?, &by, skew_split))
+                        .boxed(),
+                    _ => batches.boxed(),
+                }
+            }
+            (Ready::Rows(rows), input) if input.is_partitioned() => {
+                let selection = (!is_everything).then(|| Selection::new(assignment, program.split_by(index)));
+                stream::iter(rows.clone().read(selection)).map_ok(berth_exchange::without_partitions).boxed()
+            }
+            (Ready::Rows(rows), _) => stream::iter(rows.clone().read(None)).boxed(),
+            (Ready::Buckets(..), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
+        }
+    }
+}
+
+/// `None` for all that the attempt has. A join with few keys needs only the buckets that those hash to.
+fn buckets_to_read(
+    scan: &Scan,
+    assignment: &Assignment,
+    is_everything: bool,
+    runtime_filters: &[RuntimeFilter],
+) -> Option<Vec<Bucket>> {
+    let own = (!scan.replicated && !is_everything).then(|| assignment.partitions().to_vec());
+    let Some((key, buckets)) = scan.bucket_key else { return own };
+    let mut on_key = runtime_filters.iter().filter(|runtime_filter| runtime_filter.column == key);
+    match (on_key.find_map(|runtime_filter| runtime_filter.buckets(buckets, assignment.whole.len())), own) {
+        (Some(keyed), Some(own)) => {
+            Some(own.into_iter().filter(|partition| keyed.binary_search(partition).is_ok()).collect())
+        }
+        (keyed, own) => keyed.or(own),
+    }
+}
