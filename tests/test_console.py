@@ -200,18 +200,20 @@ def test_a_query_names_the_paused_worker_that_held_it_up(start_cluster, page):
     expected, paused = fill(cluster), cluster.workers[1]
     log_in(page, cluster.coordinators[0], "queries")
     with cluster.connect() as connection:
-        connection.execute("SET berth.replica_choice = 'random'")  # so that every worker has a share
+        connection.execute("SET berth.replica_choice = 'random'")  # so that every worker has an assignment
         paused.pause()
         try:
             assert connection.execute("SELECT count(*), sum(n) FROM numbers").fetchone() == expected
-            page.get_by_label("Retried or raced").check()
+            page.get_by_label("Retried or hedged").check()
             page.get_by_role("link", name="count(*)").click()
-            expect(page.locator(".findings")).to_contain_text(re.compile(f"{paused.name} (went silent|fell behind)"))
+            expect(page.locator(".findings")).to_contain_text(
+                re.compile(f"{paused.name} (stopped answering|fell behind)")
+            )
             expect(page.locator(".node")).to_have_count(2)
             page.locator("button.lane", has_text="↳").first.click()
-            expect(page.locator(".attempt")).to_contain_text("so its share was raced")
+            expect(page.locator(".attempt")).to_contain_text("so its assignment was hedged")
             page.get_by_role("link", name="Cluster").click()
-            expect(page.get_by_role("img", name=re.compile(f"{paused.name}: (silent|down)"))).to_be_visible()
+            expect(page.get_by_role("img", name=re.compile(f"{paused.name}: (suspected|down)"))).to_be_visible()
             expect(figure(page, "Out of reach")).to_have_text("32")
         finally:
             paused.resume()

@@ -21,7 +21,7 @@ ROWS, KEYS = 60_000, 6
 SLOW_JOIN = "SELECT count(*) FROM pairs a JOIN pairs b ON a.k = b.k AND (a.n + b.n) % 2 = 0"
 SLOW_JOINS = {
     "relay": (SLOW_JOIN.replace("a.k = b.k", "a.other = b.other"), "shuffle", "role = 'relay'"),
-    "piece": (SLOW_JOIN, "colocated", "pieces > 0 AND state = 'running'"),
+    "piece": (SLOW_JOIN, "colocated", "skew_splits > 0 AND state = 'running'"),
 }
 
 
@@ -57,7 +57,9 @@ def test_an_outer_join_to_a_hot_key_outlives_the_holder_of_a_piece(start_cluster
     with cluster.connect() as db, ThreadPoolExecutor() as pool:
         db.execute("SET berth.always_split = on; SET berth.skew_splitting = always")
         answer = pool.submit(lambda: db.execute(sql).fetchall())
-        running = f"SELECT worker FROM system.instances WHERE fragment = '{stage}' AND pieces > 0 AND state = 'running'"
+        running = (
+            f"SELECT worker FROM system.instances WHERE fragment = '{stage}' AND skew_splits > 0 AND state = 'running'"
+        )
         [(name,), *_] = wait_until(lambda: cluster.sql(running), "a piece")
         cluster.node(name).kill()
         assert not answer.done(), "the loss came too late to matter"

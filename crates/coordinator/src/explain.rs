@@ -115,19 +115,19 @@ fn placement(instances: usize, reason: Reason) -> String {
     format!("{instances} instance{}: {reason}", if instances == 1 { "" } else { "s" })
 }
 
-/// Each share is a worker, its whole partitions and its skew splits.
+/// Each assignment is a worker, its whole partitions and its skew splits.
 fn assignments_on_workers(mut assignments: Vec<(WorkerId, usize, usize)>, snapshot: &Snapshot) -> String {
     assignments
         .sort_by_key(|&(worker, whole, skew_splits)| (std::cmp::Reverse((skew_splits, whole)), worker));
     let describe = |&(worker, whole, skew_splits): &(WorkerId, usize, usize)| match (whole, skew_splits) {
         (0, 0) => name(worker, snapshot),
         (_, 0) => format!("{} ({whole})", name(worker, snapshot)),
-        _ => format!("{} ({whole} + {skew_splits} pieces)", name(worker, snapshot)),
+        _ => format!("{} ({whole} + {skew_splits} skew splits)", name(worker, snapshot)),
     };
     let named: Vec<String> = assignments.iter().take(WORKERS_NAMED_MAX).map(describe).collect();
     match assignments.len() - named.len() {
-        0 => format!("workers (units): {}", named.join(", ")),
-        more => format!("workers (units): {} and {more} more", named.join(", ")),
+        0 => format!("workers (partitions): {}", named.join(", ")),
+        more => format!("workers (partitions): {} and {more} more", named.join(", ")),
     }
 }
 
@@ -141,7 +141,7 @@ fn measures(attempts: &[&AttemptRecord], streams: u64, snapshot: &Snapshot) -> [
     let assignments =
         done().map(|attempt| (attempt.worker, attempt.partitions as usize, attempt.skew_splits as usize));
     let totals = format!(
-        "time {}, cpu {}, rows scanned {}, rows {}, bytes sent {}, streams {streams}, retries {}, races {}",
+        "time {}, cpu {}, rows scanned {}, rows {}, bytes sent {}, streams {streams}, retries {}, hedges {}",
         time(ended_us - began_us),
         time(sum(|attempt| attempt.usage.cpu_us)),
         sum(|attempt| attempt.usage.scanned_rows),
@@ -155,7 +155,7 @@ fn measures(attempts: &[&AttemptRecord], streams: u64, snapshot: &Snapshot) -> [
             (name(slowest.worker, snapshot), time(slowest.usage.cpu_us), slowest.usage.drivers);
         let mean = time(sum(took_us) / done().count() as u64);
         format!(
-            "slowest instance: {worker}, {} (cpu {cpu}, lanes {drivers}); mean {mean}",
+            "slowest instance: {worker}, {} (cpu {cpu}, drivers {drivers}); mean {mean}",
             time(took_us(slowest))
         )
     });

@@ -36,8 +36,8 @@ impl Metrics {
         );
         registry.register("berth_queued_seconds", "The wait for admission", metrics.queued_seconds.clone());
         registry.register("berth_placed_instances", "First attempts", metrics.instances.clone());
-        registry.register("berth_retries", "Attempts that redid lost work", metrics.retries.clone());
-        registry.register("berth_hedges", "Attempts that raced a slow one", metrics.hedges.clone());
+        registry.register("berth_retries", "Attempts that retried lost work", metrics.retries.clone());
+        registry.register("berth_hedges", "Attempts that hedged a slow one", metrics.hedges.clone());
         metrics
     }
 

@@ -8,11 +8,11 @@ export function link({ query, workers }) {
   const attempts = query.attempts.map((attempt, id) => {
     const endUs = attempt.ended_us ?? query.elapsed_us;
     const worker = workers[attempt.worker] ?? { name: "a new worker", zone: "unknown" };
-    return { ...attempt, id, worker, endUs, tookUs: endUs - attempt.started_us, standIns: [] };
+    return { ...attempt, id, worker, endUs, tookUs: endUs - attempt.started_us, replacements: [] };
   });
   for (const attempt of attempts.filter((attempt) => attempt.replaces)) {
-    [attempt.original, attempt.trouble] = [attempts[attempt.replaces[0]], attempt.replaces[1]];
-    attempt.original.standIns.push(attempt);
+    [attempt.original, attempt.replaceReason] = [attempts[attempt.replaces[0]], attempt.replaces[1]];
+    attempt.original.replacements.push(attempt);
   }
   const byFragment = Map.groupBy(attempts, (attempt) => attempt.fragment);
   return query.fragments.map((fragment, index) =>
@@ -35,22 +35,22 @@ function measure(fragment, attempts) {
 
 export const workerNames = (attempts) => names([...new Set(attempts.map((attempt) => attempt.worker.name))]);
 
-/** What was wrong with an attempt that others stood in for. */
-export function troubleOf({ worker, standIns, state }) {
+/** What was wrong with an attempt that others replaced. */
+export function whyReplaced({ worker, replacements, state }) {
   return {
     Lost: state === "Failed" ? `${worker.name} failed` : `${worker.name}'s work was lost`,
-    Silent: `${worker.name} went silent`,
-    Lagging: `${worker.name} fell behind the others`,
-    Forced: `berth.hedging is set to race ${worker.name}`,
-  }[standIns[0].trouble];
+    Suspected: `${worker.name} stopped answering`,
+    Straggler: `${worker.name} fell behind the others`,
+    Forced: `berth.hedging is set to hedge ${worker.name}`,
+  }[replacements[0].replaceReason];
 }
 
-export function outcome({ state, standIns, cause, original }) {
-  if (state === "Aborted" && (cause === "Race" || standIns.some((other) => other.state === "Done"))) {
+export function outcome({ state, replacements, cause, original }) {
+  if (state === "Aborted" && (cause === "Hedge" || replacements.some((other) => other.state === "Done"))) {
     return "superseded";
   }
-  if (state === "Done" && cause === "Race")
-    return original.state === "Done" ? "done, but not needed" : "won its race";
+  if (state === "Done" && cause === "Hedge")
+    return original.state === "Done" ? "done, but not needed" : "finished first";
   return { Running: "running", Done: "done", Failed: "failed", Aborted: "stopped" }[state];
 }
 
@@ -58,8 +58,8 @@ function why(attempt) {
   const { worker, original, fragment, backlog_us } = attempt;
   const chosen = `${worker.name} had ${backlog_us ? time(backlog_us) : "nothing"} in flight when it was chosen.`;
   if (original) {
-    const verb = attempt.cause === "Race" ? "raced" : "redone";
-    return `${troubleOf(original)}, so its share was ${verb} on ${plural(original.standIns.length, "worker")}. ${chosen}`;
+    const verb = attempt.cause === "Hedge" ? "hedged" : "retried";
+    return `${whyReplaced(original)}, so its assignment was ${verb} on ${plural(original.replacements.length, "worker")}. ${chosen}`;
   }
   if (attempt.is_relay) return `It relays this fragment's input, so that fewer streams are needed. ${chosen}`;
   const mean = sum(fragment.firsts, (other) => other.backlog_us) / fragment.firsts.length;
@@ -68,7 +68,7 @@ function why(attempt) {
 }
 
 export function describe(attempt) {
-  const { worker, units, pieces, usage } = attempt;
+  const { worker, partitions, skew_splits, usage } = attempt;
   const measured = usage.wall_us > 0 && [
     ["On the CPU", time(usage.cpu_us)],
     ["Waiting on the worker", time(Math.max(0, usage.wall_us - usage.cpu_us))],
@@ -81,8 +81,8 @@ export function describe(attempt) {
     html("b", `${worker.name} · ${worker.zone} · ${outcome(attempt)}`),
     html("p.why", why(attempt)),
     facts([
-      units > 0 && ["Buckets or partitions", count(units)],
-      pieces > 0 && ["Pieces of large ones", count(pieces)],
+      partitions > 0 && ["Partitions", count(partitions)],
+      skew_splits > 0 && ["Skew splits", count(skew_splits)],
       ["Estimated CPU", time(attempt.cost_us)],
       ["Started at", time(attempt.started_us)],
       ["Took", time(attempt.tookUs)],

@@ -32,7 +32,7 @@ function heading({ coordinators, version, unready }, workers) {
     ),
     are(
       workers.filter((worker) => worker.state === "suspect"),
-      "silent",
+      "suspected",
     ),
     are(
       workers.filter((worker) => worker.lagging > 0),

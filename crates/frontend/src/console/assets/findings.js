@@ -1,6 +1,6 @@
 // Where a query's time went, in sentences: the costliest first.
 
-import { troubleOf, workerNames } from "./attempts.js";
+import { whyReplaced, workerNames } from "./attempts.js";
 import { count, plural, sum, time } from "./format.js";
 
 /** What took a smaller part of the query's time is not worth a sentence. */
@@ -14,16 +14,16 @@ export function findings(query, fragments) {
   const isPinned = fragments.length > 0;
   const startUs = query.attempts[0]?.started_us ?? (isPinned ? admittedUs : query.elapsed_us);
   const endUs = Math.max(admittedUs, ...ran.map((fragment) => fragment.endUs));
-  const spell = (us, title, detail) => ({ us, title: `${title} ${time(us)}.`, detail, tone: "first" });
-  const spells = [
-    spell(plannedUs, "Planning took", ""),
+  const phase = (us, title, detail) => ({ us, title: `${title} ${time(us)}.`, detail, tone: "first" });
+  const phases = [
+    phase(plannedUs, "Planning took", ""),
     {
-      ...spell(queuedUs, "It was queued for", "The cluster had as much in flight as it admits."),
+      ...phase(queuedUs, "It was queued for", "The cluster had as much in flight as it admits."),
       tone: "warn",
     },
-    spell(startUs - admittedUs, "Getting started took", "It read the newest version from the catalog."),
+    phase(startUs - admittedUs, "Getting started took", "It read the newest version from the catalog."),
     isPinned &&
-      spell(
+      phase(
         query.elapsed_us - endUs,
         "The result took",
         "It was merged on the coordinator and read by the client.",
@@ -31,7 +31,7 @@ export function findings(query, fragments) {
     ...ran.map(slowest),
     ...ran.map(slowestRelay),
   ];
-  const notable = spells.filter((spell) => spell && spell.us >= query.elapsed_us * NOTABLE_PART);
+  const notable = phases.filter((phase) => phase && phase.us >= query.elapsed_us * NOTABLE_PART);
   const all = [...recoveries(ran.flatMap((fragment) => fragment.attempts)), ...notable];
   return all.sort((a, b) => b.us - a.us).slice(0, FINDINGS_MAX);
 }
@@ -43,21 +43,21 @@ export function preparation({ planned_us, queued_us, elapsed_us, fragments, stat
   return { plannedUs: planned_us, queuedUs: isWaiting ? elapsed_us - planned_us : queued_us };
 }
 
-/** One for each kind of trouble, told by its worst case. */
+/** One for each reason for a replacement, told by its worst case. */
 function recoveries(all) {
-  const troubled = all.filter((attempt) => attempt.standIns.length > 0);
-  const kinds = Map.groupBy(troubled, (attempt) => attempt.standIns[0].trouble);
+  const troubled = all.filter((attempt) => attempt.replacements.length > 0);
+  const kinds = Map.groupBy(troubled, (attempt) => attempt.replacements[0].replaceReason);
   return [...kinds.values()].map((attempts) => {
-    const lostUs = (attempt) => attempt.standIns[0].started_us - attempt.started_us;
+    const lostUs = (attempt) => attempt.replacements[0].started_us - attempt.started_us;
     const worst = attempts.reduce((a, b) => (lostUs(b) > lostUs(a) ? b : a));
-    const { standIns } = worst;
-    const verb = standIns[0].cause === "Race" ? "raced" : "redone";
+    const { replacements } = worst;
+    const verb = replacements[0].cause === "Hedge" ? "hedged" : "retried";
     const others = attempts.length > 1 ? ` In all, ${count(attempts.length)} instances were ${verb}.` : "";
-    const ending = worst.state === "Done" && verb === "raced" ? ", but it finished first" : "";
+    const ending = worst.state === "Done" && verb === "hedged" ? ", but it finished first" : "";
     return {
       us: lostUs(worst),
-      title: `${troubleOf(worst)} in fragment ${worst.fragment.name}.`,
-      detail: `After ${time(lostUs(worst))} its share was ${verb} on ${workerNames(standIns)}${ending}.${others}`,
+      title: `${whyReplaced(worst)} in fragment ${worst.fragment.name}.`,
+      detail: `After ${time(lostUs(worst))} its assignment was ${verb} on ${workerNames(replacements)}${ending}.${others}`,
       tone: "warn",
     };
   });

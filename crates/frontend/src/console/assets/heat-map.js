@@ -21,7 +21,7 @@ export function heatMap(workers) {
   const legend = html(
     "span.keys",
     html("span.key", "0", html("i.ramp"), time(topUs)),
-    key("suspect", "silent"),
+    key("suspect", "suspected"),
     key("down", "down"),
     key("copying", "repairing or moving"),
   );
@@ -69,7 +69,7 @@ function cell(worker, size, topUs) {
   return element;
 }
 
-export const stateName = (worker) => (worker.state === "suspect" ? "silent" : worker.state);
+export const stateName = (worker) => (worker.state === "suspect" ? "suspected" : worker.state);
 
 const details = (worker) => [
   html("b", `${worker.name} · ${stateName(worker)}`),

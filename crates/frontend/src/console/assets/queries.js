@@ -8,7 +8,7 @@ const KINDS = {
   any: "All",
   running: "Running",
   slow: "Over 1 s",
-  recovered: "Retried or raced",
+  recovered: "Retried or hedged",
   failed: "Failed",
 };
 const HEADINGS = [
@@ -89,8 +89,8 @@ export function queriesPage(main, signal) {
 }
 
 function row(query) {
-  const { instances, retries, races, cpu_us, rows } = query.totals;
-  const recoveries = [retries && plural(retries, "retry", "retries"), races && plural(races, "race")];
+  const { instances, retries, hedges, cpu_us, rows } = query.totals;
+  const recoveries = [retries && plural(retries, "retry", "retries"), hedges && plural(hedges, "hedge")];
   return [
     statePill(query),
     html("a.sql", { href: `#/queries/${query.id}` }, query.text.slice(0, 400)),

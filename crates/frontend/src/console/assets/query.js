@@ -46,7 +46,7 @@ export function queryPage(main, signal, id) {
 }
 
 function summary(query, fragments) {
-  const { cpu_us, rows, instances, retries, races } = query.totals;
+  const { cpu_us, rows, instances, retries, hedges } = query.totals;
   const attempts = fragments.flatMap((fragment) => fragment.attempts);
   const workers = new Set(attempts.map((attempt) => attempt.worker)).size;
   const scanned = sum(
@@ -72,7 +72,7 @@ function summary(query, fragments) {
         figure("CPU on workers", time(cpu_us)),
         figure("Rows", count(rows), `of ${count(scanned)} scanned`),
         figure("Instances", count(instances), `on ${plural(workers, "worker")}`),
-        figure("Races", count(races), null, races ? "warn" : "plain"),
+        figure("Hedges", count(hedges), null, hedges ? "warn" : "plain"),
         figure("Retries", count(retries), null, retries ? "warn" : "plain"),
       ),
       html(

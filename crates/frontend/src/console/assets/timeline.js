@@ -1,5 +1,5 @@
 // Attempts against time. A few have a row each. Hundreds become a band of hairlines in the order in which
-// they ended, and only those that tell the story, the troubled and the last, keep rows of their own.
+// they ended, and only those that tell the story, the replaced and the last, keep rows of their own.
 
 import { describe, outcome } from "./attempts.js";
 import { html, key, percent, svg } from "./dom.js";
@@ -7,8 +7,8 @@ import { preparation } from "./findings.js";
 import { plural, roundUp, time } from "./format.js";
 
 const ROWS_MAX = 12;
-const STAND_IN_ROWS_MAX = 4;
-const TROUBLED_ROWS_MAX = 3;
+const REPLACEMENT_ROWS_MAX = 4;
+const REPLACED_ROWS_MAX = 3;
 const LAST_ROWS = 2;
 const BAND_PX_MAX = 80;
 
@@ -17,7 +17,7 @@ export const timelineKeys = () =>
     "span.keys",
     key("cpu", "CPU"),
     key("first.idle", "waiting"),
-    key("race", "race"),
+    key("hedge", "hedge"),
     key("retry", "retry"),
     key("aborted", "stopped"),
     key("failed", "failed"),
@@ -80,37 +80,37 @@ function section(fragment, scale) {
 
 function lanes(firsts, scale) {
   if (firsts.length <= ROWS_MAX) return byEnd(firsts).map((first) => lane(first, 0, scale));
-  const troubled = firsts.filter((attempt) => attempt.standIns.length > 0 || attempt.state === "Failed");
-  const last = byEnd(firsts.filter((attempt) => !troubled.includes(attempt))).slice(-LAST_ROWS);
-  const told = [...last, ...byEnd(troubled).slice(-TROUBLED_ROWS_MAX)];
+  const replaced = firsts.filter((attempt) => attempt.replacements.length > 0 || attempt.state === "Failed");
+  const last = byEnd(firsts.filter((attempt) => !replaced.includes(attempt))).slice(-LAST_ROWS);
+  const told = [...last, ...byEnd(replaced).slice(-REPLACED_ROWS_MAX)];
   const rest = firsts.filter((attempt) => !told.includes(attempt));
   return [band(rest, "instance", 0, scale), told.map((attempt) => lane(attempt, 0, scale))];
 }
 
 const byEnd = (attempts) => attempts.toSorted((a, b) => a.endUs - b.endUs);
-const withStandIns = (attempts) =>
-  attempts.flatMap((attempt) => [attempt, ...withStandIns(attempt.standIns)]);
+const withReplacements = (attempts) =>
+  attempts.flatMap((attempt) => [attempt, ...withReplacements(attempt.replacements)]);
 const cpuPart = (attempt) => Math.min(1, attempt.usage.cpu_us / Math.max(1, attempt.tookUs));
 const indent = (depth) => ({ "--depth": Math.min(depth, 3) });
 
 function kind({ state, cause }) {
   return (
     { Failed: "failed", Aborted: "aborted" }[state] ??
-    { First: "first.idle", Race: "race", Retry: "retry" }[cause]
+    { First: "first.idle", Hedge: "hedge", Retry: "retry" }[cause]
   );
 }
 
 function lane(attempt, depth, scale) {
-  const { worker, standIns, started_us, tookUs } = attempt;
+  const { worker, replacements, started_us, tookUs } = attempt;
   const label = [depth > 0 && "↳ ", worker.name];
   const cpu = html("i.cpu", { style: { width: percent(cpuPart(attempt)) } });
-  const trouble = { Lost: "lost", Silent: "silent", Lagging: "lagging" }[standIns[0]?.trouble];
-  const word = trouble ?? (attempt.state === "Done" ? null : outcome(attempt));
+  const reason = { Lost: "lost", Suspected: "suspected", Straggler: "straggler" }[replacements[0]?.replaceReason];
+  const word = reason ?? (attempt.state === "Done" ? null : outcome(attempt));
   const own = row(
     "button",
     label,
     bar(kind(attempt), started_us, tookUs, scale, cpu),
-    [word && html(trouble || attempt.state === "Failed" ? "em.warn" : "em.plain", word), time(tookUs)],
+    [word && html(reason || attempt.state === "Failed" ? "em.warn" : "em.plain", word), time(tookUs)],
     {
       style: indent(depth),
       "aria-pressed": String(attempt === scale.selected),
@@ -118,13 +118,13 @@ function lane(attempt, depth, scale) {
       tip: () => describe(attempt),
     },
   );
-  if (standIns.length <= STAND_IN_ROWS_MAX)
-    return [own, standIns.map((other) => lane(other, depth + 1, scale))];
-  return [own, band(standIns, "stand-in", depth + 1, scale)];
+  if (replacements.length <= REPLACEMENT_ROWS_MAX)
+    return [own, replacements.map((other) => lane(other, depth + 1, scale))];
+  return [own, band(replacements, "replacement", depth + 1, scale)];
 }
 
 function band(members, noun, depth, { totalUs, select }) {
-  const attempts = withStandIns(byEnd(members));
+  const attempts = withReplacements(byEnd(members));
   const hairline = (attempt, y) => {
     const at = { x: (attempt.started_us / totalUs) * 1000, y, height: 1 };
     const width = Math.max(1, (attempt.tookUs / totalUs) * 1000);
