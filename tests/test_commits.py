@@ -273,7 +273,7 @@ def test_rows_that_were_never_committed_do_not_pass_for_those_of_a_later_commit(
         wait_until(lambda: reached.metric("berth_links"), "the link")
         coordinator.kill()
     reached.kill()
-    # In case it has checked in just now.
+    # In case it has sent a heartbeat just now.
     seen.write_bytes(seen_before)
     coordinator.restore_disk(old)
     for node in cluster.nodes:
@@ -305,7 +305,7 @@ def test_an_emptied_catalog_denies_no_table_before_a_worker_has_told_it(start_cl
         "SELECT table_name FROM information_schema.tables",
         "SELECT * FROM system.replicas",
     ]:
-        with pytest.raises(psycopg.errors.SystemError, match="no worker has checked in"):
+        with pytest.raises(psycopg.errors.SystemError, match="no worker has sent a heartbeat"):
             cluster.sql(statement)
     assert coordinator.is_healthy() and cluster.sql("SELECT name FROM system.workers") == []
 
@@ -319,7 +319,7 @@ def test_a_worker_that_was_emptied_with_the_catalog_does_not_make_it_a_new_clust
     for node in (coordinator, emptied):
         node.wipe()
         node.start(wait=node is coordinator)
-    wait_until(lambda: emptied.is_healthy() or "catalog is empty" in emptied.log.read_text(), "it to check in")
+    wait_until(lambda: emptied.is_healthy() or "catalog is empty" in emptied.log.read_text(), "its heartbeat")
     for statement in ["SELECT * FROM notes", "CREATE TABLE IF NOT EXISTS notes (id BIGINT)"]:
         with pytest.raises(psycopg.errors.SystemError, match="catalog is empty"):
             cluster.sql(statement)

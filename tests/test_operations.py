@@ -39,7 +39,7 @@ def test_a_stranger_cannot_join(cluster, tmp_path, has_certificate):
         (tmp_path / "own/authority.pem").write_bytes((cluster.dir / "credentials/authority.pem").read_bytes())
         flags += ["--credentials", tmp_path / "own"]
     with by_hand("worker", *flags, *ANY_PORTS):
-        wait_until(lambda: "cannot check in" in log.read_text(), "the refusal")
+        wait_until(lambda: "cannot send a heartbeat" in log.read_text(), "the refusal")
     assert cluster.sql("SELECT name FROM system.workers WHERE name = 'stranger'") == []
 
 

@@ -26,7 +26,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let callers = (0..callers.parse::<u32>()?).map(caller);
     let mut waits = futures::future::try_join_all(callers).await?.concat();
     waits.sort();
-    let at = |share: f64| waits[((waits.len() - 1) as f64 * share) as usize];
+    let at = |quantile: f64| waits[((waits.len() - 1) as f64 * quantile) as usize];
     println!("{} pins: p50 {:.2?}, p99 {:.2?}, longest {:.2?}", waits.len(), at(0.5), at(0.99), at(1.0));
     Ok(())
 }

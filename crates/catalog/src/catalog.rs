@@ -13,11 +13,11 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::format::{self, decode, encode};
-use crate::holds::Holds;
-use crate::log::{Log, Swap};
-use crate::sessions::{self, BEAT_EVERY, Heard, Session};
+use crate::log::{CasOutcome, Log};
+use crate::pins::Pins;
+use crate::sessions::{self, ObservedSession, RENEW_EVERY, Session};
 use crate::store::{self, Embedded, Etcd, Reply, Store, Transaction, Write};
-use crate::{Change, EtcdConfig, Hold, Presence, Roll, SessionId, Snapshot};
+use crate::{Change, EtcdConfig, Presence, SessionId, SessionList, Snapshot, VersionGuard};
 
 const READERS_MAX: usize = 4096;
 const READ_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -43,19 +43,19 @@ struct Shared {
     /// Locked for the whole of a beat.
     session: Mutex<Session>,
     /// Of those that succeeded.
-    last_beat_began: parking_lot::Mutex<Instant>,
+    last_renewal_began: parking_lot::Mutex<Instant>,
     /// Of a read or a beat.
     last_failed: parking_lot::Mutex<Instant>,
-    roll: ArcSwap<Roll>,
-    pins: Holds,
-    loads: Holds,
+    sessions: ArcSwap<SessionList>,
+    pins: Pins,
+    loads: Pins,
     trust: watch::Sender<Trust>,
 }
 
 /// A version that stays readable on the workers until this is dropped.
 pub struct Pinned {
     snapshot: Arc<Snapshot>,
-    _hold: Hold,
+    _guard: VersionGuard,
 }
 
 /// Whether the log is known to be no older than what the workers remember of it.
@@ -81,7 +81,7 @@ impl Catalog {
         let id = SessionId(rand::random());
         let session = Session {
             id,
-            beat: 0,
+            renewal: 0,
             oldest_pin: Version(0),
             oldest_load: Version(0),
             presence: None,
@@ -98,19 +98,19 @@ impl Catalog {
             log,
             id,
             session: Mutex::new(session),
-            last_beat_began: Instant::now().into(),
+            last_renewal_began: Instant::now().into(),
             last_failed: Instant::now().into(),
-            roll: ArcSwap::default(),
-            pins: Holds::default(),
-            loads: Holds::default(),
+            sessions: ArcSwap::default(),
+            pins: Pins::default(),
+            loads: Pins::default(),
             trust: watch::Sender::new(Trust::Confirmed),
         });
         // Before the first pin, so that any watermark that overlooks this session is below its pins.
-        shared.beat().await?;
+        shared.renew_lease().await?;
         let (readers, queue) = mpsc::channel(READERS_MAX);
         let mut tasks = JoinSet::new();
         tasks.spawn(shared.clone().serve_readers(queue));
-        tasks.spawn(shared.clone().keep_beating());
+        tasks.spawn(shared.clone().keep_renewing());
         Ok(Catalog { shared, readers, _tasks: Arc::new(tasks) })
     }
 
@@ -124,7 +124,10 @@ impl Catalog {
     pub async fn latest(&self) -> Result<Arc<Snapshot>> {
         let snapshot = self.sync().await?;
         match snapshot.workers.is_empty() {
-            true => Err(Code::Unavailable.error("no worker has checked in yet, so the tables are not known")),
+            true => {
+                Err(Code::Unavailable
+                    .error("no worker has sent a heartbeat yet, so the tables are not known"))
+            }
             false => Ok(snapshot),
         }
     }
@@ -151,26 +154,26 @@ impl Catalog {
 
     /// The cached version if the store vouched for it a moment ago, and otherwise [`Catalog::sync`].
     pub async fn recent(&self) -> Result<Arc<Snapshot>> {
-        let is_recent = self.shared.last_beat_began.lock().elapsed() < RECENT_FOR;
+        let is_recent = self.shared.last_renewal_began.lock().elapsed() < RECENT_FOR;
         if is_recent { Ok(self.cached()) } else { self.sync().await }
     }
 
     /// Like [`Catalog::sync`], and the watermark stays at or below it for as long as it is held.
     pub async fn pin(&self) -> Result<Pinned> {
         self.sync().await?;
-        let (snapshot, _hold) = self.shared.pins.take(&self.shared.log);
-        Ok(Pinned { snapshot, _hold })
+        let (snapshot, _guard) = self.shared.pins.take(&self.shared.log);
+        Ok(Pinned { snapshot, _guard })
     }
 
     /// Says that segments are being staged by the cached bucket maps or later ones. Moves that are planned
     /// from now on wait for it, since their learners would lack those segments.
-    pub fn begin_load(&self) -> Hold {
+    pub fn begin_load(&self) -> VersionGuard {
         self.shared.loads.take(&self.shared.log).1
     }
 
-    /// Appends `change` if `version` is still the newest. After [`Swap::Lost`] the cached snapshot is a
+    /// Appends `change` if `version` is still the newest. After [`CasOutcome::Lost`] the cached snapshot is a
     /// later one. After any error but [`Code::OutcomeUnknown`] it was not appended, and never will be.
-    pub async fn append(&self, version: Version, change: &Change) -> Result<Swap> {
+    pub async fn append(&self, version: Version, change: &Change) -> Result<CasOutcome> {
         self.confirmed().await?;
         let (shared, change) = (self.shared.clone(), change.clone());
         // It runs to its end even if the caller leaves, or the cached snapshot could miss what was written.
@@ -186,7 +189,7 @@ impl Catalog {
         let mut snapshot = self.sync().await?;
         for tries in 0..CHANGE_TRIES {
             let Some(change) = decide(&snapshot)? else { return Ok(None) };
-            if let Swap::Won(version) = self.append(snapshot.version, &change).await? {
+            if let CasOutcome::Won(version) = self.append(snapshot.version, &change).await? {
                 return Ok(Some(version));
             }
             if tries % 4 == 3 {
@@ -202,13 +205,13 @@ impl Catalog {
     pub async fn announce(&self, presence: Presence) {
         let address = presence.address;
         self.shared.session.lock().await.presence = Some(presence);
-        let roll = self.roll();
-        let is_earlier_run = |Heard { session, .. }: &&Heard| {
+        let sessions = self.sessions();
+        let is_earlier_run = |ObservedSession { session, .. }: &&ObservedSession| {
             session.id != self.session() && session.presence.as_ref().is_some_and(|it| it.address == address)
         };
         let announced = async {
-            self.shared.end_sessions(roll.all().filter(is_earlier_run).collect()).await?;
-            self.shared.beat().await
+            self.shared.end_sessions(sessions.all().filter(is_earlier_run).collect()).await?;
+            self.shared.renew_lease().await
         };
         if let Err(error) = announced.await {
             tracing::warn!(%error, "cannot announce this coordinator yet");
@@ -217,11 +220,11 @@ impl Catalog {
 
     /// Those that have been heard from in the last few seconds, by name.
     pub fn coordinators(&self) -> Vec<Presence> {
-        self.shared.roll.load().coordinators()
+        self.shared.sessions.load().coordinators()
     }
 
-    pub fn roll(&self) -> Arc<Roll> {
-        self.shared.roll.load_full()
+    pub fn sessions(&self) -> Arc<SessionList> {
+        self.shared.sessions.load_full()
     }
 
     pub fn session(&self) -> SessionId {
@@ -301,11 +304,11 @@ impl Shared {
         Err(refusal)
     }
 
-    async fn keep_beating(self: Arc<Self>) {
+    async fn keep_renewing(self: Arc<Self>) {
         let mut was_well = true;
         loop {
-            sleep(BEAT_EVERY).await;
-            let outcome = self.beat().await;
+            sleep(RENEW_EVERY).await;
+            let outcome = self.renew_lease().await;
             let is_superseded = outcome.as_ref().is_err_and(format::is_unknown);
             let outcome = self.noted(outcome);
             match &outcome {
@@ -319,25 +322,25 @@ impl Shared {
         }
     }
 
-    async fn beat(&self) -> Result<()> {
+    async fn renew_lease(&self) -> Result<()> {
         let mut session = self.session.lock().await;
         let began = Instant::now();
-        session.beat += 1;
+        session.renewal += 1;
         session.oldest_pin = self.pins.oldest(&self.log);
         session.unpinned = self.pins.gaps(&self.log);
         session.oldest_load = self.loads.oldest(&self.log);
         let writes = vec![Write::Put(self.id.key(), encode(&*session))];
-        let beat = Transaction { guard: None, writes, reads: vec![sessions::read_all()] };
-        let (version, reply) = self.log.sync_with(beat).await?;
-        let roll = Arc::new(self.roll.load().next(version, sessions_in(reply)?));
-        self.roll.store(roll.clone());
-        *self.last_beat_began.lock() = began;
-        self.end_sessions(roll.lapsed().collect()).await
+        let renewal = Transaction { guard: None, writes, reads: vec![sessions::read_all()] };
+        let (version, reply) = self.log.sync_with(renewal).await?;
+        let sessions = Arc::new(self.sessions.load().next(version, sessions_in(reply)?));
+        self.sessions.store(sessions.clone());
+        *self.last_renewal_began.lock() = began;
+        self.end_sessions(sessions.expired().collect()).await
     }
 
     /// Spares any that has beaten since it was read.
-    async fn end_sessions(&self, sessions: Vec<&Heard>) -> Result<()> {
-        for Heard { session, record, .. } in sessions {
+    async fn end_sessions(&self, sessions: Vec<&ObservedSession>) -> Result<()> {
+        for ObservedSession { session, record, .. } in sessions {
             let key = session.id.key();
             let writes = vec![Write::Delete(store::only(&key))];
             let guard = Some((key, Some(record.clone())));
@@ -363,8 +366,8 @@ impl Deref for Pinned {
 
 /// Where the coordinators are, for a worker that only knows etcd. Some may have stopped lately.
 pub async fn coordinators_in(config: EtcdConfig) -> Result<Vec<SocketAddr>> {
-    let roll = Roll::default().next(Version(0), read_sessions(&Etcd::new(&config).await?).await?);
-    Ok(roll.coordinators().iter().map(|presence| presence.address).collect())
+    let sessions = SessionList::default().next(Version(0), read_sessions(&Etcd::new(&config).await?).await?);
+    Ok(sessions.coordinators().iter().map(|presence| presence.address).collect())
 }
 
 async fn read_sessions(store: &dyn Store) -> Result<Vec<(Session, Vec<u8>)>> {

@@ -35,13 +35,13 @@ pub enum Change {
     /// Replaces a group's pending moves, which tells the learners to fetch and keep those buckets.
     PlanMoves {
         group: GroupId,
-        incoming: Vec<Incoming>,
+        incoming: Vec<PendingMove>,
     },
     /// The learners of these buckets hold the latest commit of every table in the group, and now vote.
     FinishMoves {
         group: GroupId,
         buckets: Vec<Bucket>,
-        ticket: Ticket,
+        waiter_id: WaiterId,
     },
     /// Takes the next writer id.
     RegisterWriter(SessionId),
@@ -52,7 +52,7 @@ pub enum Change {
     },
     /// Aborts all that these writers have not yet committed.
     RetireWriters(Vec<WriterId>),
-    TakeTurn(Turn),
+    RequestLock(LockRequest),
     /// No query reads a version before this one, and none will.
     Watermark(Version),
     /// A table that has no name until a commit publishes it, and is dropped once `owner` can no longer win. It takes
@@ -120,7 +120,7 @@ pub struct Joiner {
 
 /// A worker that keeps a bucket and is sent its commits, but does not vote yet.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Incoming {
+pub struct PendingMove {
     pub bucket: Bucket,
     /// The holder that it will replace. None if every bucket of the group is gaining a replica.
     pub from: Option<WorkerId>,
@@ -130,24 +130,24 @@ pub struct Incoming {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Ticket(pub u64);
+pub struct WaiterId(pub u64);
 
-impl From<CommitId> for Ticket {
-    fn from(commit: CommitId) -> Ticket {
-        Ticket(mix(commit.writer.0) ^ commit.sequence)
+impl From<CommitId> for WaiterId {
+    fn from(commit: CommitId) -> WaiterId {
+        WaiterId(mix(commit.writer.0) ^ commit.sequence)
     }
 }
 
-/// A place in the queue of those who keep losing the swap: see [`Place`](crate::Place).
+/// A place in the queue of those who keep losing the swap: see [`LockWaiter`](crate::Place).
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Turn {
-    pub ticket: Ticket,
+pub struct LockRequest {
+    pub waiter_id: WaiterId,
     pub tables: Vec<TableId>,
     /// How long others hold back once it is first.
     pub timeout: Duration,
 }
 
-impl Turn {
+impl LockRequest {
     pub(crate) fn touches(&self, tables: &[TableId]) -> bool {
         self.tables.iter().any(|table| tables.contains(table))
     }

@@ -3,26 +3,28 @@
 //! A [`Snapshot`] is a pure fold of the log. One compare-and-swap on the log's version appends a change
 //! that was checked against the snapshot at that very version, so nothing else needs an epoch or a lock.
 
+mod apply;
 mod catalog;
 mod change;
-mod fold;
+mod ddl;
 mod format;
 mod history;
-mod holds;
+mod lock_queue;
 mod log;
-mod naming;
+mod pins;
 mod sessions;
 mod snapshot;
 mod store;
 mod summary;
-mod turns;
 
 pub use catalog::{Catalog, Pinned, Trust, coordinators_in};
-pub use change::{BucketDelta, Change, Commit, Edit, Incoming, Joiner, NewGroup, TableDelta, Ticket, Turn};
-pub use holds::Hold;
-pub use log::Swap;
-pub use sessions::{Presence, Roll, SessionId};
+pub use change::{
+    BucketDelta, Change, Commit, Edit, Joiner, LockRequest, NewGroup, PendingMove, TableDelta, WaiterId,
+};
+pub use lock_queue::LockWaiter;
+pub use log::CasOutcome;
+pub use pins::VersionGuard;
+pub use sessions::{Presence, SessionId, SessionList};
 pub use snapshot::{Group, Member, MemberState, Registration, Snapshot};
 pub use store::{EtcdConfig, Tls};
 pub use summary::ColumnSummary;
-pub use turns::Place;

@@ -26,12 +26,12 @@ const CHECKPOINT: &str = "checkpoint";
 const CHUNK_BYTES: usize = 512 << 10;
 const ENTRIES_PER_READ: usize = 128;
 /// A swap whose outcome is in doubt is repeated, since the reply then shows who won.
-const SWAP_TRIES: usize = 3;
+const CAS_TRIES: usize = 3;
 const UPGRADE_TRIES: usize = 100;
 
 /// The outcome of a compare-and-swap that appends to the log.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Swap {
+pub enum CasOutcome {
     Won(Version),
     /// Another change took that place in the log.
     Lost,
@@ -49,11 +49,11 @@ struct Record {
     position: Position,
     /// Of the version that a change follows, or that a checkpoint is of.
     previous_nonce: u64,
-    body: Body,
+    payload: Payload,
 }
 
 #[derive(Serialize, Deserialize)]
-enum Body {
+enum Payload {
     Inline(Vec<u8>),
     Chunks(usize),
 }
@@ -62,14 +62,14 @@ impl Stored for Position {}
 impl Stored for Record {}
 
 #[derive(Default)]
-struct Folded {
+struct Applied {
     position: Position,
     snapshot: Arc<Snapshot>,
 }
 
 pub(crate) struct Log {
     pub store: Box<dyn Store>,
-    newest: ArcSwap<Folded>,
+    newest: ArcSwap<Applied>,
 }
 
 impl Log {
@@ -91,10 +91,13 @@ impl Log {
 
     async fn start_cluster(&self) -> Result<()> {
         let position = Position { version: Version(0), nonce: rand::random() };
-        let body = Body::Inline(encode(&Snapshot::empty(ClusterId(rand::random()))));
+        let payload = Payload::Inline(encode(&Snapshot::empty(ClusterId(rand::random()))));
         let writes = vec![
             Write::Put(TIP.into(), encode(&position)),
-            Write::Put(CHECKPOINT.into(), encode(&Record { position, previous_nonce: position.nonce, body })),
+            Write::Put(
+                CHECKPOINT.into(),
+                encode(&Record { position, previous_nonce: position.nonce, payload }),
+            ),
         ];
         let guard = Some((TIP.into(), None));
         self.store.transact(Transaction { guard, writes, reads: Vec::new() }).await.map(drop)
@@ -125,47 +128,47 @@ impl Log {
     /// Syncs within another transaction, and says which version that one saw.
     pub async fn sync_with(&self, mut transaction: Transaction) -> Result<(Version, Reply)> {
         let base = self.newest.load_full();
-        transaction.reads.extend(news_after(base.position.version));
+        transaction.reads.extend(tail_after(base.position.version));
         let mut reply = self.store.transact(transaction).await?;
-        let news = News::take_from(&mut reply)?;
-        let version = news.tip.version;
-        self.catch_up(base, news).await?;
+        let tail = Tail::take_from(&mut reply)?;
+        let version = tail.tip.version;
+        self.catch_up(base, tail).await?;
         Ok((version, reply))
     }
 
     /// Appends `change` if `version` is still the newest. Either way the cached snapshot moves on.
-    pub async fn append(&self, version: Version, change: &Change) -> Result<Swap> {
+    pub async fn append(&self, version: Version, change: &Change) -> Result<CasOutcome> {
         self.store.wait_for_room().await?;
         let base = self.newest.load_full();
         if base.position.version != version {
-            return Ok(Swap::Lost);
+            return Ok(CasOutcome::Lost);
         }
         let snapshot = Arc::new(base.snapshot.then(change)?);
         let position = Position { version: snapshot.version, nonce: rand::random() };
-        let body = self.store_body(position, encode(change)).await?;
-        let record = Record { position, previous_nonce: base.position.nonce, body };
-        let swap = Transaction {
+        let payload = self.store_payload(position, encode(change)).await?;
+        let record = Record { position, previous_nonce: base.position.nonce, payload };
+        let cas = Transaction {
             guard: Some((TIP.into(), Some(encode(&base.position)))),
             writes: vec![
                 Write::Put(TIP.into(), encode(&position)),
                 Write::Put(entry_key(position.version), encode(&record)),
             ],
-            reads: news_after(version).into(),
+            reads: tail_after(version).into(),
         };
-        let mut reply = self.store.transact(swap.clone()).await;
-        for _ in 1..SWAP_TRIES {
+        let mut reply = self.store.transact(cas.clone()).await;
+        for _ in 1..CAS_TRIES {
             if reply.is_err() {
-                reply = self.store.transact(swap.clone()).await;
+                reply = self.store.transact(cas.clone()).await;
             }
         }
-        let news = reply.and_then(|mut reply| News::take_from(&mut reply)).map_err(outcome_unknown)?;
-        match news.records.first().map(|record| record.position) {
+        let tail = reply.and_then(|mut reply| Tail::take_from(&mut reply)).map_err(outcome_unknown)?;
+        match tail.records.first().map(|record| record.position) {
             Some(winner) if winner == position => {
-                self.publish(&Arc::new(Folded { position, snapshot }));
-                Ok(Swap::Won(position.version))
+                self.publish(&Arc::new(Applied { position, snapshot }));
+                Ok(CasOutcome::Won(position.version))
             }
             Some(winner) if winner.version == position.version => {
-                self.catch_up(base, news).await.map(|()| Swap::Lost)
+                self.catch_up(base, tail).await.map(|()| CasOutcome::Lost)
             }
             Some(_) => Err(outcome_unknown("its place in the log has been trimmed since")),
             None => Err(rewritten()),
@@ -183,8 +186,8 @@ impl Log {
         }
         // Under a nonce of its own, since the change that made this version may have chunks too.
         let position = Position { nonce: rand::random(), ..newest.position };
-        let body = self.store_body(position, encode(&*newest.snapshot)).await?;
-        let record = Record { position, previous_nonce: newest.position.nonce, body };
+        let payload = self.store_payload(position, encode(&*newest.snapshot)).await?;
+        let record = Record { position, previous_nonce: newest.position.nonce, payload };
         let writes = vec![
             Write::Put(CHECKPOINT.into(), encode(&record)),
             Write::Delete(entry_key(Version(0))..entry_key(last)),
@@ -194,66 +197,66 @@ impl Log {
         self.store.transact(Transaction { guard, writes, reads: Vec::new() }).await.map(drop)
     }
 
-    async fn catch_up(&self, mut folded: Arc<Folded>, mut news: News) -> Result<()> {
-        let tip = news.tip;
+    async fn catch_up(&self, mut applied: Arc<Applied>, mut tail: Tail) -> Result<()> {
+        let tip = tail.tip;
         loop {
-            let next = Version(folded.position.version.0 + 1);
-            folded = match news.records.first() {
-                None if folded.position == news.tip => return Ok(()),
+            let next = Version(applied.position.version.0 + 1);
+            applied = match tail.records.first() {
+                None if applied.position == tail.tip => return Ok(()),
                 None => return Err(rewritten()),
-                Some(first) if first.position.version == next => self.fold(&folded, &news.records).await?,
+                Some(first) if first.position.version == next => self.replay(&applied, &tail.records).await?,
                 Some(_) => self.load_checkpoint().await?,
             };
-            if folded.snapshot.cluster != self.cached().cluster {
+            if applied.snapshot.cluster != self.cached().cluster {
                 return Err(rewritten());
             }
-            self.publish(&folded);
-            if folded.position.version >= tip.version {
+            self.publish(&applied);
+            if applied.position.version >= tip.version {
                 return Ok(());
             }
-            let reads = news_after(folded.position.version).into();
-            news = News::take_from(&mut self.store.transact(Transaction::reading(reads)).await?)?;
+            let reads = tail_after(applied.position.version).into();
+            tail = Tail::take_from(&mut self.store.transact(Transaction::reading(reads)).await?)?;
         }
     }
 
-    async fn fold(&self, base: &Folded, records: &[Record]) -> Result<Arc<Folded>> {
+    async fn replay(&self, base: &Applied, records: &[Record]) -> Result<Arc<Applied>> {
         let (mut position, mut snapshot) = (base.position, Snapshot::clone(&base.snapshot));
         for record in records {
             if record.previous_nonce != position.nonce {
                 return Err(rewritten());
             }
-            snapshot = snapshot.into_next(&self.load_body(record).await?).map_err(Error::internal)?;
+            snapshot = snapshot.into_next(&self.load_payload(record).await?).map_err(Error::internal)?;
             position = record.position;
         }
-        Ok(Arc::new(Folded { position, snapshot: Arc::new(snapshot) }))
+        Ok(Arc::new(Applied { position, snapshot: Arc::new(snapshot) }))
     }
 
-    fn publish(&self, folded: &Arc<Folded>) {
-        let is_news = |newest: &Folded| folded.position.version > newest.position.version;
-        self.newest.rcu(|newest| if is_news(newest) { folded.clone() } else { newest.clone() });
+    fn publish(&self, applied: &Arc<Applied>) {
+        let is_newer = |newest: &Applied| applied.position.version > newest.position.version;
+        self.newest.rcu(|newest| if is_newer(newest) { applied.clone() } else { newest.clone() });
     }
 
-    async fn load_checkpoint(&self) -> Result<Arc<Folded>> {
+    async fn load_checkpoint(&self) -> Result<Arc<Applied>> {
         let record: Record = decode(&self.read_one(CHECKPOINT).await?)?;
         let position = Position { nonce: record.previous_nonce, ..record.position };
-        Ok(Arc::new(Folded { position, snapshot: Arc::new(self.load_body(&record).await?) }))
+        Ok(Arc::new(Applied { position, snapshot: Arc::new(self.load_payload(&record).await?) }))
     }
 
-    async fn store_body(&self, position: Position, bytes: Vec<u8>) -> Result<Body> {
+    async fn store_payload(&self, position: Position, bytes: Vec<u8>) -> Result<Payload> {
         if bytes.len() <= CHUNK_BYTES {
-            return Ok(Body::Inline(bytes));
+            return Ok(Payload::Inline(bytes));
         }
         for (index, chunk) in bytes.chunks(CHUNK_BYTES).enumerate() {
             let write = Write::Put(chunk_key(position, index), chunk.to_vec());
             self.store.transact(Transaction::writing(vec![write])).await?;
         }
-        Ok(Body::Chunks(bytes.len().div_ceil(CHUNK_BYTES)))
+        Ok(Payload::Chunks(bytes.len().div_ceil(CHUNK_BYTES)))
     }
 
-    async fn load_body<T: Stored>(&self, record: &Record) -> Result<T> {
-        let chunks = match &record.body {
-            Body::Inline(bytes) => return decode(bytes),
-            Body::Chunks(chunks) => *chunks,
+    async fn load_payload<T: Stored>(&self, record: &Record) -> Result<T> {
+        let chunks = match &record.payload {
+            Payload::Inline(bytes) => return decode(bytes),
+            Payload::Chunks(chunks) => *chunks,
         };
         let mut bytes = Vec::new();
         for index in 0..chunks {
@@ -270,21 +273,21 @@ impl Log {
 }
 
 /// The tip, and the first of the entries after some version.
-struct News {
+struct Tail {
     tip: Position,
     records: Vec<Record>,
 }
 
-impl News {
-    /// From the end of a reply to [`news_after`].
-    fn take_from(reply: &mut Reply) -> Result<News> {
+impl Tail {
+    /// From the end of a reply to [`tail_after`].
+    fn take_from(reply: &mut Reply) -> Result<Tail> {
         let entries = reply.pop().unwrap_or_default();
         let tip = decode(reply.pop().unwrap_or_default().first().ok_or_else(rewritten)?)?;
-        Ok(News { tip, records: entries.iter().map(|entry| decode(entry)).collect::<Result<_>>()? })
+        Ok(Tail { tip, records: entries.iter().map(|entry| decode(entry)).collect::<Result<_>>()? })
     }
 }
 
-fn news_after(version: Version) -> [Read; 2] {
+fn tail_after(version: Version) -> [Read; 2] {
     let keys = entry_key(Version(version.0 + 1))..entry_key(Version(u64::MAX));
     [Read::one(TIP), Read { keys, limit: ENTRIES_PER_READ }]
 }

@@ -13,11 +13,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::store::Read;
 
-pub(crate) const BEAT_EVERY: Duration = Duration::from_millis(500);
+pub(crate) const RENEW_EVERY: Duration = Duration::from_millis(500);
 /// After these it is no longer listed, and another takes over the upkeep.
-const MISSED_BEATS_SILENT: u32 = 6;
+const MISSED_RENEWALS_SUSPECTED: u32 = 6;
 /// After these its pins and its unfinished commits are given up.
-const MISSED_BEATS_LAPSED: u32 = 30;
+const MISSED_RENEWALS_EXPIRED: u32 = 30;
 const SESSIONS_MAX: usize = 4096;
 
 /// One opening of the catalog.
@@ -36,7 +36,7 @@ pub struct Presence {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Session {
     pub id: SessionId,
-    pub beat: u64,
+    pub renewal: u64,
     pub oldest_pin: Version,
     pub oldest_load: Version,
     pub presence: Option<Presence>,
@@ -46,18 +46,18 @@ pub(crate) struct Session {
 
 /// A session as it was read.
 #[derive(Debug, Clone)]
-pub(crate) struct Heard {
+pub(crate) struct ObservedSession {
     pub session: Session,
     /// As stored, in whatever format, for a guard to compare.
     pub record: Vec<u8>,
-    missed_beats: u32,
+    missed_renewals: u32,
 }
 
 /// The sessions at one version of the log. One that opens later only ever uses later versions.
 #[derive(Debug, Clone, Default)]
-pub struct Roll {
+pub struct SessionList {
     pub version: Version,
-    sessions: BTreeMap<SessionId, Heard>,
+    sessions: BTreeMap<SessionId, ObservedSession>,
 }
 
 impl SessionId {
@@ -70,14 +70,15 @@ pub(crate) fn read_all() -> Read {
     Read { keys: "session/".into().."session0".into(), limit: SESSIONS_MAX }
 }
 
-impl Roll {
-    pub(crate) fn next(&self, version: Version, records: Vec<(Session, Vec<u8>)>) -> Roll {
-        let hear = |(session, record): (Session, Vec<u8>)| {
-            let unchanged = self.sessions.get(&session.id).filter(|last| last.session.beat == session.beat);
-            let missed_beats = unchanged.map_or(0, |last| last.missed_beats + 1);
-            (session.id, Heard { session, record, missed_beats })
+impl SessionList {
+    pub(crate) fn next(&self, version: Version, records: Vec<(Session, Vec<u8>)>) -> SessionList {
+        let observe = |(session, record): (Session, Vec<u8>)| {
+            let unchanged =
+                self.sessions.get(&session.id).filter(|last| last.session.renewal == session.renewal);
+            let missed_renewals = unchanged.map_or(0, |last| last.missed_renewals + 1);
+            (session.id, ObservedSession { session, record, missed_renewals })
         };
-        Roll { version, sessions: records.into_iter().map(hear).collect() }
+        SessionList { version, sessions: records.into_iter().map(observe).collect() }
     }
 
     pub fn contains(&self, session: SessionId) -> bool {
@@ -86,13 +87,13 @@ impl Roll {
 
     /// No live coordinator has pinned a version before this one, or will.
     pub fn oldest_pin(&self) -> Version {
-        self.all().map(|heard| heard.session.oldest_pin).fold(self.version, Version::min)
+        self.all().map(|observed| observed.session.oldest_pin).fold(self.version, Version::min)
     }
 
     /// Whether no live coordinator has pinned any of `versions`, or will.
     pub fn is_unpinned(&self, versions: &Range<Version>) -> bool {
         let covers = |gap: &Range<Version>| gap.start <= versions.start && versions.end <= gap.end;
-        let spares = |Heard { session, .. }: &Heard| {
+        let spares = |ObservedSession { session, .. }: &ObservedSession| {
             versions.end <= session.oldest_pin || session.unpinned.iter().any(covers)
         };
         versions.end <= self.version && self.all().all(spares)
@@ -100,22 +101,23 @@ impl Roll {
 
     /// No load that is under way, or yet to come, stages by a bucket map older than this.
     pub fn oldest_load(&self) -> Version {
-        self.all().map(|heard| heard.session.oldest_load).fold(self.version, Version::min)
+        self.all().map(|observed| observed.session.oldest_load).fold(self.version, Version::min)
     }
 
     /// By name.
     pub(crate) fn coordinators(&self) -> Vec<Presence> {
-        let lately = self.all().filter(|heard| heard.missed_beats < MISSED_BEATS_SILENT);
-        let mut all: Vec<Presence> = lately.filter_map(|heard| heard.session.presence.clone()).collect();
+        let lately = self.all().filter(|observed| observed.missed_renewals < MISSED_RENEWALS_SUSPECTED);
+        let mut all: Vec<Presence> =
+            lately.filter_map(|observed| observed.session.presence.clone()).collect();
         all.sort_by(|a, b| a.name.cmp(&b.name));
         all
     }
 
-    pub(crate) fn lapsed(&self) -> impl Iterator<Item = &Heard> {
-        self.all().filter(|heard| heard.missed_beats >= MISSED_BEATS_LAPSED)
+    pub(crate) fn expired(&self) -> impl Iterator<Item = &ObservedSession> {
+        self.all().filter(|observed| observed.missed_renewals >= MISSED_RENEWALS_EXPIRED)
     }
 
-    pub(crate) fn all(&self) -> impl Iterator<Item = &Heard> {
+    pub(crate) fn all(&self) -> impl Iterator<Item = &ObservedSession> {
         self.sessions.values()
     }
 }

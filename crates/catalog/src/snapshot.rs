@@ -12,7 +12,7 @@ use berth_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::history::History;
-use crate::{ColumnSummary, Incoming, SessionId, Turn};
+use crate::{ColumnSummary, LockRequest, PendingMove, SessionId};
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -32,7 +32,7 @@ pub struct Snapshot {
     pub next_writer: WriterId,
     pub(crate) retained: BTreeMap<TableId, Retained>,
     pub(crate) drafts: BTreeMap<TableId, Draft>,
-    pub(crate) turns: Vec<(Version, Turn)>,
+    pub(crate) lock_queue: Vec<(Version, LockRequest)>,
 }
 
 /// A table that a transaction has created and not committed.
@@ -63,7 +63,7 @@ pub struct Group {
     /// More than the map has, while there are too few workers.
     pub replicas_wanted: usize,
     /// Moves under way: ascending by bucket, and one for each at most.
-    pub incoming: Vec<Incoming>,
+    pub incoming: Vec<PendingMove>,
     /// Holders that gave a bucket up at a version after the watermark, so that queries may still ask them.
     pub former: Vec<(Version, Bucket, WorkerId)>,
 }
@@ -193,8 +193,8 @@ impl Snapshot {
         self.writers.get(&commit.writer).is_some_and(|writer| commit.sequence >= writer.lowest_open)
     }
 
-    pub fn turns(&self) -> impl Iterator<Item = &Turn> {
-        self.turns.iter().map(|(_, turn)| turn)
+    pub fn lock_queue(&self) -> impl Iterator<Item = &LockRequest> {
+        self.lock_queue.iter().map(|(_, request)| request)
     }
 
     /// Whether raising the watermark to `watermark` would let anything go. Raising it makes a version too, so
@@ -203,13 +203,13 @@ impl Snapshot {
         let commits = self.retained.values().filter_map(|table| table.history.next_watermark());
         let drops = self.dropped_tables().map(|(_, versions)| versions.end);
         let moves = self.groups.values().filter_map(|group| Some(group.former.first()?.0));
-        let turns = self.turns.first().map(|(at, _)| *at);
-        drops.chain(moves).chain(commits).chain(turns).any(|at| at <= watermark)
+        let lock_queue = self.lock_queue.first().map(|(at, _)| *at);
+        drops.chain(moves).chain(commits).chain(lock_queue).any(|at| at <= watermark)
     }
 }
 
 impl Group {
-    pub fn incoming(&self, bucket: Bucket) -> Option<&Incoming> {
+    pub fn incoming(&self, bucket: Bucket) -> Option<&PendingMove> {
         let index = self.incoming.binary_search_by_key(&bucket, |incoming| incoming.bucket).ok()?;
         Some(&self.incoming[index])
     }
@@ -221,9 +221,9 @@ impl Group {
 
     /// Every copy that must be kept: of holders, learners and former holders. It may repeat one.
     pub fn copies(&self) -> impl Iterator<Item = (Bucket, WorkerId)> {
-        let held = (0..self.map.buckets())
+        let voters = (0..self.map.buckets())
             .flat_map(|bucket| self.map.voters(bucket).iter().map(move |&worker| (bucket, worker)));
         let incoming = self.incoming.iter().map(|incoming| (incoming.bucket, incoming.to));
-        held.chain(incoming).chain(self.former.iter().map(|&(_, bucket, worker)| (bucket, worker)))
+        voters.chain(incoming).chain(self.former.iter().map(|&(_, bucket, worker)| (bucket, worker)))
     }
 }

@@ -45,7 +45,7 @@ impl ColumnSummary {
 
     /// Clears the registers that would not raise those of `known`. Merging it into `known`, or into anything that
     /// `known` becomes, gives the same as before, and zeros compress to next to nothing.
-    pub fn keep_news(&mut self, known: &ColumnSummary) {
+    pub fn omit_known(&mut self, known: &ColumnSummary) {
         for (mine, theirs) in self.registers.iter_mut().zip(&known.registers) {
             *mine = if *mine > *theirs { *mine } else { 0 };
         }

@@ -110,7 +110,7 @@ async fn the_embedded_catalog_has_one_owner_and_outlives_it() {
     let catalog = Catalog::embedded(dir.path()).await.unwrap();
     append(&catalog, set_up(8).into_iter().chain([commit(0, 8)])).await;
     let before = catalog.cached();
-    assert_eq!(catalog.append(Version(1), &commit(1, 8)).await, Ok(Swap::Lost));
+    assert_eq!(catalog.append(Version(1), &commit(1, 8)).await, Ok(CasOutcome::Lost));
     assert!(Catalog::embedded(dir.path()).await.err().unwrap().message.contains("need etcd"));
     drop(catalog);
     let reopened = eventually(async || Catalog::embedded(dir.path()).await.ok()).await;
@@ -118,7 +118,7 @@ async fn the_embedded_catalog_has_one_owner_and_outlives_it() {
 }
 
 #[tokio::test]
-async fn racing_coordinators_fold_one_log_and_pin_each_others_commits() {
+async fn racing_coordinators_apply_one_log_and_pin_each_others_commits() {
     let members = Members::start();
     let catalogs = [members.open().await, members.open().await, members.open().await];
     append(&catalogs[0], set_up(8)).await;
@@ -168,7 +168,7 @@ async fn any_one_member_may_pause_and_without_a_quorum_nothing_is_read() {
         let version = eventually(async || writer.latest().await.ok()).await.version;
         assert_eq!(
             writer.append(version, &commit(member as u64, 1)).await,
-            Ok(Swap::Won(Version(version.0 + 1)))
+            Ok(CasOutcome::Won(Version(version.0 + 1)))
         );
         members.signal(member, "-CONT");
         assert_eq!(rows(eventually(async || reader.pin().await.ok()).await.snapshot()), member as u64 + 1);
@@ -185,7 +185,7 @@ async fn any_one_member_may_pause_and_without_a_quorum_nothing_is_read() {
 }
 
 #[tokio::test]
-async fn a_swap_that_was_in_doubt_is_resolved_when_the_quorum_returns() {
+async fn an_in_doubt_append_is_resolved_when_the_quorum_returns() {
     let members = Members::start();
     let catalog = members.open().await;
     append(&catalog, set_up(1)).await;
@@ -196,7 +196,7 @@ async fn a_swap_that_was_in_doubt_is_resolved_when_the_quorum_returns() {
         (0..3).for_each(|member| members.signal(member, "-CONT"));
     };
     let (outcome, ()) = tokio::join!(catalog.append(version, &change), resume);
-    assert_eq!(outcome, Ok(Swap::Won(Version(version.0 + 1))));
+    assert_eq!(outcome, Ok(CasOutcome::Won(Version(version.0 + 1))));
     assert_eq!(rows(&catalog.pin().await.unwrap()), 1);
 }
 
@@ -209,17 +209,17 @@ async fn a_pin_holds_the_watermark_for_as_long_as_its_coordinator_lives() {
     let pinned = other.pin().await.unwrap();
     append(&controller, set_up(1)).await;
     eventually(async || {
-        (other.cached().version == Version(3) && controller.roll().version == Version(3)).then_some(())
+        (other.cached().version == Version(3) && controller.sessions().version == Version(3)).then_some(())
     })
     .await;
     tokio::time::sleep(Duration::from_secs(2)).await;
-    assert_eq!(controller.roll().oldest_pin(), pinned.version);
+    assert_eq!(controller.sessions().oldest_pin(), pinned.version);
     assert_eq!(controller.coordinators().len(), 1);
 
     let session = other.session();
     drop(other);
-    eventually(async || (!controller.roll().contains(session)).then_some(())).await;
-    assert_eq!(controller.roll().oldest_pin(), Version(3));
+    eventually(async || (!controller.sessions().contains(session)).then_some(())).await;
+    assert_eq!(controller.sessions().oldest_pin(), Version(3));
     assert!(controller.coordinators().is_empty());
 }
 
@@ -250,8 +250,8 @@ async fn only_versions_between_pins_are_unpinned() {
     }
     let snapshot = catalog.cached();
     let unpinned = || {
-        let roll = catalog.roll();
-        let tables = snapshot.dropped_tables().filter(|(_, versions)| roll.is_unpinned(versions));
+        let sessions = catalog.sessions();
+        let tables = snapshot.dropped_tables().filter(|(_, versions)| sessions.is_unpinned(versions));
         tables.map(|(table, _)| table.0).collect::<Vec<_>>()
     };
     eventually(async || unpinned().contains(&5).then_some(())).await;

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use berth_catalog::{Catalog, Group, Snapshot};
-use berth_protocol::members::{AssignedReplica, AssignedTable, DesiredState, Fences};
+use berth_protocol::members::{DesiredReplica, DesiredState, DesiredTable, Fences};
 use berth_types::{Bucket, GroupId, ReplicaKey, Result, Table, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 /// Keeps each bucket map turned round, so that an assignment costs only as much as the worker holds.
 /// Commits leave a group as it is, and so do not undo that.
 #[derive(Default)]
-pub(crate) struct Assigner {
+pub(crate) struct DesiredStates {
     indexes: Mutex<FxHashMap<GroupId, Arc<Index>>>,
 }
 
@@ -21,18 +21,18 @@ struct Index {
     buckets: FxHashMap<WorkerId, Vec<Bucket>>,
 }
 
-impl Assigner {
-    pub fn assign(&self, snapshot: &Snapshot, worker: WorkerId) -> DesiredState {
+impl DesiredStates {
+    pub fn of_worker(&self, snapshot: &Snapshot, worker: WorkerId) -> DesiredState {
         self.indexes.lock().retain(|group, _| snapshot.groups.contains_key(group));
         let tables = snapshot.retained_tables().map(|(state, watermark_heads)| {
             let index = self.index(snapshot, state.table.group);
-            let replica = |&bucket: &Bucket| AssignedReplica {
+            let replica = |&bucket: &Bucket| DesiredReplica {
                 bucket,
                 head: state.buckets[bucket as usize].head,
                 watermark: watermark_heads[bucket as usize],
             };
             let replicas = index.buckets.get(&worker).into_iter().flatten().map(replica).collect();
-            AssignedTable { table: Table::clone(&state.table), replicas }
+            DesiredTable { table: Table::clone(&state.table), replicas }
         });
         let open = snapshot.writers.iter().map(|(&writer, it)| (writer, it.lowest_open)).collect();
         DesiredState {
@@ -85,7 +85,7 @@ pub(crate) async fn locate(catalog: &Catalog, keys: &[ReplicaKey]) -> Result<Vec
 
 #[cfg(test)]
 mod tests {
-    use berth_catalog::{Change, Incoming, Ticket};
+    use berth_catalog::{Change, PendingMove, WaiterId};
     use berth_types::{Head, TableId};
 
     use super::*;
@@ -93,13 +93,14 @@ mod tests {
 
     #[test]
     fn a_bucket_is_kept_from_the_plan_of_a_move_until_the_watermark_has_passed_it() {
-        let assigner = Assigner::default();
+        let desired_states = DesiredStates::default();
         let mut snapshot = join(&cluster(3), 4);
         let mut counts_after = |change: &dyn Fn(&Snapshot) -> Change| {
             snapshot = snapshot.then(&change(&snapshot)).unwrap();
-            [0, 3].map(|worker| assigner.assign(&snapshot, WorkerId(worker)).tables[0].replicas.len())
+            [0, 3]
+                .map(|worker| desired_states.of_worker(&snapshot, WorkerId(worker)).tables[0].replicas.len())
         };
-        let planned = |at: &Snapshot| Incoming {
+        let planned = |at: &Snapshot| PendingMove {
             bucket: 7,
             from: Some(WorkerId(0)),
             to: WorkerId(3),
@@ -110,7 +111,7 @@ mod tests {
             [60, 1]
         );
         assert_eq!(
-            counts_after(&|_| Change::FinishMoves { group: GROUP, buckets: vec![7], ticket: Ticket(0) }),
+            counts_after(&|_| Change::FinishMoves { group: GROUP, buckets: vec![7], waiter_id: WaiterId(0) }),
             [60, 1]
         );
         assert_eq!(counts_after(&|at| Change::Watermark(at.version)), [59, 1]);
@@ -119,9 +120,9 @@ mod tests {
     #[test]
     fn a_dropped_table_stays_assigned_above_the_watermark() {
         let dropped = cluster(3).then(&Change::DropTable(TableId(0))).unwrap();
-        let replica = Assigner::default().assign(&dropped, WorkerId(0)).tables[0].replicas[0];
+        let replica = DesiredStates::default().of_worker(&dropped, WorkerId(0)).tables[0].replicas[0];
         assert!(replica.watermark == Head::EMPTY && replica.head != Head::EMPTY);
         let passed = dropped.then(&Change::Watermark(dropped.version)).unwrap();
-        assert!(Assigner::default().assign(&passed, WorkerId(0)).tables.is_empty());
+        assert!(DesiredStates::default().of_worker(&passed, WorkerId(0)).tables.is_empty());
     }
 }

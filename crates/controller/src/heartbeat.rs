@@ -3,47 +3,47 @@
 use std::time::{Duration, Instant};
 
 use berth_catalog::{Catalog, Change, Joiner, Snapshot};
-use berth_protocol::members::{CheckedIn, Heartbeat};
+use berth_protocol::members::{Heartbeat, HeartbeatReply};
 use berth_types::{Code, Error, ReplicaKey, Result, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::desired_state::Assigner;
+use crate::desired_state::DesiredStates;
 use crate::witnesses::Witnesses;
 
 const JOINERS_MAX: usize = 2048;
 const NAME_BYTES_MAX: usize = 255;
 const REPORT_LIFE: Duration = Duration::from_secs(10);
 
-type Application = (Joiner, oneshot::Sender<Result<()>>);
+type JoinRequest = (Joiner, oneshot::Sender<Result<()>>);
 
-pub(crate) struct Desk {
+pub(crate) struct Membership {
     catalog: Catalog,
     witnesses: Witnesses,
-    assigner: Assigner,
-    applications: mpsc::Sender<Application>,
-    queue: tokio::sync::Mutex<mpsc::Receiver<Application>>,
+    desired_states: DesiredStates,
+    join_requests: mpsc::Sender<JoinRequest>,
+    queue: tokio::sync::Mutex<mpsc::Receiver<JoinRequest>>,
     /// When each worker last checked in here, and what it could not serve.
     reports: Mutex<FxHashMap<WorkerId, (Instant, Vec<ReplicaKey>)>>,
 }
 
-impl Desk {
-    pub fn new(catalog: Catalog, is_established: bool) -> Desk {
-        let (applications, queue) = mpsc::channel(JOINERS_MAX);
-        Desk {
+impl Membership {
+    pub fn new(catalog: Catalog, is_established: bool) -> Membership {
+        let (join_requests, queue) = mpsc::channel(JOINERS_MAX);
+        Membership {
             witnesses: Witnesses::new(catalog.clone(), is_established),
             catalog,
-            assigner: Assigner::default(),
-            applications,
+            desired_states: DesiredStates::default(),
+            join_requests,
             queue: queue.into(),
             reports: Mutex::default(),
         }
     }
 
-    pub async fn heartbeat(&self, call: Heartbeat) -> Result<CheckedIn> {
+    pub async fn heartbeat(&self, call: Heartbeat) -> Result<HeartbeatReply> {
         self.witnesses.hear(&call).await?;
-        let Heartbeat { name, zone, address, cores, seen, settled, lagging, has_failed_disk } = call;
+        let Heartbeat { name, zone, address, cores, seen, applied_stamp, lagging, has_failed_disk } = call;
         let joiner = Joiner { name, zone, address, cores, is_new: seen.is_none() };
         // Workers delete on the word of this answer, so a coordinator that has lost the catalog gives none.
         let recent = self.catalog.recent().await?;
@@ -56,9 +56,9 @@ impl Desk {
         let (worker, _) =
             snapshot.member_named(&joiner.name).ok_or_else(|| Error::internal("a join was lost"))?;
         self.reports.lock().insert(worker, (Instant::now(), lagging));
-        let desired_state =
-            (settled != Some(snapshot.version.0)).then(|| self.assigner.assign(&snapshot, worker));
-        Ok(CheckedIn { cluster: snapshot.cluster, worker, desired_state })
+        let desired_state = (applied_stamp != Some(snapshot.version.0))
+            .then(|| self.desired_states.of_worker(&snapshot, worker));
+        Ok(HeartbeatReply { cluster: snapshot.cluster, worker, desired_state })
     }
 
     async fn join(&self, joiner: Joiner) -> Result<()> {
@@ -68,7 +68,7 @@ impl Desk {
         }
         let (admitted, outcome) = oneshot::channel();
         let busy = |_| Code::Busy.error("too many workers are joining at once");
-        self.applications.try_send((joiner, admitted)).map_err(busy)?;
+        self.join_requests.try_send((joiner, admitted)).map_err(busy)?;
         outcome.await.map_err(Error::internal)?
     }
 
@@ -117,29 +117,29 @@ mod tests {
             address,
             cores,
             seen,
-            settled: None,
+            applied_stamp: None,
             lagging: Vec::new(),
             has_failed_disk: false,
         }
     }
 
     /// As after a restart of the coordinator.
-    async fn desk_with(workers: u16, dir: &tempfile::TempDir) -> (Desk, Option<(ClusterId, Version)>) {
+    async fn desk_with(workers: u16, dir: &tempfile::TempDir) -> (Membership, Option<(ClusterId, Version)>) {
         let catalog = Catalog::embedded(dir.path()).await.unwrap();
         catalog.change(|_| Ok(Some(Change::Join((0..workers).map(joiner).collect())))).await.unwrap();
         let snapshot = catalog.cached();
-        (Desk::new(catalog, false), Some((snapshot.cluster, snapshot.version)))
+        (Membership::new(catalog, false), Some((snapshot.cluster, snapshot.version)))
     }
 
     #[tokio::test]
     async fn a_crowd_joins_with_a_few_changes() {
         let dir = tempfile::tempdir().unwrap();
-        let (desk, _) = desk_with(0, &dir).await;
+        let (membership, _) = desk_with(0, &dir).await;
         let replies = tokio::select! {
-            replies = join_all((0..600).map(|index| desk.heartbeat(heartbeat(index, None)))) => replies,
-            () = desk.admit_joiners() => unreachable!(),
+            replies = join_all((0..600).map(|index| membership.heartbeat(heartbeat(index, None)))) => replies,
+            () = membership.admit_joiners() => unreachable!(),
         };
-        let snapshot = desk.catalog.cached();
+        let snapshot = membership.catalog.cached();
         for (index, reply) in replies.into_iter().enumerate() {
             assert_eq!(snapshot.workers[reply.unwrap().worker.index()].name, format!("w{index}"));
         }
@@ -149,33 +149,38 @@ mod tests {
     #[tokio::test]
     async fn an_embedded_catalog_serves_once_most_workers_vouch_for_it() {
         let dir = tempfile::tempdir().unwrap();
-        let (desk, seen) = desk_with(3, &dir).await;
-        assert!(desk.heartbeat(heartbeat(0, seen)).await.is_err());
-        assert!(desk.heartbeat(heartbeat(1, None)).await.is_err(), "an empty disk vouches for nothing");
-        assert!(desk.heartbeat(heartbeat(2, seen)).await.is_ok());
-        desk.catalog.change(|snapshot| Ok(Some(create_table(snapshot)))).await.unwrap();
-        assert!(desk.heartbeat(heartbeat(9, Some((ClusterId(0), Version(99))))).await.is_err());
-        assert!(desk.catalog.pin().await.is_ok(), "a stray worker stops no cluster that has had a table");
+        let (membership, seen) = desk_with(3, &dir).await;
+        assert!(membership.heartbeat(heartbeat(0, seen)).await.is_err());
+        assert!(membership.heartbeat(heartbeat(1, None)).await.is_err(), "an empty disk vouches for nothing");
+        assert!(membership.heartbeat(heartbeat(2, seen)).await.is_ok());
+        membership.catalog.change(|snapshot| Ok(Some(create_table(snapshot)))).await.unwrap();
+        assert!(membership.heartbeat(heartbeat(9, Some((ClusterId(0), Version(99))))).await.is_err());
+        assert!(
+            membership.catalog.pin().await.is_ok(),
+            "a stray worker stops no cluster that has had a table"
+        );
     }
 
     #[tokio::test]
     async fn with_most_disks_lost_it_serves_once_every_worker_has_come() {
         let dir = tempfile::tempdir().unwrap();
-        let (desk, seen) = desk_with(3, &dir).await;
-        assert!(desk.heartbeat(heartbeat(0, None)).await.is_err());
-        assert!(desk.heartbeat(heartbeat(1, seen)).await.is_err());
-        assert!(desk.heartbeat(heartbeat(2, None)).await.is_ok());
+        let (membership, seen) = desk_with(3, &dir).await;
+        assert!(membership.heartbeat(heartbeat(0, None)).await.is_err());
+        assert!(membership.heartbeat(heartbeat(1, seen)).await.is_err());
+        assert!(membership.heartbeat(heartbeat(2, None)).await.is_ok());
     }
 
     #[tokio::test]
     async fn a_catalog_that_is_behind_one_worker_refuses_for_good() {
         let dir = tempfile::tempdir().unwrap();
-        let (desk, seen) = desk_with(3, &dir).await;
-        assert!(desk.heartbeat(heartbeat(0, seen.map(|(cluster, _)| (cluster, Version(2))))).await.is_err());
+        let (membership, seen) = desk_with(3, &dir).await;
+        assert!(
+            membership.heartbeat(heartbeat(0, seen.map(|(cluster, _)| (cluster, Version(2))))).await.is_err()
+        );
         for index in 1..3 {
-            assert!(desk.heartbeat(heartbeat(index, seen)).await.is_err());
+            assert!(membership.heartbeat(heartbeat(index, seen)).await.is_err());
         }
-        assert!(matches!(desk.catalog.trust(), Trust::Refused(_)));
-        assert!(desk.catalog.pin().await.err().unwrap().message.contains("behind its workers"));
+        assert!(matches!(membership.catalog.trust(), Trust::Refused(_)));
+        assert!(membership.catalog.pin().await.err().unwrap().message.contains("behind its workers"));
     }
 }

@@ -3,15 +3,15 @@
 //! Every coordinator answers heartbeats. One at a time does the rest, and if two believe that they are the
 //! one, the catalog's swap still keeps each change right.
 
-mod absence;
 mod desired_state;
+mod failure_detector;
 #[cfg(test)]
 mod fixture;
-mod handover;
+mod gc;
 mod heartbeat;
-mod mover;
 mod moves;
-mod upkeep;
+mod promotion;
+mod rebalancer;
 mod witnesses;
 
 use std::sync::Arc;
@@ -50,7 +50,7 @@ pub struct Controller {
     network: Network,
     incarnation: Incarnation,
     config: Config,
-    desk: heartbeat::Desk,
+    membership: heartbeat::Membership,
 }
 
 impl Controller {
@@ -61,15 +61,15 @@ impl Controller {
         incarnation: Incarnation,
         config: Config,
     ) -> Arc<Controller> {
-        let desk = heartbeat::Desk::new(catalog.clone(), config.is_established);
-        Arc::new(Controller { desk, catalog, network, incarnation, config })
+        let membership = heartbeat::Membership::new(catalog.clone(), config.is_established);
+        Arc::new(Controller { membership, catalog, network, incarnation, config })
     }
 
     pub fn route(self: &Arc<Self>, router: &mut Router) {
         let controller = self.clone();
         router.on(move |call: Heartbeat| {
             let controller = controller.clone();
-            async move { controller.desk.heartbeat(call).await }
+            async move { controller.membership.heartbeat(call).await }
         });
         let catalog = self.catalog.clone();
         router.on(move |call: Locate| {
@@ -80,7 +80,12 @@ impl Controller {
 
     /// Never returns.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(self.desk.admit_joiners(), self.keep_up(), self.watch_workers(), self.move_buckets());
+        tokio::join!(
+            self.membership.admit_joiners(),
+            self.collect_garbage(),
+            self.watch_workers(),
+            self.move_buckets()
+        );
     }
 
     /// An error if this coordinator must not serve, because its catalog is or may be behind its workers.
@@ -90,7 +95,7 @@ impl Controller {
 
     /// As reported lately by the workers that check in with this coordinator.
     pub fn lagging(&self) -> Vec<(WorkerId, ReplicaKey)> {
-        self.desk.lagging()
+        self.membership.lagging()
     }
 
     /// Returns once it is on record. The worker may be stopped when its state is [`MemberState::Removed`].
@@ -98,7 +103,7 @@ impl Controller {
         self.catalog.change(|snapshot| dismissal(snapshot, name)).await.map(drop)
     }
 
-    fn is_in_charge(&self) -> bool {
+    fn is_leader(&self) -> bool {
         self.check().is_ok()
             && self.catalog.coordinators().first().is_none_or(|it| it.incarnation == self.incarnation)
     }
@@ -108,7 +113,7 @@ fn dismissal(snapshot: &Snapshot, name: &str) -> Result<Option<Change>> {
     let (id, member) = snapshot.member_named(name).ok_or_else(|| {
         Code::InvalidStatement.error(format!("there is no worker \"{name}\"; system.workers lists them"))
     })?;
-    let needed = absence::workers_needed(snapshot);
+    let needed = failure_detector::workers_needed(snapshot);
     if member.state == MemberState::Active && snapshot.active_members().count() <= needed {
         return Err(Code::InvalidStatement.error(format!(
             "cannot drain \"{name}\": the cluster needs {needed} active workers for its replicas; add one first"

@@ -1,6 +1,6 @@
 //! Which buckets should move next, and which moves may take effect. Pure.
 
-use berth_catalog::{Group, Incoming, MemberState, Snapshot};
+use berth_catalog::{Group, MemberState, PendingMove, Snapshot};
 use berth_scheduler::placement::layout::{self, Member, Move};
 use berth_types::{Bucket, GroupId, Version, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -8,42 +8,42 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::Config;
 
 /// The moves that should be under way: those that still make sense, and as many more as may be.
-/// `shunned` workers have failed as learners lately, so they keep what they hold but get no more.
+/// `backed_off` workers have failed as learners lately, so they keep what they hold but get no more.
 pub(crate) fn wanted(
     snapshot: &Snapshot,
     id: GroupId,
     config: &Config,
-    shunned: &FxHashSet<WorkerId>,
-) -> Vec<Incoming> {
+    backed_off: &FxHashSet<WorkerId>,
+) -> Vec<PendingMove> {
     let group = &snapshot.groups[&id];
     let members: Vec<Member> =
         snapshot.active_members().map(|(id, member)| Member { id, zone: member.zone }).collect();
     let is_fit = |worker: WorkerId| {
-        snapshot.workers[worker.index()].state == MemberState::Active && !shunned.contains(&worker)
+        snapshot.workers[worker.index()].state == MemberState::Active && !backed_off.contains(&worker)
     };
-    let kept: Vec<Incoming> = group.incoming.iter().copied().filter(|incoming| is_fit(incoming.to)).collect();
-    let is_widening = group.incoming.first().is_some_and(|incoming| incoming.from.is_none());
-    if is_widening {
+    let kept: Vec<PendingMove> =
+        group.incoming.iter().copied().filter(|incoming| is_fit(incoming.to)).collect();
+    let is_adding_replica = group.incoming.first().is_some_and(|incoming| incoming.from.is_none());
+    if is_adding_replica {
         return if kept.len() == group.incoming.len() { kept } else { Vec::new() };
     }
     let since = Version(snapshot.version.0 + 1);
     let fit: Vec<Member> = members.iter().copied().filter(|member| is_fit(member.id)).collect();
     if group.map.replicas() < group.replicas_wanted.min(fit.len()) {
-        return widening(snapshot, group, &fit, since);
+        return added_replica(snapshot, group, &fit, since);
     }
     let mut map = group.map.clone();
-    let mut allowance =
-        Allowance { snapshot, group: id, config, counts: [0; 2], bytes: FxHashMap::default() };
+    let mut limits = MoveLimits { snapshot, group: id, config, counts: [0; 2], bytes: FxHashMap::default() };
     for incoming in &kept {
         let voters = map.voters_mut(incoming.bucket).iter_mut();
         voters.filter(|voter| Some(**voter) == incoming.from).for_each(|voter| *voter = incoming.to);
-        allowance.take(incoming);
+        limits.take(incoming);
     }
     let is_moving = |bucket| kept.binary_search_by_key(&bucket, |incoming| incoming.bucket).is_ok();
     let more = layout::moves(&map, &members, config.moving_buckets_max + kept.len()).into_iter();
-    let more = more.map(|Move { bucket, from, to }| Incoming { bucket, from: Some(from), to, since });
-    let mut all: Vec<Incoming> =
-        more.filter(|it| is_fit(it.to) && !is_moving(it.bucket) && allowance.take(it)).collect();
+    let more = more.map(|Move { bucket, from, to }| PendingMove { bucket, from: Some(from), to, since });
+    let mut all: Vec<PendingMove> =
+        more.filter(|it| is_fit(it.to) && !is_moving(it.bucket) && limits.take(it)).collect();
     all.extend(kept);
     all.sort_unstable_by_key(|incoming| incoming.bucket);
     all
@@ -51,7 +51,7 @@ pub(crate) fn wanted(
 
 /// Bounds the moves that are under way. Those that replace a lost worker are counted apart, so that they
 /// never wait for others that a long load holds up.
-struct Allowance<'a> {
+struct MoveLimits<'a> {
     snapshot: &'a Snapshot,
     group: GroupId,
     config: &'a Config,
@@ -59,8 +59,8 @@ struct Allowance<'a> {
     bytes: FxHashMap<(bool, WorkerId), u64>,
 }
 
-impl Allowance<'_> {
-    fn take(&mut self, incoming: &Incoming) -> bool {
+impl MoveLimits<'_> {
+    fn take(&mut self, incoming: &PendingMove) -> bool {
         let is_repair = is_repair(self.snapshot, incoming);
         let count = &mut self.counts[usize::from(is_repair)];
         let bytes = self.bytes.entry((is_repair, incoming.to)).or_default();
@@ -75,13 +75,13 @@ impl Allowance<'_> {
     }
 }
 
-fn is_repair(snapshot: &Snapshot, incoming: &Incoming) -> bool {
+fn is_repair(snapshot: &Snapshot, incoming: &PendingMove) -> bool {
     let from = incoming.from.map(|worker| &snapshot.workers[worker.index()]);
     from.is_some_and(|member| member.state != MemberState::Active && !member.dismissed)
 }
 
 /// One more replica for every bucket, in a zone that it lacks if there is one, on the emptiest worker.
-fn widening(snapshot: &Snapshot, group: &Group, members: &[Member], since: Version) -> Vec<Incoming> {
+fn added_replica(snapshot: &Snapshot, group: &Group, members: &[Member], since: Version) -> Vec<PendingMove> {
     let mut held = vec![0usize; snapshot.workers.len()];
     group.copies().for_each(|(_, worker)| held[worker.index()] += 1);
     let learner = |bucket: Bucket| {
@@ -91,32 +91,32 @@ fn widening(snapshot: &Snapshot, group: &Group, members: &[Member], since: Versi
         };
         let others = members.iter().filter(|member| !voters.contains(&member.id));
         let best = others.min_by_key(|member| (crowd(member), held[member.id.index()]));
-        let to = best.expect("there are more members than holders").id;
+        let to = best.expect("there are more members than voters").id;
         held[to.index()] += 1;
-        Incoming { bucket, from: None, to, since }
+        PendingMove { bucket, from: None, to, since }
     };
     (0..group.map.buckets()).map(learner).collect()
 }
 
 /// The moves that no load stands in the way of. One that began before a move was planned has staged nothing
 /// on the learner, and would lose a voter; but a worker that is lost is no voter anyway.
-pub(crate) fn unhindered(snapshot: &Snapshot, id: GroupId, oldest_load: Version) -> Vec<Incoming> {
+pub(crate) fn promotable(snapshot: &Snapshot, id: GroupId, oldest_load: Version) -> Vec<PendingMove> {
     let incoming = snapshot.groups.get(&id).into_iter().flat_map(|group| &group.incoming);
     incoming.filter(|it| it.since <= oldest_load || is_repair(snapshot, it)).copied().collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use berth_catalog::{Change, Ticket};
+    use berth_catalog::{Change, WaiterId};
 
     use super::*;
     use crate::fixture::{GROUP, cluster, give_up, join};
 
-    fn next(snapshot: &Snapshot, config: &Config) -> Vec<Incoming> {
+    fn next(snapshot: &Snapshot, config: &Config) -> Vec<PendingMove> {
         wanted(snapshot, GROUP, config, &FxHashSet::default())
     }
 
-    fn planned(snapshot: &Snapshot, incoming: Vec<Incoming>) -> Snapshot {
+    fn planned(snapshot: &Snapshot, incoming: Vec<PendingMove>) -> Snapshot {
         snapshot.then(&Change::PlanMoves { group: GROUP, incoming }).unwrap()
     }
 
@@ -131,7 +131,7 @@ mod tests {
             }
             assert!(batch[0].from.is_none() || batch.len() <= config.moving_buckets_max);
             let buckets = batch.iter().map(|incoming| incoming.bucket).collect();
-            let finish = Change::FinishMoves { group: GROUP, buckets, ticket: Ticket(0) };
+            let finish = Change::FinishMoves { group: GROUP, buckets, waiter_id: WaiterId(0) };
             snapshot = planned(&snapshot, batch).then(&finish).unwrap();
         }
     }
@@ -175,8 +175,8 @@ mod tests {
     fn only_the_replacement_of_a_lost_worker_overtakes_an_older_load() {
         for (snapshot, overtakes) in [(join(&cluster(3), 4), false), (give_up(&cluster(6), 1), true)] {
             let moving = planned(&snapshot, next(&snapshot, &Config::default()));
-            assert_eq!(unhindered(&moving, GROUP, snapshot.version).is_empty(), !overtakes);
-            assert_eq!(unhindered(&moving, GROUP, moving.version), moving.groups[&GROUP].incoming);
+            assert_eq!(promotable(&moving, GROUP, snapshot.version).is_empty(), !overtakes);
+            assert_eq!(promotable(&moving, GROUP, moving.version), moving.groups[&GROUP].incoming);
         }
     }
 }

@@ -55,7 +55,7 @@ pub struct BucketLink {
 pub struct Linked {
     pub refused: Vec<ReplicaKey>,
     /// It has just fetched staged segments that it had missed, and fetches more if it is asked again.
-    pub is_gaining: bool,
+    pub is_progressing: bool,
 }
 
 /// Asks a worker to fetch these heads from its peers and keep them, before it is made a voter. The reply

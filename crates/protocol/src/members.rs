@@ -19,16 +19,16 @@ pub struct Heartbeat {
     /// The cluster and the highest version that its disk remembers.
     pub seen: Option<(ClusterId, Version)>,
     /// The [`DesiredState::stamp`] of the last one that it has acted on in full.
-    pub settled: Option<u64>,
+    pub applied_stamp: Option<u64>,
     /// Replicas of its last assignment that it cannot serve yet.
     pub lagging: Vec<ReplicaKey>,
     /// Then it does not become an active member again by checking in.
     pub has_failed_disk: bool,
 }
-call!(30, Bulk, Heartbeat => Result<CheckedIn>);
+call!(30, Bulk, Heartbeat => Result<HeartbeatReply>);
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct CheckedIn {
+pub struct HeartbeatReply {
     pub cluster: ClusterId,
     pub worker: WorkerId,
     /// Left out if nothing has changed since the settled one.
@@ -44,22 +44,22 @@ pub struct DesiredState {
     /// No query reads a version before this one, and none will.
     pub watermark: Version,
     /// Every table that exists at any version from `watermark` to `version`, even if the worker holds none of it.
-    pub tables: Vec<AssignedTable>,
+    pub tables: Vec<DesiredTable>,
     /// Tables from this id up were made after `version`: the assignment says nothing of them.
     pub next_table: berth_types::TableId,
     pub fences: Fences,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct AssignedTable {
+pub struct DesiredTable {
     pub table: Table,
     /// The buckets that it votes on at any version from the watermark on. Whatever else it holds is a read replica
     /// copy, which it may drop once that has been out of use for a while.
-    pub replicas: Vec<AssignedReplica>,
+    pub replicas: Vec<DesiredReplica>,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct AssignedReplica {
+pub struct DesiredReplica {
     pub bucket: Bucket,
     pub head: Head,
     /// The head at the watermark. Commits up to it may be compacted; each later one must stay readable.

@@ -20,19 +20,19 @@ const PARENT_WAIT: Duration = Duration::from_secs(1);
 const CATCH_UP_WAIT: Duration = Duration::from_secs(2);
 
 /// Applies writes in the order of their arrival, so that a link never overtakes its segments or its parent.
-pub(crate) struct Scribe {
+pub(crate) struct LogWriter {
     queue: mpsc::SyncSender<Box<dyn FnOnce() + Send>>,
     room: Arc<Semaphore>,
     /// Those who wait for a sync wait here, without a thread each.
     syncing: Mutex<()>,
 }
 
-impl Scribe {
-    pub fn start() -> Result<Scribe> {
+impl LogWriter {
+    pub fn start() -> Result<LogWriter> {
         let (queue, jobs) = mpsc::sync_channel::<Box<dyn FnOnce() + Send>>(QUEUED_WRITES_MAX);
-        let thread = std::thread::Builder::new().name("scribe".into());
+        let thread = std::thread::Builder::new().name("log-writer".into());
         thread.spawn(move || jobs.into_iter().for_each(|job| job())).map_err(Error::internal)?;
-        Ok(Scribe {
+        Ok(LogWriter {
             queue,
             room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX as usize)),
             syncing: Mutex::default(),
@@ -91,9 +91,9 @@ impl Replicas {
         };
         // A job that finds no room is dropped, and its reply with it.
         if let Ok(room) =
-            self.scribe.room.clone().try_acquire_many_owned(bytes.min(QUEUED_BYTES_MAX as usize) as u32)
+            self.log_writer.room.clone().try_acquire_many_owned(bytes.min(QUEUED_BYTES_MAX as usize) as u32)
         {
-            let _ = self.scribe.queue.try_send(Box::new(move || {
+            let _ = self.log_writer.queue.try_send(Box::new(move || {
                 job();
                 drop(room);
             }));
@@ -108,7 +108,7 @@ impl Replicas {
     pub(crate) async fn sync(&self) -> Result<()> {
         self.check_disk()?;
         self.unless_disk_fails(async {
-            let _turn = self.scribe.syncing.lock().await;
+            let _permit = self.log_writer.syncing.lock().await;
             self.on_disk(Store::sync).await?
         })
         .await
@@ -123,18 +123,18 @@ impl Replicas {
         mut refused: Vec<ReplicaKey>,
     ) -> Result<Linked> {
         if refused.is_empty() {
-            return Ok(Linked { refused, is_gaining: false });
+            return Ok(Linked { refused, is_progressing: false });
         }
         refused.sort_unstable();
         links.retain(|(key, ..)| refused.binary_search(key).is_ok());
         let parents = links.iter().map(|&(key, parent, _)| (key, parent)).collect();
-        let (_, is_gaining) = tokio::join!(
+        let (_, is_progressing) = tokio::join!(
             tokio::time::timeout(PARENT_WAIT, self.obtain(None, parents)),
             self.fill(cluster, commit, self.store.unstaged(commit, &links)),
         );
         let written = self.write(0, move |store| store.link(commit, Vec::new(), &links));
         let refused = self.unless_disk_fails(written).await?;
-        Ok(Linked { refused, is_gaining })
+        Ok(Linked { refused, is_progressing })
     }
 
     async fn catch_up(self: Arc<Self>, CatchUp { to, heads }: CatchUp) -> Result<Vec<ReplicaKey>> {

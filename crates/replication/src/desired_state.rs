@@ -21,9 +21,9 @@ pub(crate) struct Current {
 
 impl Current {
     pub fn new(mut desired_state: DesiredState, confirmed_at: Instant) -> Current {
-        desired_state.tables.sort_by_key(|assigned| assigned.table.id);
-        for assigned in &mut desired_state.tables {
-            assigned.replicas.sort_by_key(|replica| replica.bucket);
+        desired_state.tables.sort_by_key(|desired| desired.table.id);
+        for desired in &mut desired_state.tables {
+            desired.replicas.sort_by_key(|replica| replica.bucket);
         }
         Current { desired_state: Arc::new(desired_state), confirmed_at }
     }
@@ -33,17 +33,17 @@ impl Current {
     }
 
     pub fn votes(&self) -> impl Iterator<Item = (ReplicaKey, Vote)> {
-        self.desired_state.tables.iter().flat_map(|assigned| {
-            assigned.replicas.iter().map(|replica| {
-                let key = ReplicaKey { table: assigned.table.id, bucket: replica.bucket };
+        self.desired_state.tables.iter().flat_map(|desired| {
+            desired.replicas.iter().map(|replica| {
+                let key = ReplicaKey { table: desired.table.id, bucket: replica.bucket };
                 (key, Vote { head: replica.head, watermark: replica.watermark })
             })
         })
     }
 
-    fn table(&self, table: TableId) -> Option<&berth_protocol::members::AssignedTable> {
+    fn table(&self, table: TableId) -> Option<&berth_protocol::members::DesiredTable> {
         let tables = &self.desired_state.tables;
-        Some(&tables[tables.binary_search_by_key(&table, |assigned| assigned.table.id).ok()?])
+        Some(&tables[tables.binary_search_by_key(&table, |desired| desired.table.id).ok()?])
     }
 }
 

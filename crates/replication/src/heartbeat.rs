@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use berth_protocol::members::{CheckedIn, Heartbeat, Remember};
+use berth_protocol::members::{Heartbeat, HeartbeatReply, Remember};
 use berth_rpc::Router;
 use berth_types::{Code, Error, Result};
 
@@ -24,19 +24,19 @@ impl Replicas {
             let this = this.clone();
             async move {
                 this.check_addressee(to)?;
-                let remember = move || this.identity.remember_for_good(version);
+                let remember = move || this.identity.remember_durably(version);
                 tokio::task::spawn_blocking(remember).await.map_err(Error::internal)?
             }
         });
     }
 
-    pub(crate) async fn keep_checking_in(self: &Arc<Self>) {
+    pub(crate) async fn keep_sending_heartbeats(self: &Arc<Self>) {
         // Spreads the workers over the coordinators.
-        let mut turn = usize::from(rand::random::<u16>());
+        let mut coordinator_index = usize::from(rand::random::<u16>());
         let mut last_failure = None;
         loop {
             let coordinators = self.config.coordinators.borrow().clone();
-            let outcome = match coordinators.get(turn % coordinators.len().max(1)) {
+            let outcome = match coordinators.get(coordinator_index % coordinators.len().max(1)) {
                 Some(&coordinator) => self.heartbeat(coordinator).await,
                 None => Err(Code::Unavailable.error("no coordinator is known yet")),
             };
@@ -47,10 +47,10 @@ impl Replicas {
                 }
                 Err(error) => {
                     if last_failure.is_none_or(|at: Instant| at.elapsed() > 30 * INTERVAL) {
-                        tracing::warn!(%error, "cannot check in, and will keep trying");
+                        tracing::warn!(%error, "cannot send a heartbeat, and will keep trying");
                         last_failure = Some(Instant::now());
                     }
-                    turn += 1;
+                    coordinator_index += 1;
                     RETRY
                 }
             };
@@ -67,12 +67,12 @@ impl Replicas {
             address: self.config.address,
             cores: self.config.cores,
             seen: self.identity.cluster().map(|cluster| (cluster, seen)),
-            settled: held.as_ref().map(|held| held.desired_state.stamp),
+            applied_stamp: held.as_ref().map(|held| held.desired_state.stamp),
             lagging: self.lagging.lock().iter().copied().collect(),
             has_failed_disk: self.check_disk().is_err(),
         };
         let sent_at = Instant::now();
-        let CheckedIn { cluster, worker, desired_state } =
+        let HeartbeatReply { cluster, worker, desired_state } =
             self.call_within(coordinator, &heartbeat, TIMEOUT, DEADLINE).await?;
 
         let version = desired_state.as_ref().map(|desired_state| desired_state.version);

@@ -102,14 +102,14 @@ impl Identity {
     /// Blocks. It guards against a catalog that was restored from an old copy.
     pub fn remember(&self, version: Version) -> Result<()> {
         let (_, file) = self.cluster.get().expect("only a member is told of versions");
-        let _turn = self.writing.lock();
+        let _permit = self.writing.lock();
         let version = self.version.fetch_max(version.0, SeqCst).max(version.0);
         let words = [version.to_le_bytes(), mix(version).to_le_bytes()];
         file.write_all_at(words.as_flattened(), 0).map_err(|error| unusable(&self.directory, error))
     }
 
     /// Blocks.
-    pub fn remember_for_good(&self, version: Version) -> Result<()> {
+    pub fn remember_durably(&self, version: Version) -> Result<()> {
         self.remember(version)?;
         let (_, file) = self.cluster.get().expect("it was just written");
         file.sync_data().map_err(|error| unusable(&self.directory, error))

@@ -8,10 +8,10 @@ mod folder;
 mod gaps;
 mod heartbeat;
 mod identity;
+mod maintenance;
 mod metrics;
 mod pull;
 mod repair;
-mod upkeep;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, watch};
 
-use crate::commit::Scribe;
+use crate::commit::LogWriter;
 use crate::desired_state::Current;
 use crate::disk::Fault;
 use crate::identity::Identity;
@@ -57,7 +57,7 @@ pub struct Replicas {
     runtime: tokio::runtime::Handle,
     store: Arc<Store>,
     identity: Identity,
-    scribe: Scribe,
+    log_writer: LogWriter,
     pulls: Pulls,
     current: watch::Sender<Option<Current>>,
     /// The one that last answered a heartbeat.
@@ -82,7 +82,7 @@ impl Replicas {
             runtime: tokio::runtime::Handle::current(),
             store,
             identity,
-            scribe: Scribe::start()?,
+            log_writer: LogWriter::start()?,
             pulls: Pulls::default(),
             current: watch::Sender::new(None),
             coordinator: Mutex::default(),
@@ -103,10 +103,10 @@ impl Replicas {
     /// Never returns.
     pub async fn maintain(self: Arc<Self>) {
         tokio::join!(
-            self.keep_checking_in(),
+            self.keep_sending_heartbeats(),
             self.keep_repairing(),
             self.keep_salvaging(),
-            self.keep_tidy(),
+            self.keep_compacting(),
             self.keep_scrubbing(),
             self.keep_probing(),
         );
@@ -165,7 +165,10 @@ impl Replicas {
         match self.identity() {
             Some((_, own)) if own == to.worker => Ok(()),
             Some(_) => Err(Code::Unavailable.error(format!("{} has its address now", self.config.name))),
-            None => Err(Code::Unavailable.error(format!("{} has not checked in yet", self.config.name))),
+            None => {
+                Err(Code::Unavailable
+                    .error(format!("{} has had no reply to a heartbeat yet", self.config.name)))
+            }
         }
     }
 

@@ -39,7 +39,7 @@ impl Collector for Metrics {
         let Some(replicas) = self.0.upgrade() else { return Ok(()) };
         let (usage, counters) = (replicas.usage(), &replicas.counters);
         let gauges = [
-            ("berth_replicas", "Replicas held, guest copies too", usage.replicas),
+            ("berth_replicas", "Replicas held, read replicas too", usage.replicas),
             (
                 "berth_replicas_lagging",
                 "Assigned replicas that cannot be served yet",

@@ -90,7 +90,7 @@ impl Replicas {
     ) -> Result<Vec<Option<Bytes>>> {
         self.check_cluster(cluster)?;
         self.check_disk_answers()?;
-        let _turn = self.pulls.serving.acquire().await;
+        let _permit = self.pulls.serving.acquire().await;
         self.on_disk(move |store| {
             let (mut page, mut bytes) = (Vec::new(), 0);
             for (key, id) in segments {
@@ -182,7 +182,7 @@ impl Replicas {
 impl Pull {
     async fn run(self) {
         let pulls = &self.replicas.pulls;
-        let _turn = match self.urgency {
+        let _permit = match self.urgency {
             Urgency::Awaited => pulls.awaited.acquire().await,
             Urgency::Background => pulls.background.acquire().await,
         };

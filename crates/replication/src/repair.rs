@@ -66,10 +66,10 @@ impl Replicas {
         let pulled_bytes = self.counters.pulled_bytes.load(Relaxed);
         let was_cut_short =
             tokio::time::timeout(PASS_MAX, self.obtain_in_background(&lacking)).await.is_err();
-        let is_gaining = was_cut_short && self.counters.pulled_bytes.load(Relaxed) > pulled_bytes;
+        let is_progressing = was_cut_short && self.counters.pulled_bytes.load(Relaxed) > pulled_bytes;
         lacking = self.store.lacking(lacking);
         self.set_lagging(&lacking);
-        if !lacking.is_empty() && !is_gaining {
+        if !lacking.is_empty() && !is_progressing {
             self.stuck.notify_one();
         }
         let repaired = before - lacking.len();

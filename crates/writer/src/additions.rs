@@ -7,7 +7,7 @@ use berth_catalog::{BucketDelta, ColumnSummary, Commit, Edit, Snapshot, TableDel
 use berth_protocol::data::StagedSegment;
 use berth_types::{Bucket, CommitId, ReplicaKey, TableId};
 
-use crate::commit::{Part, Proposal};
+use crate::commit::{BucketWrite, Proposal};
 use crate::segments::Encoded;
 
 /// By table and bucket.
@@ -46,10 +46,10 @@ impl Additions {
     }
 
     /// Leaves out of the columns' summaries what `snapshot` knows, since they are most of a small commit's bytes.
-    pub fn keep_news(&mut self, snapshot: &Snapshot) {
+    pub fn omit_known(&mut self, snapshot: &Snapshot) {
         for (&table, additions) in &mut self.tables {
             let columns = additions.columns.iter_mut().zip(snapshot.summaries(table));
-            columns.for_each(|(added, known)| added.keep_news(known));
+            columns.for_each(|(added, known)| added.omit_known(known));
         }
     }
 
@@ -65,11 +65,11 @@ impl Additions {
         for segment in unstaged {
             by_key.entry(segment.key).or_default().push(segment);
         }
-        let (mut tables, mut parts) = (Vec::new(), Vec::new());
+        let (mut tables, mut writes) = (Vec::new(), Vec::new());
         for (table, TableAdditions { buckets, columns }) in self.tables {
             for (&bucket, &(_, segments)) in &buckets {
                 let key = ReplicaKey { table, bucket };
-                parts.push(Part { key, segments, unstaged: by_key.remove(&key).unwrap_or_default() });
+                writes.push(BucketWrite { key, segments, unstaged: by_key.remove(&key).unwrap_or_default() });
             }
             tables.push(TableDelta {
                 table,
@@ -77,6 +77,6 @@ impl Additions {
                 columns,
             });
         }
-        Proposal { commit: Arc::new(Commit { id, lowest_open, tables, edits }), parts }
+        Proposal { commit: Arc::new(Commit { id, lowest_open, tables, edits }), writes }
     }
 }

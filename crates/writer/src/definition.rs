@@ -55,7 +55,8 @@ impl TableSpec {
             }
             None => {
                 let new = self.new_group(snapshot)?;
-                self.twin_of(&new, snapshot, &key).map_or((snapshot.next_group, Some(new)), |id| (id, None))
+                self.matching_draft_group(&new, snapshot, &key)
+                    .map_or((snapshot.next_group, Some(new)), |id| (id, None))
             }
         };
         let (map, wanted) = match &new_group {
@@ -140,8 +141,8 @@ impl TableSpec {
 
     /// A group just like `new` that so far has only drafts. Sharing it lets transactions that each create one of a
     /// group's first tables all commit. One that differs is not joined, since its transaction may roll back.
-    fn twin_of(&self, new: &NewGroup, snapshot: &Snapshot, key: &[usize]) -> Option<GroupId> {
-        let is_twin = |other: &&Table| {
+    fn matching_draft_group(&self, new: &NewGroup, snapshot: &Snapshot, key: &[usize]) -> Option<GroupId> {
+        let is_match = |other: &&Table| {
             let group = &snapshot.groups[&other.group];
             let Layout::Bucketed { key: other_key, buckets } = &other.layout else { return false };
             new.name.is_some()
@@ -149,7 +150,7 @@ impl TableSpec {
                     == (&new.name, new.replicas_wanted, new.map.buckets())
                 && key_types(&other.columns, other_key) == key_types(&self.columns, key)
         };
-        snapshot.drafts().map(|state| &*state.table).find(is_twin).map(|other| other.group)
+        snapshot.drafts().map(|state| &*state.table).find(is_match).map(|other| other.group)
     }
 
     fn check_match(&self, snapshot: &Snapshot, id: GroupId, group: &Group, key: &[usize]) -> Result<()> {

@@ -4,14 +4,14 @@
 //! a [`load`], which stages its rows as they come. Both end in a [`commit`].
 
 mod additions;
-mod budget;
 mod commit;
 mod definition;
-mod driver;
-mod group;
+mod group_commit;
 mod ids;
 mod load;
+mod memory;
 mod rows;
+mod runner;
 mod segments;
 mod staging;
 mod transaction;
@@ -49,7 +49,7 @@ impl Default for Config {
 #[derive(Clone)]
 pub struct Writer {
     context: Arc<Context>,
-    small_commits: mpsc::Sender<group::Request>,
+    small_commits: mpsc::Sender<group_commit::Request>,
     _tasks: Arc<JoinSet<()>>,
 }
 
@@ -58,7 +58,7 @@ struct Context {
     catalog: Catalog,
     network: Network,
     ids: Arc<ids::Ids>,
-    budget: budget::Budget,
+    memory: memory::MemoryPool,
     /// Apart, so that a small commit never waits behind a load.
     small_encoder: segments::Encoder,
     load_encoder: segments::Encoder,
@@ -70,13 +70,13 @@ impl Writer {
             ids: ids::Ids::new(catalog.clone()),
             catalog,
             network,
-            budget: budget::Budget::new(config.memory_bytes),
+            memory: memory::MemoryPool::new(config.memory_bytes),
             small_encoder: segments::Encoder::new(config.threads.min(4)),
             load_encoder: segments::Encoder::new(config.threads),
         });
-        let (small_commits, requests) = mpsc::channel(group::WAITING_MAX);
+        let (small_commits, requests) = mpsc::channel(group_commit::WAITING_MAX);
         let mut tasks = JoinSet::new();
-        tasks.spawn(group::serve(context.clone(), requests));
+        tasks.spawn(group_commit::serve(context.clone(), requests));
         tasks.spawn(context.ids.clone().keep_fencing());
         Writer { context, small_commits, _tasks: Arc::new(tasks) }
     }

@@ -2,32 +2,32 @@
 
 use std::sync::Arc;
 
-use berth_catalog::{Edit, Hold};
+use berth_catalog::{Edit, VersionGuard};
 use berth_types::{Error, Result, Version};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
 use crate::Context;
 use crate::additions::Additions;
-use crate::budget::{BUFFERS_PER_LOAD, Claim, Reserved};
-use crate::driver::{self, Contents};
 use crate::ids::OpenCommit;
+use crate::memory::{BUFFERS_PER_LOAD, FairShare, Reserved};
 use crate::rows::Rows;
+use crate::runner::{self, Contents};
 use crate::staging::Staging;
 
 /// Up to here a transaction's rows travel with its links, and need no share of the loads' memory.
 pub(crate) const SMALL_BYTES_MAX: usize = 1 << 20;
 
-pub(crate) struct Load {
+pub(crate) struct BulkLoad {
     context: Arc<Context>,
-    claim: Claim,
+    fair_share: FairShare,
     buffer: Rows,
     reserved: Vec<Reserved>,
     flushes: JoinSet<Result<()>>,
     /// Locked by the flush that is staging.
     staged: Arc<Mutex<Staged>>,
     /// From the first flush on.
-    open: Option<(OpenCommit, Hold)>,
+    open: Option<(OpenCommit, VersionGuard)>,
 }
 
 #[derive(Default)]
@@ -36,10 +36,10 @@ struct Staged {
     staging: Staging,
 }
 
-impl Load {
-    pub fn new(context: Arc<Context>) -> Load {
-        Load {
-            claim: context.budget.claim(),
+impl BulkLoad {
+    pub fn new(context: Arc<Context>) -> BulkLoad {
+        BulkLoad {
+            fair_share: context.memory.fair_share(),
             context,
             buffer: Rows::default(),
             reserved: Vec::new(),
@@ -53,19 +53,19 @@ impl Load {
         while let Some(flushed) = self.flushes.try_join_next() {
             flushed.map_err(Error::internal)??;
         }
-        if self.buffer.bytes() + rows.bytes() > self.claim.buffer_bytes() {
+        if self.buffer.bytes() + rows.bytes() > self.fair_share.buffer_bytes() {
             self.flush().await?;
         }
-        let mut reserved = self.claim.try_reserve(rows.bytes());
+        let mut reserved = self.fair_share.try_reserve(rows.bytes());
         while reserved.is_none() && !self.flushes.is_empty() {
             self.await_flushes(self.flushes.len() - 1).await?;
-            reserved = self.claim.try_reserve(rows.bytes());
+            reserved = self.fair_share.try_reserve(rows.bytes());
         }
         let reserved = match reserved {
             Some(reserved) => reserved,
             None => {
                 self.flush().await?;
-                self.claim.reserve(rows.bytes()).await?
+                self.fair_share.reserve(rows.bytes()).await?
             }
         };
         self.reserved.push(reserved);
@@ -78,18 +78,18 @@ impl Load {
         edits: Vec<Edit>,
         interrupt: impl Future<Output = Error>,
     ) -> Result<Version> {
-        let (context, mut _hold) = (self.context.clone(), None);
+        let (context, mut _guard) = (self.context.clone(), None);
         let contents = async {
             if self.buffer.bytes() > SMALL_BYTES_MAX {
                 self.flush().await?;
             }
             self.await_flushes(0).await?;
-            let (open, hold) = self.take_open().await?;
-            _hold = Some(hold);
+            let (open, guard) = self.take_open().await?;
+            _guard = Some(guard);
             let staged = std::mem::take(&mut self.staged.lock().await.additions);
             Ok(Contents { open: Some(open), staged, rest: std::mem::take(&mut self.buffer), edits })
         };
-        driver::commit(&context, contents, interrupt).await
+        runner::commit(&context, contents, interrupt).await
     }
 
     async fn flush(&mut self) -> Result<()> {
@@ -111,7 +111,7 @@ impl Load {
         Ok(())
     }
 
-    async fn take_open(&mut self) -> Result<(OpenCommit, Hold)> {
+    async fn take_open(&mut self) -> Result<(OpenCommit, VersionGuard)> {
         match self.open.take() {
             Some(open) => Ok(open),
             None => Ok((self.context.ids.open().await?, self.context.catalog.begin_load())),

@@ -82,12 +82,12 @@ fn order(table: &Table, batch: RecordBatch) -> Result<Ordered> {
     let key: Vec<ArrayRef> = key.iter().map(|&column| batch.column(column).clone()).collect();
     let hashes = hash::rows(&key, batch.num_rows())?;
     let bucket_and_row = |(hash, row): (u64, u64)| u64::from(hash::bucket(hash, *buckets)) << 32 | row;
-    let mut places: Vec<u64> = hashes.into_iter().zip(0..).map(bucket_and_row).collect();
-    places.sort_unstable();
-    let rows = UInt32Array::from_iter_values(places.iter().map(|&place| place as u32));
+    let mut keys: Vec<u64> = hashes.into_iter().zip(0..).map(bucket_and_row).collect();
+    keys.sort_unstable();
+    let rows = UInt32Array::from_iter_values(keys.iter().map(|&key| key as u32));
     Ok(Ordered {
         rows: take_record_batch(&batch, &rows).map_err(Error::internal)?,
-        buckets: places.iter().map(|&place| (place >> 32) as Bucket).collect(),
+        buckets: keys.iter().map(|&key| (key >> 32) as Bucket).collect(),
     })
 }
 
@@ -107,10 +107,10 @@ fn encode_stripe(table: &Arc<Table>, ordered: &[Ordered], first: Bucket, width: 
     }
     let stripe = compact(&concat_batches(&table.schema(), &runs).map_err(Error::internal)?)?;
     let segment_rows = (SEGMENT_BYTES_MAX * stripe.num_rows() / bytes_of(&stripe).max(1)).max(1);
-    let cuts = (first..).zip(&rows_by_bucket);
-    let cuts: Vec<_> =
-        cuts.flat_map(|(bucket, rows)| rows.chunks(segment_rows).map(move |rows| (bucket, rows))).collect();
-    let segments = cuts.into_par_iter().map(|(bucket, rows)| {
+    let chunks = (first..).zip(&rows_by_bucket);
+    let chunks: Vec<_> =
+        chunks.flat_map(|(bucket, rows)| rows.chunks(segment_rows).map(move |rows| (bucket, rows))).collect();
+    let segments = chunks.into_par_iter().map(|(bucket, rows)| {
         let batch = take_record_batch(&stripe, &UInt32Array::from(rows.to_vec())).map_err(Error::internal)?;
         let bytes = berth_storage::segment::encode(table, &batch)?;
         Ok(Segment { bucket, rows: rows.len() as u64, arrow_bytes: bytes_of(&batch) as u64, bytes })

@@ -17,7 +17,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, sleep};
 
 use crate::Context;
-use crate::commit::{DURATION_MAX, STUCK_MAX, TIMEOUT, dropped, fenced, no_majority, too_slow};
+use crate::commit::{DURATION_MAX, STUCK_MAX, TIMEOUT, dropped, fenced, no_quorum, too_slow};
 
 const MESSAGE_BYTES: usize = 8 << 20;
 /// So that a worker receives one while it syncs another.
@@ -27,7 +27,7 @@ const REVIEW_EVERY: Duration = Duration::from_millis(50);
 /// The rest get this, and as long again as the majorities took. Fetching the whole commit later costs more.
 const GRACE: Duration = Duration::from_secs(3);
 /// One that has not even answered probes for this long gets none of that.
-const SILENCE_MAX: Duration = Duration::from_millis(500);
+const SUSPECTED_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Staging {
@@ -36,7 +36,7 @@ pub(crate) struct Staging {
 }
 
 /// One flush on its way.
-struct Round<'a> {
+struct Flush<'a> {
     context: &'a Context,
     commit: CommitId,
     /// Of workers that are being tried again.
@@ -52,15 +52,15 @@ impl Staging {
     ) -> Result<()> {
         let snapshot = context.catalog.cached();
         let keys: FxHashSet<ReplicaKey> = segments.iter().map(|segment| segment.key).collect();
-        let mut parcels = address(&snapshot, segments)?;
-        let mut waiting: FxHashSet<WorkerId> = parcels.keys().copied().collect();
+        let mut by_worker = by_recipient(&snapshot, segments)?;
+        let mut waiting: FxHashSet<WorkerId> = by_worker.keys().copied().collect();
         let mut withheld: BTreeMap<_, _> =
-            parcels.extract_if(.., |worker, _| self.behind.contains(worker)).collect();
-        let round = Round { context, commit, failures: Mutex::default() };
+            by_worker.extract_if(.., |worker, _| self.behind.contains(worker)).collect();
+        let flush = Flush { context, commit, failures: Mutex::default() };
         let mut deliveries: FuturesUnordered<_> =
-            parcels.into_iter().map(|(worker, segments)| round.deliver(worker, segments)).collect();
+            by_worker.into_iter().map(|(worker, segments)| flush.deliver(worker, segments)).collect();
         let began = Instant::now();
-        let (mut carried_after, mut stuck_since) = (None, None);
+        let (mut quorum_after, mut stuck_since) = (None, None);
         let mut review = tokio::time::interval(REVIEW_EVERY);
         loop {
             tokio::select! {
@@ -73,21 +73,21 @@ impl Staging {
                 }
                 _ = review.tick() => {}
             }
-            let failures = round.failures.lock();
+            let failures = flush.failures.lock();
             let is_out = |worker: &WorkerId| failures.contains_key(worker) || withheld.contains_key(worker);
-            if short_bucket(&snapshot, &keys, |worker| !waiting.contains(worker)).is_none() {
-                let is_late = began.elapsed() > *carried_after.get_or_insert(began.elapsed()) * 2 + GRACE;
-                if is_late || waiting.iter().all(|worker| is_out(worker) || round.is_silent(*worker)) {
+            if bucket_without_quorum(&snapshot, &keys, |worker| !waiting.contains(worker)).is_none() {
+                let is_late = began.elapsed() > *quorum_after.get_or_insert(began.elapsed()) * 2 + GRACE;
+                if is_late || waiting.iter().all(|worker| is_out(worker) || flush.is_suspected(*worker)) {
                     break;
                 }
-            } else if let Some(key) = short_bucket(&snapshot, &keys, |worker| !is_out(worker)) {
+            } else if let Some(key) = bucket_without_quorum(&snapshot, &keys, |worker| !is_out(worker)) {
                 if stuck_since.get_or_insert_with(Instant::now).elapsed() >= STUCK_MAX {
                     let voters = map_of(&snapshot, key).voters(key.bucket).iter();
                     let failed = voters.filter_map(|worker| Some((*worker, failures.get(worker)?)));
-                    return Err(no_majority(&snapshot, key, failed));
+                    return Err(no_quorum(&snapshot, key, failed));
                 }
                 let needed = std::mem::take(&mut withheld).into_iter();
-                deliveries.extend(needed.map(|(worker, segments)| round.deliver(worker, segments)));
+                deliveries.extend(needed.map(|(worker, segments)| flush.deliver(worker, segments)));
             } else if began.elapsed() >= DURATION_MAX {
                 return Err(too_slow());
             } else {
@@ -99,23 +99,23 @@ impl Staging {
     }
 }
 
-fn address(
+fn by_recipient(
     snapshot: &Snapshot,
     segments: Vec<StagedSegment>,
 ) -> Result<BTreeMap<WorkerId, Vec<StagedSegment>>> {
-    let mut parcels: BTreeMap<WorkerId, Vec<StagedSegment>> = BTreeMap::new();
+    let mut by_worker: BTreeMap<WorkerId, Vec<StagedSegment>> = BTreeMap::new();
     for segment in segments {
         let ReplicaKey { table, bucket } = segment.key;
         let group = &snapshot.groups[&snapshot.table(table).ok_or_else(dropped)?.table.group];
         for worker in group.recipients(bucket) {
-            parcels.entry(worker).or_default().push(segment.clone());
+            by_worker.entry(worker).or_default().push(segment.clone());
         }
     }
-    Ok(parcels)
+    Ok(by_worker)
 }
 
 /// A bucket where too few holders count.
-fn short_bucket(
+fn bucket_without_quorum(
     snapshot: &Snapshot,
     keys: &FxHashSet<ReplicaKey>,
     counts: impl Fn(&WorkerId) -> bool,
@@ -130,13 +130,13 @@ fn map_of(snapshot: &Snapshot, key: ReplicaKey) -> &berth_types::BucketMap {
     &snapshot.groups[&snapshot.table(key.table).expect("it was addressed by this snapshot").table.group].map
 }
 
-impl Round<'_> {
+impl Flush<'_> {
     fn peer(&self, worker: WorkerId) -> Peer {
         self.context.network.peer(self.context.catalog.cached().workers[worker.index()].address)
     }
 
-    fn is_silent(&self, worker: WorkerId) -> bool {
-        self.peer(worker).silence() >= SILENCE_MAX
+    fn is_suspected(&self, worker: WorkerId) -> bool {
+        self.peer(worker).silence() >= SUSPECTED_AFTER
     }
 
     /// Ends once the worker has synced them all, which may be never.

@@ -12,11 +12,11 @@ use berth_catalog::{Change, Edit};
 use berth_types::{Code, Error, Result, Table, TableId, Version};
 
 use crate::definition::Definition;
-use crate::driver::{self, Contents};
 use crate::ids::{OpenCommit, nothing_committed};
-use crate::load::{Load, SMALL_BYTES_MAX};
+use crate::load::{BulkLoad, SMALL_BYTES_MAX};
 use crate::rows::Rows;
-use crate::{TableSpec, Writer, group, witnesses};
+use crate::runner::{self, Contents};
+use crate::{TableSpec, Writer, group_commit, witnesses};
 
 /// Dropping it aborts it.
 pub struct Transaction {
@@ -37,7 +37,7 @@ enum State {
     Small {
         bytes: usize,
     },
-    Large(Box<Load>),
+    Large(Box<BulkLoad>),
     /// Some of its rows are missing, so it must never commit.
     Failed(Error),
 }
@@ -131,7 +131,7 @@ impl Transaction {
             State::Small { .. } => {
                 let mut all = self.small_rows();
                 all.extend(rows);
-                (Box::new(Load::new(self.writer.context.clone())), all)
+                (Box::new(BulkLoad::new(self.writer.context.clone())), all)
             }
             State::Large(load) => (load, rows),
             State::Failed(error) => return Err(error),
@@ -185,12 +185,12 @@ impl Transaction {
         match self.state {
             State::Small { bytes: 0 } if self.edits.is_empty() => Ok(context.catalog.cached().version),
             State::Small { .. } if self.edits.is_empty() => {
-                group::join(&self.writer.small_commits, self.small_rows(), interrupt).await
+                group_commit::join(&self.writer.small_commits, self.small_rows(), interrupt).await
             }
             // By itself, since an edit that is refused would fail a whole group.
             State::Small { .. } => {
                 let contents = Contents { rest: self.small_rows(), edits: self.edits, ..Contents::default() };
-                driver::commit(context, ready(Ok(contents)), interrupt).await
+                runner::commit(context, ready(Ok(contents)), interrupt).await
             }
             State::Large(load) => load.commit(self.edits, interrupt).await,
             State::Failed(error) => Err(error),

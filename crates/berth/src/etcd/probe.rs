@@ -70,8 +70,8 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
         etcd_metrics,
     };
     tokio::spawn(donor.serve(args.node.bind(args.catch_up_port, "--catch-up-port")?));
-    let (controller, quota_bytes) = (members.clone(), args.quota.as_u64());
-    tokio::spawn(async move { space::keep_room(&controller, quota_bytes).await });
+    let (all_members, quota_bytes) = (members.clone(), args.quota.as_u64());
+    tokio::spawn(async move { space::keep_room(&all_members, quota_bytes).await });
 
     let waiting = follow_reasons()?;
     let unavailable = |error: anyhow::Error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"));

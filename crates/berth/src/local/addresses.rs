@@ -33,10 +33,10 @@ pub struct Addresses {
 }
 
 /// Keeps a simultaneous `up` from choosing the same block before anything listens in it.
-pub struct Claim(#[expect(dead_code, reason = "held for its name")] UnixListener);
+pub struct AddressReservation(#[expect(dead_code, reason = "held for its name")] UnixListener);
 
 impl Addresses {
-    pub fn choose() -> Result<(Addresses, Claim)> {
+    pub fn choose() -> Result<(Addresses, AddressReservation)> {
         let taken = blocks_in_use();
         let mut blocks: Vec<u8> = (1..=254).filter(|block| !taken.contains(block)).collect();
         blocks.shuffle(&mut rand::rng());
@@ -81,9 +81,9 @@ impl Addresses {
     }
 }
 
-fn claim(block: u8) -> Option<Claim> {
+fn claim(block: u8) -> Option<AddressReservation> {
     let name = net::SocketAddr::from_abstract_name(format!("berth/127.{block}")).ok()?;
-    UnixListener::bind_addr(&name).ok().map(Claim)
+    UnixListener::bind_addr(&name).ok().map(AddressReservation)
 }
 
 /// The second bytes of the loopback addresses that something listens on.

@@ -25,7 +25,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let (dir, _turn) = layout::lock(&args.dir)?;
+    let (dir, _lock) = layout::lock(&args.dir)?;
     match Layout::load(&dir)? {
         Some(layout) => {
             println!("Stopped {} nodes. Their data stays in {}.", stop(&layout.nodes()).await?, dir.display())

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 
-use super::addresses::{Addresses, COORDINATORS_MAX, Claim, WORKERS_MAX};
+use super::addresses::{AddressReservation, Addresses, COORDINATORS_MAX, WORKERS_MAX};
 use super::config;
 use super::launch::Launch;
 use super::layout::{self, CATALOG_MEMBERS, CatalogKind, Layout, Node};
@@ -99,7 +99,7 @@ Stop with:     berth down --dir {dir}
 
 pub async fn start(args: Args) -> Result<Layout> {
     std::fs::create_dir_all(&args.dir).with_context(|| format!("cannot make {}", args.dir.display()))?;
-    let (dir, _turn) = layout::lock(&args.dir)?;
+    let (dir, _lock) = layout::lock(&args.dir)?;
     let (mut layout, _claim) = match Layout::load(&dir)? {
         Some(layout) => (layout, None),
         None => new_layout(&dir, &args).map(|(layout, claim)| (layout, Some(claim)))?,
@@ -123,7 +123,7 @@ pub async fn start(args: Args) -> Result<Layout> {
     Ok(layout)
 }
 
-fn new_layout(dir: &Path, args: &Args) -> Result<(Layout, Claim)> {
+fn new_layout(dir: &Path, args: &Args) -> Result<(Layout, AddressReservation)> {
     let (addresses, claim) = Addresses::choose()?;
     let coordinators = args.coordinators.unwrap_or(1);
     let layout = Layout {

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use crate::history::History;
-use crate::{BucketDelta, ColumnSummary, Group, Member, Registration, TableDelta, Turn, snapshot};
+use crate::{BucketDelta, ColumnSummary, Group, LockRequest, Member, Registration, TableDelta, snapshot};
 
 /// A commit and a session have each gained a list as their last field. A zero is an empty list, and any other
 /// change leaves it unread.
@@ -31,7 +31,7 @@ pub struct Snapshot {
     retained: BTreeMap<TableId, Retained>,
     /// Every commit after the watermark.
     recent: Vec<(Version, Commit)>,
-    turns: Vec<(Version, Turn)>,
+    lock_queue: Vec<(Version, LockRequest)>,
 }
 
 #[derive(Deserialize)]
@@ -68,7 +68,7 @@ impl From<Snapshot> for crate::Snapshot {
             next_writer: old.next_writer,
             retained: old.retained.into_iter().map(upgrade).collect(),
             drafts: BTreeMap::new(),
-            turns: old.turns,
+            lock_queue: old.lock_queue,
         }
     }
 }

@@ -190,7 +190,7 @@ pub async fn ingest(
     }
     let columns = schema.fields().iter().map(|field| field.name().clone()).collect();
     let copy = Statement::CopyFrom { table: command.table, columns, format: Format::Arrow };
-    let Outcome::Load(mut load) = session.run(&copy, &[], &session.interrupt()).await? else {
+    let Outcome::CopyIn(mut load) = session.run(&copy, &[], &session.interrupt()).await? else {
         return Err(Error::internal("COPY did not ask for data"));
     };
     let mut next = Some(first);

@@ -143,7 +143,7 @@ impl Reply {
             Outcome::Done { tag, rows } => {
                 self.write(&json!({"command": tag.trim_end_matches(" 0"), "count": rows}))
             }
-            Outcome::Load(_) => unreachable!("COPY was refused"),
+            Outcome::CopyIn(_) => unreachable!("COPY was refused"),
         }
         Ok(())
     }

@@ -3,8 +3,8 @@
 //! A protocol calls [`Session::run`] for each statement, [`Session::fail`] after any error, and
 //! [`Session::sync`] where statements outside BEGIN are to be committed. Dropping `run` stops a statement.
 
+mod copy_in;
 mod cursors;
-mod load;
 mod prepared;
 mod set;
 mod tables;
@@ -28,7 +28,7 @@ use crate::settings::Settings;
 use crate::sql::{Control, Query, Reads, Statement, relations};
 use crate::users::{Login, Role};
 
-pub use load::Load;
+pub use copy_in::CopyIn;
 pub use prepared::Prepared;
 pub use tables::columns_for;
 pub use transaction::Block;
@@ -54,7 +54,7 @@ pub enum Outcome {
         rows: Option<u64>,
     },
     /// The client is to send the data.
-    Load(Load),
+    CopyIn(CopyIn),
 }
 
 fn done(tag: &'static str) -> Outcome {
@@ -124,7 +124,7 @@ impl Session {
             Statement::DropTables { names, if_exists } => self.drop_tables(names, *if_exists).await?,
             Statement::CopyFrom { table, columns, format } => {
                 let zone = self.settings.time_zone().clone();
-                Outcome::Load(Load::new(self.table_to_write(table).await?, columns, format, zone)?)
+                Outcome::CopyIn(CopyIn::new(self.table_to_write(table).await?, columns, format, zone)?)
             }
             Statement::Control(control) => self.control(control, interrupt).await?,
             Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,

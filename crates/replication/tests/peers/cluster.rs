@@ -80,9 +80,9 @@ pub async fn until(what: &str, mut holds: impl FnMut() -> bool) {
 }
 
 impl Catalog {
-    fn answer(&mut self, heartbeat: Heartbeat) -> CheckedIn {
+    fn answer(&mut self, heartbeat: Heartbeat) -> HeartbeatReply {
         let worker: usize = heartbeat.name.parse().unwrap();
-        let replica = |key: ReplicaKey| AssignedReplica {
+        let replica = |key: ReplicaKey| DesiredReplica {
             bucket: key.bucket,
             head: self.head,
             watermark: self.watermark,
@@ -92,13 +92,13 @@ impl Catalog {
             version: Version(self.version),
             stamp: self.version,
             watermark: Version(0),
-            tables: if self.dropped { Vec::new() } else { vec![AssignedTable { table: table(), replicas }] },
+            tables: if self.dropped { Vec::new() } else { vec![DesiredTable { table: table(), replicas }] },
             next_table: TableId(1),
             fences: Fences { next_writer: WriterId(2), open: vec![(WriterId(1), self.next_sequence)] },
         };
-        let desired_state = (heartbeat.settled != Some(desired_state.stamp)).then_some(desired_state);
+        let desired_state = (heartbeat.applied_stamp != Some(desired_state.stamp)).then_some(desired_state);
         self.heartbeats[worker] = (Some(heartbeat), self.heartbeats[worker].1 + 1);
-        CheckedIn { cluster: self.cluster, worker: WorkerId(worker as u32), desired_state }
+        HeartbeatReply { cluster: self.cluster, worker: WorkerId(worker as u32), desired_state }
     }
 
     fn voters(&self) -> Vec<SocketAddr> {
@@ -265,7 +265,7 @@ impl Cluster {
     /// Until it has had time to act on the catalog as it is now.
     pub async fn await_heartbeats(&self, worker: usize) {
         let before = self.catalog.lock().heartbeats[worker].1;
-        until("check-ins", || self.catalog.lock().heartbeats[worker].1 >= before + 3).await;
+        until("heartbeats", || self.catalog.lock().heartbeats[worker].1 >= before + 3).await;
     }
 
     /// Stops the other voters, so that `worker` has nothing but its own disk.

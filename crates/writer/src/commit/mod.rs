@@ -10,7 +10,7 @@
 //!
 //! The swap is against the very version whose heads and holders the votes were counted for.
 
-mod ballots;
+mod quorums;
 #[cfg(test)]
 mod simulation;
 
@@ -18,19 +18,19 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{Change, Commit, Place, Snapshot, Swap};
+use berth_catalog::{CasOutcome, Change, Commit, LockWaiter, Snapshot};
 use berth_protocol::data::{Link, Linked, StagedSegment};
 use berth_types::{Code, Error, ReplicaKey, Result, Version, WorkerId};
 
 use crate::ids::nothing_committed;
-use ballots::Ballots;
-pub(crate) use ballots::CallId;
+pub(crate) use quorums::CallId;
+use quorums::Quorums;
 
 /// Of a worker's silence. Nothing waits for it while the other replicas answer.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
-const LOOK_FOR_TURN_EVERY: Duration = Duration::from_millis(3);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(3);
 /// How long a bucket may be without a willing majority: time for a worker to restart or catch up.
 pub(crate) const STUCK_MAX: Duration = Duration::from_secs(8);
 /// For workers that are alive but never answer.
@@ -40,11 +40,11 @@ const RELINKS_BEFORE_QUEUEING: u32 = 2;
 /// The entry for the catalog's log, and what the workers must hold before it is appended.
 pub(crate) struct Proposal {
     pub commit: Arc<Commit>,
-    pub parts: Vec<Part>,
+    pub writes: Vec<BucketWrite>,
 }
 
 /// What a commit adds to one bucket.
-pub(crate) struct Part {
+pub(crate) struct BucketWrite {
     pub key: ReplicaKey,
     pub segments: u32,
     pub unstaged: Vec<StagedSegment>,
@@ -52,12 +52,12 @@ pub(crate) struct Part {
 
 #[derive(Clone)]
 pub(crate) enum Event {
-    /// At the start, and at [`Machine::wake_at`].
+    /// At the start, and at [`CommitMachine::wake_at`].
     Tick,
     Linked(CallId, Result<Linked>),
     Refreshed(Result<Arc<Snapshot>>),
     /// With the newest snapshot known afterwards.
-    Appended(Result<Swap>, Arc<Snapshot>),
+    Appended(Result<CasOutcome>, Arc<Snapshot>),
 }
 
 pub(crate) enum Action {
@@ -72,16 +72,16 @@ pub(crate) enum Action {
 enum Awaiting {
     Snapshot,
     Queueing,
-    Swap,
+    Cas,
 }
 
-pub(crate) struct Machine {
+pub(crate) struct CommitMachine {
     commit: Arc<Commit>,
     snapshot: Arc<Snapshot>,
     /// Whether the ballots are yet to be brought up to `snapshot`.
     is_new_snapshot: bool,
-    ballots: Ballots,
-    place: Place,
+    quorums: Quorums,
+    waiter: LockWaiter,
     awaiting: Option<Awaiting>,
     refresh_at: Option<Duration>,
     relinks: u32,
@@ -91,12 +91,15 @@ pub(crate) struct Machine {
     stuck_since: Option<Duration>,
 }
 
-impl Machine {
+impl CommitMachine {
     /// Time starts at zero.
-    pub fn new(Proposal { commit, parts }: Proposal, snapshot: Arc<Snapshot>) -> Machine {
-        Machine {
-            ballots: Ballots::new(commit.id, parts),
-            place: Place::new(commit.id.into(), commit.tables.iter().map(|delta| delta.table).collect()),
+    pub fn new(Proposal { commit, writes }: Proposal, snapshot: Arc<Snapshot>) -> CommitMachine {
+        CommitMachine {
+            quorums: Quorums::new(commit.id, writes),
+            waiter: LockWaiter::new(
+                commit.id.into(),
+                commit.tables.iter().map(|delta| delta.table).collect(),
+            ),
             commit,
             snapshot,
             is_new_snapshot: true,
@@ -115,8 +118,8 @@ impl Machine {
     }
 
     /// While it is, the commit may have happened. At any other time, abandoning the machine aborts the commit.
-    pub fn is_swapping(&self) -> bool {
-        self.awaiting == Some(Awaiting::Swap)
+    pub fn is_cas_in_flight(&self) -> bool {
+        self.awaiting == Some(Awaiting::Cas)
     }
 
     /// Nothing may be handed to it after [`Action::Finish`].
@@ -126,8 +129,8 @@ impl Machine {
             Event::Linked(call, reply) => self.count(now, call, reply),
             Event::Refreshed(Ok(snapshot)) => self.adopt(snapshot),
             Event::Refreshed(Err(error)) => return vec![Action::Finish(Err(error))],
-            Event::Appended(outcome, snapshot) => match (self.is_swapping(), outcome) {
-                (true, Ok(Swap::Won(version))) => return vec![Action::Finish(Ok(version))],
+            Event::Appended(outcome, snapshot) => match (self.is_cas_in_flight(), outcome) {
+                (true, Ok(CasOutcome::Won(version))) => return vec![Action::Finish(Ok(version))],
                 (true, Err(error)) => return vec![Action::Finish(Err(error))],
                 (false, Err(error)) => return vec![Action::Finish(Err(nothing_committed(error)))],
                 (_, Ok(_)) => self.adopt(snapshot),
@@ -140,12 +143,12 @@ impl Machine {
     }
 
     fn count(&mut self, now: Duration, call: CallId, reply: Result<Linked>) {
-        if reply.as_ref().is_ok_and(|linked| linked.is_gaining) {
+        if reply.as_ref().is_ok_and(|linked| linked.is_progressing) {
             self.stuck_since = self.stuck_since.map(|_| now);
         }
-        let was_carried = self.ballots.are_carried();
-        let is_refused = self.ballots.count(call, reply);
-        if self.ballots.are_carried() && !was_carried {
+        let was_reached = self.quorums.are_reached();
+        let is_refused = self.quorums.count(call, reply);
+        if self.quorums.are_reached() && !was_reached {
             self.round = now - self.linked_at;
         } else if is_refused {
             self.refresh_at.get_or_insert(now + ASK_AGAIN_AFTER);
@@ -162,19 +165,19 @@ impl Machine {
         if now >= DURATION_MAX {
             return Err(too_slow());
         }
-        let is_queued = self.place.is_queued(&self.snapshot);
-        let must_wait = self.place.must_wait(&self.snapshot, now);
+        let is_queued = self.waiter.is_queued(&self.snapshot);
+        let must_wait = self.waiter.must_wait(&self.snapshot, now);
         if is_queued && must_wait {
-            self.refresh_at.get_or_insert(now + LOOK_FOR_TURN_EVERY);
+            self.refresh_at.get_or_insert(now + LOCK_POLL_INTERVAL);
             return Ok(Vec::from_iter(self.refresh_if_due(now)));
         }
         let mut actions = if self.is_new_snapshot { self.link(now)? } else { Vec::new() };
-        let is_carried = self.ballots.are_carried();
-        let should_queue = if is_carried { must_wait } else { self.relinks >= RELINKS_BEFORE_QUEUEING };
+        let is_reached = self.quorums.are_reached();
+        let should_queue = if is_reached { must_wait } else { self.relinks >= RELINKS_BEFORE_QUEUEING };
         if should_queue && !is_queued && self.stuck_since.is_none() {
-            actions.push(self.append(Awaiting::Queueing, self.place.take(self.round)));
-        } else if is_carried {
-            actions.push(self.append(Awaiting::Swap, Change::Commit(self.commit.clone())));
+            actions.push(self.append(Awaiting::Queueing, self.waiter.request(self.round)));
+        } else if is_reached {
+            actions.push(self.append(Awaiting::Cas, Change::Commit(self.commit.clone())));
         } else {
             actions.extend(self.refresh_if_due(now));
         }
@@ -186,16 +189,16 @@ impl Machine {
             return Err(fenced());
         }
         self.is_new_snapshot = false;
-        if self.ballots.rebase(&self.snapshot)? {
+        if self.quorums.rebase(&self.snapshot)? {
             self.relinks += 1;
             self.linked_at = now;
         }
-        match self.ballots.hopeless(&self.snapshot) {
+        match self.quorums.unreachable(&self.snapshot) {
             Some(error) if now >= *self.stuck_since.get_or_insert(now) + STUCK_MAX => return Err(error),
             Some(_) => self.refresh_at = Some(now + ASK_AGAIN_AFTER),
             None => self.stuck_since = None,
         }
-        Ok(self.ballots.ask(&self.snapshot))
+        Ok(self.quorums.ask(&self.snapshot))
     }
 
     fn refresh_if_due(&mut self, now: Duration) -> Option<Action> {
@@ -225,7 +228,7 @@ pub(crate) fn dropped() -> Error {
 }
 
 /// `failures` are those of the bucket's holders. A full disk keeps its code.
-pub(crate) fn no_majority<'a>(
+pub(crate) fn no_quorum<'a>(
     snapshot: &Snapshot,
     key: ReplicaKey,
     failures: impl Iterator<Item = (WorkerId, &'a Error)>,

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use berth_catalog::{BucketDelta, Incoming, Joiner, SessionId, TableDelta, Ticket};
+use berth_catalog::{BucketDelta, Joiner, PendingMove, SessionId, TableDelta, WaiterId};
 use berth_types::{ClusterId, Column, ColumnType, CommitId, GroupId, Head, TableId, WriterId};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -19,7 +19,7 @@ const WATERMARK_LAG: u64 = 50;
 const GROUP: GroupId = GroupId(0);
 
 #[derive(Clone, Copy)]
-struct Weather {
+struct Scenario {
     /// The chance of each kind of fault, for each message.
     faults: f64,
     moves: bool,
@@ -37,7 +37,7 @@ enum Happening {
 }
 
 struct World {
-    weather: Weather,
+    scenario: Scenario,
     random: StdRng,
     now: Duration,
     agenda: BTreeMap<(Duration, u64), Happening>,
@@ -45,14 +45,14 @@ struct World {
     catalog: Arc<Snapshot>,
     /// Every head that a worker can prove.
     disks: BTreeSet<(WorkerId, ReplicaKey, Head)>,
-    running: BTreeMap<CommitId, (Duration, Machine)>,
+    running: BTreeMap<CommitId, (Duration, CommitMachine)>,
     begun: [u64; WRITERS],
     log: BTreeMap<CommitId, Version>,
     answers: BTreeMap<CommitId, (Result<Version>, Duration)>,
 }
 
 impl World {
-    fn new(seed: u64, weather: Weather) -> World {
+    fn new(seed: u64, scenario: Scenario) -> World {
         let joiner = |index: u32| Joiner {
             name: format!("w{index}"),
             zone: format!("z{}", index % 3),
@@ -77,7 +77,7 @@ impl World {
             catalog = catalog.then(&Change::RegisterWriter(SessionId(session))).unwrap();
         }
         World {
-            weather,
+            scenario,
             random: StdRng::seed_from_u64(seed),
             now: Duration::ZERO,
             agenda: BTreeMap::new(),
@@ -93,7 +93,7 @@ impl World {
 
     fn run(mut self) -> World {
         (0..WRITERS).for_each(|writer| self.after(Duration::ZERO, Happening::Begin(writer)));
-        if self.weather.moves {
+        if self.scenario.moves {
             self.after(Duration::ZERO, Happening::Move);
         }
         while let Some(((at, _), happening)) = self.agenda.pop_first() {
@@ -138,7 +138,7 @@ impl World {
     }
 
     fn is_unlucky(&mut self) -> bool {
-        self.random.random_bool(self.weather.faults)
+        self.random.random_bool(self.scenario.faults)
     }
 
     fn begin(&mut self, writer: usize) {
@@ -148,20 +148,24 @@ impl World {
             self.append(version, &Change::Watermark(Version(version.0 - WATERMARK_LAG))).unwrap();
         }
         self.begun[writer] += 1;
-        let (mut tables, mut parts) = (Vec::new(), Vec::new());
+        let (mut tables, mut writes) = (Vec::new(), Vec::new());
         for table in [TableId(0), TableId(1)] {
             // All of them share one bucket.
             let is_touched = |&bucket: &u32| (table.0, bucket) == (0, 0) || self.random.random_bool(0.5);
             let buckets: Vec<u32> = (0..BUCKETS).filter(is_touched).collect();
-            let part =
-                |&bucket: &u32| Part { key: ReplicaKey { table, bucket }, segments: 1, unstaged: Vec::new() };
-            parts.extend(buckets.iter().map(part));
+            let write = |&bucket: &u32| BucketWrite {
+                key: ReplicaKey { table, bucket },
+                segments: 1,
+                unstaged: Vec::new(),
+            };
+            writes.extend(buckets.iter().map(write));
             let buckets =
                 buckets.into_iter().map(|bucket| BucketDelta { bucket, rows: 1, bytes: 8 }).collect();
             tables.push(TableDelta { table, buckets, columns: Vec::new() });
         }
         let commit = Arc::new(Commit { id, lowest_open: id.sequence + 1, tables, edits: Vec::new() });
-        self.running.insert(id, (self.now, Machine::new(Proposal { commit, parts }, self.catalog.clone())));
+        self.running
+            .insert(id, (self.now, CommitMachine::new(Proposal { commit, writes }, self.catalog.clone())));
         self.deliver(id, Event::Tick);
     }
 
@@ -180,7 +184,7 @@ impl World {
     fn perform(&mut self, commit: CommitId, action: Action, elapsed: Duration) {
         match action {
             Action::Link { call, worker, message, .. } => {
-                let (is_dead, is_lost) = (self.weather.dead == Some(worker), self.is_unlucky());
+                let (is_dead, is_lost) = (self.scenario.dead == Some(worker), self.is_unlucky());
                 if is_dead || is_lost {
                     let silence = Event::Linked(call, Err(Code::Unavailable.error("silent")));
                     self.after(Duration::from_secs(3), Happening::Deliver(commit, silence));
@@ -189,7 +193,7 @@ impl World {
                 let copies = usize::from(!is_lost || self.random.random()) + usize::from(self.is_unlucky());
                 for _ in 0..if is_dead { 0 } else { copies } {
                     let delay =
-                        self.delay() * 4 * if commit.writer.0 == 0 { self.weather.handicap } else { 1 };
+                        self.delay() * 4 * if commit.writer.0 == 0 { self.scenario.handicap } else { 1 };
                     self.after(delay, Happening::Link { worker, call, message: message.clone() });
                 }
             }
@@ -238,12 +242,15 @@ impl World {
                 refused.push(link.key);
             }
         }
-        self.soon(Happening::Deliver(commit, Event::Linked(call, Ok(Linked { refused, is_gaining: false }))));
+        self.soon(Happening::Deliver(
+            commit,
+            Event::Linked(call, Ok(Linked { refused, is_progressing: false })),
+        ));
     }
 
-    fn append(&mut self, version: Version, change: &Change) -> Result<Swap> {
+    fn append(&mut self, version: Version, change: &Change) -> Result<CasOutcome> {
         if version != self.catalog.version {
-            return Ok(Swap::Lost);
+            return Ok(CasOutcome::Lost);
         }
         self.catalog = Arc::new(self.catalog.then(change)?);
         if let Change::Commit(commit) = change {
@@ -254,7 +261,7 @@ impl World {
             let holding = map.voters(key.bucket).iter().filter(|worker| self.holds(**worker, key, head));
             assert!(holding.count() >= map.majority(), "no majority holds {key}");
         }
-        Ok(Swap::Won(self.catalog.version))
+        Ok(CasOutcome::Won(self.catalog.version))
     }
 
     fn heads(&self, bucket: u32) -> Vec<(ReplicaKey, Head)> {
@@ -266,11 +273,11 @@ impl World {
 
     fn move_a_bucket(&mut self) {
         let (group, version) = (self.catalog.groups[&GROUP].clone(), self.catalog.version);
-        if let Some(&Incoming { bucket, to, .. }) = group.incoming.first() {
+        if let Some(&PendingMove { bucket, to, .. }) = group.incoming.first() {
             self.disks.extend(self.heads(bucket).into_iter().map(|(key, head)| (to, key, head)));
             self.append(
                 version,
-                &Change::FinishMoves { group: GROUP, buckets: vec![bucket], ticket: Ticket(0) },
+                &Change::FinishMoves { group: GROUP, buckets: vec![bucket], waiter_id: WaiterId(0) },
             )
             .unwrap();
         } else {
@@ -278,7 +285,7 @@ impl World {
                 (self.random.random_range(0..BUCKETS), WorkerId(self.random.random_range(0..WORKERS)));
             let from = Some(group.map.voters(bucket)[self.random.random_range(0..3)]);
             if !group.map.voters(bucket).contains(&to) {
-                let incoming = vec![Incoming { bucket, from, to, since: version }];
+                let incoming = vec![PendingMove { bucket, from, to, since: version }];
                 self.append(version, &Change::PlanMoves { group: GROUP, incoming }).unwrap();
             }
         }
@@ -298,33 +305,33 @@ impl World {
 }
 
 /// `BERTH_SEEDS=10000` runs more.
-fn worlds(weather: Weather) -> impl Iterator<Item = World> {
+fn worlds(scenario: Scenario) -> impl Iterator<Item = World> {
     let seeds = std::env::var("BERTH_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
     (0..seeds).map(move |seed| {
         println!("seed {seed}");
-        World::new(seed, weather).run()
+        World::new(seed, scenario).run()
     })
 }
 
-const CALM: Weather = Weather { faults: 0.0, moves: false, dead: None, handicap: 1 };
+const CALM: Scenario = Scenario { faults: 0.0, moves: false, dead: None, handicap: 1 };
 
 #[test]
 fn every_answer_is_true_and_every_head_has_a_majority_in_a_storm() {
-    for world in worlds(Weather { faults: 0.03, moves: true, ..CALM }) {
+    for world in worlds(Scenario { faults: 0.03, moves: true, ..CALM }) {
         assert!(world.log.len() > world.answers.len() / 2, "{:?}", world.failures());
     }
 }
 
 #[test]
 fn nothing_fails_while_buckets_move() {
-    for world in worlds(Weather { moves: true, ..CALM }) {
+    for world in worlds(Scenario { moves: true, ..CALM }) {
         assert_eq!(world.failures(), [] as [&Error; 0]);
     }
 }
 
 #[test]
 fn nothing_waits_for_a_dead_replica() {
-    for world in worlds(Weather { dead: Some(WorkerId(1)), ..CALM }) {
+    for world in worlds(Scenario { dead: Some(WorkerId(1)), ..CALM }) {
         assert!(
             world.failures().is_empty() && world.slowest() < Duration::from_secs(1),
             "{:?}",
@@ -335,7 +342,7 @@ fn nothing_waits_for_a_dead_replica() {
 
 #[test]
 fn a_slow_writer_is_not_starved_by_quick_ones() {
-    for world in worlds(Weather { handicap: 10, ..CALM }) {
+    for world in worlds(Scenario { handicap: 10, ..CALM }) {
         assert!(
             world.failures().is_empty() && world.slowest() < Duration::from_secs(2),
             "{:?}",

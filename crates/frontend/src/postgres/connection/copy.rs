@@ -12,7 +12,7 @@ use super::results::{Formats, column_count, format_code};
 use crate::copy::{DelimitedWriter, Format};
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
-use crate::session::Load;
+use crate::session::CopyIn;
 use crate::values::{Encoder, portable, portable_schema};
 
 impl Connection {
@@ -48,7 +48,7 @@ impl Connection {
         self.wire.send_with(COPY_DATA, |out| out.append(writer.get_mut())).map(|()| sent)
     }
 
-    pub async fn copy_in(&mut self, mut load: Load) -> Result<u64> {
+    pub async fn copy_in(&mut self, mut load: CopyIn) -> Result<u64> {
         let code = format_code(load.form);
         self.wire.send(CopyInResponse::new(code as i8, load.columns as i16, vec![code; load.columns]));
         self.flush().await?;

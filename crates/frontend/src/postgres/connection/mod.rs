@@ -200,7 +200,7 @@ impl Connection {
                 format!("COPY {}", self.copy_out(rows, format, interrupt).await?)
             }
             (Outcome::Rows(rows), _) => return Ok(Started::Rows(rows)),
-            (Outcome::Load(load), _) => {
+            (Outcome::CopyIn(load), _) => {
                 format!("COPY {}", interrupt.guard(Box::pin(self.copy_in(load))).await?)
             }
             (Outcome::Done { tag, rows: Some(rows) }, _) => format!("{tag} {rows}"),

@@ -21,32 +21,32 @@ const SCRUB_STEP_PAUSE: Duration = Duration::from_secs(5);
 const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(60);
 
 impl Replicas {
-    pub(crate) async fn keep_tidy(self: &Arc<Self>) {
+    pub(crate) async fn keep_compacting(self: &Arc<Self>) {
         let mut desired_states = self.current.subscribe();
-        let (mut tidy_at, mut last_error) = (None::<(u64, Instant)>, None);
+        let (mut done_at, mut last_error) = (None::<(u64, Instant)>, None);
         while desired_states.changed().await.is_ok() {
             let Some(current) = desired_states.borrow_and_update().clone() else { continue };
             let stamp = current.desired_state.stamp;
             let is_urgent = self.store.set_aside_bytes() > 0 || self.store.check_syncs().is_err();
             if !is_urgent
-                && tidy_at.is_some_and(|(tidied, at)| tidied == stamp && at.elapsed() < IDLE_INTERVAL)
+                && done_at.is_some_and(|(done_stamp, at)| done_stamp == stamp && at.elapsed() < IDLE_INTERVAL)
             {
                 continue;
             }
-            let outcome = self.tidy(current).await;
+            let outcome = self.compact_and_collect(current).await;
             let is_done = outcome == Ok(false) && self.lagging.lock().is_empty();
-            tidy_at = is_done.then(|| (stamp, Instant::now()));
+            done_at = is_done.then(|| (stamp, Instant::now()));
             if let Err(error) = &outcome
                 && last_error.as_ref() != Some(error)
             {
-                tracing::warn!(%error, "cannot tidy the disk, and will keep trying");
+                tracing::warn!(%error, "cannot compact or collect garbage, and will keep trying");
             }
             last_error = outcome.err();
         }
     }
 
     /// Says whether there may be more to merge.
-    async fn tidy(&self, current: Current) -> Result<bool> {
+    async fn compact_and_collect(&self, current: Current) -> Result<bool> {
         let votes: Vec<_> = current.votes().filter(|(_, vote)| vote.head != Head::EMPTY).collect();
         let merged = self.in_jobs(&votes, Store::compact).await;
         // Even if compaction failed: on a full disk, this is what makes room.

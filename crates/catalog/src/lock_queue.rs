@@ -8,44 +8,45 @@ use std::time::Duration;
 
 use berth_types::TableId;
 
-use crate::{Change, Snapshot, Ticket, Turn};
+use crate::{Change, LockRequest, Snapshot, WaiterId};
 
 const TIMEOUT_MIN: Duration = Duration::from_millis(500);
 const TIMEOUT_MAX: Duration = Duration::from_secs(5);
 
 /// One contender's view of the queue.
 #[derive(Debug, Clone)]
-pub struct Place {
-    ticket: Ticket,
+pub struct LockWaiter {
+    waiter_id: WaiterId,
     tables: Vec<TableId>,
     /// Those ahead that it has waited for, and since when.
-    watched: Vec<(Ticket, Duration)>,
+    watched: Vec<(WaiterId, Duration)>,
 }
 
-impl Place {
-    pub fn new(ticket: Ticket, tables: Vec<TableId>) -> Place {
-        Place { ticket, tables, watched: Vec::new() }
+impl LockWaiter {
+    pub fn new(waiter_id: WaiterId, tables: Vec<TableId>) -> LockWaiter {
+        LockWaiter { waiter_id, tables, watched: Vec::new() }
     }
 
     pub fn is_queued(&self, snapshot: &Snapshot) -> bool {
-        snapshot.turns().any(|turn| turn.ticket == self.ticket)
+        snapshot.lock_queue().any(|request| request.waiter_id == self.waiter_id)
     }
 
     /// The change that joins the queue, for one whose last try took `round`.
-    pub fn take(&self, round: Duration) -> Change {
+    pub fn request(&self, round: Duration) -> Change {
         let timeout = (round * 4).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
-        Change::TakeTurn(Turn { ticket: self.ticket, tables: self.tables.clone(), timeout })
+        Change::RequestLock(LockRequest { waiter_id: self.waiter_id, tables: self.tables.clone(), timeout })
     }
 
     /// Whether someone ahead wants one of the same tables, and still has time.
     pub fn must_wait(&mut self, snapshot: &Snapshot, now: Duration) -> bool {
-        self.watched.retain(|(ticket, _)| snapshot.turns().any(|turn| turn.ticket == *ticket));
-        let ahead = snapshot.turns().take_while(|turn| turn.ticket != self.ticket);
-        for turn in ahead.filter(|turn| turn.touches(&self.tables)) {
-            match self.watched.iter().find(|(ticket, _)| *ticket == turn.ticket) {
-                Some(&(_, since)) if now >= since + turn.timeout => continue,
+        self.watched
+            .retain(|(waiter_id, _)| snapshot.lock_queue().any(|request| request.waiter_id == *waiter_id));
+        let ahead = snapshot.lock_queue().take_while(|request| request.waiter_id != self.waiter_id);
+        for request in ahead.filter(|request| request.touches(&self.tables)) {
+            match self.watched.iter().find(|(waiter_id, _)| *waiter_id == request.waiter_id) {
+                Some(&(_, since)) if now >= since + request.timeout => continue,
                 Some(_) => {}
-                None => self.watched.push((turn.ticket, now)),
+                None => self.watched.push((request.waiter_id, now)),
             }
             return true;
         }

@@ -18,12 +18,12 @@ fn start() -> Snapshot {
     after(&Snapshot::empty(ClusterId(1)), set_up(2))
 }
 
-fn plan(bucket: Bucket, from: Option<u32>, to: u32) -> Incoming {
-    Incoming { bucket, from: from.map(WorkerId), to: WorkerId(to), since: Version(0) }
+fn plan(bucket: Bucket, from: Option<u32>, to: u32) -> PendingMove {
+    PendingMove { bucket, from: from.map(WorkerId), to: WorkerId(to), since: Version(0) }
 }
 
 fn finish(buckets: Vec<Bucket>) -> Change {
-    Change::FinishMoves { group: GROUP, buckets, ticket: Ticket(0) }
+    Change::FinishMoves { group: GROUP, buckets, waiter_id: WaiterId(0) }
 }
 
 #[test]
@@ -143,13 +143,13 @@ fn moves_that_would_break_a_map_are_refused() {
 }
 
 #[test]
-fn a_turn_that_is_not_used_is_passed_over() {
+fn a_lock_that_is_not_used_is_passed_over() {
     let seconds = Duration::from_secs;
-    let dead = Place::new(Ticket(7), vec![TableId(0)]);
-    let queued = after(&start(), [dead.take(seconds(1))]);
-    assert!(!Place::new(Ticket(8), vec![TableId(1)]).must_wait(&queued, seconds(0)));
-    let mut next = Place::new(commit_id(0).into(), vec![TableId(0)]);
+    let dead = LockWaiter::new(WaiterId(7), vec![TableId(0)]);
+    let queued = after(&start(), [dead.request(seconds(1))]);
+    assert!(!LockWaiter::new(WaiterId(8), vec![TableId(1)]).must_wait(&queued, seconds(0)));
+    let mut next = LockWaiter::new(commit_id(0).into(), vec![TableId(0)]);
     assert!(next.must_wait(&queued, seconds(10)) && next.must_wait(&queued, seconds(13)));
     assert!(!next.must_wait(&queued, seconds(14)));
-    assert_eq!(after(&queued, [commit(0, 1)]).turns().count(), 0);
+    assert_eq!(after(&queued, [commit(0, 1)]).lock_queue().count(), 0);
 }

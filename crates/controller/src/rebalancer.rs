@@ -8,7 +8,7 @@ use berth_types::{GroupId, Result, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time::{Instant, sleep};
 
-use crate::handover::Handover;
+use crate::promotion::Promotion;
 use crate::{Controller, moves};
 
 const IDLE_EVERY: Duration = Duration::from_millis(500);
@@ -16,20 +16,20 @@ const BUSY_EVERY: Duration = Duration::from_millis(100);
 /// Workers tend to join in crowds, and a plan for the first would be undone for the next.
 const MEMBERS_SETTLE_FOR: Duration = Duration::from_secs(2);
 const MEMBERS_SETTLE_MAX: Duration = Duration::from_secs(30);
-const SHUN_FOR: Duration = Duration::from_secs(5);
+const BACK_OFF_FOR: Duration = Duration::from_secs(5);
 
-struct Mover<'a> {
+struct Rebalancer<'a> {
     controller: &'a Controller,
     /// Learners that were out of reach, and when.
-    shunned: FxHashMap<WorkerId, Instant>,
+    backed_off: FxHashMap<WorkerId, Instant>,
     /// Groups that needed no move with these members.
     balanced: FxHashMap<GroupId, (Arc<Group>, Arc<Vec<Member>>)>,
 }
 
 impl Controller {
     pub(crate) async fn move_buckets(&self) {
-        let mut mover =
-            Mover { controller: self, shunned: FxHashMap::default(), balanced: FxHashMap::default() };
+        let mut rebalancer =
+            Rebalancer { controller: self, backed_off: FxHashMap::default(), balanced: FxHashMap::default() };
         let mut members = self.catalog.cached().workers.clone();
         let mut is_busy = false;
         loop {
@@ -39,16 +39,16 @@ impl Controller {
                 members = self.catalog.cached().workers.clone();
                 sleep(MEMBERS_SETTLE_FOR).await;
             }
-            is_busy = self.is_in_charge() && mover.round().await;
+            is_busy = self.is_leader() && rebalancer.round().await;
         }
     }
 }
 
-impl Mover<'_> {
+impl Rebalancer<'_> {
     /// Says whether any move took effect.
     async fn round(&mut self) -> bool {
         let snapshot = self.controller.catalog.cached();
-        self.shunned.retain(|_, at| at.elapsed() < SHUN_FOR);
+        self.backed_off.retain(|_, at| at.elapsed() < BACK_OFF_FOR);
         self.balanced.retain(|group, _| snapshot.groups.contains_key(group));
         let mut has_moved = false;
         for &group in snapshot.groups.keys() {
@@ -68,15 +68,15 @@ impl Mover<'_> {
         if self.balanced.get(&id).is_some_and(is_unchanged) {
             return Ok(());
         }
-        let shunned: FxHashSet<WorkerId> = self.shunned.keys().copied().collect();
+        let backed_off: FxHashSet<WorkerId> = self.backed_off.keys().copied().collect();
         let plan = |snapshot: &Snapshot| {
             snapshot.tables_and_drafts_in(id).next()?;
-            let incoming = moves::wanted(snapshot, id, &self.controller.config, &shunned);
+            let incoming = moves::wanted(snapshot, id, &self.controller.config, &backed_off);
             (incoming != snapshot.groups[&id].incoming).then_some(Change::PlanMoves { group: id, incoming })
         };
         if plan(&snapshot).is_some() {
             self.controller.catalog.change(|snapshot| Ok(plan(snapshot))).await?;
-        } else if group.incoming.is_empty() && shunned.is_empty() {
+        } else if group.incoming.is_empty() && backed_off.is_empty() {
             self.balanced.insert(id, (group.clone(), snapshot.workers.clone()));
         }
         Ok(())
@@ -84,9 +84,9 @@ impl Mover<'_> {
 
     async fn advance(&mut self, group: GroupId) -> Result<bool> {
         self.plan(group).await?;
-        let mut handover = Handover::new(self.controller, group);
-        let outcome = handover.run().await;
-        self.shunned.extend(handover.unreachable.iter().map(|&worker| (worker, Instant::now())));
-        outcome.map(|()| handover.has_moved)
+        let mut promotion = Promotion::new(self.controller, group);
+        let outcome = promotion.run().await;
+        self.backed_off.extend(promotion.unreachable.iter().map(|&worker| (worker, Instant::now())));
+        outcome.map(|()| promotion.has_moved)
     }
 }

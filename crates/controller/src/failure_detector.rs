@@ -13,22 +13,22 @@ use crate::Controller;
 
 /// A worker is lost once it has missed this many calls in a row. Counting calls and not time means that a
 /// coordinator that was itself paused blames nobody.
-const MISSED_CALLS_LOST: u32 = 12;
-const CALL_EVERY_MIN: Duration = Duration::from_millis(250);
+const MISSED_PROBES_LOST: u32 = 12;
+const PROBE_EVERY_MIN: Duration = Duration::from_millis(250);
 
 impl Controller {
     pub(crate) async fn watch_workers(&self) {
-        let every = (self.config.replace_after / MISSED_CALLS_LOST).max(CALL_EVERY_MIN);
+        let every = (self.config.replace_after / MISSED_PROBES_LOST).max(PROBE_EVERY_MIN);
         let mut missed: FxHashMap<WorkerId, u32> = FxHashMap::default();
         let mut next_at = Instant::now() + every;
         loop {
             sleep_until(next_at).await;
             next_at = Instant::now() + every;
-            if !self.is_in_charge() {
+            if !self.is_leader() {
                 missed.clear();
                 continue;
             }
-            let away = self.call_roll(every).await;
+            let away = self.probe_workers(every).await;
             missed = away.into_iter().map(|worker| (worker, missed.get(&worker).unwrap_or(&0) + 1)).collect();
             let give_up = |snapshot: &Snapshot| {
                 let workers = lost(snapshot, &missed);
@@ -48,7 +48,7 @@ impl Controller {
     }
 
     /// The active workers that do not answer, or that refuse because their disks have failed.
-    async fn call_roll(&self, timeout: Duration) -> Vec<WorkerId> {
+    async fn probe_workers(&self, timeout: Duration) -> Vec<WorkerId> {
         let snapshot = self.catalog.cached();
         let calls = snapshot.active_members().map(|(worker, member)| {
             let nothing = CatchUp { to: Addressee { cluster: snapshot.cluster, worker }, heads: Vec::new() };
@@ -67,7 +67,7 @@ fn lost(snapshot: &Snapshot, missed: &FxHashMap<WorkerId, u32>) -> Vec<WorkerId>
     if away.len() > (active.len() / 4).max(1) || active.len() - away.len() < workers_needed(snapshot) {
         return Vec::new();
     }
-    away.into_iter().filter(|worker| missed[worker] >= MISSED_CALLS_LOST).collect()
+    away.into_iter().filter(|worker| missed[worker] >= MISSED_PROBES_LOST).collect()
 }
 
 /// The fewest workers that can hold every replica that there is.
@@ -87,10 +87,10 @@ mod tests {
 
     #[test]
     fn only_a_few_workers_that_stay_away_are_replaced() {
-        assert_eq!(lost_of(12, 2, MISSED_CALLS_LOST), 2);
-        assert_eq!(lost_of(4, 1, MISSED_CALLS_LOST), 1);
-        assert_eq!(lost_of(12, 2, MISSED_CALLS_LOST - 1), 0);
-        assert_eq!(lost_of(12, 4, MISSED_CALLS_LOST), 0, "a whole zone, or this coordinator is cut off");
-        assert_eq!(lost_of(3, 1, MISSED_CALLS_LOST), 0, "nobody could take its buckets");
+        assert_eq!(lost_of(12, 2, MISSED_PROBES_LOST), 2);
+        assert_eq!(lost_of(4, 1, MISSED_PROBES_LOST), 1);
+        assert_eq!(lost_of(12, 2, MISSED_PROBES_LOST - 1), 0);
+        assert_eq!(lost_of(12, 4, MISSED_PROBES_LOST), 0, "a whole zone, or this coordinator is cut off");
+        assert_eq!(lost_of(3, 1, MISSED_PROBES_LOST), 0, "nobody could take its buckets");
     }
 }

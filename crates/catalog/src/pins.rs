@@ -17,21 +17,21 @@ const GAPS_MAX: usize = 32;
 /// The cached version is read under the lock and only rises, so no hold is ever taken below an `oldest`,
 /// or within a gap, that was already reported.
 #[derive(Clone, Default)]
-pub(crate) struct Holds(Arc<Mutex<BTreeMap<Version, usize>>>);
+pub(crate) struct Pins(Arc<Mutex<BTreeMap<Version, usize>>>);
 
 /// Keeps a version in use until it is dropped.
-pub struct Hold {
-    holds: Holds,
+pub struct VersionGuard {
+    pins: Pins,
     version: Version,
 }
 
-impl Holds {
-    pub fn take(&self, log: &Log) -> (Arc<Snapshot>, Hold) {
+impl Pins {
+    pub fn take(&self, log: &Log) -> (Arc<Snapshot>, VersionGuard) {
         let mut counts = self.0.lock();
         let snapshot = log.cached();
         *counts.entry(snapshot.version).or_default() += 1;
-        let hold = Hold { holds: self.clone(), version: snapshot.version };
-        (snapshot, hold)
+        let guard = VersionGuard { pins: self.clone(), version: snapshot.version };
+        (snapshot, guard)
     }
 
     pub fn oldest(&self, log: &Log) -> Version {
@@ -42,15 +42,15 @@ impl Holds {
     pub fn gaps(&self, log: &Log) -> Vec<Range<Version>> {
         let counts = self.0.lock();
         let in_use = counts.keys().copied().chain([log.cached().version]);
-        let gaps = in_use.tuple_windows().map(|(held, next)| Version(held.0 + 1)..next);
+        let gaps = in_use.tuple_windows().map(|(pinned, next)| Version(pinned.0 + 1)..next);
         let gaps = gaps.filter(|gap| !gap.is_empty());
         gaps.k_smallest_by_key(GAPS_MAX, |gap| Reverse(gap.end.0 - gap.start.0)).collect()
     }
 }
 
-impl Drop for Hold {
+impl Drop for VersionGuard {
     fn drop(&mut self) {
-        let mut counts = self.holds.0.lock();
+        let mut counts = self.pins.0.lock();
         let count = counts.get_mut(&self.version).expect("a hold is counted");
         *count -= 1;
         if *count == 0 {

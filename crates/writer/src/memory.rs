@@ -10,7 +10,7 @@ const WAIT_MAX: Duration = Duration::from_secs(60);
 /// A load fills one buffer while the last is encoded and the one before is staged.
 pub(crate) const BUFFERS_PER_LOAD: usize = 3;
 
-pub(crate) struct Budget {
+pub(crate) struct MemoryPool {
     total_bytes: usize,
     kibibytes: Arc<Semaphore>,
     /// Each load holds a clone.
@@ -18,7 +18,7 @@ pub(crate) struct Budget {
 }
 
 /// One load's claim to an equal part of the budget.
-pub(crate) struct Claim {
+pub(crate) struct FairShare {
     total_bytes: usize,
     kibibytes: Arc<Semaphore>,
     loads: Arc<()>,
@@ -26,18 +26,26 @@ pub(crate) struct Claim {
 
 pub(crate) type Reserved = OwnedSemaphorePermit;
 
-impl Budget {
-    pub fn new(total_bytes: usize) -> Budget {
+impl MemoryPool {
+    pub fn new(total_bytes: usize) -> MemoryPool {
         let total_bytes = total_bytes.max(1 << 20);
-        Budget { total_bytes, kibibytes: Arc::new(Semaphore::new(total_bytes >> 10)), loads: Arc::new(()) }
+        MemoryPool {
+            total_bytes,
+            kibibytes: Arc::new(Semaphore::new(total_bytes >> 10)),
+            loads: Arc::new(()),
+        }
     }
 
-    pub fn claim(&self) -> Claim {
-        Claim { total_bytes: self.total_bytes, kibibytes: self.kibibytes.clone(), loads: self.loads.clone() }
+    pub fn fair_share(&self) -> FairShare {
+        FairShare {
+            total_bytes: self.total_bytes,
+            kibibytes: self.kibibytes.clone(),
+            loads: self.loads.clone(),
+        }
     }
 }
 
-impl Claim {
+impl FairShare {
     /// How much this load should buffer before it flushes.
     pub fn buffer_bytes(&self) -> usize {
         self.total_bytes / BUFFERS_PER_LOAD / (Arc::strong_count(&self.loads) - 1).max(1)

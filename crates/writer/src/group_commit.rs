@@ -14,8 +14,8 @@ use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::Context;
-use crate::driver::{self, Contents};
 use crate::rows::Rows;
+use crate::runner::{self, Contents};
 
 pub(crate) const WAITING_MAX: usize = 1024;
 const GROUP_BYTES_MAX: usize = 16 << 20;
@@ -116,7 +116,7 @@ async fn commit(context: &Context, group: &[Request]) -> Result<Version> {
         select_all(group.iter().map(|request| Box::pin(request.interrupted.cancelled()))).await;
         Code::Cancelled.error("the commit was interrupted; nothing was committed")
     };
-    driver::commit(context, ready(Ok(Contents { rest, ..Contents::default() })), interrupt).await
+    runner::commit(context, ready(Ok(Contents { rest, ..Contents::default() })), interrupt).await
 }
 
 impl Request {

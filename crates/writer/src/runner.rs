@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep_until};
 
 use crate::additions::Additions;
-use crate::commit::{Action, DURATION_MAX, Event, Machine, TIMEOUT};
+use crate::commit::{Action, CommitMachine, DURATION_MAX, Event, TIMEOUT};
 use crate::ids::OpenCommit;
 use crate::rows::Rows;
 use crate::{Context, witnesses};
@@ -41,9 +41,9 @@ pub(crate) async fn commit(
         let unstaged = staged.enter(context.small_encoder.encode(rest).await?);
         // The pin keeps the parents from being compacted away, and finds a lost quorum while that is harmless.
         let pinned = context.catalog.pin().await?;
-        staged.keep_news(&pinned);
+        staged.omit_known(&pinned);
         let proposal = staged.propose(open.id, open.fence_after(), unstaged, edits);
-        Ok::<_, Error>((Machine::new(proposal, pinned.snapshot().clone()), open, pinned))
+        Ok::<_, Error>((CommitMachine::new(proposal, pinned.snapshot().clone()), open, pinned))
     };
     let mut interrupt = pin!(interrupt);
     let (machine, _open, _pinned) = tokio::select! {
@@ -57,7 +57,7 @@ pub(crate) async fn commit(
 
 async fn drive(
     context: &Context,
-    mut machine: Machine,
+    mut machine: CommitMachine,
     mut interrupt: Pin<&mut impl Future<Output = Error>>,
 ) -> Result<Version> {
     let (catalog, began) = (&context.catalog, Instant::now());
@@ -92,7 +92,7 @@ async fn drive(
         let wake_at = machine.wake_at();
         event = tokio::select! {
             biased;
-            error = &mut interrupt, if !machine.is_swapping() => return Err(error),
+            error = &mut interrupt, if !machine.is_cas_in_flight() => return Err(error),
             Some(event) = pending.next() => event,
             () = sleep_until(began + wake_at.unwrap_or_default()), if wake_at.is_some() => Event::Tick,
         };

@@ -7,16 +7,16 @@ use berth_protocol::data::{Addressee, BucketLink, Link, Linked, Stage};
 use berth_types::{Code, CommitId, Error, Head, ReplicaKey, Result, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Action, Part, dropped, no_majority};
+use super::{Action, BucketWrite, dropped, no_quorum};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct CallId(u32);
 
-pub(super) struct Ballots {
+pub(super) struct Quorums {
     commit: CommitId,
-    ballots: Vec<Ballot>,
+    quorums: Vec<BucketQuorum>,
     /// How many are not carried, so that a reply need not look at them all.
-    short: usize,
+    unreached: usize,
     /// The worker, and each ballot that it was asked about with the parent at the time.
     calls: FxHashMap<CallId, (WorkerId, Vec<(usize, Head)>)>,
     next_call: u32,
@@ -25,8 +25,8 @@ pub(super) struct Ballots {
 
 /// The vote on one bucket. It is carried once a majority of the holders have synced the commit on top of
 /// `parent`.
-struct Ballot {
-    part: Part,
+struct BucketQuorum {
+    write: BucketWrite,
     parent: Head,
     majority: usize,
     recipients: Vec<Recipient>,
@@ -37,100 +37,100 @@ struct Recipient {
     worker: WorkerId,
     /// A learner is sent the commit too, but its answer does not count.
     is_voter: bool,
-    vote: Vote,
+    ack: Ack,
     /// Its last answer was no. It stays set while the worker is asked again.
     has_failed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Vote {
-    Unasked,
-    Asked,
-    Yes,
-    No,
+enum Ack {
+    Unsent,
+    Pending,
+    Synced,
+    Refused,
 }
 
-impl Ballot {
+impl BucketQuorum {
     fn voters(&self) -> impl Iterator<Item = &Recipient> {
         self.recipients.iter().filter(|recipient| recipient.is_voter)
     }
 
-    fn is_carried(&self) -> bool {
-        self.voters().filter(|recipient| recipient.vote == Vote::Yes).count() >= self.majority
+    fn is_reached(&self) -> bool {
+        self.voters().filter(|recipient| recipient.ack == Ack::Synced).count() >= self.majority
     }
 
-    fn is_hopeless(&self) -> bool {
+    fn is_unreachable(&self) -> bool {
         self.voters().filter(|recipient| !recipient.has_failed).count() < self.majority
     }
 }
 
-impl Ballots {
-    pub fn new(commit: CommitId, parts: Vec<Part>) -> Ballots {
-        let ballot = |part| Ballot { part, parent: Head::EMPTY, majority: 1, recipients: Vec::new() };
-        Ballots {
+impl Quorums {
+    pub fn new(commit: CommitId, writes: Vec<BucketWrite>) -> Quorums {
+        let quorum = |write| BucketQuorum { write, parent: Head::EMPTY, majority: 1, recipients: Vec::new() };
+        Quorums {
             commit,
-            short: parts.len(),
-            ballots: parts.into_iter().map(ballot).collect(),
+            unreached: writes.len(),
+            quorums: writes.into_iter().map(quorum).collect(),
             calls: FxHashMap::default(),
             next_call: 0,
             failures: FxHashMap::default(),
         }
     }
 
-    pub fn are_carried(&self) -> bool {
-        self.short == 0
+    pub fn are_reached(&self) -> bool {
+        self.unreached == 0
     }
 
     /// Keeps the votes that still hold for `snapshot`. Says whether a changed head voided any.
     pub fn rebase(&mut self, snapshot: &Snapshot) -> Result<bool> {
         let mut is_relinked = false;
-        for ballot in &mut self.ballots {
-            let ReplicaKey { table, bucket } = ballot.part.key;
+        for quorum in &mut self.quorums {
+            let ReplicaKey { table, bucket } = quorum.write.key;
             let state = snapshot.table(table).ok_or_else(dropped)?;
             let group = &snapshot.groups[&state.table.group];
             let parent = state.buckets[bucket as usize].head;
-            if std::mem::replace(&mut ballot.parent, parent) != parent {
-                is_relinked |= !ballot.recipients.is_empty();
-                ballot.recipients.iter_mut().for_each(|recipient| recipient.vote = Vote::Unasked);
+            if std::mem::replace(&mut quorum.parent, parent) != parent {
+                is_relinked |= !quorum.recipients.is_empty();
+                quorum.recipients.iter_mut().for_each(|recipient| recipient.ack = Ack::Unsent);
             }
             let recipient = |worker| {
                 let is_voter = group.map.voters(bucket).contains(&worker);
-                match ballot.recipients.iter().find(|recipient| recipient.worker == worker) {
+                match quorum.recipients.iter().find(|recipient| recipient.worker == worker) {
                     Some(known) => Recipient { is_voter, ..*known },
-                    None => Recipient { worker, is_voter, vote: Vote::Unasked, has_failed: false },
+                    None => Recipient { worker, is_voter, ack: Ack::Unsent, has_failed: false },
                 }
             };
-            ballot.recipients = group.recipients(bucket).map(recipient).collect();
-            ballot.majority = group.map.majority();
+            quorum.recipients = group.recipients(bucket).map(recipient).collect();
+            quorum.majority = group.map.majority();
         }
-        self.short = self.ballots.iter().filter(|ballot| !ballot.is_carried()).count();
+        self.unreached = self.quorums.iter().filter(|quorum| !quorum.is_reached()).count();
         Ok(is_relinked)
     }
 
     /// One message for each worker that has not been asked, or whose refusal leaves a bucket short.
     pub fn ask(&mut self, snapshot: &Snapshot) -> Vec<Action> {
         let mut asked: BTreeMap<WorkerId, Vec<(usize, Head)>> = BTreeMap::new();
-        for (index, ballot) in self.ballots.iter_mut().enumerate() {
-            let is_short = !ballot.is_carried();
-            for recipient in &mut ballot.recipients {
-                if recipient.vote == Vote::Unasked
-                    || (recipient.vote == Vote::No && recipient.is_voter && is_short)
+        for (index, quorum) in self.quorums.iter_mut().enumerate() {
+            let is_unreached = !quorum.is_reached();
+            for recipient in &mut quorum.recipients {
+                if recipient.ack == Ack::Unsent
+                    || (recipient.ack == Ack::Refused && recipient.is_voter && is_unreached)
                 {
-                    recipient.vote = Vote::Asked;
-                    asked.entry(recipient.worker).or_default().push((index, ballot.parent));
+                    recipient.ack = Ack::Pending;
+                    asked.entry(recipient.worker).or_default().push((index, quorum.parent));
                 }
             }
         }
-        asked.into_iter().map(|(worker, ballots)| self.call(snapshot, worker, ballots)).collect()
+        asked.into_iter().map(|(worker, quorums)| self.call(snapshot, worker, quorums)).collect()
     }
 
     fn call(&mut self, snapshot: &Snapshot, worker: WorkerId, asked: Vec<(usize, Head)>) -> Action {
-        let ballots = || asked.iter().map(|&(index, _)| &self.ballots[index]);
-        let segments = ballots().flat_map(|ballot| ballot.part.unstaged.iter().cloned()).collect();
-        let link = |ballot: &Ballot| BucketLink {
-            key: ballot.part.key,
-            parent: ballot.parent,
-            segments: ballot.part.segments,
+        let quorums = || asked.iter().map(|&(index, _)| &self.quorums[index]);
+        let segments = quorums().flat_map(|quorum| quorum.write.unstaged.iter().cloned()).collect();
+        let link = |quorum: &BucketQuorum| BucketLink {
+            key: quorum.write.key,
+            parent: quorum.parent,
+            segments: quorum.write.segments,
         };
         let message = Link {
             stage: Stage {
@@ -138,7 +138,7 @@ impl Ballots {
                 commit: self.commit,
                 segments,
             },
-            links: ballots().map(link).collect(),
+            links: quorums().map(link).collect(),
         };
         let call = CallId(self.next_call);
         self.next_call += 1;
@@ -152,19 +152,19 @@ impl Ballots {
         let refused = reply.map(|linked| FxHashSet::from_iter(linked.refused));
         let mut is_refused = false;
         for (index, parent) in asked {
-            let ballot = &mut self.ballots[index];
-            let was_carried = ballot.is_carried();
-            let is_yes = refused.as_ref().is_ok_and(|refused| !refused.contains(&ballot.part.key));
-            let recipient = ballot.recipients.iter_mut().find(|recipient| recipient.worker == worker);
+            let quorum = &mut self.quorums[index];
+            let was_reached = quorum.is_reached();
+            let is_synced = refused.as_ref().is_ok_and(|refused| !refused.contains(&quorum.write.key));
+            let recipient = quorum.recipients.iter_mut().find(|recipient| recipient.worker == worker);
             let Some(recipient) =
-                recipient.filter(|recipient| ballot.parent == parent && recipient.vote != Vote::Yes)
+                recipient.filter(|recipient| quorum.parent == parent && recipient.ack != Ack::Synced)
             else {
                 continue;
             };
-            recipient.vote = if is_yes { Vote::Yes } else { Vote::No };
-            recipient.has_failed = !is_yes;
-            is_refused |= !is_yes && !was_carried;
-            self.short -= usize::from(!was_carried && ballot.is_carried());
+            recipient.ack = if is_synced { Ack::Synced } else { Ack::Refused };
+            recipient.has_failed = !is_synced;
+            is_refused |= !is_synced && !was_reached;
+            self.unreached -= usize::from(!was_reached && quorum.is_reached());
         }
         if is_refused {
             let lacks = || Code::Unavailable.error("it lacks earlier commits or staged rows");
@@ -174,11 +174,11 @@ impl Ballots {
     }
 
     /// Why some bucket gets no majority unless a worker changes its answer.
-    pub fn hopeless(&self, snapshot: &Snapshot) -> Option<Error> {
-        let ballot = self.ballots.iter().find(|ballot| ballot.is_hopeless())?;
-        let failed = ballot.voters().filter(|recipient| recipient.has_failed);
+    pub fn unreachable(&self, snapshot: &Snapshot) -> Option<Error> {
+        let quorum = self.quorums.iter().find(|quorum| quorum.is_unreachable())?;
+        let failed = quorum.voters().filter(|recipient| recipient.has_failed);
         let failures =
             failed.filter_map(|recipient| Some((recipient.worker, self.failures.get(&recipient.worker)?)));
-        Some(no_majority(snapshot, ballot.part.key, failures))
+        Some(no_quorum(snapshot, quorum.write.key, failures))
     }
 }

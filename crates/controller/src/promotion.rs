@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{Change, Incoming, Place, Snapshot, Swap, Ticket};
+use berth_catalog::{CasOutcome, Change, LockWaiter, PendingMove, Snapshot, WaiterId};
 use berth_protocol::data::{Addressee, CatchUp};
 use berth_types::{GroupId, Head, ReplicaKey, Result, WorkerId};
 use futures::future::join_all;
@@ -20,30 +20,30 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 /// The worker goes on fetching after this, since the move is on record.
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(10);
 const TRIES_BEFORE_QUEUEING: u32 = 2;
-const TRIES_IN_TURN: u32 = 5;
-const LOOK_FOR_TURN_EVERY: Duration = Duration::from_millis(5);
+const TRIES_WITH_LOCK: u32 = 5;
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
-pub(crate) struct Handover<'a> {
+pub(crate) struct Promotion<'a> {
     controller: &'a Controller,
     group: GroupId,
-    ticket: Ticket,
+    waiter_id: WaiterId,
     snapshot: Arc<Snapshot>,
     /// Those that it is still trying to finish.
-    moves: Vec<Incoming>,
+    moves: Vec<PendingMove>,
     /// What learners have said they hold, synced.
     held: FxHashSet<(WorkerId, ReplicaKey, Head)>,
     pub unreachable: Vec<WorkerId>,
     pub has_moved: bool,
 }
 
-impl Handover<'_> {
-    pub fn new(controller: &Controller, group: GroupId) -> Handover<'_> {
+impl Promotion<'_> {
+    pub fn new(controller: &Controller, group: GroupId) -> Promotion<'_> {
         let snapshot = controller.catalog.cached();
-        Handover {
-            moves: moves::unhindered(&snapshot, group, controller.catalog.roll().oldest_load()),
+        Promotion {
+            moves: moves::promotable(&snapshot, group, controller.catalog.sessions().oldest_load()),
             controller,
             group,
-            ticket: Ticket(rand::random()),
+            waiter_id: WaiterId(rand::random()),
             snapshot,
             held: FxHashSet::default(),
             unreachable: Vec::new(),
@@ -64,37 +64,39 @@ impl Handover<'_> {
             self.refresh().await?;
             let ready = self.ready();
             if !ready.is_empty() {
-                self.swap(&ready).await?;
+                self.try_finish(&ready).await?;
             }
         }
-        if self.moves.is_empty() { Ok(()) } else { self.run_in_turn(round).await }
+        if self.moves.is_empty() { Ok(()) } else { self.run_with_lock(round).await }
     }
 
-    async fn run_in_turn(&mut self, round: Duration) -> Result<()> {
+    async fn run_with_lock(&mut self, round: Duration) -> Result<()> {
         let tables = self.snapshot.tables_and_drafts_in(self.group).map(|state| state.table.id).collect();
-        let (mut place, began) = (Place::new(self.ticket, tables), Instant::now());
-        self.controller.catalog.change(|_| Ok(Some(place.take(round)))).await?;
+        let (mut waiter, began) = (LockWaiter::new(self.waiter_id, tables), Instant::now());
+        self.controller.catalog.change(|_| Ok(Some(waiter.request(round)))).await?;
         self.refresh().await?;
-        while place.is_queued(&self.snapshot) && place.must_wait(&self.snapshot, began.elapsed()) {
-            sleep(LOOK_FOR_TURN_EVERY).await;
+        while waiter.is_queued(&self.snapshot) && waiter.must_wait(&self.snapshot, began.elapsed()) {
+            sleep(LOCK_POLL_INTERVAL).await;
             self.refresh().await?;
         }
-        for _ in 0..TRIES_IN_TURN {
-            if !place.is_queued(&self.snapshot) {
+        for _ in 0..TRIES_WITH_LOCK {
+            if !waiter.is_queued(&self.snapshot) {
                 break;
             }
             self.catch_up().await;
             self.refresh().await?;
             // Even with none ready, since it gives up the turn.
-            self.swap(&self.ready()).await?;
+            self.try_finish(&self.ready()).await?;
         }
         Ok(())
     }
 
-    async fn swap(&mut self, ready: &[Incoming]) -> Result<()> {
+    async fn try_finish(&mut self, ready: &[PendingMove]) -> Result<()> {
         let buckets = ready.iter().map(|incoming| incoming.bucket).collect();
-        let finish = Change::FinishMoves { group: self.group, buckets, ticket: self.ticket };
-        if let Swap::Won(version) = self.controller.catalog.append(self.snapshot.version, &finish).await? {
+        let finish = Change::FinishMoves { group: self.group, buckets, waiter_id: self.waiter_id };
+        if let CasOutcome::Won(version) =
+            self.controller.catalog.append(self.snapshot.version, &finish).await?
+        {
             tracing::info!(group = self.group.0, buckets = ready.len(), %version, "moved buckets");
             self.has_moved |= !ready.is_empty();
         }
@@ -110,17 +112,20 @@ impl Handover<'_> {
     }
 
     /// A group gains a replica for all of its buckets at once, or for none.
-    fn ready(&self) -> Vec<Incoming> {
-        let is_ready = |incoming: &Incoming| self.missing(*incoming).next().is_none();
-        let ready: Vec<Incoming> = self.moves.iter().copied().filter(is_ready).collect();
-        let is_part = |first: &Incoming| {
+    fn ready(&self) -> Vec<PendingMove> {
+        let is_ready = |incoming: &PendingMove| self.missing(*incoming).next().is_none();
+        let ready: Vec<PendingMove> = self.moves.iter().copied().filter(is_ready).collect();
+        let is_part = |first: &PendingMove| {
             first.from.is_none() && ready.len() < self.snapshot.groups[&self.group].incoming.len()
         };
         if ready.first().is_some_and(is_part) { Vec::new() } else { ready }
     }
 
     /// Empty heads count too, so that no bucket is given to a worker that does not answer.
-    fn missing(&self, Incoming { bucket, to, .. }: Incoming) -> impl Iterator<Item = (ReplicaKey, Head)> {
+    fn missing(
+        &self,
+        PendingMove { bucket, to, .. }: PendingMove,
+    ) -> impl Iterator<Item = (ReplicaKey, Head)> {
         self.snapshot
             .tables_and_drafts_in(self.group)
             .map(move |state| {

@@ -14,7 +14,7 @@ use crate::values::Form;
 /// Clients send as little as a row at a time, which is not worth a trip to another thread.
 const GATHER_BYTES: usize = 1 << 20;
 
-pub struct Load {
+pub struct CopyIn {
     table: Arc<Table>,
     /// None while a blocking thread has it.
     decoder: Option<Box<dyn Decoder>>,
@@ -30,11 +30,11 @@ pub struct Load {
     charge: Option<Charge>,
 }
 
-impl Load {
-    pub(super) fn new(table: Arc<Table>, columns: &[String], format: &Format, zone: Zone) -> Result<Load> {
+impl CopyIn {
+    pub(super) fn new(table: Arc<Table>, columns: &[String], format: &Format, zone: Zone) -> Result<CopyIn> {
         let target = Target::new(table.clone(), columns, zone)?;
         let columns = target.columns().len();
-        Ok(Load {
+        Ok(CopyIn {
             table,
             columns,
             form: format.form(),

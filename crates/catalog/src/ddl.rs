@@ -64,18 +64,18 @@ impl Snapshot {
         if !self.may_still_win(owner) {
             return Err(draft_is_gone());
         }
-        let state = self.allot(table, group)?;
+        let state = self.allocate(table, group)?;
         self.drafts.insert(table.id, Draft { owner, state });
         Ok(())
     }
 
     /// Gives an empty table its id and its buckets.
-    pub(crate) fn allot(&mut self, table: &Table, group: Option<&NewGroup>) -> Result<Arc<TableState>> {
+    pub(crate) fn allocate(&mut self, table: &Table, group: Option<&NewGroup>) -> Result<Arc<TableState>> {
         require(table.id == self.next_table, "the table's id is not the next one")?;
         if let Some(NewGroup { name, replicas_wanted, map }) = group.cloned() {
             require(table.group == self.next_group, "the group's id is not the next one")?;
             let group = Group { name, map, replicas_wanted, incoming: Vec::new(), former: Vec::new() };
-            require(group.copies().all(|(_, worker)| self.is_active(worker)), "a holder is not active")?;
+            require(group.copies().all(|(_, worker)| self.is_active(worker)), "a voter is not active")?;
             self.groups.insert(table.group, Arc::new(group));
             self.next_group.0 += 1;
         }

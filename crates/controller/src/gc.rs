@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use berth_catalog::{Change, MemberState, Roll, Snapshot};
+use berth_catalog::{Change, MemberState, SessionList, Snapshot};
 use berth_types::{Result, TableId, WorkerId, WriterId};
 use rustc_hash::FxHashSet;
 
@@ -20,32 +20,32 @@ const CHECKPOINT_EVERY_ROUNDS: u64 = 5;
 const RECLAIM_EVERY_ROUNDS: u64 = 5;
 
 impl Controller {
-    pub(crate) async fn keep_up(&self) {
-        let mut rolls = VecDeque::new();
+    pub(crate) async fn collect_garbage(&self) {
+        let mut session_lists = VecDeque::new();
         for round in 0.. {
             tokio::time::sleep(EVERY).await;
-            rolls.push_back(self.catalog.roll());
-            rolls.drain(..rolls.len().saturating_sub(WATERMARK_SLACK_ROUNDS + 1));
-            if rolls.len() > WATERMARK_SLACK_ROUNDS
-                && self.is_in_charge()
-                && let Err(error) = self.let_go(round, rolls.make_contiguous()).await
+            session_lists.push_back(self.catalog.sessions());
+            session_lists.drain(..session_lists.len().saturating_sub(WATERMARK_SLACK_ROUNDS + 1));
+            if session_lists.len() > WATERMARK_SLACK_ROUNDS
+                && self.is_leader()
+                && let Err(error) = self.collect_once(round, session_lists.make_contiguous()).await
             {
-                tracing::debug!(%error, "upkeep must wait");
+                tracing::debug!(%error, "garbage collection must wait");
             }
         }
     }
 
-    /// `rolls` are those of the last rounds, oldest first.
-    async fn let_go(&self, round: u64, rolls: &[Arc<Roll>]) -> Result<()> {
-        let roll = rolls.last().expect("this round has one");
-        let watermark = rolls.iter().map(|roll| roll.oldest_pin()).min().unwrap_or_default();
-        self.change_if_due(|snapshot| retirement(snapshot, roll)).await?;
+    /// `session_lists` are those of the last rounds, oldest first.
+    async fn collect_once(&self, round: u64, session_lists: &[Arc<SessionList>]) -> Result<()> {
+        let sessions = session_lists.last().expect("this round has one");
+        let watermark = session_lists.iter().map(|sessions| sessions.oldest_pin()).min().unwrap_or_default();
+        self.change_if_due(|snapshot| retirement(snapshot, sessions)).await?;
         if round.is_multiple_of(WATERMARK_EVERY_ROUNDS) {
             self.change_if_due(|snapshot| {
                 snapshot.retains_up_to(watermark).then_some(Change::Watermark(watermark))
             })
             .await?;
-            self.change_if_due(|snapshot| forgetting(snapshot, rolls)).await?;
+            self.change_if_due(|snapshot| forgetting(snapshot, session_lists)).await?;
         }
         self.change_if_due(removal).await?;
         if round.is_multiple_of(CHECKPOINT_EVERY_ROUNDS) {
@@ -67,16 +67,20 @@ impl Controller {
 }
 
 /// A writer that registered after the roll was called may belong to a session that it does not list yet.
-fn retirement(snapshot: &Snapshot, roll: &Roll) -> Option<Change> {
-    let dead =
-        snapshot.writers.iter().filter(|(_, it)| it.since <= roll.version && !roll.contains(it.session));
+fn retirement(snapshot: &Snapshot, sessions: &SessionList) -> Option<Change> {
+    let dead = snapshot
+        .writers
+        .iter()
+        .filter(|(_, it)| it.since <= sessions.version && !sessions.contains(it.session));
     let dead: Vec<WriterId> = dead.map(|(&writer, _)| writer).collect();
     (!dead.is_empty()).then_some(Change::RetireWriters(dead))
 }
 
 /// A long query holds the watermark back, but not the tables that came and went after the version that it reads.
-fn forgetting(snapshot: &Snapshot, rolls: &[Arc<Roll>]) -> Option<Change> {
-    let unread = snapshot.dropped_tables().filter(|(_, at)| rolls.iter().all(|roll| roll.is_unpinned(at)));
+fn forgetting(snapshot: &Snapshot, session_lists: &[Arc<SessionList>]) -> Option<Change> {
+    let unread = snapshot
+        .dropped_tables()
+        .filter(|(_, at)| session_lists.iter().all(|sessions| sessions.is_unpinned(at)));
     let unread: Vec<TableId> = unread.map(|(table, _)| table).collect();
     (!unread.is_empty()).then_some(Change::Forget(unread))
 }

@@ -7,12 +7,12 @@ use berth_types::{Bucket, BucketMap, GroupId, Result, TableId, Version, WorkerId
 
 use crate::change::{conflict, require};
 use crate::{
-    Change, Commit, Edit, Group, Incoming, Joiner, Member, MemberState, Registration, Snapshot, TableDelta,
-    Ticket,
+    Change, Commit, Edit, Group, Joiner, Member, MemberState, PendingMove, Registration, Snapshot,
+    TableDelta, WaiterId,
 };
 
 /// Those who gave up leave their turns behind. The queue is only advice, so the oldest may go.
-const TURNS_MAX: usize = 4096;
+const LOCK_QUEUE_MAX: usize = 4096;
 
 impl Snapshot {
     /// The next version, or why `change` cannot follow this one.
@@ -24,7 +24,7 @@ impl Snapshot {
         self.version.0 += 1;
         match change {
             Change::CreateTable { table, group } => {
-                let state = self.allot(table, group.as_ref())?;
+                let state = self.allocate(table, group.as_ref())?;
                 self.publish(state)?;
             }
             Change::DropTable(table) => self.edit(&Edit::Drop(*table))?,
@@ -34,7 +34,9 @@ impl Snapshot {
             Change::Drain { workers, dismissed } => self.drain(workers, *dismissed)?,
             Change::Remove(workers) => self.remove(workers)?,
             Change::PlanMoves { group, incoming } => self.plan_moves(*group, incoming)?,
-            Change::FinishMoves { group, buckets, ticket } => self.finish_moves(*group, buckets, *ticket)?,
+            Change::FinishMoves { group, buckets, waiter_id } => {
+                self.finish_moves(*group, buckets, *waiter_id)?
+            }
             Change::RegisterWriter(session) => {
                 let registration = Registration { session: *session, since: self.version, lowest_open: 0 };
                 self.writers.insert(self.next_writer, registration);
@@ -45,9 +47,9 @@ impl Snapshot {
                 writer.lowest_open = writer.lowest_open.max(*lowest_open);
             }
             Change::RetireWriters(writers) => self.writers.retain(|writer, _| !writers.contains(writer)),
-            Change::TakeTurn(turn) => {
-                self.turns.push((self.version, turn.clone()));
-                self.turns.drain(..self.turns.len().saturating_sub(TURNS_MAX));
+            Change::RequestLock(request) => {
+                self.lock_queue.push((self.version, request.clone()));
+                self.lock_queue.drain(..self.lock_queue.len().saturating_sub(LOCK_QUEUE_MAX));
             }
             Change::Watermark(watermark) => self.raise_watermark(*watermark)?,
             Change::Forget(tables) => self.forget(|table, _| tables.contains(&table)),
@@ -64,7 +66,7 @@ impl Snapshot {
         commit.edits.iter().try_for_each(|edit| self.edit(edit))?;
         let writer = self.writers.get_mut(&commit.id.writer).expect("it could still win");
         writer.lowest_open = writer.lowest_open.max(commit.lowest_open);
-        self.end_turn(commit.id.into(), &tables);
+        self.release_lock(commit.id.into(), &tables);
         Ok(())
     }
 
@@ -95,11 +97,11 @@ impl Snapshot {
     }
 
     /// Those that were ahead for the same tables have been passed over, and queue again if they live.
-    fn end_turn(&mut self, ticket: Ticket, tables: &[TableId]) {
+    fn release_lock(&mut self, waiter_id: WaiterId, tables: &[TableId]) {
         let mut is_ahead = true;
-        self.turns.retain(|(_, turn)| {
-            is_ahead &= turn.ticket != ticket;
-            turn.ticket != ticket && !(is_ahead && turn.touches(tables))
+        self.lock_queue.retain(|(_, request)| {
+            is_ahead &= request.waiter_id != waiter_id;
+            request.waiter_id != waiter_id && !(is_ahead && request.touches(tables))
         });
     }
 
@@ -147,44 +149,44 @@ impl Snapshot {
         Ok(())
     }
 
-    fn plan_moves(&mut self, id: GroupId, incoming: &[Incoming]) -> Result<()> {
+    fn plan_moves(&mut self, id: GroupId, incoming: &[PendingMove]) -> Result<()> {
         let map = &self.group(id)?.map;
         require(incoming.is_sorted_by(|a, b| a.bucket < b.bucket), "moves are out of order")?;
         let additions = incoming.iter().filter(|incoming| incoming.from.is_none()).count();
         require([0, map.buckets() as usize].contains(&additions), "only some buckets gain a replica")?;
-        for &Incoming { bucket, from, to, .. } in incoming {
+        for &PendingMove { bucket, from, to, .. } in incoming {
             require(bucket < map.buckets(), "no such bucket")?;
             let voters = map.voters(bucket);
-            require(from.is_none_or(|from| voters.contains(&from)), "a move is from no holder")?;
+            require(from.is_none_or(|from| voters.contains(&from)), "a move is from no voter")?;
             require(!voters.contains(&to) && self.is_active(to), "a move is to an unfit worker")?;
         }
         self.group_mut(id)?.incoming = incoming.to_vec();
         Ok(())
     }
 
-    fn finish_moves(&mut self, id: GroupId, buckets: &[Bucket], ticket: Ticket) -> Result<()> {
+    fn finish_moves(&mut self, id: GroupId, buckets: &[Bucket], waiter_id: WaiterId) -> Result<()> {
         let version = self.version;
         let group = self.group_mut(id)?;
         require(buckets.is_sorted(), "moves are out of order")?;
-        let is_finished = |incoming: &mut Incoming| buckets.binary_search(&incoming.bucket).is_ok();
-        let finished: Vec<Incoming> = group.incoming.extract_if(.., is_finished).collect();
+        let is_finished = |incoming: &mut PendingMove| buckets.binary_search(&incoming.bucket).is_ok();
+        let finished: Vec<PendingMove> = group.incoming.extract_if(.., is_finished).collect();
         require(finished.len() == buckets.len(), "a move was never planned")?;
         if finished.iter().any(|incoming| incoming.from.is_none()) {
             require(group.incoming.is_empty(), "only some buckets gain a replica")?;
-            let widened = |new: &Incoming| group.map.voters(new.bucket).iter().copied().chain([new.to]);
+            let widened = |new: &PendingMove| group.map.voters(new.bucket).iter().copied().chain([new.to]);
             group.map = BucketMap::new(group.map.replicas() + 1, finished.iter().flat_map(widened).collect());
         }
-        for Incoming { bucket, from, to, .. } in finished {
-            if let Some(voter) = group.map.voters_mut(bucket).iter_mut().find(|held| Some(**held) == from) {
+        for PendingMove { bucket, from, to, .. } in finished {
+            if let Some(voter) = group.map.voters_mut(bucket).iter_mut().find(|voter| Some(**voter) == from) {
                 group.former.push((version, bucket, std::mem::replace(voter, to)));
             }
         }
-        self.end_turn(ticket, &[]);
+        self.release_lock(waiter_id, &[]);
         Ok(())
     }
 
     fn raise_watermark(&mut self, watermark: Version) -> Result<()> {
-        require(self.watermark <= watermark && watermark < self.version, "the floor is out of range")?;
+        require(self.watermark <= watermark && watermark < self.version, "the watermark is out of range")?;
         self.watermark = watermark;
         self.retained.values_mut().for_each(|table| table.history.raise_watermark(watermark));
         self.forget(|_, dropped_at| dropped_at <= watermark);
@@ -193,7 +195,7 @@ impl Snapshot {
                 Arc::make_mut(group).former.retain(|(at, ..)| *at > watermark);
             }
         }
-        self.turns.retain(|(at, _)| *at > watermark);
+        self.lock_queue.retain(|(at, _)| *at > watermark);
         Ok(())
     }
 
