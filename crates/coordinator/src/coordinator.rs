@@ -21,15 +21,15 @@ use tokio::runtime::Handle;
 use crate::admission::Admission;
 use crate::client_memory::{Quota, Quotas};
 use crate::fleet::Fleet;
+use crate::health_check::HealthCheck;
 use crate::history::History;
 use crate::metrics::Metrics;
 use crate::planners::Planners;
 use crate::plans::Plans;
-use crate::pulse::Pulse;
 use crate::records::Records;
 use crate::sessions::Sessions;
 
-/// Decoding and running a body recurse over it.
+/// Decoding and running a fragment plan recurse over it.
 const STACK_BYTES: usize = 64 << 20;
 
 pub struct Config {
@@ -79,7 +79,7 @@ pub struct Coordinator {
     pub(crate) limits: Limits,
     pub(crate) planners: Arc<Planners>,
     pub(crate) plans: Plans,
-    pulse: Arc<Pulse>,
+    health_check: Arc<HealthCheck>,
     pub(crate) records: Arc<Records>,
     pub(crate) history: History,
     pub(crate) sessions: Sessions,
@@ -134,7 +134,7 @@ impl Coordinator {
             writer: Writer::new(catalog.clone(), network.clone(), writer),
             records: Records::new(name.clone(), incarnation, Metrics::new(&mut registry)),
             plans: Plans::new(planners.clone(), compute.clone()),
-            pulse: Pulse::start(planners.clone(), compute.clone()),
+            health_check: HealthCheck::start(planners.clone(), compute.clone()),
             quotas: Quotas::new(memory.clone(), memory_bytes),
             limits,
             history: History::default(),
@@ -197,7 +197,7 @@ impl Coordinator {
     pub fn ready(&self) -> Result<()> {
         match self.is_draining.load(Relaxed) {
             true => Err(Code::Unavailable.error("this coordinator is stopping: connect to another")),
-            false => self.controller.check().and_then(|()| self.pulse.check()),
+            false => self.controller.check().and_then(|()| self.health_check.check()),
         }
     }
 
@@ -238,7 +238,11 @@ fn register_gauges(
 ) {
     for (name, help, health) in [
         ("berth_workers_up", "Workers that answer", Health::Up),
-        ("berth_workers_suspect", "Workers that are silent, stopping or without a disk", Health::Suspect),
+        (
+            "berth_workers_suspect",
+            "Workers that do not answer, are stopping or without a disk",
+            Health::Suspect,
+        ),
         ("berth_workers_down", "Workers that are out of reach or removed", Health::Down),
     ] {
         let fleet = fleet.clone();

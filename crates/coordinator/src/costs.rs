@@ -20,7 +20,7 @@ const NS_PER_ROW_MIN: f64 = 0.1;
 struct Corrections(Mutex<Vec<Option<f64>>>);
 
 /// Corrections by the hash of a query's shape: its words without its constants, and the tables that it scans.
-pub struct Shapes(Cache<u64, Arc<Corrections>>);
+pub struct QueryShapes(Cache<u64, Arc<Corrections>>);
 
 /// One plan's costs.
 pub struct Costs {
@@ -29,9 +29,9 @@ pub struct Costs {
     of_shape: Arc<Corrections>,
 }
 
-impl Shapes {
-    pub fn new() -> Shapes {
-        Shapes(Cache::new(SHAPES_MAX))
+impl QueryShapes {
+    pub fn new() -> QueryShapes {
+        QueryShapes(Cache::new(SHAPES_MAX))
     }
 
     pub fn costs(&self, text: &str, graph: &Graph) -> Costs {
@@ -115,7 +115,7 @@ mod tests {
 
     #[test]
     fn a_plan_starts_from_its_shape_and_then_keeps_to_its_own_runs() {
-        let shapes = Shapes::new();
+        let shapes = QueryShapes::new();
         let first = shapes.costs_of(1, vec![10.0]);
         first.learn(FragmentId(0), 5.0);
         let second = shapes.costs_of(1, vec![40.0]);

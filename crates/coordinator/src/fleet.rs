@@ -8,7 +8,7 @@ use berth_catalog::{Member, MemberState, Snapshot};
 use berth_rpc::{Network, Peer};
 use berth_scheduler::load::{LoadTracker, Membership, Status};
 use berth_scheduler::placement::{Health, Policy, ReadReplicas, Solution, Unplaceable, WorkerView};
-use berth_scheduler::supervisor::{Cause, Demand};
+use berth_scheduler::supervisor::{Cause, PlacementRequest};
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_types::{Bucket, Version, WorkerId};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard, RwLock};
@@ -82,7 +82,7 @@ impl Fleet {
     /// Places a fragment by the present load. `unreserved` is work that has been placed, but not yet reserved.
     pub fn place(
         &self,
-        demand: &Demand,
+        demand: &PlacementRequest,
         snapshot: &Snapshot,
         policy: Policy,
         unreserved: &[(WorkerId, u64)],

@@ -38,12 +38,12 @@ struct WorkerRow {
     backlog_us: u64,
     slowdown: f32,
     #[serde(flatten)]
-    holdings: Holdings,
+    replica_counts: ReplicaCounts,
 }
 
 /// In replicas, of which each table has its own.
 #[derive(Clone, Default, Serialize)]
-struct Holdings {
+struct ReplicaCounts {
     replicas: usize,
     lagging: usize,
     arriving: usize,
@@ -81,19 +81,20 @@ impl Coordinator {
         let snapshot = self.catalog.cached();
         self.fleet.follow(&snapshot);
         let (statuses, backlogs_us) = (self.fleet.statuses(), self.history.mean_backlogs_us());
-        let holdings = holdings(&snapshot, lagging.into_iter().map(|(worker, _)| worker));
-        let workers = statuses.iter().zip(holdings).enumerate().map(|(index, (row, holdings))| {
-            let WorkerStatus { member, view, .. } = row;
-            WorkerRow {
-                name: member.name.clone(),
-                zone: member.zone_name.clone(),
-                state: row.state(),
-                cores: member.cores,
-                backlog_us: backlogs_us.get(index).map_or(0, |&mean_us| mean_us as u64),
-                slowdown: view.slowdown,
-                holdings,
-            }
-        });
+        let replica_counts = replica_counts(&snapshot, lagging.into_iter().map(|(worker, _)| worker));
+        let workers =
+            statuses.iter().zip(replica_counts).enumerate().map(|(index, (row, replica_counts))| {
+                let WorkerStatus { member, view, .. } = row;
+                WorkerRow {
+                    name: member.name.clone(),
+                    zone: member.zone_name.clone(),
+                    state: row.state(),
+                    cores: member.cores,
+                    backlog_us: backlogs_us.get(index).map_or(0, |&mean_us| mean_us as u64),
+                    slowdown: view.slowdown,
+                    replica_counts,
+                }
+            });
         let seconds = answers.into_iter().flat_map(|(_, seconds)| seconds);
         Overview {
             version: snapshot.version,
@@ -106,8 +107,8 @@ impl Coordinator {
 }
 
 /// By worker. `lagging` names a worker once for each replica that it is repairing.
-fn holdings(snapshot: &Snapshot, lagging: impl Iterator<Item = WorkerId>) -> Vec<Holdings> {
-    let mut all = vec![Holdings::default(); snapshot.workers.len()];
+fn replica_counts(snapshot: &Snapshot, lagging: impl Iterator<Item = WorkerId>) -> Vec<ReplicaCounts> {
+    let mut all = vec![ReplicaCounts::default(); snapshot.workers.len()];
     for (id, group) in &snapshot.groups {
         let tables = snapshot.tables_in(*id).count();
         for voter in (0..group.map.buckets()).flat_map(|bucket| group.map.voters(bucket)) {

@@ -36,7 +36,7 @@ impl Coordinator {
         queries
     }
 
-    /// A worker tells only the coordinator that it checks in with.
+    /// A worker tells only the coordinator that gets its heartbeats.
     pub(crate) async fn lagging(&self) -> HashSet<(WorkerId, ReplicaKey)> {
         self.ask_others(&ListLagging).await.flatten().chain(self.controller.lagging()).collect()
     }
@@ -80,7 +80,7 @@ impl Coordinator {
             self.admission.tick(effective_cores, self.fleet.workers());
             let report = self.admission.report(self.incarnation);
             for other in self.others() {
-                // A call and not a notice, so that the transport finds out when the connection is dead.
+                // A call and not a notice, so that the RPC layer finds out when the connection is dead.
                 tokio::spawn(other.call(&report, TIMEOUT));
             }
             tokio::time::sleep(TELL_EVERY).await;

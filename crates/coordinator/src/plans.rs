@@ -15,7 +15,7 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Source;
-use crate::costs::{Costs, Shapes};
+use crate::costs::{Costs, QueryShapes};
 use crate::planners::{Job, Planners};
 
 const CACHE_BYTES: u64 = 256 << 20;
@@ -30,7 +30,7 @@ pub struct Planned {
     pub insert_into: Option<Arc<Table>>,
     /// Each fragment's program, encoded once for all of its attempts.
     pub programs: Vec<Bytes>,
-    /// The result's body, if a coordinator may run it.
+    /// The result fragment's plan, if a coordinator may run it.
     pub merge: Option<Arc<FragmentPlan>>,
     pub costs: Costs,
     /// With the rows that each had at the time.
@@ -40,7 +40,7 @@ pub struct Planned {
 
 pub struct Plans {
     cache: Cache<Key, Arc<Planned>, ByBytes>,
-    shapes: Arc<Shapes>,
+    shapes: Arc<QueryShapes>,
     planners: Arc<Planners>,
     compute: Handle,
 }
@@ -60,7 +60,7 @@ impl Plans {
     pub fn new(planners: Arc<Planners>, compute: Handle) -> Plans {
         Plans {
             cache: Cache::with_weighter(8192, CACHE_BYTES, ByBytes),
-            shapes: Arc::new(Shapes::new()),
+            shapes: Arc::new(QueryShapes::new()),
             planners,
             compute,
         }
@@ -115,7 +115,7 @@ impl Plans {
 }
 
 impl Planned {
-    fn new(plan: Plan, text: &str, snapshot: &Snapshot, shapes: &Shapes) -> Result<Planned> {
+    fn new(plan: Plan, text: &str, snapshot: &Snapshot, shapes: &QueryShapes) -> Result<Planned> {
         let graph = plan.graph;
         graph.check()?;
         let encode =

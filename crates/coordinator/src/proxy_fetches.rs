@@ -14,11 +14,11 @@ const PAGES_AT_ONCE: usize = 256;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 pub(crate) fn route(fleet: Arc<Fleet>, router: &mut Router) {
-    let turns = Arc::new(Semaphore::new(PAGES_AT_ONCE));
-    router.on(move |proxy_fetch: ProxyFetch| pass_on(fleet.clone(), turns.clone(), proxy_fetch));
+    let slots = Arc::new(Semaphore::new(PAGES_AT_ONCE));
+    router.on(move |proxy_fetch: ProxyFetch| pass_on(fleet.clone(), slots.clone(), proxy_fetch));
 }
 
-async fn pass_on(fleet: Arc<Fleet>, turns: Arc<Semaphore>, proxy_fetch: ProxyFetch) -> Option<Page> {
+async fn pass_on(fleet: Arc<Fleet>, slots: Arc<Semaphore>, proxy_fetch: ProxyFetch) -> Option<Page> {
     let ProxyFetch { producer, fetch, timeout } = proxy_fetch;
     // The query may be of an earlier process at this address.
     if producer.index() >= fleet.workers() {
@@ -30,7 +30,7 @@ async fn pass_on(fleet: Arc<Fleet>, turns: Arc<Semaphore>, proxy_fetch: ProxyFet
         }
     };
     let page = async {
-        let _turn = turns.acquire().await;
+        let _slot = slots.acquire().await;
         fleet.peer(producer).call(&fetch, timeout).await.ok()?
     };
     tokio::select! {

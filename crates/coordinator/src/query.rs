@@ -203,7 +203,7 @@ impl Coordinator {
 
     fn workers(self: &Arc<Self>, snapshot: Arc<Snapshot>, settings: &Settings) -> Workers {
         self.fleet.follow(&snapshot);
-        Workers { coordinator: self.clone(), snapshot, settings: settings.clone(), just_cut: Vec::new() }
+        Workers { coordinator: self.clone(), snapshot, settings: settings.clone(), just_split: Vec::new() }
     }
 }
 

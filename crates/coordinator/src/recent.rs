@@ -22,7 +22,7 @@ pub struct Recent<T> {
     shelves: FxHashMap<Shelf, Contents<T>>,
     bytes: usize,
     bytes_max: usize,
-    next_turn: u64,
+    next_sequence: u64,
 }
 
 struct Contents<T> {
@@ -32,31 +32,31 @@ struct Contents<T> {
 }
 
 struct Kept<T> {
-    turn: u64,
+    sequence: u64,
     bytes: usize,
     item: T,
 }
 
 impl<T: Clone> Recent<T> {
     pub fn new(bytes_max: usize) -> Recent<T> {
-        Recent { shelves: FxHashMap::default(), bytes: 0, bytes_max, next_turn: 0 }
+        Recent { shelves: FxHashMap::default(), bytes: 0, bytes_max, next_sequence: 0 }
     }
 
     pub fn push(&mut self, shelf: Shelf, item: T, bytes: usize) {
         let contents = self.shelves.entry(shelf).or_insert(Contents { bytes: 0, items: VecDeque::new() });
-        contents.items.push_back(Kept { turn: self.next_turn, bytes, item });
+        contents.items.push_back(Kept { sequence: self.next_sequence, bytes, item });
         contents.bytes += bytes;
         self.bytes += bytes;
-        self.next_turn += 1;
+        self.next_sequence += 1;
         while self.bytes > self.bytes_max {
             self.forget_one();
         }
     }
 
-    /// Each with its turn, which is higher for the later.
+    /// Each with its sequence number, which is higher for later ones.
     pub fn last_of_each_shelf(&self, most: usize) -> Vec<(u64, T)> {
         let last = self.shelves.values().flat_map(|contents| contents.items.iter().rev().take(most));
-        last.map(|kept| (kept.turn, kept.item.clone())).collect()
+        last.map(|kept| (kept.sequence, kept.item.clone())).collect()
     }
 
     fn forget_one(&mut self) {

@@ -134,7 +134,7 @@ impl Records {
             let state = self.state.lock();
             (state.live.values().rev().cloned().collect(), state.recent.last_of_each_shelf(ended_max))
         };
-        ended.sort_by_key(|(turn, _)| std::cmp::Reverse(*turn));
+        ended.sort_by_key(|(sequence, _)| std::cmp::Reverse(*sequence));
         entries.extend(ended.into_iter().take(ended_max).map(|(_, entry)| entry));
         entries
     }

@@ -26,7 +26,7 @@ const SIZE_UNITS: &[(&str, f64)] =
 const SWITCH: &[(&str, bool)] = &[("on", true), ("off", false), ("true", true), ("false", false)];
 const ROUTING: &[(&str, Routing)] =
     &[("auto", Routing::Cheapest), ("direct", Routing::Direct), ("relayed", Routing::Relayed)];
-/// Whether to hedge never, and whether always.
+/// Each is the pair (never hedge, always hedge).
 const HEDGING: &[(&str, (bool, bool))] =
     &[("auto", (false, false)), ("off", (true, false)), ("always", (false, true))];
 

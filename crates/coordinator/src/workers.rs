@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use berth_catalog::Snapshot;
 use berth_scheduler::placement::{Solution, Unplaceable};
-use berth_scheduler::supervisor::{Cluster, Demand, HedgeReason};
+use berth_scheduler::supervisor::{Cluster, HedgeReason, PlacementRequest};
 use berth_types::WorkerId;
 
 use crate::{Coordinator, Settings};
@@ -15,7 +15,7 @@ pub struct Workers {
     pub snapshot: Arc<Snapshot>,
     pub settings: Settings,
     /// Instances with skew splits that the present event has placed, so that its other fragments make way for them.
-    pub just_cut: Vec<(WorkerId, u64)>,
+    pub just_split: Vec<(WorkerId, u64)>,
 }
 
 impl Cluster for Workers {
@@ -32,11 +32,15 @@ impl Cluster for Workers {
         fleet.tracker().may_have_lapsed(fleet.now(), worker, within)
     }
 
-    fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable> {
-        let solution =
-            self.coordinator.fleet.place(demand, &self.snapshot, self.settings.placement, &self.just_cut)?;
-        let cut = solution.instances.iter().filter(|instance| !instance.assignment.skew_splits.is_empty());
-        self.just_cut.extend(cut.map(|instance| (instance.worker, instance.cost_us)));
+    fn place(&mut self, demand: &PlacementRequest) -> Result<Solution, Unplaceable> {
+        let solution = self.coordinator.fleet.place(
+            demand,
+            &self.snapshot,
+            self.settings.placement,
+            &self.just_split,
+        )?;
+        let split = solution.instances.iter().filter(|instance| !instance.assignment.skew_splits.is_empty());
+        self.just_split.extend(split.map(|instance| (instance.worker, instance.cost_us)));
         Ok(solution)
     }
 

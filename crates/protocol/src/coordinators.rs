@@ -96,7 +96,7 @@ pub struct Second {
     pub waiting: u32,
 }
 
-/// Asks what the workers that check in with a coordinator cannot serve yet.
+/// Asks what the workers that send heartbeats to a coordinator cannot serve yet.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct ListLagging;
 call!(15, Bulk, ListLagging => Vec<(WorkerId, ReplicaKey)>);
@@ -153,8 +153,8 @@ pub struct AttemptRecord {
     pub worker: WorkerId,
     pub is_relay: bool,
     pub cause: AttemptCause,
-    /// The attempt whose work it redoes or hedges, and why.
-    pub replaces: Option<(AttemptId, Trouble)>,
+    /// The attempt whose work it retries or hedges, and why.
+    pub replaces: Option<(AttemptId, ReplacementReason)>,
     pub partitions: u32,
     pub skew_splits: u32,
     pub cost_us: u64,
@@ -177,12 +177,12 @@ pub enum AttemptCause {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Trouble {
+pub enum ReplacementReason {
     /// It failed, or its output was lost.
     Lost,
     Suspected,
     Straggler,
-    /// None: a setting hedges everything.
+    /// Nothing was wrong: a setting hedges every attempt.
     Forced,
 }
 

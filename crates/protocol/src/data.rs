@@ -33,7 +33,7 @@ pub struct StagedSegment {
 }
 
 /// Stages a commit's last segments, and makes `parent.then(commit)` readable for each bucket. A commit
-/// that lost the swap is linked again onto the new parents; the old links are never named, so never read.
+/// that lost the compare-and-swap is linked again onto the new parents; the old links are never named, so never read.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Link {
     pub stage: Stage,

@@ -20,9 +20,9 @@ pub struct Heartbeat {
     pub seen: Option<(ClusterId, Version)>,
     /// The [`DesiredState::stamp`] of the last one that it has acted on in full.
     pub applied_stamp: Option<u64>,
-    /// Replicas of its last assignment that it cannot serve yet.
+    /// Replicas of its last desired state that it cannot serve yet.
     pub lagging: Vec<ReplicaKey>,
-    /// Then it does not become an active member again by checking in.
+    /// Then it does not become an active member again by a heartbeat.
     pub has_failed_disk: bool,
 }
 call!(30, Bulk, Heartbeat => Result<HeartbeatReply>);
@@ -31,7 +31,7 @@ call!(30, Bulk, Heartbeat => Result<HeartbeatReply>);
 pub struct HeartbeatReply {
     pub cluster: ClusterId,
     pub worker: WorkerId,
-    /// Left out if nothing has changed since the settled one.
+    /// Left out if nothing has changed since the one that it has applied.
     pub desired_state: Option<DesiredState>,
 }
 
@@ -39,13 +39,13 @@ pub struct HeartbeatReply {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DesiredState {
     pub version: Version,
-    /// Equal for assignments that ask the same of the worker, whichever coordinator made them.
+    /// Equal for desired states that ask the same of the worker, whichever coordinator made them.
     pub stamp: u64,
     /// No query reads a version before this one, and none will.
     pub watermark: Version,
     /// Every table that exists at any version from `watermark` to `version`, even if the worker holds none of it.
     pub tables: Vec<DesiredTable>,
-    /// Tables from this id up were made after `version`: the assignment says nothing of them.
+    /// Tables from this id up were made after `version`: this state says nothing of them.
     pub next_table: berth_types::TableId,
     pub fences: Fences,
 }
@@ -53,8 +53,8 @@ pub struct DesiredState {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DesiredTable {
     pub table: Table,
-    /// The buckets that it votes on at any version from the watermark on. Whatever else it holds is a read replica
-    /// copy, which it may drop once that has been out of use for a while.
+    /// The buckets that it votes on at any version from the watermark on. Whatever else it holds is a read replica,
+    /// which it may drop once that has been out of use for a while.
     pub replicas: Vec<DesiredReplica>,
 }
 
@@ -66,7 +66,8 @@ pub struct DesiredReplica {
     pub watermark: Head,
 }
 
-/// Which commits can still win a swap after the assignment's version. The others are committed or aborted.
+/// Which commits can still win a compare-and-swap after the desired state's version. The others are committed or
+/// aborted.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Fences {
     /// Writers from this id up registered later: all of their commits may still win.

@@ -34,7 +34,7 @@ call!(1, Control, Run => Report);
 pub enum Job {
     /// An encoded [`berth_types::Program`].
     Fragment(Bytes),
-    /// Collects its one feed and holds it, so that many readers need not each call many sources.
+    /// Collects its one input and materializes it, so that many readers need not each call many sources.
     Relay { partitioned: bool },
 }
 
@@ -46,13 +46,13 @@ pub struct AttemptLimits {
     /// For all of the query's attempts on this worker together.
     pub memory_bytes_max: Option<u64>,
     pub urgency: Urgency,
-    /// How long to wait for a silent holder of an input.
+    /// How long to wait for an input's producer that does not answer.
     pub timeout: Duration,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Urgency {
-    /// Work that is due sooner runs first. It is negative for a query that is overdue.
+    /// The earliest deadline runs first. It is negative for a query that is overdue.
     pub deadline_in_us: i64,
     /// Known to be heavy, so it gives way to others from the start.
     pub is_background: bool,
@@ -63,11 +63,11 @@ pub struct Urgency {
 pub enum InputSource {
     /// The buckets to scan, ascending. Those left out are pruned, or empty at the query's version.
     Heads(Vec<(Bucket, Head)>),
-    /// Rows that the coordinator forwards, and the attempts that hold the rest.
+    /// Rows that the coordinator forwards, and the producers of the rest.
     Rows { inline: Vec<Bytes>, materialized: Vec<Source> },
 }
 
-/// An attempt whose output a worker holds.
+/// An attempt whose output is materialized on a worker.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Source {
     pub worker: WorkerId,
@@ -85,7 +85,7 @@ pub struct Report {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Done {
     pub output_stats: OutputStats,
-    /// The output itself, unless it is held or has no rows.
+    /// The output itself, unless it is materialized or has no rows.
     pub inline: Option<Bytes>,
     pub usage: Usage,
 }
@@ -134,7 +134,7 @@ pub struct Load {
     pub has_failed_disk: bool,
 }
 
-/// Reads one page of a held output. The reader sets the pace, so a slow one costs the holder nothing.
+/// Reads one page of a materialized output. The reader pulls, so a slow one costs the producer nothing.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Fetch {
     pub query: QueryId,
@@ -146,7 +146,7 @@ pub struct Fetch {
 // No page means that the output is gone, which is never the same as empty.
 call!(2, Bulk, Fetch => Option<Page>);
 
-/// Asks the query's coordinator to make a fetch, for a reader that gets no answer from the holder.
+/// Asks the query's coordinator to make a fetch, for a reader that gets no answer from the producer.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ProxyFetch {
     pub producer: WorkerId,

@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 
 use crate::connection::{Connection, Dialler};
 use crate::frame::{self, Kind};
-use crate::{Call, Channel, Security, Sign, Unreachable};
+use crate::{Call, Channel, Security, Symptom, Unreachable};
 
 /// One node's way to all others. Cheap to clone.
 #[derive(Clone)]
@@ -59,13 +59,13 @@ impl Peer {
         let reply = connection.call(id, frame::encode(Kind::Call, C::NUMBER, id, call), timeout);
         let peer = self.address;
         async move {
-            let unreachable = |(sign, reason)| Unreachable { peer, reason, sign };
+            let unreachable = |(symptom, reason)| Unreachable { peer, reason, symptom };
             let body = reply
                 .await
-                .unwrap_or_else(|_| Err((Sign::Other, "this node is stopping".into())))
+                .unwrap_or_else(|_| Err((Symptom::Other, "this node is stopping".into())))
                 .map_err(unreachable)?;
             postcard::from_bytes(&body)
-                .map_err(|error| unreachable((Sign::Other, format!("a malformed reply: {error}"))))
+                .map_err(|error| unreachable((Symptom::Other, format!("a malformed reply: {error}"))))
         }
     }
 

@@ -1,4 +1,15 @@
 //! One channel to one peer: its waiting calls, and the task that dials, writes, reads and probes for them.
+//!
+//! A *probe* is a frame that the peer's I/O loop sends straight back, however busy its other threads are. *Silence*
+//! is how long a probe has gone without any bytes from the peer. A call's timeout bounds silence, not the call:
+//!
+//! ```text
+//! call ── 200 ms quiet ─► probe ─┬─ any bytes arrive: the call waits on, and a later probe follows
+//!                                └─ silence for the call's timeout: it fails, and may or may not have run
+//! ```
+//!
+//! Invariant: a call is sent at most once. When a connection breaks, its waiting calls fail, and the next call
+//! dials a new one. Exact cover depends on this: two runs under one attempt's id could give different rows.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -13,7 +24,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
 use crate::frame::{self, Kind};
-use crate::{Security, Sign, stream};
+use crate::{Security, Symptom, stream};
 
 /// Silence is counted in ticks and not by the clock, so that a node that was itself paused or starved
 /// does not blame its peers.
@@ -28,7 +39,7 @@ const SILENCE_OF_A_PROCESS_BEFORE_HANGING_UP: Duration = Duration::from_secs(20)
 const IDLE_BEFORE_HANGING_UP: Duration = Duration::from_secs(600);
 const QUEUED_BYTES_MAX: usize = 1 << 30;
 
-type Outcome = Result<Bytes, (Sign, String)>;
+type Outcome = Result<Bytes, (Symptom, String)>;
 
 pub(crate) struct Dialler {
     pub from: IpAddr,
@@ -87,7 +98,7 @@ impl Connection {
         let (reply, outcome) = oneshot::channel();
         let mut state = self.state.lock();
         if !self.enqueue(&mut state, frame) {
-            let _ = reply.send(Err((Sign::Other, "too much is already waiting to be sent to it".into())));
+            let _ = reply.send(Err((Symptom::Other, "too much is already waiting to be sent to it".into())));
             return outcome;
         }
         if state.waiting.is_empty() {
@@ -123,14 +134,14 @@ impl Connection {
             () = self.watch(&socket) => return,
         };
         use io::ErrorKind::*;
-        let sign = match ended.as_ref().map_err(io::Error::kind) {
-            Err(UnexpectedEof | ConnectionReset | BrokenPipe) if is_open => Sign::Closed,
-            Err(UnexpectedEof | ConnectionReset | BrokenPipe | ConnectionRefused) => Sign::Refused,
-            _ => Sign::Other,
+        let symptom = match ended.as_ref().map_err(io::Error::kind) {
+            Err(UnexpectedEof | ConnectionReset | BrokenPipe) if is_open => Symptom::Closed,
+            Err(UnexpectedEof | ConnectionReset | BrokenPipe | ConnectionRefused) => Symptom::Refused,
+            _ => Symptom::Other,
         };
         let reason = ended.err().map_or("the connection closed".into(), |error| error.to_string());
         for (_, waiting) in self.hang_up(&mut self.state.lock()) {
-            let _ = waiting.reply.send(Err((sign, reason.clone())));
+            let _ = waiting.reply.send(Err((symptom, reason.clone())));
         }
     }
 
@@ -222,6 +233,6 @@ fn fail_impatient(state: &mut State, silent_ticks: u32) {
     let is_over =
         |_: &u64, waiting: &mut Waiting| waiting.timeout_ticks <= silent_ticks || waiting.reply.is_closed();
     for (_, waiting) in state.waiting.extract_if(is_over) {
-        let _ = waiting.reply.send(Err((Sign::Other, format!("silent for {:?}", TICK * silent_ticks))));
+        let _ = waiting.reply.send(Err((Symptom::Other, format!("silent for {:?}", TICK * silent_ticks))));
     }
 }

@@ -41,12 +41,12 @@ pub enum Channel {
 pub struct Unreachable {
     pub peer: std::net::SocketAddr,
     pub reason: String,
-    pub sign: Sign,
+    pub symptom: Symptom,
 }
 
 /// What told the caller that no reply would come.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Sign {
+pub enum Symptom {
     /// The peer's end closed or reset a connection that was in use.
     Closed,
     /// Nothing there takes connections.

@@ -1,7 +1,7 @@
 //! A model of 150 queries that reach 600 workers at once through three coordinators, none of which hears
 //! of the others' choices in time. It also times the solver.
 //!
-//! `cargo run --release -p berth-placement --example model`
+//! `cargo run --release -p berth-scheduler --example model`
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hint::black_box;
@@ -21,7 +21,7 @@ const SEEDS: u64 = 5;
 
 struct Cluster {
     map: BucketMap,
-    extra: BTreeMap<Bucket, Vec<WorkerId>>,
+    read_replicas: BTreeMap<Bucket, Vec<WorkerId>>,
     /// What every coordinator last heard, which is no longer true.
     reports: Vec<WorkerView>,
 }
@@ -35,11 +35,11 @@ impl Cluster {
             backlog_us: random.random_range(0..2_000),
             ..WorkerView::idle(member.zone, 1)
         };
-        Cluster { map, extra: BTreeMap::new(), reports: members.iter().map(report).collect() }
+        Cluster { map, read_replicas: BTreeMap::new(), reports: members.iter().map(report).collect() }
     }
 
     fn place(&self, work: &[Work], workers: &[WorkerView], policy: Policy, seed: u64) -> Solution {
-        let home = Home::Replicas { map: &self.map, extra: &self.extra };
+        let home = Home::Replicas { map: &self.map, read_replicas: &self.read_replicas };
         let fixed_cost_us = FIXED_US;
         place(&Problem { work, home, workers, avoid: &[], reread: Some(0.1), fixed_cost_us, policy, seed })
             .unwrap()
@@ -52,7 +52,7 @@ impl Cluster {
             (0..count).for_each(|_| demand.observe(GroupId(0), &query(), WORKERS as usize, FIXED_US));
             demand.tick(Duration::from_secs(1), |_| Some(&self.map), |_, _| 0, &self.reports);
         }
-        self.extra = demand.extra(GroupId(0)).clone();
+        self.read_replicas = demand.of(GroupId(0)).clone();
     }
 
     /// Each worker's work, and the number of instances.
@@ -73,8 +73,8 @@ impl Cluster {
         (done_us, instances)
     }
 
-    /// No choice of replicas can beat the most crowded set of buckets: their work over their holders. This
-    /// finds that set by dropping the least loaded holder of an even spread, again and again.
+    /// No choice of replicas can beat the most crowded set of buckets: their work over their voters. This
+    /// finds that set by dropping the least loaded voter of an even spread, again and again.
     fn best_possible_us(&self, queries: &[Vec<Work>]) -> f64 {
         let mut costs_us: BTreeMap<Bucket, f64> = BTreeMap::new();
         for work in queries.iter().flatten() {
@@ -116,14 +116,14 @@ fn popular(random: &mut StdRng) -> Vec<Work> {
 
 /// Each with whether popular buckets have read replicas.
 fn policies() -> [(&'static str, Policy, bool); 6] {
-    let uncut = Policy { skew_splitting: SkewSplitting::Off, ..Policy::default() };
+    let unsplit = Policy { skew_splitting: SkewSplitting::Off, ..Policy::default() };
     [
-        ("least loaded by the last report", Policy { choice: Choice::LeastLoaded, ..uncut }, false),
-        ("random", Policy { choice: Choice::Random, ..uncut }, false),
-        ("tracked, always widest, no cutting", Policy { width: Width::Widest, ..uncut }, false),
-        ("tracked, no cutting", uncut, false),
+        ("least loaded by the last report", Policy { choice: Choice::LeastLoaded, ..unsplit }, false),
+        ("random", Policy { choice: Choice::Random, ..unsplit }, false),
+        ("tracked, always widest, no skew splitting", Policy { width: Width::Widest, ..unsplit }, false),
+        ("tracked, no skew splitting", unsplit, false),
         ("tracked", Policy::default(), false),
-        ("tracked, with guests", Policy::default(), true),
+        ("tracked, with read replicas", Policy::default(), true),
     ]
 }
 

@@ -1,5 +1,17 @@
-//! What a worker holds for each query, and when it lets go. Leases free resources; they never decide
-//! an answer, because a reader that finds an output gone says so.
+//! When a worker frees what it keeps for a query.
+//!
+//! Each coordinator has one *lease* on the worker, which covers all its queries. Any message extends it by
+//! [`TERM`]. A *renewal* also lists the coordinator's live queries, so a lost release is made up for within a second.
+//!
+//! ```text
+//! renewal { next_sequence: 8, live: [5, 7] }
+//!   queries 5 and 7    are running
+//!   6, and 0 to 4      have ended: they are freed, and a late message for one starts nothing
+//!   8 and later        began after the renewal was written, and are kept
+//! ```
+//!
+//! Invariant: nothing outlives its coordinator's last message by more than a term. Leases only free resources and
+//! never decide an answer, because a reader that finds an output gone says so.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -134,7 +146,7 @@ mod tests {
     }
 
     #[test]
-    fn a_suspected_coordinator_loses_everything_and_others_nothing() {
+    fn a_silent_coordinator_loses_everything_and_others_nothing() {
         let mut leases = Leases::default();
         leases.enter(NOW, query(0), || "silent");
         leases.enter(RENEW_EVERY, QueryId { coordinator: Incarnation(2), sequence: 0 }, || "heard");

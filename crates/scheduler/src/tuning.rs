@@ -1,10 +1,12 @@
 //! The scheduler's constants, each with its reason. A wrong one costs time, and never a right answer.
 //!
-//! A *cost* is CPU time on a worker of normal speed. `journal/` has the measurements.
+//! A *cost* is CPU time on a worker of normal speed. Each group names the journal entry that tells of its design. A
+//! value was measured only where its comment or that entry says so; the rest are judgement.
 
 use std::time::Duration;
 
-/// The cost of an instance that reads nothing, with its two messages (journal/cost-of-an-instance.md).
+/// The cost of an instance that reads nothing, with its two messages (journal/width.md). It is a round figure:
+/// journal/cost-of-an-instance.md finds that much of it goes with the number of buckets.
 pub const FIXED_COST_US: f32 = 500.0;
 
 /// journal/queueing.md
@@ -17,18 +19,19 @@ pub(crate) mod admission {
     pub const HEAVY_CLUSTER_US: f64 = 25_000.0;
     /// ...and costs at least this. On a small cluster every dashboard would otherwise be heavy.
     pub const HEAVY_COST_US_MIN: f64 = 1e6;
-    /// A coordinator reports ten times a second. One that has not for this long has nothing in flight.
+    /// A coordinator reports ten times a second. One that has not for this long is taken to have nothing in flight.
     pub const REPORT_LIFE: Duration = Duration::from_secs(3);
 
     /// The least part of the pacing window that a coordinator may fill, so that an idle one has room for a burst.
     pub const OWN_PART_MIN: f64 = 0.2;
-    /// Workers that share cores wake with cold caches, which costs each instance less if they find many.
+    /// The least window, in instances for each worker. A worker that shares its cores wakes with cold caches, and
+    /// should find several instances to run. From 3 to 12 measured alike.
     pub const INSTANCES_FOR_EACH_WORKER_MIN: f64 = 6.0;
     /// One query fills at most one part in so many of the window, since it may use few of the workers.
     pub const QUERIES_AT_ONCE_MIN: u64 = 4;
     /// Work leaves the window after this long. It is waiting for something other than a core, or was misjudged.
     pub const COUNTS_FOR: Duration = Duration::from_millis(500);
-    /// A query whose deadline is further off only takes time that no other query wants.
+    /// A query whose deadline is further off than this is released only into the smaller, calm window.
     pub const SOON: Duration = Duration::from_millis(250);
 
     /// Enough arrivals to tell the usual cost, and few enough to follow a change in the traffic.
@@ -47,8 +50,7 @@ pub(crate) mod admission {
 pub(crate) mod load {
     use super::Duration;
 
-    /// A worker counts as slow from this many times the median's slowdown. Equal workers differ by nearly as much
-    /// from moment to moment.
+    /// A worker counts as slow from this many times the median's slowdown. Smaller differences are taken for noise.
     pub const SLOWDOWN_NOTICED: f32 = 2.0;
     /// Recent work is remembered for a few dashboards' time, so that it evens out while backlogs are near zero.
     pub const RECENT_HALF_LIFE: Duration = Duration::from_secs(2);
@@ -63,7 +65,7 @@ pub(crate) mod load {
     pub const SPEED_FACTOR_MAX: f32 = 2.0;
 }
 
-/// journal/starved-workers.md
+/// journal/herding.md, "Silence under load". None of these was measured by itself.
 pub(crate) mod failure_detector {
     use super::Duration;
 
@@ -71,9 +73,10 @@ pub(crate) mod failure_detector {
     pub const TIMEOUT_MIN: Duration = Duration::from_millis(300);
     /// Under the timeout of a call, so that an attempt is still hedged before it fails.
     pub const TIMEOUT_MAX: Duration = Duration::from_secs(2);
-    /// The slowest of hundreds of starved workers answers a few times later than is common.
+    /// The timeout grows by this multiple of the silence that is common to all zones, to leave room for the slowest
+    /// worker.
     pub const TIMES_THE_COMMON: u32 = 4;
-    /// Starvation comes in waves, and the timeout must stay up between them.
+    /// The timeout falls slowly, so that it is still high if the starvation returns.
     pub const HALF_LIFE: Duration = Duration::from_secs(3);
 }
 
@@ -91,8 +94,8 @@ pub(crate) mod placement {
     pub const OUTLIER: f32 = 8.0;
     /// In fixed costs. A larger bucket takes a read replica noticeably long to fetch or decode.
     pub const LARGE_FOR_A_READ_REPLICA: f32 = 20.0;
-    /// A worker is overloaded if it would finish this much later than the median of its zone. Estimates are no
-    /// better than that.
+    /// A worker is overloaded if it would finish this much later than the median of its zone. Smaller differences
+    /// are taken for errors of estimate.
     pub const OVERLOAD: f32 = 1.1;
     /// One in so many of a zone's workers may be relieved. Each brings in several workers of other zones, so
     /// without a limit noisy reports would make every query wide just when the cluster can least afford it.
@@ -100,8 +103,8 @@ pub(crate) mod placement {
     /// A worker this slow is always among the last, and is relieved beside that limit. It is four times slower than
     /// the median, squared.
     pub const SICK_SLOWDOWN: f32 = 16.0;
-    /// A worker shares its buckets with about this many copysets. With fewer, its loss falls hard on each of them.
-    /// With more, it is likelier that a few dead workers had all the replicas of some bucket.
+    /// A worker belongs to this many copysets, and a few more for its last buckets. With fewer, its loss falls hard
+    /// on each of them. With more, it is likelier that a few dead workers had all the replicas of some bucket.
     pub const COPYSETS: usize = 8;
 }
 
@@ -114,9 +117,11 @@ pub(crate) mod skew {
     /// At the least rereading, more splits would together cost several times the partition and save little.
     pub const SPLITS_MAX: u16 = 16;
     /// A split aims at this part of one core's fair load, and settles for the second if rereading leaves no room.
+    /// These two and the margin were the best of five settings, by a little.
     pub const SPLIT_AIM: f32 = 0.8;
     pub const SPLIT_AIM_MIN: f32 = 0.35;
-    /// Splits run longer than their rows suggest, and it is they that a query waits for.
+    /// A split is charged this many times its cost, which keeps other buckets off its worker. Splits run longer
+    /// than their rows suggest, and it is they that a query waits for.
     pub const SPLIT_MARGIN: f32 = 1.4;
     /// In fixed costs. A smaller split would not pay for its instance.
     pub const SPLIT_COST_MIN: f32 = 20.0;
@@ -124,8 +129,8 @@ pub(crate) mod skew {
     pub const SAVING_FOR_A_COPY_MIN: f32 = 200.0;
     /// Only this many of the largest buckets get read replicas, so that one query never copies a whole table.
     pub const WITH_READ_REPLICAS_MAX: usize = 8;
-    /// In splits' costs: the further penalty of a copy that comes after twice the cores that the splits need. It
-    /// may never have been fetched.
+    /// In splits' costs: the further penalty of a copy that comes after twice the cores that the splits need, and
+    /// so may never have been fetched. It applies only while the first copies have no queue.
     pub const LATE_COPY: f32 = 4.0;
     /// How many partitions a test may force to be split. All of 8,192 would take it minutes.
     pub const FORCED_MAX: usize = 48;
@@ -135,7 +140,7 @@ pub(crate) mod skew {
 pub(crate) mod read_replicas {
     use super::Duration;
 
-    /// Demand is averaged over about this long, so that one burst earns no copy.
+    /// Popularity is averaged over about this long, so that one burst earns no copy.
     pub const MEMORY: Duration = Duration::from_secs(5);
     /// Choosing ranks every worker for every popular bucket, which is too dear for each query.
     pub const CHOOSE_EVERY: Duration = Duration::from_millis(500);
@@ -146,14 +151,15 @@ pub(crate) mod read_replicas {
     pub const BUSY_PART: f64 = 0.008;
     /// A read replica stays until the rest would be this far under the limit without it, so that a dip moves no copy.
     pub const HYSTERESIS: f64 = 0.5;
-    /// What a copy costs at both ends. A bucket has no more read replicas than its demand so far would have paid
-    /// for, so that copying at worst doubles what it has cost.
+    /// A guess at what a copy costs at both ends. A bucket has no more read replicas than its demand so far would
+    /// have paid for, so that copying at worst doubles what it has cost.
     pub const COPY_US_A_BYTE: f64 = 0.005;
     /// With three voters that makes 32 copies, each of which must fetch every commit.
     pub const FOR_A_BUCKET_MAX: usize = 29;
-    /// Demand for more buckets than this is spread well enough by their voters.
+    /// Only this many of the most popular buckets get read replicas, which bounds the copies and the time to choose
+    /// them.
     pub const BUCKETS_MAX: usize = 64;
-    /// Demand, in cores, below which a bucket is forgotten. It bounds the table of buckets.
+    /// Popularity, in cores, below which a bucket is forgotten. It bounds the table of buckets.
     pub const FORGOTTEN: f64 = 1e-4;
 }
 
@@ -161,13 +167,15 @@ pub(crate) mod read_replicas {
 pub(crate) mod exchange {
     /// One reply shares a connection with leases and cancels, and must not hold them up.
     pub const REPLY_BYTES_MAX: u32 = 512 << 10;
-    /// CPU time at both ends for one stream with few rows, for one more byte, and for one more instance.
+    /// CPU time at both ends for one stream with few rows, for one more byte, and for one more instance. The first
+    /// two are guesses that a fit to 60 machines nearly confirmed: it gave 85 us and 2.2 ns.
     pub const STREAM_US: f64 = 100.0;
     pub const BYTE_US: f64 = 0.003;
     pub const RELAY_US: f64 = super::FIXED_COST_US as f64;
     /// A coordinator's network serves all queries, so its bytes are dearer.
     pub const COORDINATOR_BYTE_US: f64 = 0.01;
-    /// Among more workers than this, a direct stream is likely to need a new connection, at the second's cost.
+    /// Among more workers than this, a direct stream is likely to need a new connection, which costs `DIAL_US`.
+    /// That is an estimate: 1.5 to 2.9 ms were seen, with dearer keys than today's.
     pub const WORKERS_ALL_CONNECTED_MAX: usize = 100;
     pub const DIAL_US: f64 = 1000.0;
     /// The workers of a row that take turns as its relays, and the fewest at one crossing. Every wide query waits
@@ -181,7 +189,7 @@ pub(crate) mod exchange {
     pub const STREAMS_MAX: usize = 30_000;
 }
 
-/// journal/simulation.md and journal/faults.md
+/// journal/simulation.md, and for deaths journal/function-bounds.md
 pub(crate) mod recovery {
     use super::Duration;
 
@@ -193,16 +201,17 @@ pub(crate) mod recovery {
     pub const TRIES_MAX: usize = 12;
     /// Each lost output starts stages again, so a query that keeps losing them would never end.
     pub const LOSSES_MAX: u32 = 16;
-    /// The other bounds multiply. This one ends a query that has never gone for the second without a failure.
+    /// The other bounds multiply. This one ends a query whose attempts have kept failing for so long, with no gap
+    /// of `FAILURE_FREE_MIN` between failures.
     pub const FAILING_FOR_MAX: Duration = Duration::from_secs(30);
-    pub const QUIET_SPELL: Duration = Duration::from_secs(10);
+    pub const FAILURE_FREE_MIN: Duration = Duration::from_secs(10);
     /// Deaths in one zone that come this close together have one cause, such as its power.
     pub const DEATHS_TOGETHER: Duration = Duration::from_secs(1);
     /// Bounds one query's memory. It is hundreds of stages on 600 workers.
     pub const ATTEMPTS_MAX: usize = 200_000;
 }
 
-/// journal/faults.md
+/// journal/priorities.md tells of a storm of hedges. None of these was measured by itself.
 pub(crate) mod hedging {
     use super::Duration;
 
@@ -219,7 +228,8 @@ pub(crate) mod hedging {
     pub const BUDGET_US_MAX: f64 = 5e6;
     /// A hedge is dealt out over about ten workers, and each has a fixed cost.
     pub const OVERHEAD_US: f64 = 10.0 * super::FIXED_COST_US as f64;
-    /// More than a whole zone. If so many are suspected, the trouble is here or everywhere, and hedges add to it.
+    /// More than a whole zone. If so many are suspected, the fault is with this coordinator or with the whole
+    /// cluster, and hedges would add load.
     pub const SUSPECTED_PART_MAX: f64 = 0.5;
 }
 
@@ -228,10 +238,10 @@ pub mod lease {
 
     /// Renewals also bring each worker's load, which is of little use when it is older.
     pub const RENEW_EVERY: Duration = Duration::from_secs(1);
-    /// Three renewals in a row may be late, and a lost coordinator's queries are still freed well within 10 s.
+    /// Two renewals in a row may be lost, and a lost coordinator's queries are still freed well within 10 s.
     pub const TERM: Duration = Duration::from_secs(4);
     /// A renewal that has no reply by then marks its worker as down.
     pub const RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
-    /// For a worker that is down, so that it does not stay unused for a whole term when it is back.
+    /// For a worker that is down, so that it does not stay unused for a whole second when it is back.
     pub const RETRY_EVERY: Duration = Duration::from_millis(250);
 }

@@ -14,12 +14,12 @@ fn three_zones(workers: u16) -> Vec<Member> {
     members((0..workers).map(|id| id % 3))
 }
 
-fn held(map: &BucketMap, member: &Member) -> usize {
+fn replicas_on(map: &BucketMap, member: &Member) -> usize {
     (0..map.buckets()).filter(|bucket| map.voters(*bucket).contains(&member.id)).count()
 }
 
 fn spread<'a>(map: &BucketMap, members: impl Iterator<Item = &'a Member>) -> usize {
-    let counts: BTreeSet<_> = members.map(|member| held(map, member)).collect();
+    let counts: BTreeSet<_> = members.map(|member| replicas_on(map, member)).collect();
     counts.last().map_or(0, |most| most - counts.first().unwrap())
 }
 
@@ -85,8 +85,9 @@ fn six_hundred_workers_each_have_about_sixteen_peers() {
     let map = deal(8192, 3, &members, 1);
     assert_eq!(spread(&map, members.iter()), 1);
     for member in &members {
-        let teams = (0..8192).map(|bucket| map.voters(bucket)).filter(|team| team.contains(&member.id));
-        let peers = teams.flatten().collect::<BTreeSet<_>>().len() - 1;
+        let copysets =
+            (0..8192).map(|bucket| map.voters(bucket)).filter(|copyset| copyset.contains(&member.id));
+        let peers = copysets.flatten().collect::<BTreeSet<_>>().len() - 1;
         assert!((10..=24).contains(&peers), "{peers}");
     }
     assert_ne!(map.voters(0), deal(8192, 3, &members, 2).voters(0));
@@ -96,7 +97,7 @@ fn six_hundred_workers_each_have_about_sixteen_peers() {
 fn no_more_is_moved_than_must_be() {
     let members = three_zones(61);
     let mut map = deal(8192, 3, &members[..60], 1);
-    assert_eq!(settle(&mut map, &members, 64), held(&map, &members[60]));
-    let leaving = held(&map, &members[0]);
+    assert_eq!(settle(&mut map, &members, 64), replicas_on(&map, &members[60]));
+    let leaving = replicas_on(&map, &members[0]);
     assert_eq!(settle(&mut map, &members[1..], 64), leaving);
 }

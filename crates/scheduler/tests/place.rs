@@ -10,7 +10,7 @@ use proptest::prelude::*;
 #[derive(Debug, Clone)]
 struct Case {
     map: BucketMap,
-    extra: BTreeMap<Bucket, Vec<WorkerId>>,
+    read_replicas: BTreeMap<Bucket, Vec<WorkerId>>,
     prefer: Option<Vec<WorkerId>>,
     workers: Vec<WorkerView>,
     avoid: Vec<WorkerId>,
@@ -26,7 +26,7 @@ impl Case {
         let members: Vec<_> = (0..workers).map(member).collect();
         Case {
             map: layout::deal(buckets, 3, &members, 1),
-            extra: BTreeMap::new(),
+            read_replicas: BTreeMap::new(),
             prefer: None,
             workers: members.iter().map(|member| WorkerView::idle(member.zone, 1)).collect(),
             avoid: Vec::new(),
@@ -40,7 +40,7 @@ impl Case {
     fn try_place(&self) -> Result<Solution, Unplaceable> {
         let home = match &self.prefer {
             Some(prefer) => Home::Anywhere { prefer },
-            None => Home::Replicas { map: &self.map, extra: &self.extra },
+            None => Home::Replicas { map: &self.map, read_replicas: &self.read_replicas },
         };
         let Case { work, workers, avoid, reread, policy, seed, .. } = self;
         let (reread, policy, seed) = (*reread, *policy, *seed);
@@ -103,19 +103,19 @@ prop_compose! {
         ),
         prefer in prop::option::weighted(0.3, prop::collection::vec(0..workers.len() as u32, 0..20)),
         avoid in prop::collection::vec(0..workers.len() as u32, 0..3),
-        extra in prop::collection::btree_map(0..128u32, 0..workers.len() as u32, 0..20),
+        read_replicas in prop::collection::btree_map(0..128u32, 0..workers.len() as u32, 0..20),
         workers in Just(workers), replicas in 1..5usize,
         reread in prop::option::of(0f32..1.5), policy in policy(), seed in any::<u64>(),
     ) -> Case {
         let members: Vec<_> = (0..).zip(&workers).map(|(id, view)| Member { id: WorkerId(id), zone: view.zone }).collect();
-        let work = costs.into_iter().flat_map(|(partition, (cost_us, cut))| {
-            let skew_splits = if cut { [0, 2].map(|index| Some(SkewSplit { partition, index, of: 3 })).to_vec() } else { vec![None] };
+        let work = costs.into_iter().flat_map(|(partition, (cost_us, is_split))| {
+            let skew_splits = if is_split { [0, 2].map(|index| Some(SkewSplit { partition, index, of: 3 })).to_vec() } else { vec![None] };
             skew_splits.into_iter().map(move |skew_split| Work { partition, skew_split, cost_us })
         });
         let ids = |ids: Vec<u32>| ids.into_iter().map(WorkerId).collect();
         Case {
             map: layout::deal(128, replicas, &members, seed),
-            extra: extra.into_iter().map(|(bucket, read_replica)| (bucket, vec![WorkerId(read_replica)])).collect(),
+            read_replicas: read_replicas.into_iter().map(|(bucket, read_replica)| (bucket, vec![WorkerId(read_replica)])).collect(),
             prefer: prefer.map(ids), avoid: ids(avoid), work: work.collect(), workers, reread, policy, seed,
         }
     }
@@ -165,7 +165,7 @@ proptest! {
                 prop_assert_eq!(case.health(*worker), case.best_health(Some(partition)));
             }
             for partition in assignment.whole.iter().filter(|_| case.prefer.is_none()) {
-                let is_read_replica = case.extra.get(partition).is_some_and(|read_replicas| read_replicas.contains(worker));
+                let is_read_replica = case.read_replicas.get(partition).is_some_and(|read_replicas| read_replicas.contains(worker));
                 prop_assert!(is_read_replica || case.map.voters(*partition).contains(worker));
             }
             if let Some(prefer) = case.prefer.as_ref().filter(|p| p.iter().any(|w| case.health(*w) == Health::Up)) {
@@ -231,7 +231,7 @@ fn noisy_loads_do_not_widen_a_query() {
 }
 
 #[test]
-fn a_bucket_of_fifty_times_the_mean_is_cut_onto_the_same_read_replicas_each_time() {
+fn a_bucket_of_fifty_times_the_mean_is_split_onto_the_same_read_replicas_each_time() {
     let mut case = Case::even(60, 820, 100_000.0);
     case.work[17].cost_us *= 50.0;
     let mean_us = 869.0 * 100_000.0 / 60.0;
@@ -246,7 +246,7 @@ fn a_bucket_of_fifty_times_the_mean_is_cut_onto_the_same_read_replicas_each_time
     let (first, voters) = (helpers(&case), case.map.voters(17).to_vec());
     let mut read_replicas: Vec<_> = (0..60).map(WorkerId).filter(|worker| !voters.contains(worker)).collect();
     read_replicas.sort_by_key(|read_replica| !first.contains(read_replica));
-    case.extra.insert(17, read_replicas);
+    case.read_replicas.insert(17, read_replicas);
     first.iter().for_each(|worker| case.workers[worker.index()].recent_us = 1e6);
     assert_eq!(helpers(&case), first);
 
@@ -288,14 +288,14 @@ fn partitions_go_in_runs_to_as_many_workers_as_they_pay_for() {
 }
 
 #[test]
-fn late_copies_of_a_cut_bucket_are_for_a_queue_and_not_for_a_faster_core() {
+fn late_copies_of_a_split_bucket_are_for_a_queue_and_not_for_a_faster_core() {
     let mut case = Case::even(60, 820, 0.0);
     case.work = vec![Work { partition: 17, skew_split: None, cost_us: 60_000.0 }];
     let mut copies = case.map.voters(17).to_vec();
     let read_replicas: Vec<_> =
         (0..60).map(WorkerId).filter(|worker| !copies.contains(worker)).take(29).collect();
     copies.extend(&read_replicas);
-    case.extra.insert(17, read_replicas);
+    case.read_replicas.insert(17, read_replicas);
     let (early, late) = copies.split_at(24);
     let uses_late = |case: &Case| case.place().iter().any(|instance| late.contains(&instance.worker));
     assert!(case.place().len() > 1);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use berth_types::{Code, Error, FragmentId};
 
 use crate::queries::Query;
-use crate::scenario::Weather;
+use crate::scenario::FaultMode;
 
 /// From a query's end, or its coordinator's, until no running worker holds anything of it.
 pub const FREED_WITHIN: Duration = Duration::from_secs(10);
@@ -71,7 +71,7 @@ pub fn ending(
     index: usize,
     query: &Query,
     ending: &Ending,
-    weather: Weather,
+    fault_mode: FaultMode,
     workers: usize,
 ) -> Result<(), Violation> {
     match &ending.outcome {
@@ -79,7 +79,7 @@ pub fn ending(
         Outcome::Error(Error { code: Code::Internal, message }) => {
             return Err(Violation::InternalError(index, message.clone()));
         }
-        Outcome::Error(Error { code: Code::Unavailable, message }) if weather != Weather::Storm => {
+        Outcome::Error(Error { code: Code::Unavailable, message }) if fault_mode != FaultMode::Storm => {
             return Err(Violation::NeedlessError(index, message.clone()));
         }
         _ => {}
@@ -87,7 +87,7 @@ pub fn ending(
     // An instance on each worker, and as many relays for each input.
     let stages: usize = query.graph.fragments.iter().map(|fragment| 1 + fragment.program.inputs.len()).sum();
     let needed = (stages * workers.max(4)) as u64;
-    if weather != Weather::Storm && ending.attempts > ATTEMPTS_FOR_EACH_MAX * needed {
+    if fault_mode != FaultMode::Storm && ending.attempts > ATTEMPTS_FOR_EACH_MAX * needed {
         return Err(Violation::Storm { query: index, attempts: ending.attempts, needed });
     }
     Ok(())

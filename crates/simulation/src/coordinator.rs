@@ -17,9 +17,9 @@ use crate::Bug;
 use crate::checks::{Ending, Outcome};
 use crate::fleet::{Fleet, Workers};
 use crate::network::{CONNECTION_TIMEOUT, Message, Network, Read};
-use crate::queries::bodies;
+use crate::queries::arithmetic;
 use crate::rows::{self, Row};
-use crate::scenario::{Harm, Node};
+use crate::scenario::{FaultKind, Node};
 use crate::worker::{FETCH_TIMEOUT, refusal};
 
 const TICK: Duration = Duration::from_millis(50);
@@ -123,14 +123,14 @@ impl Coordinator {
                     (_, None) => self.supervise(read.query, Event::Undelivered(read.source), network),
                 }
             }
-            Message::Harm(Harm::Kill | Harm::PowerLoss) => {
+            Message::FaultKind(FaultKind::Kill | FaultKind::PowerLoss) => {
                 for query in
                     std::mem::replace(self, Coordinator::new(self.node, network)).queries.into_values()
                 {
                     query.record(Outcome::Abandoned, network);
                 }
             }
-            Message::Harm(_) => {}
+            Message::FaultKind(_) => {}
             other => unreachable!("{other:?} is for workers"),
         }
     }
@@ -290,7 +290,7 @@ impl Query {
             Delivery::Merge(input_sources) => {
                 let model = &network.scenario.queries[self.position];
                 let last = FragmentId(model.graph.fragments.len() as u16 - 1);
-                bodies::run(model, last, &self.forwarded(&input_sources), &mut network.random)
+                arithmetic::run(model, last, &self.forwarded(&input_sources), &mut network.random)
             }
             Delivery::Read(sources) if sources.materialized.is_empty() => self.rows(&sources),
             Delivery::Read(sources) => {
@@ -313,9 +313,9 @@ impl Query {
 pub fn kind_of(order: &Order) -> &'static str {
     match (order.cause, order.task.role) {
         (Cause::Retry { .. }, _) => "redos",
-        (Cause::Hedge { .. }, _) => "races",
+        (Cause::Hedge { .. }, _) => "hedges",
         (Cause::First, Role::Relay { .. }) => "relays",
         (Cause::First, Role::Fragment) if order.task.assignment.skew_splits.is_empty() => "instances",
-        (Cause::First, Role::Fragment) => "instances with pieces",
+        (Cause::First, Role::Fragment) => "instances with skew splits",
     }
 }

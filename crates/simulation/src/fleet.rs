@@ -6,7 +6,7 @@ use std::time::Duration;
 use berth_protocol::query::{Load, Renew};
 use berth_scheduler::load::{LoadTracker, Membership};
 use berth_scheduler::placement::{Policy, ReadReplicas, Solution, Unplaceable};
-use berth_scheduler::supervisor::{Cluster, Demand, HedgeReason};
+use berth_scheduler::supervisor::{Cluster, HedgeReason, PlacementRequest};
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_scheduler::tuning::lease::{RENEW_EVERY, RENEWAL_TIMEOUT, RETRY_EVERY};
 use berth_types::WorkerId;
@@ -14,9 +14,9 @@ use rand::prelude::*;
 
 use crate::Bug;
 use crate::network::{Message, Network};
-use crate::scenario::{Harm, Node};
+use crate::scenario::{FaultKind, Node};
 
-/// The transport waits about this long for a reply before it probes.
+/// The RPC layer waits about this long for a reply before it probes.
 const PROBE_AFTER: Duration = Duration::from_millis(100);
 const SLANDERED_SILENCE: Duration = Duration::from_secs(2);
 /// Small, so that popular buckets earn their read replicas within a run.
@@ -68,7 +68,7 @@ impl Fleet {
                 _ => {}
             }
             if notices_failures {
-                *silence = match network.has(node, |harm| harm == Harm::Slander) {
+                *silence = match network.has(node, |harm| harm == FaultKind::Slander) {
                     true => SLANDERED_SILENCE,
                     false => network.silence(self.coordinator, node).saturating_sub(PROBE_AFTER),
                 };
@@ -79,7 +79,7 @@ impl Fleet {
         self.read_replicas.tick(elapsed, |_| Some(map), |_, _| BUCKET_BYTES, &self.tracker.absolute_views());
     }
 
-    /// The outcome of a renewal. One that nobody waits for any more is dropped, as the transport would.
+    /// The outcome of a renewal. One that nobody waits for any more is dropped, as the RPC layer would.
     pub fn renewed(&mut self, worker: WorkerId, load: Option<Load>, network: &Network) {
         let Renewal::SentAt(sent) = self.renewals[worker.index()] else { return };
         self.renewals[worker.index()] =
@@ -110,7 +110,7 @@ impl Cluster for Workers<'_> {
         self.fleet.tracker.may_have_lapsed(self.network.now, worker, within)
     }
 
-    fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable> {
+    fn place(&mut self, demand: &PlacementRequest) -> Result<Solution, Unplaceable> {
         let Fleet { tracker, read_replicas, .. } = self.fleet;
         let (workers, seed) = (tracker.views_for(demand.work, self.policy), self.network.random.random());
         let map = &self.network.scenario.data.map;

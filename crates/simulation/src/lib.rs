@@ -22,7 +22,7 @@ pub use checks::{Counts, Violation};
 pub enum Bug {
     /// A worker leaves a row out of its output.
     DroppedRow,
-    /// A retry also reads a partition of another share.
+    /// A retry also reads a partition of another assignment.
     PartitionReadTwice,
     /// A reader takes an output that is gone for an empty one.
     GoneIsEmpty,

@@ -13,15 +13,15 @@ use rand::prelude::*;
 use crate::Bug;
 use crate::checks::{Computing, Counts, Ending};
 use crate::rows::Row;
-use crate::scenario::{Fault, Harm, Node, Scenario};
+use crate::scenario::{Fault, FaultKind, Node, Scenario};
 
-/// A connection outlives a cut this long, and then delivers what was sent meanwhile.
+/// A connection outlives a partition this long, and then delivers what was sent meanwhile.
 pub const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 const LATE_MAX_US: u64 = 1_500_000;
 
 #[derive(Debug, Clone)]
 pub enum Message {
-    /// `inline` has the rows that the coordinator forwards, for each feed.
+    /// `inline` has the rows that the coordinator forwards, for each input source.
     Run {
         query: QueryId,
         order: Order,
@@ -58,7 +58,7 @@ pub enum Message {
         query: QueryId,
         attempt: AttemptId,
     },
-    Harm(Harm),
+    FaultKind(FaultKind),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,7 +120,7 @@ impl Network {
         if from != to && self.mishap("messages lost") {
             return self.lose(Duration::ZERO, envelope);
         }
-        // The transport never sends a call twice. A second run under one attempt's name could give other
+        // The RPC layer never sends a call twice. A second run under one attempt's name could give other
         // rows, and its readers could not tell.
         if !matches!(envelope.message, Message::Run { .. }) && self.mishap("messages repeated") {
             let delay = Duration::from_micros(self.random.random_range(0..LATE_MAX_US));
@@ -137,11 +137,14 @@ impl Network {
             let ((due, _), envelope) = self.queue.pop_first().expect("nodes tick for ever");
             self.now = due;
             let Envelope { from, to, sent, message } = &envelope;
-            let is_dead = |harm| matches!(harm, Harm::Kill | Harm::PowerLoss);
-            let held_until =
-                self.faults(*to).filter(|fault| fault.harm == Harm::Pause).map(|fault| fault.until).max();
+            let is_dead = |harm| matches!(harm, FaultKind::Kill | FaultKind::PowerLoss);
+            let held_until = self
+                .faults(*to)
+                .filter(|fault| fault.harm == FaultKind::Pause)
+                .map(|fault| fault.until)
+                .max();
             match (message, self.by_input(*from, *to).map(|fault| fault.until).max()) {
-                (Message::Harm(_), _) => return envelope,
+                (Message::FaultKind(_), _) => return envelope,
                 (Message::Tick | Message::Arrive(_) | Message::Cancel(_), _) if self.has(*to, is_dead) => {
                     let back =
                         self.faults(*to).filter(|fault| is_dead(fault.harm)).map(|fault| fault.until).max();
@@ -149,7 +152,7 @@ impl Network {
                 }
                 (_, Some(until)) if until < *sent + CONNECTION_TIMEOUT => self.post(until, envelope),
                 (_, Some(_)) => self.lose(CONNECTION_TIMEOUT, envelope),
-                _ if self.has(*to, |harm| harm == Harm::Kill) => self.lose(Duration::ZERO, envelope),
+                _ if self.has(*to, |harm| harm == FaultKind::Kill) => self.lose(Duration::ZERO, envelope),
                 _ if self.has(*to, is_dead) => {}
                 _ => match held_until {
                     Some(until) => self.post(until, envelope),
@@ -167,7 +170,7 @@ impl Network {
             .filter(move |fault| fault.node == node && (fault.from..fault.until).contains(&self.now))
     }
 
-    pub fn has(&self, node: Node, is_it: impl Fn(Harm) -> bool) -> bool {
+    pub fn has(&self, node: Node, is_it: impl Fn(FaultKind) -> bool) -> bool {
         self.faults(node).any(|fault| is_it(fault.harm))
     }
 
@@ -175,7 +178,7 @@ impl Network {
     pub fn silence(&self, node: Node, peer: Node) -> Duration {
         let stopped = self
             .faults(peer)
-            .filter(|fault| matches!(fault.harm, Harm::Kill | Harm::PowerLoss | Harm::Pause));
+            .filter(|fault| matches!(fault.harm, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Pause));
         let since = stopped
             .chain(self.by_input(node, peer))
             .chain(self.by_input(peer, node))
@@ -184,16 +187,16 @@ impl Network {
         since.map_or(Duration::ZERO, |since| self.now - since)
     }
 
-    /// Whether the transport has given up by now on a call that `node` made to `peer` at `sent`: after a
+    /// Whether the RPC layer has given up by now on a call that `node` made to `peer` at `sent`: after a
     /// reset, or a silence of `timeout`.
     pub fn has_failed(&self, node: Node, peer: Node, sent: Duration, timeout: Duration) -> bool {
         let involved = self.scenario.faults.iter().filter(|fault| fault.node == peer || fault.node == node);
         involved.filter(|fault| fault.from <= self.now && sent < fault.until).any(|fault| {
             let lasted = fault.until.min(self.now).saturating_sub(fault.from);
             match fault.harm {
-                Harm::Kill => fault.node == peer,
-                Harm::PowerLoss => fault.node == peer && (lasted >= timeout || fault.until <= self.now),
-                Harm::Pause => fault.node == peer && lasted >= timeout,
+                FaultKind::Kill => fault.node == peer,
+                FaultKind::PowerLoss => fault.node == peer && (lasted >= timeout || fault.until <= self.now),
+                FaultKind::Pause => fault.node == peer && lasted >= timeout,
                 _ => (fault.by_input(node, peer) || fault.by_input(peer, node)) && lasted >= timeout,
             }
         })
@@ -202,7 +205,7 @@ impl Network {
     /// The worker's zone, if it was killed after `sent`.
     pub fn death_since(&self, worker: WorkerId, sent: Duration) -> Option<Zone> {
         let was_killed =
-            self.faults(Node::Worker(worker)).any(|fault| fault.harm == Harm::Kill && fault.from > sent);
+            self.faults(Node::Worker(worker)).any(|fault| fault.harm == FaultKind::Kill && fault.from > sent);
         was_killed.then(|| self.scenario.members[worker.index()].zone)
     }
 
@@ -253,9 +256,9 @@ impl Fault {
         let is_between_workers = matches!((from, to), (Node::Worker(_), Node::Worker(_)));
         from != to
             && match self.harm {
-                Harm::Isolate => true,
-                Harm::Mute => self.node == from,
-                Harm::IsolateFromWorkers => is_between_workers,
+                FaultKind::Isolate => true,
+                FaultKind::Mute => self.node == from,
+                FaultKind::IsolateFromWorkers => is_between_workers,
                 _ => false,
             }
     }

@@ -17,7 +17,7 @@ pub struct Row {
     pub noise: Number,
 }
 
-/// The rows that are a share's, or all of them.
+/// The rows of an assignment, or all of them.
 pub fn select<'a>(
     rows: &'a [Row],
     part: Option<(&'a Assignment, &'a SplitBy)>,

@@ -13,7 +13,7 @@ use crate::queries::Query;
 const LARGE_ONE_IN: u64 = 50;
 
 pub struct Scenario {
-    pub weather: Weather,
+    pub fault_mode: FaultMode,
     pub members: Vec<Member>,
     pub coordinators: usize,
     pub data: Data,
@@ -25,7 +25,7 @@ pub struct Scenario {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Weather {
+pub enum FaultMode {
     Calm,
     /// One worker fails, perhaps for good, and every query must still be answered.
     OneFault,
@@ -42,13 +42,13 @@ pub enum Node {
 #[derive(Debug, Clone)]
 pub struct Fault {
     pub node: Node,
-    pub harm: Harm,
+    pub harm: FaultKind,
     pub from: Duration,
     pub until: Duration,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Harm {
+pub enum FaultKind {
     /// The process dies, and its kernel resets its connections.
     Kill,
     /// It dies without a word.
@@ -63,7 +63,7 @@ pub enum Harm {
     Slow,
     /// It lacks the query's version.
     Stale,
-    /// Coordinators take it for silent, though it is well.
+    /// Coordinators suspect it, though it is well.
     Slander,
     LoseOutputs,
 }
@@ -71,12 +71,12 @@ pub enum Harm {
 impl Scenario {
     pub fn draw(seed: u64, random: &mut StdRng) -> Scenario {
         let is_large = seed % LARGE_ONE_IN == LARGE_ONE_IN - 1;
-        let weather = match random.random_range(0..10) {
-            0 => Weather::Calm,
-            1..5 => Weather::OneFault,
-            _ => Weather::Storm,
+        let fault_mode = match random.random_range(0..10) {
+            0 => FaultMode::Calm,
+            1..5 => FaultMode::OneFault,
+            _ => FaultMode::Storm,
         };
-        let fewest = if weather == Weather::OneFault { 3 } else { 1 };
+        let fewest = if fault_mode == FaultMode::OneFault { 3 } else { 1 };
         let workers = if is_large { 600 } else { random.random_range(fewest..=16) };
         let buckets = if is_large { 8192 } else { *[1, 8, 64, 200].choose(random).expect("a count") };
         let members: Vec<_> =
@@ -84,20 +84,20 @@ impl Scenario {
         let coordinators = random.random_range(1..=3);
         let data = Data::draw(buckets, &members, random);
         let queries = random.random_range(2..if is_large { 5 } else { 16 });
-        let faults = match weather {
-            Weather::Calm => 0,
-            Weather::OneFault => 1,
-            Weather::Storm => random.random_range(0..if is_large { 30 } else { 12 }),
+        let faults = match fault_mode {
+            FaultMode::Calm => 0,
+            FaultMode::OneFault => 1,
+            FaultMode::Storm => random.random_range(0..if is_large { 30 } else { 12 }),
         };
-        let mishap_chance = match weather {
-            Weather::Storm => 10f64.powf(random.random_range(-2.0..0.3)) / f64::from(workers.max(8)),
+        let mishap_chance = match fault_mode {
+            FaultMode::Storm => 10f64.powf(random.random_range(-2.0..0.3)) / f64::from(workers.max(8)),
             _ => 0.0,
         };
         Scenario {
             queries: (0..queries).map(|_| Query::draw(&data, coordinators, is_large, random)).collect(),
-            faults: (0..faults).map(|_| Fault::draw(weather, workers, coordinators, random)).collect(),
+            faults: (0..faults).map(|_| Fault::draw(fault_mode, workers, coordinators, random)).collect(),
             running_max: if random.random_bool(0.15) { 2 } else { 100 },
-            weather,
+            fault_mode,
             members,
             coordinators,
             data,
@@ -107,11 +107,11 @@ impl Scenario {
 }
 
 impl Fault {
-    fn draw(weather: Weather, workers: u32, coordinators: usize, random: &mut StdRng) -> Fault {
-        use Harm::*;
+    fn draw(fault_mode: FaultMode, workers: u32, coordinators: usize, random: &mut StdRng) -> Fault {
+        use FaultKind::*;
         let all =
             [Kill, PowerLoss, Pause, Isolate, Mute, IsolateFromWorkers, Slow, Stale, Slander, LoseOutputs];
-        let (node, harms) = match weather == Weather::Storm && random.random_bool(0.12) {
+        let (node, harms) = match fault_mode == FaultMode::Storm && random.random_bool(0.12) {
             true => (Node::Coordinator(random.random_range(0..coordinators)), &all[..5]),
             false => (Node::Worker(WorkerId(random.random_range(0..workers))), &all[..]),
         };

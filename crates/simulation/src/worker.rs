@@ -12,9 +12,9 @@ use rand::prelude::*;
 
 use crate::Bug;
 use crate::network::{Message, Network, Read};
-use crate::queries::bodies;
+use crate::queries::arithmetic;
 use crate::rows::{self, Row};
-use crate::scenario::{Harm, Node};
+use crate::scenario::{FaultKind, Node};
 
 const TICK: Duration = Duration::from_millis(250);
 pub const FETCH_TIMEOUT: Duration = Duration::from_millis(1200);
@@ -86,13 +86,13 @@ impl Worker {
                 network.send(self.node(), from, Message::Renewed(self.id, Some(self.load(from, network))));
             }
             Message::Tick => self.tick(network),
-            Message::Harm(Harm::Kill | Harm::PowerLoss) => self.leases = Leases::default(),
-            Message::Harm(Harm::LoseOutputs) => {
+            Message::FaultKind(FaultKind::Kill | FaultKind::PowerLoss) => self.leases = Leases::default(),
+            Message::FaultKind(FaultKind::LoseOutputs) => {
                 for query in self.queries().collect::<Vec<_>>() {
                     self.leases.get(query).expect("it is listed").materialized.clear();
                 }
             }
-            Message::Harm(_) => {}
+            Message::FaultKind(_) => {}
             Message::Report { .. }
             | Message::Renewed(..)
             | Message::InFlight(_)
@@ -108,7 +108,7 @@ impl Worker {
     }
 
     fn slowdown(&self, network: &Network) -> f32 {
-        if network.has(self.node(), |harm| harm == Harm::Slow) { 10.0 } else { 1.0 }
+        if network.has(self.node(), |harm| harm == FaultKind::Slow) { 10.0 } else { 1.0 }
     }
 
     fn load(&self, asker: Node, network: &Network) -> Load {
@@ -154,7 +154,7 @@ impl Worker {
             let part = split_by.map(|split_by| (&task.assignment, split_by));
             let Some(sources) = input_source else {
                 let Input::Scan(scan) = &program.inputs[input] else {
-                    unreachable!("an exchange has a feed")
+                    unreachable!("an exchange has an input source")
                 };
                 let (table, partitions) =
                     (&scenario.data.tables[scan.table.0 as usize], task.assignment.partitions());
@@ -180,9 +180,9 @@ impl Worker {
         }
     }
 
-    /// A read replica needs a holder to copy from.
+    /// A read replica needs a voter to copy from.
     fn can_read(&self, bucket: u32, network: &Network) -> bool {
-        let is_fresh = |worker: WorkerId| !network.has(Node::Worker(worker), |harm| harm == Harm::Stale);
+        let is_fresh = |worker: WorkerId| !network.has(Node::Worker(worker), |harm| harm == FaultKind::Stale);
         let serves = |producer: &WorkerId| {
             is_fresh(*producer) && network.silence(self.node(), Node::Worker(*producer)).is_zero()
         };
@@ -229,7 +229,7 @@ impl Worker {
             Role::Relay { .. } => attempt.inputs[0].clone(),
             Role::Fragment => {
                 let model = &scenario.queries[network.positions[&query]];
-                bodies::run(model, task.fragment, &attempt.inputs, &mut network.random)
+                arithmetic::run(model, task.fragment, &attempt.inputs, &mut network.random)
             }
         };
         if network.bug == Some(Bug::DroppedRow) && network.random.random_bool(0.002) {

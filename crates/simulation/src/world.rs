@@ -10,7 +10,7 @@ use crate::Setup;
 use crate::checks::{self, Counts, ENDED_WITHIN, FREED_WITHIN, Outcome, Violation};
 use crate::coordinator::{self, Coordinator};
 use crate::network::{Envelope, Message, Network};
-use crate::scenario::{Harm, Node, Scenario, Weather};
+use crate::scenario::{FaultKind, FaultMode, Node, Scenario};
 use crate::worker::Worker;
 
 const CHECK_EVERY: Duration = Duration::from_millis(500);
@@ -39,10 +39,10 @@ impl World {
         }
         for fault in &scenario.faults {
             network.counts.note("faults");
-            network.after(fault.from, fault.node, Message::Harm(fault.harm));
+            network.after(fault.from, fault.node, Message::FaultKind(fault.harm));
         }
         if trace {
-            println!("{:?}, {} workers, {:#?}", scenario.weather, scenario.members.len(), scenario.faults);
+            println!("{:?}, {} workers, {:#?}", scenario.fault_mode, scenario.members.len(), scenario.faults);
         }
         World {
             coordinators: coordinators.into_iter().map(|node| Coordinator::new(node, &mut network)).collect(),
@@ -101,7 +101,7 @@ impl World {
                 .scenario
                 .faults
                 .iter()
-                .filter(|f| f.node == Node::Worker(member.id) && f.harm == Harm::Pause);
+                .filter(|f| f.node == Node::Worker(member.id) && f.harm == FaultKind::Pause);
             let resumed =
                 pauses.filter(|pause| pause.from <= now).map(|pause| pause.until).max().unwrap_or_default();
             for position in worker.queries().map(|query| self.network.positions[&query]) {
@@ -126,11 +126,12 @@ impl World {
                 *position,
                 &self.scenario.queries[*position],
                 ending,
-                self.scenario.weather,
+                self.scenario.fault_mode,
                 self.workers.len(),
             )?;
             let took = ending.at - self.scenario.queries[*position].arrives;
-            if self.scenario.weather == Weather::OneFault && matches!(ending.outcome, Outcome::Answer(_)) {
+            if self.scenario.fault_mode == FaultMode::OneFault && matches!(ending.outcome, Outcome::Answer(_))
+            {
                 counts.note(if took.as_secs() < 3 {
                     "answers within 3 s of one fault"
                 } else {

@@ -17,9 +17,9 @@ fn the_promises_hold() {
     }
     let hard = [
         "redos",
-        "races",
+        "hedges",
         "relays",
-        "instances with pieces",
+        "instances with skew splits",
         "leases expired",
         "messages lost",
         "queries failed",

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 pub type Partition = u32;
 
 /// What one instance reads: whole partitions, and skew splits of large ones. A fragment that is not partitioned has the
-/// empty share.
+/// empty assignment.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assignment {
     /// Ascending.
@@ -15,7 +15,7 @@ pub struct Assignment {
 }
 
 /// The rows of `partition` that the fragment's [`Split`](crate::Split) deals to number `index` out of `of`.
-/// Values alone decide it, so that every replica cuts alike.
+/// Values alone decide it, so that every replica splits alike.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SkewSplit {
     pub partition: Partition,

@@ -1,7 +1,7 @@
 //! The fragment graph: the scheduler's input, whether the planner cut it or a client did.
 //!
-//! A graph never says how many instances run, or where. Its one promise is that running a fragment's
-//! body over any shares that cover its partitions exactly once, in any number of runs, gives the right output.
+//! A graph never says how many instances run, or where. Its one promise is that running a fragment's plan over any
+//! assignments that cover its partitions exactly once, in any number of runs, gives the right output.
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -46,13 +46,13 @@ pub struct Fragment {
     pub outline: String,
 }
 
-/// What the partitions of a fragment's shares are.
+/// What the partitions of a fragment's assignments are.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Partitioning {
-    /// No input is partitioned: the body runs exactly once.
+    /// No input is partitioned: the plan runs exactly once.
     Single,
     /// `buckets` holds every bucket that can give output: those that any scan reads, and those that a
-    /// bucket shuffle can send rows to. With one bucket or none, and no split, the body runs exactly once.
+    /// bucket shuffle can send rows to. With one bucket or none, and no split, the plan runs exactly once.
     Buckets {
         group: GroupId,
         buckets: BucketSet,
@@ -76,14 +76,14 @@ pub struct Program {
     pub body: Bytes,
     pub inputs: Vec<Input>,
     pub output: Output,
-    /// Without one, no partition may be cut.
+    /// Without one, no partition may be split.
     pub split: Option<Split>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Input {
     Scan(Scan),
-    /// Another fragment's output: the rows of the share's partitions if that output is partitioned, else all.
+    /// Another fragment's output: the rows of the assignment's partitions if that output is partitioned, else all.
     Exchange {
         from: FragmentId,
         partitioned: bool,
@@ -93,13 +93,13 @@ pub enum Input {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Scan {
     pub table: TableId,
-    /// A replicated table is read whole by every run of the body, whatever the share.
+    /// A replicated table is read whole by every run of the plan, whatever the assignment.
     pub replicated: bool,
     /// The table's columns to read, in this order. May be empty, as for `count(*)`.
     pub columns: Vec<usize>,
     /// The position among those of the bucket key, if that is one integer, and the table's number of buckets.
     pub bucket_key: Option<(usize, u32)>,
-    /// A worker is told the buckets of its own share, and so is spared this list.
+    /// A worker is told the buckets of its own assignment, and so is spared this list.
     #[serde(skip)]
     pub buckets: BucketSet,
     /// Rows outside any of these are skipped, NULLs too.
@@ -142,7 +142,7 @@ pub enum Output {
     Result,
 }
 
-/// How one large partition may be cut into skew splits without changing the fragment's output.
+/// How one large partition may be divided into skew splits without changing the fragment's output.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Split {
     /// One for each of [`Program::inputs`]. Inputs that are not partitioned are repeated.
@@ -218,7 +218,7 @@ impl Graph {
 }
 
 impl Program {
-    /// How a skew split is cut from this input.
+    /// What a skew split reads of this input.
     pub fn split_by(&self, input: usize) -> &SplitBy {
         self.split.as_ref().map_or(&SplitBy::Repeat, |split| &split.by_input[input])
     }

@@ -57,7 +57,7 @@ identifier!(
     FragmentId(u16), "fragment {}"
 );
 identifier!(
-    /// One run of one fragment over one share. Unique within its query and never reused.
+    /// One run of one fragment over one assignment. Unique within its query and never reused.
     AttemptId(u32), "attempt {}"
 );
 identifier!(

@@ -1,4 +1,4 @@
-//! The words that every other crate uses: tables, the fragment graph, shares, identifiers, errors and
+//! The types that every other crate uses: tables, the fragment graph, assignments, identifiers, errors and
 //! the bucket hash. Nothing here does I/O. `docs/glossary.md` explains the words.
 
 mod assignment;

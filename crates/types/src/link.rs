@@ -26,7 +26,7 @@ pub struct Link {
 pub enum Depth {
     /// The links that prove one head, which is enough for a read replica.
     Head,
-    /// Those of every older head too. A holder needs them, or queries could not outlive its peers.
+    /// Those of every older head too. A voter needs them, or queries could not outlive its peers.
     Watermark,
 }
 

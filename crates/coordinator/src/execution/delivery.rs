@@ -60,7 +60,7 @@ impl QueryExecution {
 
     async fn merge(&mut self, input_sources: &InputSources) -> Result<Vec<RecordBatch>> {
         let coordinator = &self.workers.coordinator;
-        let body = self.planned.merge.clone().expect("a fragment that only merges has its body decoded");
+        let plan = self.planned.merge.clone().expect("a fragment that only merges has its plan decoded");
         let outputs: Vec<_> =
             input_sources.iter().flatten().map(|sources| self.forwarder.unmerged(sources)).collect();
         let context = RunContext {
@@ -73,7 +73,7 @@ impl QueryExecution {
             let inputs = outputs.into_iter().map(|outputs| forward::decode_all(outputs, false).map(Arc::new));
             let inputs = inputs.collect::<Result<Vec<_>>>()?;
             let open = move |request: Request| stream::iter(inputs[request.index].clone().read(None)).boxed();
-            let mut merged = body.run(open, None, &context)?;
+            let mut merged = plan.run(open, None, &context)?;
             let (mut batches, mut reservation) = (Vec::new(), context.memory.reserve());
             while let Some(batch) = merged.try_next().await? {
                 reservation.try_grow(batch_bytes(&batch))?;

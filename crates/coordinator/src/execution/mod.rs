@@ -7,11 +7,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use berth_exchange::Selection;
-use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, Trouble};
+use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, ReplacementReason};
 use berth_protocol::query::{
     Abort, AttemptLimits, Failure, InputSource, Job, Release, Report, Run, Source, Usage,
 };
-use berth_rpc::{Peer, Sign, Unreachable};
+use berth_rpc::{Peer, Symptom, Unreachable};
 use berth_scheduler::load::SpeedSample;
 use berth_scheduler::supervisor::{
     Action, Cause, Event, HedgeReason, Order, Role, Sizes, Sources, Supervisor, Task,
@@ -53,8 +53,8 @@ impl Lost {
     /// A worker that is paused or cut off is silent, and one that was dead already refuses the call. A connection can
     /// also be reset under a worker that lives, so it is dialled again.
     async fn examine(cause: Unreachable, peer: Peer, abort: Abort) -> Lost {
-        let has_ended = cause.sign == Sign::Closed
-            && peer.call(&abort, REDIAL_TIMEOUT).await.is_err_and(|again| again.sign != Sign::Other);
+        let has_ended = cause.symptom == Symptom::Closed
+            && peer.call(&abort, REDIAL_TIMEOUT).await.is_err_and(|again| again.symptom != Symptom::Other);
         Lost { cause, has_ended }
     }
 }
@@ -73,7 +73,7 @@ pub struct QueryExecution {
     admitted: Instant,
     calls: FuturesUnordered<BoxFuture<'static, (AttemptId, Result<Report, Lost>)>>,
     reservations: FxHashMap<AttemptId, Reservation>,
-    /// The attempts that are running or whose output is held.
+    /// The attempts that are running or whose output is materialized.
     on_workers: FxHashMap<AttemptId, WorkerId>,
 }
 
@@ -110,7 +110,7 @@ impl QueryExecution {
             let now = Duration::from_micros(self.live.elapsed_us());
             let mut undelivered = None;
             let mut placed = None;
-            self.workers.just_cut.clear();
+            self.workers.just_split.clear();
             for action in self.supervisor.handle(now, event, &mut self.workers) {
                 match action {
                     Action::Run(order) => {
@@ -178,7 +178,7 @@ impl QueryExecution {
         self.admitted.elapsed().clamp(least, TIMEOUT_MAX)
     }
 
-    /// How long a reader waits for a silent worker that holds its input. Losing an output costs more than a hedge.
+    /// How long a reader waits for a producer that does not answer. Losing an output costs more than a hedge.
     fn fetch_timeout(&self) -> Duration {
         self.timeout(2 * self.workers.coordinator.fleet.tracker().suspicion_timeout())
     }
@@ -289,10 +289,10 @@ impl QueryExecution {
         let query = &mut *self.live.record();
         let replaces = match cause {
             Cause::First => None,
-            Cause::Retry { of } => Some((of, Trouble::Lost)),
-            Cause::Hedge { of, why: HedgeReason::Suspected } => Some((of, Trouble::Suspected)),
-            Cause::Hedge { of, why: HedgeReason::Straggler } => Some((of, Trouble::Straggler)),
-            Cause::Hedge { of, why: HedgeReason::Forced } => Some((of, Trouble::Forced)),
+            Cause::Retry { of } => Some((of, ReplacementReason::Lost)),
+            Cause::Hedge { of, why: HedgeReason::Suspected } => Some((of, ReplacementReason::Suspected)),
+            Cause::Hedge { of, why: HedgeReason::Straggler } => Some((of, ReplacementReason::Straggler)),
+            Cause::Hedge { of, why: HedgeReason::Forced } => Some((of, ReplacementReason::Forced)),
         };
         let (cause, count) = match cause {
             Cause::First => (AttemptCause::First, &mut query.totals.instances),

@@ -13,7 +13,7 @@ use berth_types::{Error, Result};
 use tokio::runtime::Runtime;
 
 use super::job::{Introspector, Job, Request, message};
-use super::process::Usage;
+use super::process::ResourceUse;
 
 /// Planning recurses over the statement.
 const STACK_BYTES: usize = 64 << 20;
@@ -32,7 +32,7 @@ pub fn serve(bytes_max: usize, introspector: Introspector) -> io::Result<()> {
             process::exit(0)
         })?;
     while parent_id() == coordinator && !planning.is_finished() {
-        if Usage::of(process::id()).is_some_and(|usage| usage.bytes > bytes_max) {
+        if ResourceUse::of(process::id()).is_some_and(|usage| usage.bytes > bytes_max) {
             process::abort();
         }
         thread::sleep(CHECK_EVERY);

@@ -2,19 +2,19 @@
 //!
 //! DataFusion's planner never yields, and a few hundred bytes of SQL can cost it hours or gigabytes. So a
 //! *planner* is watched from outside. It is killed when nobody waits for its answer, or when it has used up its
-//! *budget* of CPU time and memory. A statement needs a *turn* in one of two lanes:
+//! *budget* of CPU time and memory. A statement needs a *slot* in one of two pools:
 //!
 //! ```text
-//! quick lane --- past its budget ---+-- a slow turn is free: it goes on there ----+--- past that budget: 54001
+//! quick pool --- past its budget ---+-- a slow slot is free: it goes on there ----+--- past that budget: 54001
 //!                                   +-- none is: killed, waits for one, restarts -+
 //! ```
 //!
-//! Invariant: no statement holds a quick turn beyond the quick budget, so `SELECT 1` never waits for a slow one.
+//! Invariant: no statement holds a quick slot beyond the quick budget, so `SELECT 1` never waits for a slow one.
 
 mod child;
 mod job;
 mod process;
-mod turns;
+mod slots;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -28,11 +28,11 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 pub use child::serve;
 pub use job::{Introspector, Job, Reply, described};
-use process::{Process, Usage};
-use turns::{Lane, Turn};
+use process::{Process, ResourceUse};
+use slots::{Pool, Slot};
 
 /// A dashboard's statement takes a few milliseconds.
-const QUICK: Usage = Usage { cpu: Duration::from_millis(200), bytes: 64 << 20 };
+const QUICK: ResourceUse = ResourceUse { cpu: Duration::from_millis(200), bytes: 64 << 20 };
 const SLOW_CPU: Duration = Duration::from_secs(5);
 /// On top of that, so that a long list of values has the time that it needs.
 const SLOW_CPU_PER_BYTE: Duration = Duration::from_micros(50);
@@ -41,38 +41,39 @@ const SLOW_CPU_MAX: Duration = Duration::from_secs(60);
 const INTROSPECTION_CPU: Duration = Duration::from_secs(20);
 const SLOW_BYTES_MIN: usize = 128 << 20;
 const SLOW_BYTES_MAX: usize = 2 << 30;
-/// Each lane may use this part of the coordinator's memory.
-const MEMORY_OVER_LANE: usize = 4;
+/// Each pool may use this part of the coordinator's memory.
+const MEMORY_OVER_POOL: usize = 4;
 /// A planner that takes 2 GB a second overshoots by 20 MB.
 const WATCH_EVERY: Duration = Duration::from_millis(10);
 const IDLE_MAX: Duration = Duration::from_secs(60);
 
 pub struct Planners {
     program: PathBuf,
-    quick: Lane,
-    slow: Lane,
-    /// The budget of one slow turn. What it uses of that is charged to `memory`.
+    quick: Pool,
+    slow: Pool,
+    /// The budget of one slow slot. What it uses of that is charged to `memory`.
     slow_bytes: usize,
-    lane_bytes: usize,
+    pool_bytes: usize,
     memory: Memory,
     wait_max: Duration,
-    /// With the time since when. The last is used first, so that those in excess stay idle and are ended.
+    /// Each with the time since which it has been idle. The last is used first, so that those in excess stay idle
+    /// and are ended.
     idle: Mutex<Vec<(Process, Instant)>>,
 }
 
-/// One statement's place in the lanes.
-struct Place<'a> {
+/// A statement that is being planned, with its slot.
+struct Statement<'a> {
     user: &'a str,
     text_bytes: usize,
     is_slow: bool,
     /// The most that its planner was seen to hold.
     peak_bytes: usize,
-    _turn: Turn,
+    _slot: Slot,
 }
 
 enum Stop {
     Failed(Error),
-    /// It is past the quick budget, and no slow turn is free.
+    /// It is past the quick budget, and no slow slot is free.
     Slow,
     /// Its process was ended from outside.
     Lost,
@@ -85,14 +86,14 @@ impl Planners {
         (memory, memory_bytes): (Memory, usize),
         wait_max: Duration,
     ) -> Arc<Planners> {
-        let lane_bytes = memory_bytes / MEMORY_OVER_LANE;
-        let slow_bytes = lane_bytes.clamp(SLOW_BYTES_MIN, SLOW_BYTES_MAX);
+        let pool_bytes = memory_bytes / MEMORY_OVER_POOL;
+        let slow_bytes = pool_bytes.clamp(SLOW_BYTES_MIN, SLOW_BYTES_MAX);
         Arc::new(Planners {
             program,
-            quick: Lane::new(threads.min(lane_bytes / QUICK.bytes).max(2)),
-            slow: Lane::new((threads / 2).min(lane_bytes / slow_bytes).max(1)),
+            quick: Pool::new(threads.min(pool_bytes / QUICK.bytes).max(2)),
+            slow: Pool::new((threads / 2).min(pool_bytes / slow_bytes).max(1)),
             slow_bytes,
-            lane_bytes,
+            pool_bytes,
             memory,
             wait_max,
             idle: Mutex::default(),
@@ -104,21 +105,21 @@ impl Planners {
         let (text_bytes, deadline) = (job.text().len(), Instant::now() + self.wait_max);
         let (mut is_slow, mut was_lost) = (false, false);
         loop {
-            let lane = if is_slow { &self.slow } else { &self.quick };
-            let turn = timeout_at(deadline, lane.enter(user, text_bytes)).await.map_err(|_| {
+            let pool = if is_slow { &self.slow } else { &self.quick };
+            let slot = timeout_at(deadline, pool.enter(user, text_bytes)).await.map_err(|_| {
                 Code::Busy.error("too many statements are waiting to be planned: try again later")
             })?;
-            let mut place = Place { user, text_bytes, is_slow, peak_bytes: 0, _turn: turn };
+            let mut statement = Statement { user, text_bytes, is_slow, peak_bytes: 0, _slot: slot };
             let mut process = self.process()?;
             let pid = process.pid();
             let outcome = tokio::select! {
                 outcome = process.ask(job, tables) => outcome,
-                stop = self.watch(pid, &mut place, slow_cpu(job)) => Err(stop),
+                stop = self.watch(pid, &mut statement, slow_cpu(job)) => Err(stop),
             };
             match outcome {
                 Ok(reply) => {
                     // Freed pages stay resident for a while, and would count against the next statement.
-                    if place.peak_bytes <= QUICK.bytes / 2 && process.is_reusable() {
+                    if statement.peak_bytes <= QUICK.bytes / 2 && process.is_reusable() {
                         self.idle.lock().push((process, Instant::now()));
                     }
                     return Ok(reply);
@@ -149,17 +150,19 @@ impl Planners {
     }
 
     /// Returns when the planner must stop. Most statements are planned before its first look.
-    async fn watch(&self, pid: u32, place: &mut Place<'_>, slow_cpu: Duration) -> Stop {
+    async fn watch(&self, pid: u32, statement: &mut Statement<'_>, slow_cpu: Duration) -> Stop {
         let mut reservation = None;
         let mut cpu_before = None;
         loop {
             sleep(WATCH_EVERY).await;
-            let Some(Usage { cpu, bytes }) = Usage::of(pid) else { continue };
+            let Some(ResourceUse { cpu, bytes }) = ResourceUse::of(pid) else { continue };
             let cpu = cpu.saturating_sub(*cpu_before.get_or_insert(cpu));
-            place.peak_bytes = place.peak_bytes.max(bytes);
-            if !place.is_slow && (cpu > QUICK.cpu || bytes > QUICK.bytes) {
-                let Some(turn) = self.slow.try_enter(place.user, place.text_bytes) else { return Stop::Slow };
-                (place._turn, place.is_slow) = (turn, true);
+            statement.peak_bytes = statement.peak_bytes.max(bytes);
+            if !statement.is_slow && (cpu > QUICK.cpu || bytes > QUICK.bytes) {
+                let Some(slot) = self.slow.try_enter(statement.user, statement.text_bytes) else {
+                    return Stop::Slow;
+                };
+                (statement._slot, statement.is_slow) = (slot, true);
             }
             if cpu > slow_cpu {
                 return Stop::Failed(too_complex(&format!("{} s of CPU time", slow_cpu.as_secs())));
@@ -167,9 +170,9 @@ impl Planners {
             if bytes > self.slow_bytes {
                 return Stop::Failed(too_complex(&format!("{} MiB of memory", self.slow_bytes >> 20)));
             }
-            if place.is_slow {
-                let held = reservation.get_or_insert_with(|| self.memory.query(self.lane_bytes).reserve());
-                if let Err(full) = held.try_grow(bytes.min(self.lane_bytes).saturating_sub(held.bytes())) {
+            if statement.is_slow {
+                let held = reservation.get_or_insert_with(|| self.memory.query(self.pool_bytes).reserve());
+                if let Err(full) = held.try_grow(bytes.min(self.pool_bytes).saturating_sub(held.bytes())) {
                     return Stop::Failed(full);
                 }
             }

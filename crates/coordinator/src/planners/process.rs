@@ -44,7 +44,7 @@ struct Sent {
     at: Instant,
 }
 
-pub struct Usage {
+pub struct ResourceUse {
     pub cpu: Duration,
     /// Without the program's code, which all processes share.
     pub bytes: usize,
@@ -107,7 +107,9 @@ impl Process {
         let status = self.child.wait().await.ok();
         tracing::warn!(?status, "a planner ended");
         match status.and_then(|status| Signal::from_named_raw(status.signal()?)) {
-            Some(Signal::ABORT | Signal::SEGV) => Stop::Failed(too_complex("its share of memory or stack")),
+            Some(Signal::ABORT | Signal::SEGV) => {
+                Stop::Failed(too_complex("its allowance of memory or stack"))
+            }
             _ => Stop::Lost,
         }
     }
@@ -130,9 +132,9 @@ impl Process {
     }
 }
 
-impl Usage {
+impl ResourceUse {
     /// Since the process started. `None` if it has ended.
-    pub fn of(pid: u32) -> Option<Usage> {
+    pub fn of(pid: u32) -> Option<ResourceUse> {
         let two_numbers = |line: &str, skipped: usize| {
             let mut numbers = line.split(' ').skip(skipped).map(|field| field.parse::<u64>().ok());
             Some((numbers.next()??, numbers.next()??))
@@ -140,7 +142,7 @@ impl Usage {
         let read = |file: &str| std::fs::read_to_string(format!("/proc/{pid}/{file}")).ok();
         let (user_ticks, system_ticks) = two_numbers(read("stat")?.rsplit_once(") ")?.1, 11)?;
         let (resident_pages, shared_pages) = two_numbers(&read("statm")?, 1)?;
-        Some(Usage {
+        Some(ResourceUse {
             cpu: Duration::from_millis((user_ticks + system_ticks) * 1000 / clock_ticks_per_second()),
             bytes: resident_pages.saturating_sub(shared_pages) as usize * page_size(),
         })

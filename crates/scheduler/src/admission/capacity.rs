@@ -113,7 +113,8 @@ impl CapacityQueue {
         for queue in self.waiting.values_mut() {
             while let Some(waiter) = queue.pop_front_if(|waiter| now.saturating_sub(waiter.since) >= wait_max)
             {
-                let late = format!("busy: the wait for a turn ran out after {wait_max:?}; try again in 5 s");
+                let late =
+                    format!("busy: the wait for admission ran out after {wait_max:?}; try again in 5 s");
                 verdicts.push((waiter.ticket, Err(Code::Busy.error(late))));
             }
         }

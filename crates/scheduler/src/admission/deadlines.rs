@@ -1,7 +1,16 @@
-//! How long after its arrival a query's deadline is. Deadlines only order queries: none fails for missing one.
+//! A query's deadline, which is its arrival plus some *slack*. Deadlines only order queries: none fails for missing
+//! one.
 //!
-//! Taking queries in order of arrival is what keeps the slowest of them quick. So a query gives way for long only
-//! if it is both too costly for the latency goal and far costlier than the rest of the traffic.
+//! Taking queries in order of arrival is what keeps the slowest of them quick. So a query gets much slack only if it
+//! is both too costly for the latency goal and far costlier than the rest of the traffic. For example, with 160
+//! queries on 32 cores, a goal of 3 s, and dashboards that usually cost 50 ms:
+//!
+//! ```text
+//! cost    1 ms   100 ms   300 ms   600 ms   2 s
+//! slack   0      15 ms    187 ms   3 s      10 s, the limit
+//! ```
+//!
+//! Invariant: slack is at most `slack_max`, so newer queries cannot pass a costly one for ever.
 
 use std::collections::VecDeque;
 use std::time::Duration;

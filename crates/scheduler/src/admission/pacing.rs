@@ -1,8 +1,12 @@
-//! Keeps the cluster's queue here, where it has an order, and not on the workers.
+//! Keeps the cluster's queue on the coordinator, where it has an order, and not on the workers.
 //!
-//! There a query waits for the slowest of hundreds of queues, and again for each of its stages. So queries are
-//! let go only as fast as the workers finish what they have, and the earliest deadline goes first. This is
-//! advice about order: it refuses nothing, and a wrong estimate delays a query by a bounded time.
+//! On the workers a query waits for the slowest of hundreds of queues, and again for each of its stages. So the
+//! pacer *releases* queries, earliest deadline first, only while the unfinished cost of those that it has released
+//! fits in a *window*, much as TCP sends. With a window of 100 ms, queries of 25 ms go five at once (the fifth
+//! finds the window just full), and one more goes whenever 25 ms of work has finished.
+//!
+//! Invariant: the pacer refuses nothing, and keeps no query for more than `overdue_max` past its deadline. A wrong
+//! estimate therefore costs a bounded delay.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,7 +17,7 @@ use crate::tuning::admission::{COUNTS_FOR, QUERIES_AT_ONCE_MIN, SOON};
 #[derive(Debug, Clone, Copy)]
 pub struct PacerLimits {
     pub waiting_max: usize,
-    /// No query is held for longer than this after its deadline.
+    /// No query waits for longer than this after its deadline.
     pub overdue_max: Duration,
 }
 
@@ -69,7 +73,7 @@ impl Pacer {
     pub fn leave(&mut self, now: Duration, ticket: Ticket) -> Vec<Ticket> {
         match self.released.remove(&ticket) {
             Some(released) => self.unfinished_us -= released.unfinished_us,
-            None => self.waiting.retain(|(_, held), _| *held != ticket),
+            None => self.waiting.retain(|(_, other), _| *other != ticket),
         }
         self.release(now)
     }

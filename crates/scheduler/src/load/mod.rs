@@ -8,7 +8,8 @@
 //! ```
 //!
 //! Charging at once is what prevents herding: of 150 queries that arrive together, each sees the choices of those
-//! before it. Every `reserve` is followed by one `release` of the same cost, so an idle tracker's intended load is zero.
+//! before it. Every `reserve` is followed by one `release` of the same cost, so an idle tracker's intended load is
+//! zero.
 
 mod failure_detector;
 mod hedge_budget;
@@ -189,7 +190,8 @@ impl LoadTracker {
         state.is_unresponsive || state.is_unreachable || state.observed.has_failed_disk
     }
 
-    /// None if the worker has said that it is stopping, or had long stopped answering: then its end is no news.
+    /// None if the worker has said that it is stopping, or had long stopped answering: then its end is not counted
+    /// against any query.
     pub fn zone_if_in_service(&self, now: Duration, worker: WorkerId) -> Option<Zone> {
         let state = &self.workers[worker.index()];
         let was_gone = state.is_unresponsive && now.saturating_sub(state.renewed_at) > TERM;

@@ -1,4 +1,8 @@
-//! Work whose input comes over exchanges, to as many workers as it pays for.
+//! Places a fragment whose input comes over exchanges, and which can therefore run on any worker.
+//!
+//! It takes as many workers as the cost pays for (`width`), and divides the partitions by *water-filling*: each
+//! worker gets as much as brings it to one common finishing time. With backlogs of 0, 10 and 50 ms, 30 ms of work
+//! is dealt as 20, 10 and none.
 
 use berth_types::{Assignment, WorkerId};
 
@@ -33,7 +37,7 @@ pub fn place(problem: &Problem, prefer: &[WorkerId]) -> Result<Solution, Unplace
     for (rank, &position) in positions[..large].iter().enumerate() {
         let work = &problem.work[position];
         let salt = u64::from(work.partition);
-        if let Some(skew_splits) = splitter.cut(work, rank, cores, pool.wait_us()) {
+        if let Some(skew_splits) = splitter.split(work, rank, cores, pool.wait_us()) {
             for skew_split in skew_splits.iter() {
                 let slot =
                     schedule.best(everyone(), skew_splits.each_us, u64::from(skew_split.index) << 32 | salt);
@@ -97,7 +101,7 @@ fn deal_runs(problem: &Problem, schedule: &mut Schedule, workers: &[WorkerId], p
     let levelled = problem.policy.choice == Choice::Tracked && problem.policy.width != Width::Widest;
     let finish_us = |slot: Slot| if levelled { f64::from(planned[slot].finish_us()) } else { 0.0 };
     let speed = |slot: Slot| 1.0 / f64::from(planned[slot].time_per_cost);
-    // Partitions that cost nothing still take their turn.
+    // Partitions that cost nothing must still be dealt out.
     let weight = |position: usize| f64::from(problem.work[position].cost_us).max(1e-3);
     slots.sort_by(|a, b| finish_us(*a).total_cmp(&finish_us(*b)));
 

@@ -1,4 +1,18 @@
-//! Which workers hold which bucket.
+//! Which workers store which bucket: [`deal`] makes a new bucket map, and [`moves`] adapts one to its members.
+//!
+//! A *copyset* is a set of workers that together have all the replicas of some buckets (Cidon et al., 2013).
+//! Buckets are dealt in runs, each run to one copyset, so that a worker belongs to only a few:
+//!
+//! ```text
+//! buckets     zone a   zone b   zone c
+//! 0 to 4      w0       w4       w8
+//! 5 to 9      w3       w1       w5
+//! 10 to 14    w6       w7       w2
+//! ```
+//!
+//! Invariant: a bucket's voters are different workers. After that a map aims, in order, to use only members, to have
+//! each bucket in as many zones as it can, and to give workers equally many replicas. Every move gains in one of these
+//! without losing in an earlier one, so moves come to an end.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,37 +41,37 @@ pub fn deal(buckets: u32, replicas: usize, members: &[Member], seed: u64) -> Buc
     assert!(replicas > 0 && !members.is_empty());
     let (buckets, replicas) = (buckets as usize, replicas.min(members.len()));
     let fair = buckets * replicas / members.len();
-    let mut held = vec![0; members.len()];
+    let mut counts = vec![0; members.len()];
     let mut shared: Vec<FxHashMap<usize, usize>> = vec![FxHashMap::default(); members.len()];
     let mut voters = Vec::with_capacity(buckets * replicas);
     while voters.len() < buckets * replicas {
-        // Runs shorten towards the end, so that the counts come out even. Single buckets reuse old teams.
+        // Runs shorten towards the end, so that the counts come out even. Single buckets reuse old copysets.
         let left = buckets - voters.len() / replicas;
         let run = (fair / COPYSETS).min(left / members.len()).max(1);
-        let new_team = run > 1;
+        let is_new_copyset = run > 1;
         let draw = mix(mix(seed) ^ voters.len() as u64);
-        let mut team: Vec<usize> = Vec::with_capacity(replicas);
-        while team.len() < replicas {
-            let free = (0..members.len()).filter(|member| !team.contains(member));
+        let mut copyset: Vec<usize> = Vec::with_capacity(replicas);
+        while copyset.len() < replicas {
+            let free = (0..members.len()).filter(|member| !copyset.contains(member));
             let need = |member: usize| {
                 (
-                    team.iter().filter(|mate| members[**mate].zone == members[member].zone).count(),
-                    held[member],
+                    copyset.iter().filter(|peer| members[**peer].zone == members[member].zone).count(),
+                    counts[member],
                 )
             };
             let least = free.clone().map(need).min();
             let next = free.filter(|member| Some(need(*member)) == least).min_by_key(|member| {
-                let together = team.iter().filter_map(|mate| shared[*mate].get(member));
-                let strangers = if new_team { 0 } else { team.len() - together.clone().count() };
+                let together = copyset.iter().filter_map(|peer| shared[*peer].get(member));
+                let strangers = if is_new_copyset { 0 } else { copyset.len() - together.clone().count() };
                 (strangers, together.sum::<usize>(), mix(draw ^ *member as u64))
             });
-            team.push(next.expect("there are enough members"));
+            copyset.push(next.expect("there are enough members"));
         }
-        for &member in &team {
-            held[member] += run;
-            team.iter().for_each(|mate| *shared[member].entry(*mate).or_default() += run);
+        for &member in &copyset {
+            counts[member] += run;
+            copyset.iter().for_each(|peer| *shared[member].entry(*peer).or_default() += run);
         }
-        voters.extend(team.iter().map(|member| members[*member].id).cycle().take(run * replicas));
+        voters.extend(copyset.iter().map(|member| members[*member].id).cycle().take(run * replicas));
     }
     settled(BucketMap::new(replicas, voters), members)
 }
@@ -94,7 +108,7 @@ pub fn moves(map: &BucketMap, members: &[Member], most: usize) -> Vec<Move> {
     }
     // Always from the fullest, or a bucket could leave a worker that then has to be given another.
     while mover.moves.len() < most
-        && let Some((&from, buckets)) = buckets_of.iter_mut().max_by_key(|(worker, _)| mover.held[worker])
+        && let Some((&from, buckets)) = buckets_of.iter_mut().max_by_key(|(worker, _)| mover.counts[worker])
     {
         if !std::iter::from_fn(|| buckets.pop()).any(|bucket| mover.try_move(bucket, from, Gain::Evens)) {
             buckets_of.remove(&from);
@@ -113,7 +127,7 @@ enum Gain {
 struct Mover<'a> {
     map: &'a BucketMap,
     zones: FxHashMap<WorkerId, Zone>,
-    held: FxHashMap<WorkerId, usize>,
+    counts: FxHashMap<WorkerId, usize>,
     /// Each zone's members, emptiest first.
     emptiest: BTreeMap<Zone, BTreeSet<(usize, WorkerId)>>,
     moved: Vec<bool>,
@@ -122,16 +136,16 @@ struct Mover<'a> {
 
 impl<'a> Mover<'a> {
     fn new(map: &'a BucketMap, members: &[Member]) -> Mover<'a> {
-        let mut held: FxHashMap<_, _> = members.iter().map(|member| (member.id, 0)).collect();
+        let mut counts: FxHashMap<_, _> = members.iter().map(|member| (member.id, 0)).collect();
         for voter in (0..map.buckets()).flat_map(|bucket| map.voters(bucket)) {
-            held.entry(*voter).and_modify(|count| *count += 1);
+            counts.entry(*voter).and_modify(|count| *count += 1);
         }
         let mut emptiest: BTreeMap<Zone, BTreeSet<_>> = BTreeMap::new();
         for member in members {
-            emptiest.entry(member.zone).or_default().insert((held[&member.id], member.id));
+            emptiest.entry(member.zone).or_default().insert((counts[&member.id], member.id));
         }
         let zones = members.iter().map(|member| (member.id, member.zone)).collect();
-        Mover { map, zones, held, emptiest, moved: vec![false; map.buckets() as usize], moves: Vec::new() }
+        Mover { map, zones, counts, emptiest, moved: vec![false; map.buckets() as usize], moves: Vec::new() }
     }
 
     fn try_move(&mut self, bucket: Bucket, from: WorkerId, gain: Gain) -> bool {
@@ -139,7 +153,7 @@ impl<'a> Mover<'a> {
         let crowd = |zone: Zone| {
             voters.iter().filter(|voter| **voter != from && self.zones.get(voter) == Some(&zone)).count()
         };
-        let now = self.zones.get(&from).map(|zone| (crowd(*zone), self.held[&from]));
+        let now = self.zones.get(&from).map(|zone| (crowd(*zone), self.counts[&from]));
         let hopeless = match (gain, now) {
             (Gain::Evacuates, now) => now.is_some(),
             (Gain::AddsZone, now) => now.is_none_or(|(crowd, _)| crowd == 0),
@@ -149,12 +163,12 @@ impl<'a> Mover<'a> {
             return false;
         }
         let offers = self.emptiest.iter().filter_map(|(zone, members)| {
-            let (held, to) = members.iter().find(|(_, member)| !voters.contains(member))?;
-            Some((crowd(*zone), *held, *to))
+            let (count, to) = members.iter().find(|(_, member)| !voters.contains(member))?;
+            Some((crowd(*zone), *count, *to))
         });
-        let Some((crowd, held, to)) = offers.min() else { return false };
-        let gains = now.is_none_or(|(crowd_now, held_now)| {
-            crowd < crowd_now || (gain == Gain::Evens && crowd == crowd_now && held + 1 < held_now)
+        let Some((crowd, count, to)) = offers.min() else { return false };
+        let gains = now.is_none_or(|(crowd_now, count_now)| {
+            crowd < crowd_now || (gain == Gain::Evens && crowd == crowd_now && count + 1 < count_now)
         });
         if gains {
             self.recount(from, -1);
@@ -166,10 +180,10 @@ impl<'a> Mover<'a> {
     }
 
     fn recount(&mut self, worker: WorkerId, change: isize) {
-        let Some(held) = self.held.get_mut(&worker) else { return };
+        let Some(count) = self.counts.get_mut(&worker) else { return };
         let members = self.emptiest.get_mut(&self.zones[&worker]).expect("a member's zone is listed");
-        members.remove(&(*held, worker));
-        *held = held.strict_add_signed(change);
-        members.insert((*held, worker));
+        members.remove(&(*count, worker));
+        *count = count.strict_add_signed(change);
+        members.insert((*count, worker));
     }
 }

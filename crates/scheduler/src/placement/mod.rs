@@ -1,4 +1,4 @@
-//! Which worker runs which share, and which holds which bucket. Pure: the same problem and seed give the
+//! Which worker runs which assignment, and which stores which bucket. Pure: the same problem and seed give the
 //! same solution. `README.md` has the goals and the method.
 
 mod anywhere;
@@ -20,7 +20,7 @@ pub use read_replicas::ReadReplicas;
 pub fn place(problem: &Problem) -> Result<Solution, Unplaceable> {
     match problem.home {
         Home::Replicas { .. } if problem.work.is_empty() => anywhere::place(problem, &[]),
-        Home::Replicas { map, extra } => replicas::place(problem, map, extra),
+        Home::Replicas { map, read_replicas } => replicas::place(problem, map, read_replicas),
         Home::Anywhere { prefer } => anywhere::place(problem, prefer),
     }
 }

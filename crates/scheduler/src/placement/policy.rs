@@ -76,7 +76,7 @@ setting!(
 );
 
 setting!(
-    /// Which partitions are cut into skew splits, where the fragment allows it.
+    /// Which partitions are divided into skew splits, where the fragment allows it.
     SkewSplitting {
         /// Those that would hold up the rest.
         Auto = "auto",

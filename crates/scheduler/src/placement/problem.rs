@@ -11,16 +11,16 @@ use crate::tuning::placement::RECENT_WEIGHT;
 /// One fragment's work, or the part of it that must be done again.
 #[derive(Debug, Clone, Copy)]
 pub struct Problem<'a> {
-    /// Ascending. If it is empty, the solution is one instance with the empty share.
+    /// Ascending. If it is empty, the solution is one instance with the empty assignment.
     pub work: &'a [Work],
     pub home: Home<'a>,
     /// By [`WorkerId`]. A worker beyond its end counts as down.
     pub workers: &'a [WorkerView],
     /// Never used: they have already failed this work.
     pub avoid: &'a [WorkerId],
-    /// The part of a partition's cost that each of its skew splits repeats. None if no partition may be cut.
+    /// The part of a partition's cost that each of its skew splits repeats. None if no partition may be split.
     pub reread: Option<f32>,
-    /// The CPU time that one more instance costs, whatever its share.
+    /// The CPU time that one more instance costs, whatever its assignment.
     pub fixed_cost_us: f32,
     pub policy: Policy,
     pub seed: u64,
@@ -29,7 +29,7 @@ pub struct Problem<'a> {
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub struct Work {
     pub partition: Partition,
-    /// Set if an earlier placement cut the partition. A skew split is never cut again.
+    /// Set if an earlier placement split the partition. A skew split is never split again.
     pub skew_split: Option<SkewSplit>,
     /// CPU time on a worker of normal speed.
     pub cost_us: f32,
@@ -38,8 +38,8 @@ pub struct Work {
 /// Where the work's input is.
 #[derive(Debug, Clone, Copy)]
 pub enum Home<'a> {
-    /// Partitions are buckets. `extra` names the read replicas that keep copies of popular ones.
-    Replicas { map: &'a BucketMap, extra: &'a BTreeMap<Bucket, Vec<WorkerId>> },
+    /// Partitions are buckets. Popular ones also have `read_replicas`.
+    Replicas { map: &'a BucketMap, read_replicas: &'a BTreeMap<Bucket, Vec<WorkerId>> },
     /// The input comes over exchanges. `prefer` holds the workers of the widest child.
     Anywhere { prefer: &'a [WorkerId] },
 }
@@ -134,7 +134,7 @@ impl WorkerView {
         self.cores.max(1) as f32 / self.slowdown.max(0.01)
     }
 
-    /// Backlogs say nothing while queues are short or the news is old. So that work still evens out over time, a
+    /// Backlogs say nothing while queues are short or reports are stale. So that work still evens out over time, a
     /// worker that has had much of it is treated as being this much later.
     pub(crate) fn recent_load_us(&self) -> f32 {
         RECENT_WEIGHT * self.recent_us / self.cores.max(1) as f32

@@ -1,4 +1,11 @@
-//! Read replica copies for buckets that stay popular, given up when they cool.
+//! Which buckets get read replicas, and on which workers.
+//!
+//! A bucket's *popularity* is the number of cores that its reads keep busy, averaged over a few seconds. It gets enough
+//! copies to keep each one's part of that under a limit. With a limit of 0.008 cores, a bucket that takes 0.1 needs 13
+//! copies: its 3 voters and 10 read replicas. They go when it cools.
+//!
+//! Invariant: a bucket has no more read replicas than its reads so far would have paid to copy. Their workers come from
+//! rendezvous hashing, so coordinators choose alike without talking, and a new one joins those that there are.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,18 +21,18 @@ use crate::tuning::read_replicas::{
     MEMORY,
 };
 
-type Extra = BTreeMap<Bucket, Vec<WorkerId>>;
+type ByBucket = BTreeMap<Bucket, Vec<WorkerId>>;
 
 #[derive(Debug, Default)]
 pub struct ReadReplicas {
-    demand: FxHashMap<(GroupId, Bucket), Demand>,
-    all: Demand,
+    demand: FxHashMap<(GroupId, Bucket), Popularity>,
+    all: Popularity,
     since_chosen: Duration,
-    extra: BTreeMap<GroupId, Extra>,
+    chosen: BTreeMap<GroupId, ByBucket>,
 }
 
 #[derive(Debug, Default)]
-struct Demand {
+struct Popularity {
     since_tick_us: f64,
     /// Since it was last forgotten.
     total_us: f64,
@@ -33,7 +40,7 @@ struct Demand {
     read_replicas: usize,
 }
 
-impl Demand {
+impl Popularity {
     fn tick(&mut self, elapsed: Duration) {
         let kept = (-elapsed.div_duration_f64(MEMORY)).exp();
         self.total_us += self.since_tick_us;
@@ -57,13 +64,13 @@ impl ReadReplicas {
         self.demand.entry((group, bucket)).or_default().since_tick_us += f64::from(cost_us);
     }
 
-    pub fn extra(&self, group: GroupId) -> &Extra {
-        static NONE: Extra = BTreeMap::new();
-        self.extra.get(&group).unwrap_or(&NONE)
+    pub fn of(&self, group: GroupId) -> &ByBucket {
+        static NONE: ByBucket = BTreeMap::new();
+        self.chosen.get(&group).unwrap_or(&NONE)
     }
 
     pub fn count(&self) -> usize {
-        self.extra.values().flat_map(BTreeMap::values).map(Vec::len).sum()
+        self.chosen.values().flat_map(BTreeMap::values).map(Vec::len).sum()
     }
 
     /// Takes in the charges of the last `elapsed`, and chooses the read replicas anew. `maps` gives none for a group
@@ -92,7 +99,7 @@ impl ReadReplicas {
 
         let mut hottest: Vec<_> = self.demand.iter_mut().collect();
         hottest.sort_unstable_by(|a, b| b.1.cores.total_cmp(&a.1.cores).then(a.0.cmp(b.0)));
-        self.extra.clear();
+        self.chosen.clear();
         for (rank, (&(group, bucket), demand)) in hottest.into_iter().enumerate() {
             let voters = maps(group).expect("dropped groups are forgotten").voters(bucket);
             let needed = |limit: f64| ((demand.cores / limit).ceil() as usize).saturating_sub(voters.len());
@@ -104,7 +111,7 @@ impl ReadReplicas {
             let others = up().map(|(worker, _)| worker).filter(|worker| !voters.contains(worker));
             let read_replicas = rendezvous(bucket, demand.read_replicas, others, workers);
             if !read_replicas.is_empty() {
-                self.extra.entry(group).or_default().insert(bucket, read_replicas);
+                self.chosen.entry(group).or_default().insert(bucket, read_replicas);
             }
         }
     }
@@ -127,15 +134,15 @@ mod tests {
                 demand.charge(GroupId(0), 1, 10_000.0);
                 demand.tick(Duration::from_secs(1), |_| Some(&map), |_, _| 1 << 20, &workers);
             }
-            assert!(!demand.extra(GroupId(0)).contains_key(&1));
-            demand.extra(GroupId(0)).get(&0).cloned().unwrap_or_default()
+            assert!(!demand.of(GroupId(0)).contains_key(&1));
+            demand.of(GroupId(0)).get(&0).cloned().unwrap_or_default()
         };
         assert_eq!(run(1, 1e6), [], "one busy second is no trend");
         let read_replicas = run(20, 1e6);
         assert_eq!(read_replicas.len(), 10);
         assert!(read_replicas.iter().all(|read_replica| !map.voters(0).contains(read_replica)));
         assert_eq!(run(20, 0.7e6), read_replicas, "a dip moves no copy");
-        assert!(run(20, 1.5e6).starts_with(&read_replicas), "new guests join the old ones");
+        assert!(run(20, 1.5e6).starts_with(&read_replicas), "new read replicas join the old ones");
         assert_eq!(run(30, 0.0), []);
     }
 
@@ -149,7 +156,7 @@ mod tests {
                 demand.charge(GroupId(0), 0, 1e6);
                 demand.tick(Duration::from_secs(1), |_| Some(&map), |_, _| 10_000_000_000, &workers);
             }
-            let read_replicas = demand.extra(GroupId(0)).get(&0).cloned().unwrap_or_default();
+            let read_replicas = demand.of(GroupId(0)).get(&0).cloned().unwrap_or_default();
             [0, 1, 2]
                 .map(|zone| read_replicas.iter().filter(|read_replica| read_replica.0 % 3 == zone).count())
         };

@@ -1,4 +1,11 @@
-//! Buckets to the workers that hold them.
+//! Places a fragment that scans tables: each bucket goes to a worker that has a copy of it.
+//!
+//! A few buckets each go to their best copy. Many keep to one zone if `width` says so, which takes a third of the
+//! instances: each goes to its voter there, unless it is unusually costly or that voter is away or *overloaded* (it
+//! would finish long after the zone's others). A bucket that is too large for one core is split (`skew`).
+//!
+//! Invariant: every bucket goes whole to one worker, or as a complete set of skew splits. If none of its voters can be
+//! used, the problem is [`Unplaceable`].
 
 use std::collections::BTreeMap;
 
@@ -30,7 +37,7 @@ pub fn notable_us(work: &[Work], workers: usize) -> f32 {
 pub fn place(
     problem: &Problem,
     map: &BucketMap,
-    extra: &BTreeMap<Bucket, Vec<WorkerId>>,
+    read_replicas: &BTreeMap<Bucket, Vec<WorkerId>>,
 ) -> Result<Solution, Unplaceable> {
     let cost_us = problem.total_cost_us();
     let new_instance_us =
@@ -38,7 +45,7 @@ pub fn place(
     let solver = |new_instance_us, fair_us| Solver {
         problem,
         map,
-        extra,
+        read_replicas,
         schedule: Schedule::new(problem, new_instance_us),
         splitter: SkewSplitter::new(problem, fair_us),
         notable_us: notable_us(problem.work, problem.workers.len()),
@@ -73,7 +80,7 @@ pub fn place(
 struct Solver<'a> {
     problem: &'a Problem<'a>,
     map: &'a BucketMap,
-    extra: &'a BTreeMap<Bucket, Vec<WorkerId>>,
+    read_replicas: &'a BTreeMap<Bucket, Vec<WorkerId>>,
     schedule: Schedule<'a>,
     splitter: SkewSplitter<'a>,
     mean_us: f32,
@@ -81,7 +88,7 @@ struct Solver<'a> {
 }
 
 impl Solver<'_> {
-    /// Gives each bucket to its holder in `zone`, and chooses only where that will not do. Returns how many
+    /// Gives each bucket to its voter in `zone`, and chooses only where that will not do. Returns how many
     /// workers of other zones it brought in.
     fn keep_to(&mut self, zone: Zone) -> Result<usize, Unplaceable> {
         let problem = self.problem;
@@ -113,7 +120,7 @@ impl Solver<'_> {
             .count())
     }
 
-    /// The few workers that would finish long after the others, because of their backlog, speed or share.
+    /// The few workers that would finish long after the others, because of their backlog, speed or assignment.
     fn overloaded(&self) -> Vec<Slot> {
         let used = self.schedule.planned().iter().enumerate().filter(|(_, planned)| planned.parts > 0);
         let mut finishes: Vec<(f32, Slot)> =
@@ -121,7 +128,7 @@ impl Solver<'_> {
         finishes.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
         let Some(last) = finishes.len().checked_sub(1) else { return Vec::new() };
         let (middle_us, upper_us) = (finishes[last / 2].0, finishes[last * 3 / 4].0);
-        // Where loads scatter widely, being late is no news.
+        // Where loads scatter widely, a late worker is not an outlier.
         let usual_us = (OVERLOAD * middle_us).max(middle_us + 4.0 * (upper_us - middle_us));
         let limit_us = usual_us + PAYBACK * self.problem.fixed_cost_us;
         // A sick worker is always among the latest, and must not use up the relief of those with a queue.
@@ -137,7 +144,7 @@ impl Solver<'_> {
         let large_us = self.splitter.threshold_us().min(1.5 * self.mean_us);
         let large = largest_first(self.problem, &mut positions, large_us);
         for (rank, position) in positions.into_iter().enumerate() {
-            if rank >= large || !self.cut(position, rank) {
+            if rank >= large || !self.split(position, rank) {
                 self.choose(position)?;
             }
         }
@@ -161,7 +168,7 @@ impl Solver<'_> {
     fn copies_with_penalties(&self, work: &Work) -> SmallVec<[(WorkerId, Penalty); 8]> {
         let Problem { workers, fixed_cost_us, .. } = *self.problem;
         let (voters, copies) = (self.map.voters(work.partition), self.copies(work.partition));
-        // Where loads are close, a bucket keeps going to one holder, whose cache is then warm.
+        // Where loads are close, a bucket keeps going to one voter, whose cache is then warm.
         let warm = voters[mix(u64::from(work.partition)) as usize % voters.len()];
         let cold_voter_us = if copies.len() > voters.len() { 0.0 } else { fixed_cost_us / 2.0 };
         // A read replica may first have to fetch or decode the bucket, which for a large one takes as long again.
@@ -183,8 +190,8 @@ impl Solver<'_> {
         copies.iter().map(|worker| (*worker, penalty(worker))).collect()
     }
 
-    /// Places the work in skew splits, if it is worth cutting.
-    fn cut(&mut self, position: usize, rank: usize) -> bool {
+    /// Places the work in skew splits, if it is worth splitting.
+    fn split(&mut self, position: usize, rank: usize) -> bool {
         let problem = self.problem;
         let work = &problem.work[position];
         if work.cost_us <= self.splitter.threshold_us() {
@@ -195,7 +202,7 @@ impl Solver<'_> {
         let views = copies.iter().map(|worker| &problem.workers[worker.index()]);
         let Some(wait_us) = views.clone().map(|view| view.wait_us()).reduce(f32::min) else { return false };
         let cores = views.map(|view| view.cores).sum();
-        let Some(skew_splits) = self.splitter.cut(work, rank, cores, wait_us) else { return false };
+        let Some(skew_splits) = self.splitter.split(work, rank, cores, wait_us) else { return false };
         // Skew splits keep to the first copies that have cores enough, whose caches are then warm. A later copy may
         // never have been fetched, and the later it is the likelier that is. But queues on the first copies mean
         // that the bucket is in demand, and needs all that it has.
@@ -225,16 +232,16 @@ impl Solver<'_> {
             let slot = self
                 .schedule
                 .best(candidates.iter().copied(), skew_splits.each_us, salt)
-                .expect("a holder is up");
+                .expect("a voter is up");
             self.schedule.give_skew_split(skew_split, skew_splits.each_us, slot);
         }
         true
     }
 
-    /// The holders, and the bucket's read replicas for as long as a holder is there to bring them up to date.
+    /// The voters, and the bucket's read replicas for as long as a voter is there to bring them up to date.
     fn copies(&self, bucket: Bucket) -> SmallVec<[WorkerId; 8]> {
         let mut copies = SmallVec::from_slice(self.map.voters(bucket));
-        if let Some(read_replicas) = self.extra.get(&bucket)
+        if let Some(read_replicas) = self.read_replicas.get(&bucket)
             && copies.iter().any(|voter| self.problem.health(*voter) == Health::Up)
         {
             copies.extend_from_slice(read_replicas);

@@ -1,4 +1,7 @@
-//! The choices made so far, and when each worker would finish because of them.
+//! The choices made so far for one problem, and when each worker would finish because of them.
+//!
+//! This is list scheduling: work is taken costliest first, and each goes to the candidate that would finish it soonest.
+//! Every choice is charged before the next is made. Costs of 5, 4 and 3 on two idle workers end as 5 and 4 + 3.
 
 use berth_types::hash::mix;
 use berth_types::{Assignment, SkewSplit, WorkerId};
@@ -17,17 +20,17 @@ pub struct Schedule<'a> {
     /// As in [`Score`].
     new_instance_us: f32,
     slot_of: Vec<u32>,
-    planned: Vec<Planned>,
+    planned: Vec<WorkerPlan>,
     /// For each of the problem's work, the slot that has it whole.
     whole: Vec<u32>,
     skew_splits: Vec<(Slot, SkewSplit)>,
 }
 
 /// What one worker has been given so far.
-pub struct Planned {
+pub struct WorkerPlan {
     pub worker: WorkerId,
     pub health: Health,
-    /// When it would finish an instance with an empty share.
+    /// When it would finish an instance with an empty assignment.
     start_us: f32,
     /// Time taken for each microsecond of cost.
     pub time_per_cost: f32,
@@ -35,7 +38,7 @@ pub struct Planned {
     pub parts: u32,
 }
 
-impl Planned {
+impl WorkerPlan {
     pub fn finish_us(&self) -> f32 {
         self.start_us + self.cost_us * self.time_per_cost
     }
@@ -74,10 +77,10 @@ impl<'a> Schedule<'a> {
             (view.wait_us() + fixed_us, 1.0 / view.speed())
         });
         let health = problem.health(worker);
-        self.planned.push(Planned { worker, health, start_us, time_per_cost, cost_us: 0.0, parts: 0 });
+        self.planned.push(WorkerPlan { worker, health, start_us, time_per_cost, cost_us: 0.0, parts: 0 });
     }
 
-    pub fn planned(&self) -> &[Planned] {
+    pub fn planned(&self) -> &[WorkerPlan] {
         &self.planned
     }
 
@@ -99,8 +102,8 @@ impl<'a> Schedule<'a> {
     }
 
     #[inline]
-    fn score(&self, planned: &Planned, penalty: Penalty, cost_us: f32, salt: u64) -> Score {
-        let Planned { worker, health, .. } = *planned;
+    fn score(&self, planned: &WorkerPlan, penalty: Penalty, cost_us: f32, salt: u64) -> Score {
+        let WorkerPlan { worker, health, .. } = *planned;
         let baseline =
             |finish_us| Score { health, finish_us, new_instance_us: 0.0, penalty: Penalty::default() };
         match self.problem.policy.choice {
@@ -120,7 +123,7 @@ impl<'a> Schedule<'a> {
         }
     }
 
-    /// Gives the problem's work at `position` to `slot`, uncut.
+    /// Gives the problem's work at `position` to `slot`, unsplit.
     #[inline]
     pub fn give(&mut self, position: usize, slot: Slot) {
         assert_eq!(self.whole[position], NOBODY, "work is given once");
@@ -155,7 +158,7 @@ impl<'a> Schedule<'a> {
     }
 
     pub fn instances(self) -> Vec<Instance> {
-        let assignment = |planned: &Planned| Assignment {
+        let assignment = |planned: &WorkerPlan| Assignment {
             whole: Vec::with_capacity(planned.parts as usize),
             skew_splits: Vec::new(),
         };

@@ -1,4 +1,12 @@
-//! Which partitions are cut, into how many skew splits, and which read replicas may help with them.
+//! Which partitions are divided, into how many skew splits, and which read replicas may help with them.
+//!
+//! The *fair load* is the cost that each core would get if the fragment's work were spread evenly. A partition well
+//! over that would finish last, so it is split. Each split *rereads* the whole partition to find its own rows, so
+//! `n` splits cost `reread + (1 - reread) / n` of it each. If `reread` is 0.1, four splits of a partition of 400 ms
+//! take 130 ms each.
+//!
+//! Invariant: a partition's splits are numbered `0..of`, and all are placed. A split is never split again, so a retry
+//! reads the same rows as the attempt that it replaces.
 
 use berth_types::hash::mix;
 use berth_types::{Partition, SkewSplit, WorkerId, Zone};
@@ -35,7 +43,7 @@ impl<'a> SkewSplitter<'a> {
         SkewSplitter { problem, fair_us: fair_us.max(SPLIT_COST_MIN * problem.fixed_cost_us) }
     }
 
-    /// Work that costs this or less is never cut.
+    /// Work that costs this or less is never split.
     pub fn threshold_us(&self) -> f32 {
         match self.problem.policy.skew_splitting {
             _ if self.problem.reread.is_none() => f32::INFINITY,
@@ -45,9 +53,9 @@ impl<'a> SkewSplitter<'a> {
         }
     }
 
-    /// `rank` counts the larger partitions. Those who can run it without a copy have `cores` in all, and the
+    /// `rank` counts the larger partitions. The workers that can run it without a copy have `cores` in all, and the
     /// first of them is free in `wait_us`.
-    pub fn cut(&self, work: &Work, rank: usize, cores: u32, wait_us: f32) -> Option<SkewSplits> {
+    pub fn split(&self, work: &Work, rank: usize, cores: u32, wait_us: f32) -> Option<SkewSplits> {
         if work.skew_split.is_some() || work.cost_us <= self.threshold_us() {
             return None;
         }
@@ -56,7 +64,7 @@ impl<'a> SkewSplitter<'a> {
             let draw = mix(self.problem.seed ^ u64::from(work.partition));
             (if rank < FORCED_MAX { 2 + (draw % 3) as u16 } else { 1 }, usize::from(draw >> 62 == 0))
         } else {
-            // Cutting adds work, which a long queue cannot afford for a gain that is small beside it.
+            // Splitting adds work, which a long queue cannot afford for a gain that is small beside it.
             let target_us = self.fair_us.max(wait_us);
             let room_us = (SPLIT_AIM * target_us - reread * work.cost_us).max(SPLIT_AIM_MIN * target_us);
             let wanted = if work.cost_us > target_us { (work.cost_us / room_us).ceil() } else { 1.0 };

@@ -1,4 +1,8 @@
-//! How many workers a fragment's cost pays for.
+//! A fragment's *width*: how many workers its cost pays for.
+//!
+//! One more instance shortens the fragment, but adds a fixed cost for which every query queues. So it must save several
+//! times that cost. A scan of 200 ms over 600 one-core workers takes 1 ms on the 200 of one zone, and keeps to
+//! them. A scan of 60 s takes 300 ms there and 100 ms on all, and uses all unless their queues are long anyway.
 
 use berth_types::{WorkerId, Zone};
 

@@ -1,5 +1,20 @@
-//! Exact cover. Attempts form trees: the replacements of an attempt divide its share among them, to retry it
-//! or to hedge it. A share is covered by its own attempt or by all of its replacements, and never by a mix.
+//! Which attempts count, when several have run the same work.
+//!
+//! A stage's first attempts are *roots*. To retry or hedge an attempt, its assignment is divided among
+//! *replacements*, which may be replaced in turn, so attempts form trees. An attempt is *covered* if it is done, or
+//! if it has replacements and all of them are covered.
+//!
+//! ```text
+//! a0 on w1: buckets 1 2 3   running, a straggler
+//! ├─ a5 on w4: buckets 1 2  done
+//! └─ a6 on w7: bucket 3     running
+//! ```
+//!
+//! If `a0` finishes first it is accepted, and both replacements are dropped, though `a5` is done. If `a6` finishes
+//! first, `a5` and `a6` are accepted and `a0` is aborted.
+//!
+//! Invariant (*exact cover*): the accepted attempts of a covered root read each part of its assignment exactly once.
+//! They never include both an attempt and one of its descendants.
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
@@ -25,8 +40,8 @@ pub enum State {
     Running,
     Done(OutputStats),
     /// Only its replacements can cover it now.
-    Out,
-    /// Neither it nor its share is wanted any more.
+    Superseded,
+    /// Neither it nor its assignment is wanted any more.
     Dropped,
 }
 
@@ -78,7 +93,7 @@ impl Attempts {
             if !self.is_covered(parent) {
                 return false;
             }
-            self.end(parent, State::Out, actions);
+            self.end(parent, State::Superseded, actions);
             covered = parent;
         }
         true
@@ -110,15 +125,15 @@ impl Attempts {
         accepted
     }
 
-    /// Gives up an attempt, with all that stand in for it.
+    /// Gives up an attempt, with all its replacements.
     pub fn drop_tree(&mut self, id: AttemptId, actions: &mut Vec<Action>) {
         self.end(id, State::Dropped, actions);
         self.drop_replacements(id, actions);
     }
 
     pub fn drop_replacements(&mut self, id: AttemptId, actions: &mut Vec<Action>) {
-        for start_replacements in std::mem::take(&mut self[id].replacements) {
-            self.drop_tree(start_replacements, actions);
+        for replacement in std::mem::take(&mut self[id].replacements) {
+            self.drop_tree(replacement, actions);
         }
     }
 
@@ -131,8 +146,8 @@ impl Attempts {
         }
     }
 
-    /// The attempt, the one it stands in for, and so on up to its root.
-    pub fn line(&self, id: AttemptId) -> impl Iterator<Item = &Attempt> {
+    /// The attempt, the one that it replaces, and so on up to its root.
+    pub fn lineage(&self, id: AttemptId) -> impl Iterator<Item = &Attempt> {
         std::iter::successors(Some(&self[id]), |attempt| attempt.parent.map(|parent| &self[parent]))
     }
 }

@@ -7,6 +7,8 @@ use berth_types::{
     Assignment, BucketSet, Fragment, HASH_PARTITIONS, Partition, Partitioning, TableId, TableState,
 };
 
+use crate::placement::Work;
+
 /// What is known of a query's size before it runs.
 #[derive(Debug, Clone, Default)]
 pub struct Sizes {
@@ -36,7 +38,8 @@ pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled
             member.expect("the sizes include a table of every group").table.buckets()
         }
     };
-    let spread = shuffled.rows.saturating_sub(shuffled.heavy.values().sum()) as f32 / all_partitions as f32;
+    let mean_shuffled =
+        shuffled.rows.saturating_sub(shuffled.heavy.values().sum()) as f32 / all_partitions as f32;
     let us_per_row = ns_per_row as f32 / 1000.0;
     let work_of = |partition: Partition| {
         let scanned = tables
@@ -47,7 +50,7 @@ pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled
         (rows > 0 || shuffled.rows > 0).then_some(Work {
             partition,
             skew_split: None,
-            cost_us: (rows as f32 + spread) * us_per_row,
+            cost_us: (rows as f32 + mean_shuffled) * us_per_row,
         })
     };
     let mut work = Vec::new();
@@ -66,7 +69,7 @@ pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled
 /// The part of `all` that is in `assignment`, to be placed again.
 pub(crate) fn work_in(all: &[Work], assignment: &Assignment) -> Vec<Work> {
     let cost_us = |partition| {
-        all[all.binary_search_by_key(&partition, |work| work.partition).expect("a placed unit")].cost_us
+        all[all.binary_search_by_key(&partition, |work| work.partition).expect("a placed partition")].cost_us
     };
     let whole = assignment.whole.iter().map(|&partition| Work {
         partition,
@@ -82,4 +85,3 @@ pub(crate) fn work_in(all: &[Work], assignment: &Assignment) -> Vec<Work> {
     work.sort_by_key(|work| (work.partition, work.skew_split));
     work
 }
-use crate::placement::Work;

@@ -4,6 +4,16 @@
 //! from its row's sources, what its column's readers want. So `S` sources and `K` readers need
 //! `S × columns + K × rows` streams instead of `S × K`, and every byte travels twice.
 //!
+//! ```text
+//!                   column 0   column 1
+//! sources s0 s2 ─►   relay      relay      row 0
+//! sources s1 s3 ─►   relay      relay      row 1
+//!                      ▼          ▼
+//!                    k0 k2      k1 k3      readers
+//! ```
+//!
+//! 600 sources and 600 readers on a grid of 8 × 8 need 9,600 streams instead of 360,000.
+//!
 //! A worker's row and column follow from its id, and not from the query. So it keeps talking to the same
 //! few peers, over connections that are already open, and the cluster never needs all pairs of them.
 

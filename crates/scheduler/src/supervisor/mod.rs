@@ -4,16 +4,16 @@
 mod attempts;
 mod cost;
 mod grid;
+mod interface;
 mod preview;
 mod query;
 mod stage;
-mod vocabulary;
 
 pub use cost::Sizes;
+pub use interface::{
+    Action, Cause, Cluster, Delivery, Event, HedgeReason, InputSources, Options, Order, PlacementRequest,
+    Role, Routing, Sources, Task,
+};
 pub use preview::{Preview, estimate_us, preview};
 pub use query::Supervisor;
 pub use stage::Summary;
-pub use vocabulary::{
-    Action, Cause, Cluster, Delivery, Demand, Event, HedgeReason, InputSources, Options, Order, Role,
-    Routing, Sources, Task,
-};

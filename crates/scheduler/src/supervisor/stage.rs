@@ -3,7 +3,7 @@
 //! ```text
 //! Waiting ─ inputs complete ─► Relaying ─► Running ─ covered ─► Complete
 //!    ▲                                        ▲──── an output of it is lost ────┤
-//!    └────────────── a body's output that it read, or reads, is lost ───────────┘
+//!    └─────────── an instance's output that it read, or reads, is lost ─────────┘
 //! ```
 
 use std::sync::Arc;
@@ -80,9 +80,9 @@ impl Progress {
         self.uncovered == 0
     }
 
-    /// Judged against its siblings and not by the clock, so that nothing lags when all are slow. One without
+    /// Judged against its siblings and not by the clock, so that nothing is a straggler when all are slow. One without
     /// siblings can only be judged against its estimate, and generously.
-    pub fn is_lagging(&self, running_for: Duration, cost_us: u64) -> bool {
+    pub fn is_straggler(&self, running_for: Duration, cost_us: u64) -> bool {
         if self.count == 1 {
             return running_for > STRAGGLER_GRACE_ALONE + Duration::from_micros(cost_us.saturating_mul(20));
         }

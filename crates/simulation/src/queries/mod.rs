@@ -1,6 +1,6 @@
 //! Random fragment graphs: scans, every kind of exchange, outputs that are read twice, and splits.
 
-pub mod bodies;
+pub mod arithmetic;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -78,7 +78,7 @@ impl Query {
             cancelled_after: is_cancelled.then(|| Duration::from_millis(random.random_range(0..2000))),
             is_endless,
         };
-        query.answer = bodies::reference(&query, &data.tables, random);
+        query.answer = arithmetic::reference(&query, &data.tables, random);
         query
     }
 }

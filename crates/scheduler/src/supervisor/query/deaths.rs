@@ -21,7 +21,7 @@ pub(super) struct Death {
 
 impl Supervisor {
     pub(super) fn count_death(&mut self, id: AttemptId, zone: Zone, cluster: &mut dyn Cluster) -> Result<()> {
-        let first = *self.trouble.death.get_or_insert(Death { attempt: id, zone, at: self.now });
+        let first = *self.recovery.death.get_or_insert(Death { attempt: id, zone, at: self.now });
         let (attempt, first_worker) = (&self.attempts[id], self.attempts[first.attempt].worker);
         // An attempt that was sent afterwards, as a retry is, met a death of its own.
         let is_same_fault = id == first.attempt

@@ -1,4 +1,17 @@
-//! An output that cannot be read: which end is at fault, and what must be made again.
+//! A materialized output that cannot be read: which end is at fault, and what must be computed again.
+//!
+//! A *reader* that cannot fetch from a *producer* makes a *complaint*. Either of them may be the one that is cut off:
+//!
+//! ```text
+//! reader on w3 cannot read from w1   ─►  retry that reader elsewhere, and exclude w3
+//! reader on w5 cannot read from w1   ─►  a second witness: w1's outputs are lost. Exclude w1, and clear w3
+//! ```
+//!
+//! A producer that is already suspected, or whose lease may have *lapsed* (run out, which frees its outputs), needs no
+//! second witness.
+//!
+//! Invariant: no query mixes rows that derive from a lost output with rows that derive from its replacement. A second
+//! run may give other rows, as with `LIMIT` or partial aggregates, so every stage downstream starts again.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +25,8 @@ use crate::supervisor::{Action, Cluster, Delivery, Role, Supervisor};
 use crate::tuning::recovery::LOSSES_MAX;
 
 impl Supervisor {
-    /// Moving one reader costs one share, and losing an output costs all of its readers. So the reader is
-    /// suspected first, and the holder once there is a second witness.
+    /// Moving one reader costs one assignment, and losing an output costs all of its readers. So the reader is
+    /// blamed first, and the producer once there is a second witness.
     pub(super) fn blame(
         &mut self,
         reader: AttemptId,
@@ -24,14 +37,15 @@ impl Supervisor {
             assert_ne!(
                 self.attempts[source].task.role,
                 Role::Fragment,
-                "readers are dropped with a body's output"
+                "readers are dropped with a fragment's output"
             );
             return self.replace(reader, cluster);
         }
-        // The attempt that it hedges may have read the output long ago, and will say so itself if it cannot.
+        // A hedge's complaint blames nobody: the hedged attempt may have read the output long ago, and will
+        // complain itself if it has not.
         let is_hedging =
             |hedged: &Attempt| hedged.state == State::Running && !cluster.is_suspected(hedged.worker);
-        if self.attempts.line(reader).skip(1).any(is_hedging) {
+        if self.attempts.lineage(reader).skip(1).any(is_hedging) {
             return self.replace(reader, cluster);
         }
         let (here, producer) = (self.attempts[reader].worker, self.attempts[source].worker);
@@ -40,7 +54,7 @@ impl Supervisor {
                 && (self.attempts[*other].worker != here || self.attempts[reader].parent == Some(*other))
         };
         let is_suspect = cluster.is_suspected(producer) || self.may_have_lapsed(source, cluster);
-        if here == producer || is_suspect || self.trouble.complaints.iter().any(is_witness) {
+        if here == producer || is_suspect || self.recovery.complaints.iter().any(is_witness) {
             self.lose_output(source, cluster)?;
             // Unless its whole stage has started again.
             return if self.attempts[reader].state == State::Running {
@@ -49,17 +63,17 @@ impl Supervisor {
                 Ok(())
             };
         }
-        self.trouble.complaints.push((reader, producer));
-        self.trouble.shunned.push(here);
+        self.recovery.complaints.push((reader, producer));
+        self.recovery.excluded.push(here);
         self.replace(reader, cluster)
     }
 
-    /// The result has no other reader to be a witness, and losing it can cost the whole query. So a holder that
+    /// The result has no other reader to be a witness, and losing it can cost the whole query. So a producer that
     /// still answers is asked once more.
     pub(super) fn read_again(&mut self, result: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
         if !self.is_accepted(result)
             || cluster.is_suspected(self.attempts[result].worker)
-            || self.trouble.unread.replace(result) == Some(result)
+            || self.recovery.unread.replace(result) == Some(result)
         {
             return self.lose_output(result, cluster);
         }
@@ -86,17 +100,17 @@ impl Supervisor {
             return Ok(());
         }
         let producer = self.attempts[id].worker;
-        self.trouble.losses += 1;
-        if self.trouble.losses > LOSSES_MAX {
+        self.recovery.losses += 1;
+        if self.recovery.losses > LOSSES_MAX {
             let fragment = self.attempts[id].task.fragment;
             return Err(self.give_up(fragment, "workers keep failing to read each other's rows"));
         }
-        for (cleared, _) in self.trouble.complaints.extract_if(.., |(_, about)| *about == producer) {
+        for (cleared, _) in self.recovery.complaints.extract_if(.., |(_, about)| *about == producer) {
             let position =
-                self.trouble.shunned.iter().position(|worker| *worker == self.attempts[cleared].worker);
-            self.trouble.shunned.swap_remove(position.expect("each complaint shunned its reader"));
+                self.recovery.excluded.iter().position(|worker| *worker == self.attempts[cleared].worker);
+            self.recovery.excluded.swap_remove(position.expect("each complaint excluded its reader"));
         }
-        self.trouble.shunned.push(producer);
+        self.recovery.excluded.push(producer);
         let is_suspect = |id: &AttemptId| {
             self.is_accepted(*id)
                 && (self.attempts[*id].worker == producer || self.may_have_lapsed(*id, cluster))
@@ -104,7 +118,7 @@ impl Supervisor {
         let suspects = self.attempts.ids().filter(is_suspect).collect::<Vec<_>>();
         let mut lost = Some(id);
         while let Some(id) = lost {
-            self.make_way_for_another(id);
+            self.invalidate_readers(id);
             match self.attempts[id].worker == producer {
                 true => self.replace(id, cluster)?,
                 false => self.repeat(id, cluster)?,
@@ -120,7 +134,8 @@ impl Supervisor {
         cluster.may_have_lapsed(worker, self.now - started)
     }
 
-    /// Whether it is a body's held output, and a fragment that reads it is in such a phase.
+    /// Whether it is an instance's materialized output, and some fragment that reads it is in a phase that
+    /// `is_such` accepts.
     fn is_materialized_for(&self, id: AttemptId, is_such: impl Fn(&Phase) -> bool) -> bool {
         let attempt = &self.attempts[id];
         let reads_it =
@@ -132,10 +147,10 @@ impl Supervisor {
             })
     }
 
-    /// A body's second run may not give the same rows to the same partitions, so nothing that was made from the lost
-    /// output can be mixed with what will be made from the new one. Every reader starts again. A relay
+    /// An instance's second run may not give the same rows to the same partitions, so nothing that was made from
+    /// the lost output can be mixed with what will be made from the new one. Every reader starts again. A relay
     /// collects the same rows every time, so only the readers that still needed it do.
-    fn make_way_for_another(&mut self, id: AttemptId) {
+    fn invalidate_readers(&mut self, id: AttemptId) {
         let task = self.attempts[id].task.clone();
         if task.role != Role::Fragment {
             self.stages[task.fragment.index()].has_lost_a_relay = true;

@@ -15,7 +15,7 @@ use berth_types::{
     WorkerId,
 };
 
-use self::recovery::Trouble;
+use self::recovery::RecoveryState;
 use crate::placement::{Instance, Solution, Unplaceable, Work};
 use crate::supervisor::attempts::{Attempts, State};
 use crate::supervisor::cost::{self, Shuffled};
@@ -30,7 +30,7 @@ pub struct Supervisor {
     options: Options,
     stages: Vec<Stage>,
     attempts: Attempts,
-    trouble: Trouble,
+    recovery: RecoveryState,
     actions: Vec<Action>,
     now: Duration,
     sizes: Sizes,
@@ -45,7 +45,7 @@ impl Supervisor {
             graph,
             options,
             attempts: Attempts::default(),
-            trouble: Trouble::default(),
+            recovery: RecoveryState::default(),
             actions: Vec::new(),
             now: Duration::ZERO,
             sizes,
@@ -180,13 +180,13 @@ impl Supervisor {
         (shuffled, widest)
     }
 
-    /// Keeps away from workers that have been trouble for this query, unless there is no other way.
-    fn place(&self, demand: &Demand, cluster: &mut dyn Cluster) -> Result<Solution, Unplaceable> {
-        if self.trouble.shunned.is_empty() {
+    /// Keeps away from workers that this query has excluded, unless there is no other way.
+    fn place(&self, demand: &PlacementRequest, cluster: &mut dyn Cluster) -> Result<Solution, Unplaceable> {
+        if self.recovery.excluded.is_empty() {
             return cluster.place(demand);
         }
-        let avoid = [demand.avoid, &self.trouble.shunned].concat();
-        cluster.place(&Demand { avoid: &avoid, ..*demand }).or_else(|_| cluster.place(demand))
+        let avoid = [demand.avoid, &self.recovery.excluded].concat();
+        cluster.place(&PlacementRequest { avoid: &avoid, ..*demand }).or_else(|_| cluster.place(demand))
     }
 
     fn start_instances(&mut self, id: FragmentId, instances: Vec<Instance>, cluster: &mut dyn Cluster) {
@@ -277,13 +277,13 @@ impl Supervisor {
         let Fragment { name, partitioning, program, .. } = self.graph.fragment(id);
         let accepted = self.attempts.accepted(&self.stages[id.index()].roots);
         let is_pruned = matches!(partitioning, Partitioning::Buckets { buckets: BucketSet::Only(_), .. });
-        let is_cut =
+        let is_split =
             accepted.iter().any(|(id, _)| !self.attempts[*id].task.assignment.skew_splits.is_empty());
         for (input, sources) in self.input_sources(id).expect("its inputs are complete").iter().enumerate() {
             let Some(sources) = sources else { continue };
             let mut received = accepted.iter().map(|(_, output_stats)| output_stats.received[input]);
             let is_exact = if program.inputs[input].is_partitioned() {
-                let is_repeated = is_cut && *program.split_by(input) == SplitBy::Repeat;
+                let is_repeated = is_split && *program.split_by(input) == SplitBy::Repeat;
                 let received: u64 = received.sum();
                 (is_pruned || received >= sources.rows) && (is_repeated || received <= sources.rows)
             } else {
@@ -312,11 +312,11 @@ pub(crate) fn demand<'a>(
     ns_per_row: f64,
     work: &'a [Work],
     prefer: &'a [WorkerId],
-) -> Demand<'a> {
+) -> PlacementRequest<'a> {
     let group = match fragment.partitioning {
         Partitioning::Buckets { group, .. } if !work.is_empty() => Some(group),
         _ => None,
     };
     let reread = fragment.program.split.as_ref().map(|_| (fragment.reread_ns_per_row / ns_per_row) as f32);
-    Demand { work, group, prefer, avoid: &[], reread }
+    PlacementRequest { work, group, prefer, avoid: &[], reread }
 }

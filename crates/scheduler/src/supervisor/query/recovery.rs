@@ -1,4 +1,18 @@
-//! One query, when things fail: retry what was lost, hedge what is late, and give up within bounds.
+//! What a query does about attempts that fail or are late.
+//!
+//! A *retry* replaces an attempt that has failed. A *hedge* runs beside one that may yet finish, because its worker
+//! is *suspected* (it has stopped answering probes) or because it is a *straggler* (its siblings finished long ago).
+//!
+//! ```text
+//! the failure lies with   the supervisor
+//! the query               fails the query: it would fail anywhere
+//! the worker              retries on other replicas, or in place if only its lease may have lapsed
+//! an input                decides whether reader or producer is at fault (`lost_output`)
+//! ```
+//!
+//! Invariants: an assignment that is not covered has a running attempt or is listed in `RecoveryState::unplaced`, so
+//! none is forgotten. Every wait and every chain of retries has a bound in `tuning::recovery`, after which the query
+//! fails with 58000.
 
 use std::time::Duration;
 
@@ -9,24 +23,24 @@ use super::deaths::Death;
 use crate::placement::{Instance, Unplaceable};
 use crate::supervisor::attempts::{Attempt, State};
 use crate::supervisor::{
-    Cause, Cluster, Demand, HedgeReason, InputSources, Role, Supervisor, Task, cost, query,
+    Cause, Cluster, HedgeReason, InputSources, PlacementRequest, Role, Supervisor, Task, cost, query,
 };
 use crate::tuning::hedging::HEDGES_OF_ONE_ATTEMPT_MAX;
 use crate::tuning::recovery::{
-    ATTEMPTS_MAX, FAILING_FOR_MAX, QUIET_SPELL, RETRY_PAUSE, TRIES_MAX, WAIT_FOR_WORKERS_MAX,
+    ATTEMPTS_MAX, FAILING_FOR_MAX, FAILURE_FREE_MIN, RETRY_PAUSE, TRIES_MAX, WAIT_FOR_WORKERS_MAX,
 };
 
 /// What has gone wrong in this query so far.
 #[derive(Default)]
-pub(super) struct Trouble {
+pub(super) struct RecoveryState {
     /// The workers that were blamed for exchanges that failed.
-    pub shunned: Vec<WorkerId>,
-    /// Attempts that are out and could not be given replacements yet, each with the time of its next try.
-    /// One that waits for a relay, and not for workers, is due at once.
+    pub excluded: Vec<WorkerId>,
+    /// Failed attempts that could not be given replacements yet, each with the time of its next try.
+    /// One that waits for a relay, and not for workers, is tried again at the next tick.
     unplaced: Vec<(AttemptId, Duration)>,
     /// While, at every tick, something has had nowhere to run.
-    stuck: Option<Spell>,
-    failing: Option<Spell>,
+    stuck: Option<Streak>,
+    failing: Option<Streak>,
     /// Readers that could not read from a worker that has not been blamed for it yet.
     pub complaints: Vec<(AttemptId, WorkerId)>,
     /// The result that the coordinator has failed to read once.
@@ -36,28 +50,28 @@ pub(super) struct Trouble {
     last_error: Option<Error>,
 }
 
-/// A stretch of time over which something kept happening.
+/// A stretch of time over which the same problem kept recurring.
 #[derive(Clone, Copy)]
-struct Spell {
+struct Streak {
     since: Duration,
     last_seen: Duration,
 }
 
 impl Supervisor {
     pub(super) fn tick(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
-        for (id, due) in std::mem::take(&mut self.trouble.unplaced) {
-            if self.attempts[id].state != State::Out {
+        for (id, retry_at) in std::mem::take(&mut self.recovery.unplaced) {
+            if self.attempts[id].state != State::Superseded {
                 continue;
             }
-            match self.now >= due {
+            match self.now >= retry_at {
                 true => self.retry(id, &[], cluster)?,
-                false => self.trouble.unplaced.push((id, due)),
+                false => self.recovery.unplaced.push((id, retry_at)),
             }
         }
         self.lose_lapsed_outputs(cluster)?;
         self.start_ready_stages(cluster)?;
-        if self.trouble.unplaced.iter().all(|(_, due)| *due <= self.now) {
-            self.trouble.stuck.take_if(|stuck| stuck.last_seen < self.now);
+        if self.recovery.unplaced.iter().all(|(_, retry_at)| *retry_at <= self.now) {
+            self.recovery.stuck.take_if(|stuck| stuck.last_seen < self.now);
         }
         for id in self.attempts.ids() {
             if let Some(why) = self.reason_to_hedge(id, cluster) {
@@ -73,8 +87,8 @@ impl Supervisor {
         failure: Failure,
         cluster: &mut dyn Cluster,
     ) -> Result<()> {
-        self.trouble.failing.take_if(|failing| self.now - failing.last_seen > QUIET_SPELL);
-        let failing = self.trouble.failing.get_or_insert(Spell { since: self.now, last_seen: self.now });
+        self.recovery.failing.take_if(|failing| self.now - failing.last_seen > FAILURE_FREE_MIN);
+        let failing = self.recovery.failing.get_or_insert(Streak { since: self.now, last_seen: self.now });
         failing.last_seen = self.now;
         match failure {
             Failure::Query(error) => Err(error),
@@ -82,7 +96,7 @@ impl Supervisor {
                 Err(self.give_up(self.attempts[id].task.fragment, "its attempts keep failing"))
             }
             Failure::Worker(error) => {
-                self.trouble.last_error = Some(error);
+                self.recovery.last_error = Some(error);
                 match self.may_have_lapsed(id, cluster) {
                     true => self.repeat(id, cluster),
                     false => self.replace(id, cluster),
@@ -96,7 +110,7 @@ impl Supervisor {
         if self.retire(id) { self.retry(id, &self.tried(id), cluster) } else { Ok(()) }
     }
 
-    /// For an attempt whose worker is not to blame. Anywhere else its share would be divided among many holders,
+    /// For an attempt whose worker is not to blame. Anywhere else its assignment would be divided among many workers,
     /// and every reader would have to dial them all.
     pub(super) fn repeat(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
         let Attempt { worker, task, .. } = &self.attempts[id];
@@ -114,14 +128,14 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Ends an attempt, and says whether its share now needs another.
+    /// Ends an attempt, and says whether its assignment now needs another.
     fn retire(&mut self, id: AttemptId) -> bool {
-        self.attempts.end(id, State::Out, &mut self.actions);
+        self.attempts.end(id, State::Superseded, &mut self.actions);
         if !self.attempts[id].replacements.is_empty() {
             return false;
         }
         let is_running = |parent: &AttemptId| self.attempts[*parent].state == State::Running;
-        let hedged = self.attempts.line(id).filter_map(|attempt| attempt.parent).find(is_running);
+        let hedged = self.attempts.lineage(id).filter_map(|attempt| attempt.parent).find(is_running);
         if let Some(hedged) = hedged {
             // The hedge is off, not the query: the attempt that was hedged may yet finish.
             self.attempts.drop_replacements(hedged, &mut self.actions);
@@ -130,7 +144,7 @@ impl Supervisor {
     }
 
     fn has_tries_left(&self, id: AttemptId) -> bool {
-        self.attempts.line(id).count() < TRIES_MAX && self.attempts.len() < ATTEMPTS_MAX
+        self.attempts.lineage(id).count() < TRIES_MAX && self.attempts.len() < ATTEMPTS_MAX
     }
 
     fn retry(&mut self, id: AttemptId, avoid: &[WorkerId], cluster: &mut dyn Cluster) -> Result<()> {
@@ -139,13 +153,13 @@ impl Supervisor {
             return Err(self.give_up(fragment, "every worker that was tried has failed it"));
         }
         let Some(input_sources) = self.current_input_sources(id) else {
-            self.trouble.unplaced.push((id, self.now));
+            self.recovery.unplaced.push((id, self.now));
             return Ok(());
         };
         match self.place_again(id, avoid, cluster) {
             Ok(instances) => self.start_replacements(Cause::Retry { of: id }, id, instances, &input_sources),
             Err(unplaceable) => {
-                self.trouble.unplaced.push((id, self.now + RETRY_PAUSE));
+                self.recovery.unplaced.push((id, self.now + RETRY_PAUSE));
                 self.wait_for_workers(fragment, unplaceable)?;
             }
         }
@@ -165,7 +179,7 @@ impl Supervisor {
         }
         let progress = &self.stages[attempt.task.fragment.index()].progress;
         let is_first = attempt.parent.is_none();
-        (is_first && progress.is_lagging(self.now - attempt.started, attempt.task.cost_us))
+        (is_first && progress.is_straggler(self.now - attempt.started, attempt.task.cost_us))
             .then_some(HedgeReason::Straggler)
     }
 
@@ -181,7 +195,7 @@ impl Supervisor {
     }
 
     fn tried(&self, id: AttemptId) -> Vec<WorkerId> {
-        self.attempts.line(id).map(|attempt| attempt.worker).collect()
+        self.attempts.lineage(id).map(|attempt| attempt.worker).collect()
     }
 
     fn place_again(
@@ -196,12 +210,13 @@ impl Supervisor {
             let work = cost::work_in(&stage.work, &task.assignment);
             let (fragment, ns_per_row) =
                 (self.graph.fragment(task.fragment), self.sizes.ns_per_row[task.fragment.index()]);
-            let demand = Demand { avoid, ..query::demand(fragment, ns_per_row, &work, &stage.prefer) };
+            let demand =
+                PlacementRequest { avoid, ..query::demand(fragment, ns_per_row, &work, &stage.prefer) };
             return Ok(self.place(&demand, cluster)?.instances);
         };
         // The other worker at its crossing already has connections to the same sources and readers.
         let prefer = &stage.summary.grids[input].expect("a relay's input has a grid").crossing(row, column);
-        let anywhere = Demand { work: &[], group: None, prefer, avoid, reread: None };
+        let anywhere = PlacementRequest { work: &[], group: None, prefer, avoid, reread: None };
         let worker = self.place(&anywhere, cluster)?.instances[0].worker;
         Ok(vec![Instance { worker, assignment: task.assignment.clone(), cost_us: task.cost_us }])
     }
@@ -225,7 +240,7 @@ impl Supervisor {
 
     /// An error once the wait has been too long.
     pub(super) fn wait_for_workers(&mut self, fragment: FragmentId, unplaceable: Unplaceable) -> Result<()> {
-        let stuck = self.trouble.stuck.get_or_insert(Spell { since: self.now, last_seen: self.now });
+        let stuck = self.recovery.stuck.get_or_insert(Streak { since: self.now, last_seen: self.now });
         stuck.last_seen = self.now;
         if self.now - stuck.since < WAIT_FOR_WORKERS_MAX {
             return Ok(());
@@ -242,7 +257,7 @@ impl Supervisor {
     pub(super) fn give_up(&self, fragment: FragmentId, why: &str) -> Error {
         let name = &self.graph.fragment(fragment).name;
         let last =
-            self.trouble.last_error.as_ref().map_or(String::new(), |error| format!(" (last: {error})"));
+            self.recovery.last_error.as_ref().map_or(String::new(), |error| format!(" (last: {error})"));
         Code::Unavailable
             .error(format!("cannot run fragment {name}: {why}{last}; see system.workers, and try again"))
     }

@@ -1,4 +1,10 @@
 //! The phase in which a stage's relays run, between its placement and its own instances.
+//!
+//! A *relay* is an attempt that collects rows from one row of producers for one column of readers (`grid` draws it).
+//! Relays are retried and hedged like any attempt.
+//!
+//! Invariant: a reader starts only when every relay of its column is covered, and reads exactly the accepted ones. A
+//! replacement keeps the column of the root that it descends from, wherever it runs, since that column has its rows.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,7 +14,7 @@ use berth_types::{Assignment, AttemptId, FragmentId, WorkerId};
 use crate::placement::Instance;
 use crate::supervisor::grid::Grid;
 use crate::supervisor::stage::Progress;
-use crate::supervisor::{Cause, Cluster, Demand, InputSources, Role, Sources, Supervisor, Task};
+use crate::supervisor::{Cause, Cluster, InputSources, PlacementRequest, Role, Sources, Supervisor, Task};
 
 /// What each column of a grid has collected, for the columns that have readers.
 pub(super) type Columns = BTreeMap<usize, Arc<Sources>>;
@@ -60,7 +66,7 @@ impl Supervisor {
     }
 
     fn relay_site(&self, prefer: &[WorkerId], cluster: &mut dyn Cluster) -> Option<WorkerId> {
-        let anywhere = Demand { work: &[], group: None, prefer, avoid: &[], reread: None };
+        let anywhere = PlacementRequest { work: &[], group: None, prefer, avoid: &[], reread: None };
         Some(self.place(&anywhere, cluster).ok()?.instances[0].worker)
     }
 
@@ -77,7 +83,7 @@ impl Supervisor {
         relayed
     }
 
-    /// The feeds for a replacement of `id`. Its column's relays may have been replaced since it started, and
+    /// The input sources for a replacement of `id`. Its column's relays may have been replaced since it started, and
     /// while one is being replaced there are none.
     pub(super) fn current_input_sources(&self, id: AttemptId) -> Option<InputSources> {
         let task = &self.attempts[id].task;
@@ -85,7 +91,7 @@ impl Supervisor {
         if task.role != Role::Fragment || !stage.has_lost_a_relay {
             return Some(task.input_sources.clone());
         }
-        let first_worker = self.attempts.line(id).last().expect("a line has a root").worker;
+        let first_worker = self.attempts.lineage(id).last().expect("a lineage has a root").worker;
         let input_source = |(input, grid): (usize, &Option<Grid>)| {
             let Some(grid) = grid else { return Some(task.input_sources[input].clone()) };
             let column = (input, grid.column_of(first_worker));
@@ -100,7 +106,7 @@ impl Supervisor {
     /// A relay's input, and its column in that input's grid.
     fn column(&self, relay: AttemptId) -> (usize, usize) {
         let Role::Relay { input, column, .. } = self.attempts[relay].task.role else {
-            unreachable!("a body among relays")
+            unreachable!("an instance among relays")
         };
         (input, column)
     }

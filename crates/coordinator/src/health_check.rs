@@ -19,12 +19,12 @@ const TRY_EVERY: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(5);
 
 /// Why the last try failed, if it did.
-pub struct Pulse(Mutex<Option<Error>>);
+pub struct HealthCheck(Mutex<Option<Error>>);
 
-impl Pulse {
-    pub fn start(planners: Arc<Planners>, compute: Handle) -> Arc<Pulse> {
-        let pulse = Arc::new(Pulse(Mutex::default()));
-        let kept = pulse.clone();
+impl HealthCheck {
+    pub fn start(planners: Arc<Planners>, compute: Handle) -> Arc<HealthCheck> {
+        let health_check = Arc::new(HealthCheck(Mutex::default()));
+        let kept = health_check.clone();
         tokio::spawn(async move {
             loop {
                 let suspected = |_| Code::Busy.error(format!("it had no answer in {ANSWER_WITHIN:?}"));
@@ -34,7 +34,7 @@ impl Pulse {
                 sleep(TRY_EVERY).await;
             }
         });
-        pulse
+        health_check
     }
 
     pub fn check(&self) -> Result<()> {

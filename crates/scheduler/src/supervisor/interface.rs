@@ -1,4 +1,5 @@
-//! What a supervisor is told, what it may ask, and what it orders.
+//! A supervisor's interface: the [`Event`]s that it is told, the [`Cluster`] that it may ask, and the [`Action`]s
+//! that it returns.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,13 +18,13 @@ pub trait Cluster {
     fn is_suspected(&self, worker: WorkerId) -> bool;
     /// Its lease from this coordinator may have run out within this time, and its outputs with it.
     fn may_have_lapsed(&self, worker: WorkerId, within: Duration) -> bool;
-    fn place(&mut self, demand: &Demand) -> Result<Solution, Unplaceable>;
+    fn place(&mut self, demand: &PlacementRequest) -> Result<Solution, Unplaceable>;
     /// Takes from a budget that all queries share, so that hedging never becomes a storm.
     fn may_hedge(&mut self, why: HedgeReason, cost_us: u64) -> bool;
 }
 
 /// Work that is to be placed on workers.
-pub struct Demand<'a> {
+pub struct PlacementRequest<'a> {
     pub work: &'a [Work],
     /// Whose replicas the partitions are. With none, any worker will do, and those in `prefer` come first.
     pub group: Option<GroupId>,
@@ -108,7 +109,7 @@ pub enum Role {
     },
 }
 
-/// One for each input of a body, with none for a scan. A relay has one.
+/// One for each input of a fragment, with none for a scan. A relay has one.
 pub type InputSources = Arc<[Option<Arc<Sources>>]>;
 
 /// The attempts that a reader must read, and no others. Attempts without rows are left out.
@@ -147,7 +148,7 @@ pub enum HedgeReason {
     Forced,
 }
 
-impl Demand<'_> {
+impl PlacementRequest<'_> {
     /// Solves it for these workers. `map` gives a group's bucket map at the query's version.
     pub fn place<'m>(
         &self,
@@ -157,11 +158,11 @@ impl Demand<'_> {
         policy: Policy,
         seed: u64,
     ) -> Result<Solution, Unplaceable> {
-        let Demand { work, group, prefer, avoid, reread } = *self;
+        let PlacementRequest { work, group, prefer, avoid, reread } = *self;
         let none = BTreeMap::new();
         let home = group.map_or(Home::Anywhere { prefer }, |group| Home::Replicas {
             map: map(group),
-            extra: if policy.uses_read_replicas { read_replicas.extra(group) } else { &none },
+            read_replicas: if policy.uses_read_replicas { read_replicas.of(group) } else { &none },
         });
         place(&Problem { work, home, workers, avoid, reread, fixed_cost_us: FIXED_COST_US, policy, seed })
     }

@@ -1,6 +1,6 @@
-//! Bodies as arithmetic in which any lost, repeated or misrouted row changes the answer.
+//! Fragments as arithmetic in which any lost, repeated or misrouted row changes the answer.
 //!
-//! A partitioned body is a join: each row of a driving input is multiplied by a hash of the other inputs'
+//! A partitioned fragment is a join: each row of a driving input is multiplied by a hash of the other inputs'
 //! rows in its partition, and by a hash of the broadcast ones. The products are added up, so any exact cover gives
 //! the same sum. An attempt spreads its sum over rows at random, so no two attempts can be mixed.
 
@@ -14,7 +14,7 @@ use rand::prelude::*;
 use super::{Query, Role};
 use crate::rows::{Number, Row, sum};
 
-/// One run of a fragment's body.
+/// One run of a fragment.
 pub fn run(query: &Query, id: FragmentId, inputs: &[Vec<Row>], random: &mut StdRng) -> Vec<Row> {
     let with = |role| {
         query.roles[id.index()].iter().zip(inputs).filter(move |(r, _)| **r == role).map(|(_, rows)| rows)
