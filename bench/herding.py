@@ -1,9 +1,9 @@
 """Herding, on a running cluster: Berth's placement beside the naive ones.
 
-burst    150 queries at once through 3 coordinators on 600 workers, and each worker's work
-guests   a bucket that becomes popular gains copies, and gives them up
-latency  arrivals at a fixed rate on workers with a core each, and with one at a tenth of its speed
-width    what using every worker costs a busy cluster, and gains an idle one
+burst          150 queries at once through 3 coordinators on 600 workers, and each worker's work
+read_replicas  a bucket that becomes popular gains copies, and gives them up
+latency        arrivals at a fixed rate on workers with a core each, and with one at a tenth of its speed
+width          what using every worker costs a busy cluster, and gains an idle one
 """
 
 import contextlib
@@ -24,8 +24,8 @@ CLIENTS = 150
 POLICIES = {
     "least loaded": {"replica_choice": "least_loaded", "read_replicas": "off", "skew_splitting": "off"},
     "random": {"replica_choice": "random", "read_replicas": "off", "skew_splitting": "off"},
-    "ledger, no guests": {"read_replicas": "off"},
-    "ledger": {},
+    "tracked, no read replicas": {"read_replicas": "off"},
+    "tracked": {},
 }
 CPU = "berth_instance_cpu_seconds_total"
 ROWS = "berth_scanned_rows_total"
@@ -64,16 +64,16 @@ def work_of(cluster, action) -> Work:
     return Work(*(lab.per_worker(cluster, CPU, ROWS, INSTANCES) - before), seconds)
 
 
-def best_possible(reads: Counter, holders: dict[int, list[str]]) -> float:
-    """A lower bound for the busiest worker: the reads of the most crowded set of buckets, over its holders."""
+def best_possible(reads: Counter, voters: dict[int, list[str]]) -> float:
+    """A lower bound for the busiest worker: the reads of the most crowded set of buckets, over its voters."""
     reads, best = dict(reads), 0.0
     while reads:
         loads = Counter()
         for bucket, count in reads.items():
-            loads.update(dict.fromkeys(holders[bucket], count))
+            loads.update(dict.fromkeys(voters[bucket], count))
         best = max(best, sum(reads.values()) / len(loads))
         lightest = min(loads, key=loads.get)
-        reads = {bucket: count for bucket, count in reads.items() if lightest not in holders[bucket]}
+        reads = {bucket: count for bucket, count in reads.items() if lightest not in voters[bucket]}
     return float(np.ceil(best))
 
 
@@ -82,9 +82,9 @@ def busiest_over_mean(work: np.ndarray) -> float:
 
 
 def burst(cluster, clients, options) -> None:
-    holders = defaultdict(list)
+    voters = defaultdict(list)
     for bucket, worker in cluster.sql("SELECT bucket, worker FROM system.replicas WHERE table_name = 'facts'"):
-        holders[bucket].append(worker)
+        voters[bucket].append(worker)
     lookups = [[popular_keys() for _ in range(CLIENTS)] for _ in range(options.rounds)]
     rows = []
     for name, settings in options.policies.items():
@@ -97,8 +97,8 @@ def burst(cluster, clients, options) -> None:
         copies, over_best = (round(cluster.coordinators[0].metric("berth_read_replicas")), [])
         for keys in lookups:
             runs = work_of(cluster, lambda: clients.send(at_once([lookup(each) for each in keys]))).instances
-            reads = Counter(lab.bucket_of(np.concatenate(keys), len(holders)).tolist())
-            over_best.append(runs.max() / best_possible(reads, holders))
+            reads = Counter(lab.bucket_of(np.concatenate(keys), len(voters)).tolist())
+            over_best.append(runs.max() / best_possible(reads, voters))
         rows.append(
             {
                 "policy": name,
@@ -106,7 +106,7 @@ def burst(cluster, clients, options) -> None:
                 "busiest / mean, rows": busiest_over_mean(scanned),
                 "worst round": busiest_over_mean(trials[-1].rows),
                 "instances a query": round(instances.sum() / CLIENTS),
-                "guests": 0 if settings.get("read_replicas") == "off" else copies,
+                "read replicas": 0 if settings.get("read_replicas") == "off" else copies,
                 "p95 s": np.percentile(seconds, 95),
                 "popular buckets: busiest / best": float(np.mean(over_best)),
                 "popular buckets, each round": over_best,
@@ -125,10 +125,10 @@ def draw_burst(figure, rows: list[dict]) -> None:
     axes.legend()
 
 
-def guests(cluster, clients, options) -> None:
+def read_replicas(cluster, clients, options) -> None:
     rows, began = [], time.monotonic()
     for phase, settings, periods in [
-        ("popular, guests off", {"read_replicas": "off"}, 2),
+        ("popular, read replicas off", {"read_replicas": "off"}, 2),
         ("idle", {}, 10),
         ("popular", {}, 6),
         ("idle", {}, 14),
@@ -142,18 +142,18 @@ def guests(cluster, clients, options) -> None:
                 {
                     "s": round(time.monotonic() - began),
                     "phase": phase,
-                    "guests": round(cluster.coordinators[0].metric("berth_read_replicas")),
+                    "read replicas": round(cluster.coordinators[0].metric("berth_read_replicas")),
                     "workers used": int((work.instances > 0).sum()),
                     "queries a second": len(work.seconds) // 2,
                 }
             )
-    lab.report(options.out, "herding-guests", rows, draw_guests)
+    lab.report(options.out, "herding-read-replicas", rows, draw_read_replicas)
 
 
-def draw_guests(figure, rows: list[dict]) -> None:
-    for axes, column in zip(figure.subplots(2, sharex=True), ["guests", "queries a second"]):
+def draw_read_replicas(figure, rows: list[dict]) -> None:
+    for axes, column in zip(figure.subplots(2, sharex=True), ["read replicas", "queries a second"]):
         axes.step([row["s"] for row in rows], [row[column] for row in rows])
-        axes.set(xlabel="seconds (in the first busy spell, guests are chosen but not used)", ylabel=column)
+        axes.set(xlabel="seconds (in the first busy period, read replicas are chosen but not used)", ylabel=column)
         axes.label_outer()
 
 
@@ -185,7 +185,7 @@ def latency(cluster, clients, options) -> None:
     for _ in range(options.rounds):
         schedule = arrivals(4)
         for name, settings in options.policies.items():
-            clients.use(settings | {"hedging": options.racing})
+            clients.use(settings | {"hedging": options.hedging})
             for is_slow in (False, True):
                 with slowed(options.slow_pid or cluster.workers[-1].pid) if is_slow else contextlib.nullcontext():
                     clients.send(arrivals(options.settle), options.settle)
@@ -237,14 +237,14 @@ def width(cluster, clients, options) -> None:
 
 
 def main() -> None:
-    experiments = {experiment.__name__: experiment for experiment in (burst, guests, latency, width)}
+    experiments = {experiment.__name__: experiment for experiment in (burst, read_replicas, latency, width)}
     parser = lab.arguments(__doc__)
     parser.add_argument("experiments", nargs="+", choices=experiments)
     parser.add_argument("--rows", type=int, default=10_000_000)
     parser.add_argument("--load", type=float, default=0.6, help="latency: the part of the highest rate to send")
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--settle", type=float, default=6, help="latency: seconds from a change until it is measured")
-    parser.add_argument("--racing", choices=["auto", "off"], default="auto")
+    parser.add_argument("--hedging", choices=["auto", "off"], default="auto")
     parser.add_argument("--slow-pid", type=int, help="latency with --url: a worker on this host, pinned to a core")
     options = parser.parse_args()
     if options.url and "latency" in options.experiments and not options.slow_pid:

@@ -1,4 +1,4 @@
-"""Skew, on a running cluster: one bucket at 50 times the rest, cut and uncut, beside even data of the same size.
+"""Skew, on a running cluster: one bucket at 50 times the rest, split and unsplit, beside even data of the same size.
 
 Each worker has a core of its own and about 14 buckets. Every answer is compared with DuckDB's.
 """
@@ -86,14 +86,14 @@ def rows_as_text(rows: list[tuple]) -> list[list[str]]:
     return sorted([str(value) for value in row] for row in rows)
 
 
-def measure(connection, sql: str, cutting: str, answers: dict) -> tuple[float, float]:
+def measure(connection, sql: str, splitting: str, answers: dict) -> tuple[float, float]:
     """The query's seconds, and its slowest instance's CPU seconds."""
-    connection.execute(f"SET berth.skew_splitting = '{cutting}'; SET berth.read_replicas = {cutting != 'off'}")
+    connection.execute(f"SET berth.skew_splitting = '{splitting}'; SET berth.read_replicas = {splitting != 'off'}")
     began = time.monotonic()
     rows = connection.execute(sql).fetchall()
     seconds = time.monotonic() - began
     assert rows_as_text(rows) == answers.setdefault(sql, rows_as_text(rows)), (
-        f"a wrong answer with cutting {cutting}: {sql}"
+        f"a wrong answer with splitting {splitting}: {sql}"
     )
     return seconds, connection.execute(SLOWEST, ["%fragments%" if sql.startswith("SUBMIT") else sql]).fetchone()[
         0
@@ -103,25 +103,25 @@ def measure(connection, sql: str, cutting: str, answers: dict) -> tuple[float, f
 def compare(connection, name: str, shape: str, answers: dict, rounds: int) -> dict:
     cases = [("even", "auto"), (shape, "auto"), (shape, "off")]
     connection.execute(f"SET berth.join = '{'shuffle' if name.startswith('shuffle') else 'auto'}'")
-    run = lambda shape, cutting: measure(connection, statement(name, shape), cutting, answers)
+    run = lambda shape, splitting: measure(connection, statement(name, shape), splitting, answers)
     # These teach the coordinator the costs, and fill the caches.
     for case in 2 * cases[:2]:
         run(*case)
-    even, cut, uncut = np.median([[run(*case) for case in cases] for _ in range(rounds)], axis=0)
+    even, split, unsplit = np.median([[run(*case) for case in cases] for _ in range(rounds)], axis=0)
     return {
         "query": name,
         "bucket": shape,
         "even, s": even[0],
-        "cut / even": cut[0] / even[0],
-        "uncut / even": uncut[0] / even[0],
+        "split / even": split[0] / even[0],
+        "unsplit / even": unsplit[0] / even[0],
         "slowest instance, CPU s: even": even[1],
-        "cut": cut[1],
-        "uncut": uncut[1],
+        "split": split[1],
+        "unsplit": unsplit[1],
     }
 
 
 def warm_up(connection, shape: str, answers: dict) -> None:
-    """A bucket gains guests as it pays for them, which one that dashboards read has done long ago."""
+    """A bucket gains read replicas as it pays for them, which one that dashboards read has done long ago."""
     connection.execute("SET berth.join = 'auto'")
     began = time.monotonic()
     while time.monotonic() - began < WARM_UP_S:
@@ -132,7 +132,7 @@ def warm_up(connection, shape: str, answers: dict) -> None:
 def draw(figure, rows: list[dict]) -> None:
     figure.set_figheight(10)
     axes = figure.subplots()
-    for shift, column in [(-0.2, "uncut / even"), (0.2, "cut / even")]:
+    for shift, column in [(-0.2, "unsplit / even"), (0.2, "split / even")]:
         axes.barh(np.arange(len(rows)) + shift, [row[column] for row in rows], 0.4, label=column.split()[0])
     axes.axvline(1.5, color="grey", linestyle=":")
     labels = [f"{row['query']}, {row['bucket']}" for row in rows]
@@ -146,9 +146,9 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=60_000_000)
     parser.add_argument("--rounds", type=int, default=5)
     parser.add_argument(
-        "--no-duckdb", action="store_true", help="for data too large for it: compare cut and uncut answers only"
+        "--no-duckdb", action="store_true", help="for data too large for it: compare split and unsplit answers only"
     )
-    parser.add_argument("--query-memory", default="auto", help="an uncut join holds half of the large bucket")
+    parser.add_argument("--query-memory", default="auto", help="an unsplit join holds half of the large bucket")
     options = parser.parse_args()
     with lab.cluster(options, workers=24, coordinators=1) as cluster:
         if not (saved := cluster.dir / "answers.json").exists():

@@ -28,6 +28,9 @@ rewritten, so its older entries need this table.
 | holder (of a bucket), newcomer, guest | voter, learner, read replica |
 | swap, turn, doubt | compare-and-swap, lock queue, in-doubt outcome |
 | floor | GC watermark |
+| team | copyset |
+| lane, turn (of planners) | pool, slot |
+| shunned | excluded |
 | check-in, assignment (its reply) | heartbeat, desired state |
 | crates `plan`, `engine`, `transport`, `keeper` | `types`, `exec` and `sql`, `rpc`, `controller` |
 | crates `placement`, `supervisor` | `scheduler` |

@@ -81,7 +81,7 @@ def fill(cluster, db):
         db.execute(f"INSERT INTO ticks VALUES ({n}, 'tick')")
     for worker in cluster.workers:
         wait_until(lambda: worker.metric("berth_links") == worker.metric("berth_replicas"), "compaction")
-    # The keeper looks every five seconds whether a checkpoint is due.
+    # The controller looks every five seconds whether a checkpoint is due.
     time.sleep(7)
 
     # The nodes are killed before they compact or collect any of this.

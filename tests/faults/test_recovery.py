@@ -16,7 +16,7 @@ import machines
 from clients import STYLES
 from cluster import fill, total, wait_until
 
-# Ten seconds or so of CPU, in the fragments that read the relays and the pieces.
+# Ten seconds or so of CPU, in the fragments that read the relays and the skew splits.
 ROWS, KEYS = 60_000, 6
 SLOW_JOIN = "SELECT count(*) FROM pairs a JOIN pairs b ON a.k = b.k AND (a.n + b.n) % 2 = 0"
 SLOW_JOINS = {
@@ -60,7 +60,7 @@ def test_an_outer_join_to_a_hot_key_outlives_the_holder_of_a_piece(start_cluster
         running = (
             f"SELECT worker FROM system.instances WHERE fragment = '{stage}' AND skew_splits > 0 AND state = 'running'"
         )
-        [(name,), *_] = wait_until(lambda: cluster.sql(running), "a piece")
+        [(name,), *_] = wait_until(lambda: cluster.sql(running), "a skew split")
         cluster.node(name).kill()
         assert not answer.done(), "the loss came too late to matter"
         assert answer.result() == [(10_000, 8_001)]
@@ -83,7 +83,7 @@ def test_a_lost_output_is_made_again_before_its_reader_starts(start_cluster):
         try:
             [(fragment, holder), *_] = wait_until(lambda: scans("state = 'done' AND rows = 7"), "a scan")
             cluster.node(holder).kill()
-            wait_until(lambda: scans(f"fragment = '{fragment}' AND cause = 'retry'"), "the scan to be redone", 20)
+            wait_until(lambda: scans(f"fragment = '{fragment}' AND cause = 'retry'"), "the scan to be retried", 20)
         finally:
             db.cancel()
 
@@ -141,7 +141,7 @@ def test_a_query_outlives_the_lapse_of_all_its_leases(start_cluster):
         assert answer.result() == [(KEYS * (ROWS // KEYS) ** 2 // 2,)]
     assert sum(node.metric("berth_expired_queries_total") for node in cluster.workers) > 20
     [(instances, retries)] = cluster.sql("SELECT instances, retries FROM system.queries ORDER BY retries DESC LIMIT 1")
-    assert retries < 2 * instances, "each share was divided among its other holders"
+    assert retries < 2 * instances, "each assignment was divided among its other voters"
 
 
 @pytest.mark.root

@@ -35,7 +35,7 @@ TABLES = {
         " FROM range(500) t(i)",
     ),
 }
-# The first changes nothing. The others cut every bucket that may be cut, and make workers fetch every output.
+# The first changes nothing. The others split every bucket that may be split, and make workers fetch every output.
 SETTINGS = [[], ["berth.skew_splitting = always"], ["berth.skew_splitting = always", "berth.inline_bytes = 0"]]
 
 
