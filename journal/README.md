@@ -56,6 +56,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 ## Testing
 
 - [The baseline](baseline.md): the commit that later figures are compared with.
+- [Earlier builds](earlier-builds.md): the measurements that later ones replaced, and the run on 600 separate machines.
 - [The history workload](history-workload.md): checking answers that change, on data that no reference can hold.
 - [Build time](build-time.md): why the demo is not optimised.
 - [Simulation](simulation.md): the query protocol under faults, on one thread and by seed.

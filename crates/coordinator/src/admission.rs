@@ -86,7 +86,7 @@ impl Permit {
         self.priority.urgency(self.admission.began.elapsed())
     }
 
-    /// So much of its estimated work has left the workers.
+    /// Notes that this much of the query's estimated work has finished.
     pub fn progress(&self, cost_us: u64) {
         self.admission.step(|state, now| state.queue.progress(now, self.ticket, cost_us));
     }

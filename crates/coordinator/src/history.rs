@@ -52,7 +52,7 @@ impl Tally {
         self.failed += u32::from(has_failed);
     }
 
-    /// As the second in which they ended, with the most queries that ran and that waited in it.
+    /// Makes the record of the second in which these queries ended, with the most that ran and waited in it.
     pub fn into_second(self, unix_s: u64, running: u32, waiting: u32) -> Second {
         Second { unix_s, times: self.bins().collect(), failed: self.failed, running, waiting }
     }

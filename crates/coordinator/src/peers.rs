@@ -18,7 +18,7 @@ const TELL_EVERY: Duration = Duration::from_millis(100);
 const TIMEOUT: Duration = Duration::from_millis(700);
 
 impl Coordinator {
-    /// Of all coordinators that answer, newest first. `viewer` sees only their own; None sees all.
+    /// The queries of all coordinators that answer, newest first. `viewer` sees only their own; None sees all.
     pub async fn queries(&self, viewer: Option<&str>, detail: Detail) -> Vec<QueryRecord> {
         let list = ListQueries { user: viewer.map(str::to_owned), detail };
         let mut queries = self.records.list(&list);
@@ -27,7 +27,7 @@ impl Coordinator {
         queries
     }
 
-    /// Of all coordinators that answer, newest first.
+    /// The queries of all coordinators that answer, newest first.
     pub async fn find_queries(&self, find: &FindQueries) -> Vec<QueryRecord> {
         let mut queries = self.records.find(find);
         queries.extend(self.ask_others(find).await.flatten());
@@ -36,7 +36,7 @@ impl Coordinator {
         queries
     }
 
-    /// A worker tells only the coordinator that gets its heartbeats.
+    /// The replicas that are being repaired. A worker tells only the coordinator that gets its heartbeats.
     pub(crate) async fn lagging(&self) -> HashSet<(WorkerId, ReplicaKey)> {
         self.ask_others(&ListLagging).await.flatten().chain(self.controller.lagging()).collect()
     }

@@ -25,7 +25,7 @@ const DECODED_OVER_ENCODED: u64 = 8;
 /// A query's graph, with all that can be prepared once for its many runs.
 pub struct Planned {
     pub graph: Arc<Graph>,
-    /// Of the result. Any column may be NULL, since an outer join or a union can belie a planner's promise.
+    /// The result's schema. Any column may be NULL, since an outer join or a union can belie a planner's promise.
     pub schema: SchemaRef,
     pub insert_into: Option<Arc<Table>>,
     /// Each fragment's program, encoded once for all of its attempts.
@@ -33,7 +33,7 @@ pub struct Planned {
     /// The result fragment's plan, if a coordinator may run it.
     pub merge: Option<Arc<FragmentPlan>>,
     pub costs: Costs,
-    /// With the rows that each had at the time.
+    /// The tables that it reads, with the rows that each had when it was planned.
     tables: Vec<(Arc<Table>, u64)>,
     is_reusable: bool,
 }

@@ -39,7 +39,8 @@ struct Bounds {
 /// An admitted query, and what it holds until its last row has been read.
 struct Admitted {
     execution: QueryExecution,
-    /// Only until the result is made. A worker holds that apart from any table, however long a cursor reads it.
+    /// The pin lasts only until the result is made. A worker keeps the result apart from any table, however long a
+    /// cursor reads it.
     pinned: Option<Pinned>,
 }
 
@@ -51,7 +52,7 @@ impl Coordinator {
             Duration::ZERO => limits.statement_timeout_max,
             asked => asked.min(limits.statement_timeout_max),
         };
-        // A child, so that cancelling the query by its id leaves its session alone.
+        // A child token, so that cancelling the query by its id leaves its session alone.
         let bounds =
             Bounds { cancel: request.cancel.child_token(), timeout, deadline: Instant::now() + timeout };
         let live = Arc::new(self.records.begin(&request.user, request.source.text(), bounds.cancel.clone()));
@@ -178,7 +179,7 @@ impl Coordinator {
         let permit = permit?;
         live.record().state = QueryState::Running;
 
-        // Only now, so that the version is no older than the admission.
+        // Pinned only now, so that the version is no older than the admission.
         let pinned = if planned.names_tables() { Some(self.catalog.pin().await?) } else { None };
         if let Some(pinned) = &pinned {
             snapshot = pinned.snapshot().as_edited(edits)?;

@@ -18,7 +18,7 @@ impl Shelf {
 }
 
 pub struct Recent<T> {
-    /// None is empty.
+    /// No shelf in it is empty.
     shelves: FxHashMap<Shelf, Contents<T>>,
     bytes: usize,
     bytes_max: usize,

@@ -91,7 +91,7 @@ pub struct Second {
     /// The queries that ended, counted by bins of their time, because percentiles cannot be added up.
     pub times: Vec<(u8, u32)>,
     pub failed: u32,
-    /// The most at any one look.
+    /// The most in any one sample of that second.
     pub running: u32,
     pub waiting: u32,
 }

@@ -22,7 +22,7 @@ pub struct Heartbeat {
     pub applied_stamp: Option<u64>,
     /// Replicas of its last desired state that it cannot serve yet.
     pub lagging: Vec<ReplicaKey>,
-    /// Then it does not become an active member again by a heartbeat.
+    /// If so, this heartbeat does not make the worker an active member again.
     pub has_failed_disk: bool,
 }
 call!(30, Bulk, Heartbeat => Result<HeartbeatReply>);

@@ -3,7 +3,7 @@
 use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, RecordBatch};
 use arrow::datatypes::DataType;
 
-/// Of these rows alone, not of the allocations that they share with others.
+/// The bytes of these rows alone, not of the allocations that they share with others.
 pub fn batch_bytes(batch: &RecordBatch) -> usize {
     let size = |column: &ArrayRef| match column.data_type() {
         DataType::Utf8View if column.as_string_view().data_buffers().is_empty() => 16 * column.len(),

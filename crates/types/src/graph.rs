@@ -76,7 +76,7 @@ pub struct Program {
     pub body: Bytes,
     pub inputs: Vec<Input>,
     pub output: Output,
-    /// Without one, no partition may be split.
+    /// `None` if no partition may be divided.
     pub split: Option<Split>,
 }
 

@@ -14,7 +14,7 @@ pub struct Link {
     pub parent: Head,
     /// How many commits `head` has. A link that compaction made spans many.
     pub height: u64,
-    /// The last of them.
+    /// The last of those commits.
     pub commit: CommitId,
     /// Made by compaction, from the empty head to a watermark. Nothing else up to its height is read again.
     pub compacted: bool,

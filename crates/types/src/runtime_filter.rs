@@ -103,7 +103,7 @@ impl Cutoff {
 pub struct KeySet {
     least: i64,
     span: u64,
-    /// A power of two of them.
+    /// Its length is a power of two.
     words: Box<[u64]>,
     /// The keys themselves, unless there are many.
     listed: Option<Box<[i64]>>,

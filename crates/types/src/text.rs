@@ -6,7 +6,7 @@ use arrow::array::{MAX_INLINE_VIEW_LEN, StringViewArray};
 /// Digits of pi. No text has these bytes, which are not UTF-8, so none can zero a product.
 const SALTS: [u64; 2] = [0xc0ac_29b7_c97c_50dd, 0xbe54_66cf_34e9_0c6c];
 
-/// Of the string that has this Arrow view. `long` gives its bytes, if the view does not hold them.
+/// The hash of the string that has this Arrow view. `long` gives its bytes, if the view does not hold them.
 #[inline]
 pub fn text_hash<'a>(view: u128, long: impl FnOnce() -> &'a [u8]) -> u64 {
     if view as u32 <= MAX_INLINE_VIEW_LEN {

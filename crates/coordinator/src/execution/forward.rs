@@ -31,7 +31,7 @@ impl Forwarder {
     }
 
     pub fn keep(&mut self, attempt: AttemptId, rows: Bytes) -> Result<()> {
-        // Once as they came, and once merged.
+        // The rows are in memory twice: as they came, and merged.
         self.charge.grow(2 * rows.len())?;
         self.outputs.insert(attempt, rows);
         Ok(())

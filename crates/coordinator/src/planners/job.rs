@@ -20,7 +20,7 @@ use crate::Source;
 pub enum Job {
     /// Gives a [`berth_planner::Plan`].
     Plan { sql: String, parameters: Vec<Bytes>, options: Options },
-    /// Likewise.
+    /// Gives a [`berth_planner::Plan`] too.
     Submitted { json: String },
     /// Gives the JSON of a plan.
     Export { sql: String, options: Options },

@@ -26,7 +26,7 @@ const STATISTICS_AGE_MAX: Duration = Duration::from_secs(1);
 const ROWS_OVER_CHANGE: u64 = 1000;
 /// A planner keeps every table that it has been sent, dropped ones too.
 const TABLES_KEPT_MAX: usize = 100;
-/// Of an encoded plan, apart from what the statement's own length accounts for.
+/// The largest size of an encoded plan, apart from what the statement's own length accounts for.
 const PLAN_BYTES_MAX: usize = 64 << 20;
 const PLAN_OVER_REQUEST: usize = 8;
 

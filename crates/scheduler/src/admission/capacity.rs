@@ -95,7 +95,7 @@ impl CapacityQueue {
         self.admit()
     }
 
-    /// Whether it was running, waiting or refused.
+    /// Forgets a query, whether it was running, waiting or refused.
     pub fn leave(&mut self, ticket: Ticket) -> Vec<Verdict> {
         match self.running.remove(&ticket) {
             Some(claim) => *self.in_flight_us.entry((claim.class, claim.group)).or_default() -= claim.cost_us,

@@ -51,7 +51,7 @@ impl Deadlines {
         Duration::from_secs_f64(slack_s.min(self.slack_max.as_secs_f64()))
     }
 
-    /// From zero to one.
+    /// How far a cost stands out from recent queries', from zero to one.
     fn unusualness(&self, cost_us: u64) -> f64 {
         let mut recent = Vec::from_iter(self.recent_costs_us.iter().copied().chain([0]));
         let costlier = recent.len() / USUAL_ONE_IN;

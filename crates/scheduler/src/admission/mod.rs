@@ -151,7 +151,7 @@ impl AdmissionQueue {
         let deadline = now + self.deadlines.allot(least_us, self.concurrency());
         self.paced.insert(ticket, (now, Claim { class, cost_us: likely_us, group }));
         let released = match (scans, class) {
-            // Such as the rows of an INSERT, which workers hardly notice.
+            // A query that reads no table, such as the rows of an INSERT, is hardly noticed by workers.
             (false, _) => vec![ticket],
             // No query waits behind work that runs in the background.
             (true, Class::Heavy) => self.pacer.arrive(now, ticket, deadline, 0),
@@ -160,13 +160,13 @@ impl AdmissionQueue {
         (Priority { deadline, is_background: class == Class::Heavy }, self.pass_on(released))
     }
 
-    /// So much of a running query's estimated work has left the workers.
+    /// Notes that this much of a running query's estimated work has finished.
     pub fn progress(&mut self, now: Duration, ticket: Ticket, cost_us: u64) -> Vec<Verdict> {
         let released = self.pacer.progress(now, ticket, cost_us);
         self.pass_on(released)
     }
 
-    /// For every query that has arrived, whether it was running, waiting or refused.
+    /// Must be called for every query that has arrived, whether it was running, waiting or refused.
     pub fn leave(&mut self, now: Duration, ticket: Ticket) -> Vec<Verdict> {
         self.paced.remove(&ticket);
         let mut verdicts = self.capacity.leave(ticket);
@@ -237,7 +237,7 @@ impl AdmissionQueue {
         }
     }
 
-    /// From the pacer to the second queue.
+    /// Moves queries that the pacer has released into the capacity queue.
     fn pass_on(&mut self, released: Vec<Ticket>) -> Vec<Verdict> {
         let arrive = |ticket| {
             let (arrived, claim) = self.paced.remove(&ticket).expect("the pacer releases a query once");

@@ -25,7 +25,7 @@ pub struct PacerLimits {
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Window {
     pub full_us: u64,
-    /// For one whose deadline is far off.
+    /// The smaller window, for a query whose deadline is far off.
     pub calm_us: u64,
 }
 
@@ -33,7 +33,7 @@ pub struct Window {
 pub struct Pacer {
     limits: PacerLimits,
     window: Window,
-    /// Their costs, by deadline.
+    /// The costs of the waiting queries, by deadline.
     waiting: BTreeMap<(Duration, Ticket), u64>,
     released: BTreeMap<Ticket, Released>,
     unfinished_us: u64,

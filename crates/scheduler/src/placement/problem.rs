@@ -16,7 +16,7 @@ pub struct Problem<'a> {
     pub home: Home<'a>,
     /// By [`WorkerId`]. A worker beyond its end counts as down.
     pub workers: &'a [WorkerView],
-    /// Never used: they have already failed this work.
+    /// Workers that must not be used, since they have already failed this work.
     pub avoid: &'a [WorkerId],
     /// The part of a partition's cost that each of its skew splits repeats. None if no partition may be split.
     pub reread: Option<f32>,

@@ -34,7 +34,7 @@ pub struct ReadReplicas {
 #[derive(Debug, Default)]
 struct Popularity {
     since_tick_us: f64,
-    /// Since it was last forgotten.
+    /// All that the bucket's reads have cost since it was last forgotten.
     total_us: f64,
     cores: f64,
     read_replicas: usize,

@@ -38,7 +38,7 @@ pub(crate) struct Exchange<'a> {
     pub sources: &'a Sources,
     pub readers: usize,
     pub workers: usize,
-    /// Otherwise every reader wants every row.
+    /// Whether each reader wants only its own partitions. Otherwise every reader wants every row.
     pub partitioned: bool,
 }
 
@@ -117,7 +117,7 @@ impl Grid {
         worker.index() * self.rows / self.workers
     }
 
-    /// The first few workers that are in both.
+    /// The workers that may be the relay here: the first few that are in both this row and this column.
     pub(crate) fn crossing(self, row: usize, column: usize) -> Vec<WorkerId> {
         let from_row = ((row * self.workers).div_ceil(self.rows)..self.workers).map(|id| WorkerId(id as u32));
         let in_row = from_row.take_while(|worker| self.row_of(*worker) == row);

@@ -26,7 +26,7 @@ pub trait Cluster {
 /// Work that is to be placed on workers.
 pub struct PlacementRequest<'a> {
     pub work: &'a [Work],
-    /// Whose replicas the partitions are. With none, any worker will do, and those in `prefer` come first.
+    /// The group whose buckets the partitions are. With none, any worker will do, and those in `prefer` come first.
     pub group: Option<GroupId>,
     pub prefer: &'a [WorkerId],
     pub avoid: &'a [WorkerId],

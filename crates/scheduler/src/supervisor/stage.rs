@@ -71,7 +71,7 @@ impl Progress {
         Progress { started: now, count, uncovered: count, mean_cost_us, most_took: None }
     }
 
-    /// True for the last.
+    /// Counts one more root as covered, and says whether it was the last.
     pub fn cover_one(&mut self, now: Duration) -> bool {
         self.uncovered -= 1;
         if self.uncovered <= (self.count / 4).max(1) {

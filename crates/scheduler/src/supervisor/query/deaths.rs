@@ -11,7 +11,7 @@ use berth_types::{AttemptId, Code, Result, Zone};
 use crate::supervisor::{Cluster, Supervisor};
 use crate::tuning::recovery::DEATHS_TOGETHER;
 
-/// The first that the query met.
+/// The first death that the query met.
 #[derive(Clone, Copy)]
 pub(super) struct Death {
     attempt: AttemptId,

@@ -56,7 +56,7 @@ impl Supervisor {
         let is_suspect = cluster.is_suspected(producer) || self.may_have_lapsed(source, cluster);
         if here == producer || is_suspect || self.recovery.complaints.iter().any(is_witness) {
             self.lose_output(source, cluster)?;
-            // Unless its whole stage has started again.
+            // The reader needs no retry of its own if its whole stage has started again.
             return if self.attempts[reader].state == State::Running {
                 self.replace(reader, cluster)
             } else {

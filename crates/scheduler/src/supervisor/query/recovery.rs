@@ -38,7 +38,7 @@ pub(super) struct RecoveryState {
     /// Failed attempts that could not be given replacements yet, each with the time of its next try.
     /// One that waits for a relay, and not for workers, is tried again at the next tick.
     unplaced: Vec<(AttemptId, Duration)>,
-    /// While, at every tick, something has had nowhere to run.
+    /// Set for as long as every tick finds some work with nowhere to run.
     stuck: Option<Streak>,
     failing: Option<Streak>,
     /// Readers that could not read from a worker that has not been blamed for it yet.
@@ -110,8 +110,8 @@ impl Supervisor {
         if self.retire(id) { self.retry(id, &self.tried(id), cluster) } else { Ok(()) }
     }
 
-    /// For an attempt whose worker is not to blame. Anywhere else its assignment would be divided among many workers,
-    /// and every reader would have to dial them all.
+    /// Retries an attempt on the same worker, which is not to blame. Anywhere else its assignment would be divided
+    /// among many workers, and every reader would have to dial them all.
     pub(super) fn repeat(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
         let Attempt { worker, task, .. } = &self.attempts[id];
         let same = Instance { worker: *worker, assignment: task.assignment.clone(), cost_us: task.cost_us };
@@ -238,7 +238,7 @@ impl Supervisor {
         }
     }
 
-    /// An error once the wait has been too long.
+    /// Notes that some work has nowhere to run, and fails the query once that has lasted too long.
     pub(super) fn wait_for_workers(&mut self, fragment: FragmentId, unplaceable: Unplaceable) -> Result<()> {
         let stuck = self.recovery.stuck.get_or_insert(Streak { since: self.now, last_seen: self.now });
         stuck.last_seen = self.now;

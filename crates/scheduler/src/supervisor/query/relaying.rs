@@ -20,7 +20,7 @@ use crate::supervisor::{Cause, Cluster, InputSources, PlacementRequest, Role, So
 pub(super) type Columns = BTreeMap<usize, Arc<Sources>>;
 
 impl Supervisor {
-    /// False if no input needs any.
+    /// Returns false if no input needs relays.
     pub(super) fn start_relays(
         &mut self,
         id: FragmentId,
@@ -70,7 +70,7 @@ impl Supervisor {
         Some(self.place(&anywhere, cluster).ok()?.instances[0].worker)
     }
 
-    /// One for each input, with none for those that are not relayed.
+    /// For each input, its grid and what each column has collected, or `None` if it is not relayed.
     pub(super) fn relayed_sources(&self, id: FragmentId) -> Vec<Option<(Grid, Columns)>> {
         let stage = &self.stages[id.index()];
         let mut relayed: Vec<_> =
