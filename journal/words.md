@@ -32,6 +32,17 @@ rewritten, so its older entries need this table.
 | lane, turn (of planners) | pool, slot |
 | shunned | excluded |
 | check-in, assignment (its reply) | heartbeat, desired state |
+| ballot, carried, vote (on a commit) | quorum, reached, acknowledgement |
+| driver (of a commit), `Machine`, `Part` | runner, `CommitMachine`, `BucketWrite` |
+| `Place`, `Turn`, `Ticket` (in the catalog) | `LockWaiter`, `LockRequest`, `WaiterId` |
+| fold, news | apply or replay, the log's tail |
+| hold | pin, `VersionGuard` |
+| beat, lapsed, roll | lease renewal, expired, session list |
+| `Incoming`, handover, mover, shunned | `PendingMove`, promotion, rebalancer, backed off |
+| absence, roll call, desk, in charge | failure detector, probes, membership, leader |
+| upkeep | garbage collection (controller), maintenance (worker) |
+| scribe | log writer |
+| `Load`, `Budget`, `Claim` (in the writer); `Load` (in a session) | `BulkLoad`, `MemoryPool`, `FairShare`; `CopyIn` |
 | crates `plan`, `engine`, `transport`, `keeper` | `types`, `exec` and `sql`, `rpc`, `controller` |
 | crates `placement`, `supervisor` | `scheduler` |
 | `berth.cutting`, `berth.racing`, `berth.guests`, `berth.paces` | `berth.skew_splitting`, `berth.hedging`, `berth.read_replicas`, `berth.speed_factors` |

@@ -1,5 +1,8 @@
-//! How each change makes the next snapshot, and when it may not. Every coordinator runs this over the
-//! same log, so it uses no clock and no chance.
+//! The catalog's state machine: how each change makes the next snapshot, and when it is refused.
+//!
+//! Invariant: applying a change is deterministic. Every coordinator replays the same log and must reach the same
+//! snapshot, so nothing here reads a clock or draws a random number. A change is applied before it is appended, so the
+//! log holds none that is refused.
 
 use std::sync::Arc;
 
@@ -11,7 +14,7 @@ use crate::{
     TableDelta, WaiterId,
 };
 
-/// Those who gave up leave their turns behind. The queue is only advice, so the oldest may go.
+/// A waiter that gives up leaves its request behind. The lock is advisory, so the oldest requests may be dropped.
 const LOCK_QUEUE_MAX: usize = 4096;
 
 impl Snapshot {
@@ -96,7 +99,8 @@ impl Snapshot {
         Ok(())
     }
 
-    /// Those that were ahead for the same tables have been passed over, and queue again if they live.
+    /// Also removes the requests ahead of it for the same tables. They were passed over, and their waiters may queue
+    /// again.
     fn release_lock(&mut self, waiter_id: WaiterId, tables: &[TableId]) {
         let mut is_ahead = true;
         self.lock_queue.retain(|(_, request)| {

@@ -21,7 +21,7 @@ use crate::{Change, EtcdConfig, Presence, SessionId, SessionList, Snapshot, Vers
 
 const READERS_MAX: usize = 4096;
 const READ_WAIT_MAX: Duration = Duration::from_secs(5);
-/// More, if the store has failed no request meanwhile: then it, or this process, is only short of CPU.
+/// A further wait, if the store has failed no request meanwhile: then it, or this process, is only short of CPU.
 const SLOW_READ_WAIT_MAX: Duration = Duration::from_secs(15);
 const CONFIRMATION_WAIT_MAX: Duration = Duration::from_secs(12);
 const RECENT_FOR: Duration = Duration::from_secs(1);
@@ -40,11 +40,11 @@ pub struct Catalog {
 struct Shared {
     log: Log,
     id: SessionId,
-    /// Locked for the whole of a beat.
+    /// Locked for the whole of a lease renewal.
     session: Mutex<Session>,
-    /// Of those that succeeded.
+    /// When the last successful renewal began.
     last_renewal_began: parking_lot::Mutex<Instant>,
-    /// Of a read or a beat.
+    /// When a read or a renewal last failed.
     last_failed: parking_lot::Mutex<Instant>,
     sessions: ArcSwap<SessionList>,
     pins: Pins,
@@ -152,7 +152,7 @@ impl Catalog {
         Ok(self.cached())
     }
 
-    /// The cached version if the store vouched for it a moment ago, and otherwise [`Catalog::sync`].
+    /// The cached version if it was read from the store a moment ago, and otherwise [`Catalog::sync`].
     pub async fn recent(&self) -> Result<Arc<Snapshot>> {
         let is_recent = self.shared.last_renewal_began.lock().elapsed() < RECENT_FOR;
         if is_recent { Ok(self.cached()) } else { self.sync().await }
@@ -201,7 +201,7 @@ impl Catalog {
         Err(Code::Busy.error("the catalog is changing too fast for this to get in; try again"))
     }
 
-    /// Lists this coordinator, in place of any earlier run of it. A failure is made good by a later beat.
+    /// Lists this coordinator, in place of any earlier run of it. A failure is made good by a later lease renewal.
     pub async fn announce(&self, presence: Presence) {
         let address = presence.address;
         self.shared.session.lock().await.presence = Some(presence);
@@ -312,7 +312,7 @@ impl Shared {
             let is_superseded = outcome.as_ref().is_err_and(format::is_unknown);
             let outcome = self.noted(outcome);
             match &outcome {
-                // Its session lapses, so that it holds back neither the watermark nor the upkeep.
+                // Its session expires, so that it holds back neither the watermark nor the controller's work.
                 Err(error) if is_superseded => return tracing::error!("{error}"),
                 Err(error) if was_well => tracing::warn!(%error, "lost the catalog"),
                 Ok(()) if !was_well => tracing::info!("the catalog is back"),
@@ -338,7 +338,7 @@ impl Shared {
         self.end_sessions(sessions.expired().collect()).await
     }
 
-    /// Spares any that has beaten since it was read.
+    /// Deletes these sessions, except any that was renewed since it was read.
     async fn end_sessions(&self, sessions: Vec<&ObservedSession>) -> Result<()> {
         for ObservedSession { session, record, .. } in sessions {
             let key = session.id.key();

@@ -25,7 +25,7 @@ pub enum Change {
     Commit(Arc<Commit>),
     /// Adds workers, or records where known ones now are and takes back those that were given up for lost.
     Join(Vec<Joiner>),
-    /// Their buckets are to move away. Workers that are `dismissed` do not come back by checking in.
+    /// Their buckets are to move away. Workers that are `dismissed` do not come back by sending a heartbeat.
     Drain {
         workers: Vec<WorkerId>,
         dismissed: bool,
@@ -52,6 +52,7 @@ pub enum Change {
     },
     /// Aborts all that these writers have not yet committed.
     RetireWriters(Vec<WriterId>),
+    /// Joins the lock queue.
     RequestLock(LockRequest),
     /// No query reads a version before this one, and none will.
     Watermark(Version),
@@ -86,7 +87,7 @@ pub struct NewGroup {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Commit {
     pub id: CommitId,
-    /// Moves the writer's fence too, which saves a change of its own.
+    /// Raises the writer's fence to this, which saves a [`Change::Fence`] of its own.
     pub lowest_open: u64,
     pub tables: Vec<TableDelta>,
     /// Made in order, after the rows are added. If one is refused, so is the commit.
@@ -118,17 +119,18 @@ pub struct Joiner {
     pub is_new: bool,
 }
 
-/// A worker that keeps a bucket and is sent its commits, but does not vote yet.
+/// A bucket's move to a learner: a worker that stores the bucket and is sent its commits, but does not vote yet.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PendingMove {
     pub bucket: Bucket,
-    /// The holder that it will replace. None if every bucket of the group is gaining a replica.
+    /// The voter that it will replace. None if every bucket of the group is gaining a replica.
     pub from: Option<WorkerId>,
     pub to: WorkerId,
     /// The version that planned it.
     pub since: Version,
 }
 
+/// Names a commit, or one try at finishing moves, in the lock queue.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WaiterId(pub u64);
 
@@ -138,12 +140,12 @@ impl From<CommitId> for WaiterId {
     }
 }
 
-/// A place in the queue of those who keep losing the swap: see [`LockWaiter`](crate::Place).
+/// An entry of the lock queue: see [`LockWaiter`](crate::LockWaiter).
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LockRequest {
     pub waiter_id: WaiterId,
     pub tables: Vec<TableId>,
-    /// How long others hold back once it is first.
+    /// How long others wait for it once it is first.
     pub timeout: Duration,
 }
 

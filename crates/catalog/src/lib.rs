@@ -1,7 +1,16 @@
-//! Tables, bucket maps, versions and members, as one linear log of [`Change`]s.
+//! The cluster's metadata (tables, bucket maps, heads and members) as a replicated state machine: one log of
+//! [`Change`]s.
 //!
-//! A [`Snapshot`] is a pure fold of the log. One compare-and-swap on the log's version appends a change
-//! that was checked against the snapshot at that very version, so nothing else needs an epoch or a lock.
+//! A *version* is a position in the log, and a [`Snapshot`] is the state at one version. A change is validated against
+//! the snapshot at version N, and appended by a compare-and-swap (CAS) that succeeds only while N is still the newest.
+//! That orders all changes, so safety needs no leader, epoch or lock.
+//!
+//! | Module | Idea |
+//! |---|---|
+//! | `log`, `store`, `format` | the log and its checkpoints, in etcd or in one file |
+//! | `apply`, `ddl` | the state machine: what each change does, and when it is refused |
+//! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
+//! | `lock_queue` | fairness among those who keep losing the CAS |
 
 mod apply;
 mod catalog;

@@ -1,8 +1,14 @@
-//! A queue for those who keep losing the swap.
+//! An advisory lock on tables, with a first-come queue, for those who keep losing the compare-and-swap (CAS).
 //!
-//! Whoever has just won starts its next commit before the losers have linked again, so races alone can
-//! starve a writer or a move for ever. The queue is advice: only the swap decides, and a turn that is not
-//! used in time is passed over.
+//! A commit that loses the CAS to another in the same bucket must link again, which takes a round trip to the workers.
+//! The winner has started its next commit by then, so optimistic retries alone can starve a writer or a move for ever.
+//!
+//! ```text
+//! queue:  A {orders}   B {orders, items}   C {users}      B waits for A. C waits for nobody.
+//! ```
+//!
+//! The queue is part of the catalog, so all coordinators see the same one. It gives only fairness: the CAS alone
+//! decides what commits, and a waiter that does not use the lock within its timeout is passed over.
 
 use std::time::Duration;
 
@@ -18,7 +24,7 @@ const TIMEOUT_MAX: Duration = Duration::from_secs(5);
 pub struct LockWaiter {
     waiter_id: WaiterId,
     tables: Vec<TableId>,
-    /// Those ahead that it has waited for, and since when.
+    /// The waiters ahead that this one has waited for, and since when.
     watched: Vec<(WaiterId, Duration)>,
 }
 
@@ -31,7 +37,7 @@ impl LockWaiter {
         snapshot.lock_queue().any(|request| request.waiter_id == self.waiter_id)
     }
 
-    /// The change that joins the queue, for one whose last try took `round`.
+    /// The change that joins the queue. `round` is how long the caller's last try took, which sets the timeout.
     pub fn request(&self, round: Duration) -> Change {
         let timeout = (round * 4).clamp(TIMEOUT_MIN, TIMEOUT_MAX);
         Change::RequestLock(LockRequest { waiter_id: self.waiter_id, tables: self.tables.clone(), timeout })

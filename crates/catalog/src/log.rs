@@ -1,13 +1,26 @@
-//! The log in a store, and this process's fold of it.
+//! The log in a key-value store, its checkpoints, and this process's cached snapshot of it.
 //!
 //! | Key | Value |
 //! |---|---|
-//! | `tip` | the newest version; every append swaps it |
+//! | `tip` | the newest version; every append is a compare-and-swap (CAS) on it |
 //! | `log/VERSION` | the change that made that version |
-//! | `checkpoint` | a snapshot, from which the log that remains can be folded |
+//! | `checkpoint` | a snapshot, onto which the later entries can be replayed |
 //! | `chunk/VERSION/NONCE/N` | parts of a change or a snapshot that is too large for one request |
 //!
-//! Every read and every swap takes in the tip, so its format is that of the catalog as a whole. A build that opens an
+//! Writing a checkpoint trims the log only up to the checkpoint before it. A reader that is further behind finds a gap,
+//! and starts again from the checkpoint.
+//!
+//! ```text
+//!   trimmed    │ 1000 ... 1999 │ 2000  2001  2002
+//!              ▲               ▲              ▲
+//!   previous checkpoint    checkpoint        tip
+//! ```
+//!
+//! Invariant: a version names one change for ever. Each entry carries a random nonce and that of the entry before it.
+//! So a writer that got no reply can read back whether its own entry won, and a reader notices a store that was wiped
+//! or restored from an old copy.
+//!
+//! Every read and every CAS includes the tip, so its format is that of the catalog as a whole. A build that opens an
 //! older catalog rewrites the tip, which shuts out the builds that could not read what it goes on to write.
 
 use std::sync::Arc;
@@ -25,7 +38,7 @@ const CHECKPOINT: &str = "checkpoint";
 /// etcd takes 1.5 MiB in a request, and stalls its other clients while it does.
 const CHUNK_BYTES: usize = 512 << 10;
 const ENTRIES_PER_READ: usize = 128;
-/// A swap whose outcome is in doubt is repeated, since the reply then shows who won.
+/// An in-doubt CAS is sent again. It cannot win twice, and the reply shows whose entry is in the log.
 const CAS_TRIES: usize = 3;
 const UPGRADE_TRIES: usize = 100;
 
@@ -47,7 +60,7 @@ struct Position {
 #[derive(Serialize, Deserialize)]
 struct Record {
     position: Position,
-    /// Of the version that a change follows, or that a checkpoint is of.
+    /// For a change, the nonce of the version before it. For a checkpoint, that of the version which it captures.
     previous_nonce: u64,
     payload: Payload,
 }
@@ -175,8 +188,8 @@ impl Log {
         }
     }
 
-    /// Writes a checkpoint if the last is `entries` old, and trims up to that last one. Whoever is still
-    /// reading it, or is a little behind, finds all that it needs.
+    /// Writes a checkpoint if the last one is at least `entries` versions old, and trims the log up to that last one.
+    /// So a coordinator that is still loading it, or is a little behind, finds all that it needs.
     pub async fn checkpoint(&self, entries: u64) -> Result<()> {
         let newest = self.newest.load_full();
         let stored = self.read_one(CHECKPOINT).await?;

@@ -1,4 +1,19 @@
-//! Versions that are in use here, so that the oldest can be published.
+//! The versions that this coordinator is using, which hold back garbage collection.
+//!
+//! A query reads an MVCC snapshot, and *pins* its version. At each lease renewal the coordinator publishes its oldest
+//! pin, and the *gaps* between its pins. The controller keeps the GC watermark at or below every live session's oldest
+//! pin.
+//!
+//! ```text
+//! version   10  11  12  13  14  15  16 (cached)
+//! pins       ●               ●              oldest: 10    gaps: 11..14 and 15..16
+//! ```
+//!
+//! A table that was created at 11 and dropped at 13 lies within a gap, so it can be deleted while the watermark is
+//! still at 10. Bulk loads are counted in a second set of the same kind, for which moves wait.
+//!
+//! Invariant: no pin is taken below an oldest pin, or within a gap, that was already published. A pin is always of the
+//! cached version, which is read under the lock and only rises.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,8 +29,7 @@ use crate::log::Log;
 
 const GAPS_MAX: usize = 32;
 
-/// The cached version is read under the lock and only rises, so no hold is ever taken below an `oldest`,
-/// or within a gap, that was already reported.
+/// How many users each version has.
 #[derive(Clone, Default)]
 pub(crate) struct Pins(Arc<Mutex<BTreeMap<Version, usize>>>);
 
@@ -38,7 +52,7 @@ impl Pins {
         self.0.lock().keys().next().copied().unwrap_or_else(|| log.cached().version)
     }
 
-    /// The longest runs of versions after the oldest hold that are not in use, and never will be.
+    /// The longest runs of versions after the oldest pin that are not in use, and never will be.
     pub fn gaps(&self, log: &Log) -> Vec<Range<Version>> {
         let counts = self.0.lock();
         let in_use = counts.keys().copied().chain([log.cached().version]);
@@ -51,7 +65,7 @@ impl Pins {
 impl Drop for VersionGuard {
     fn drop(&mut self) {
         let mut counts = self.pins.0.lock();
-        let count = counts.get_mut(&self.version).expect("a hold is counted");
+        let count = counts.get_mut(&self.version).expect("a pin is counted");
         *count -= 1;
         if *count == 0 {
             counts.remove(&self.version);

@@ -1,7 +1,11 @@
-//! Which coordinators are alive, and what they still use.
+//! Coordinators' leases: which coordinators are alive, and which versions they still use.
 //!
-//! Each rewrites its own record at every beat and reads all the others. A lease is counted in the reader's
-//! own successful beats, so no clock is compared, and nobody lapses while etcd or the reader is away.
+//! Each coordinator has a *session*, a record that it *renews* twice a second, in a transaction that also reads all the
+//! others. A record that stays the same for 6 of the reader's renewals is suspected, and after 30 it has expired and is
+//! deleted.
+//!
+//! A lease is thus counted in the reader's own successful renewals. No clocks are compared, and no session expires
+//! while etcd or the reader is away.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -14,9 +18,9 @@ use serde::{Deserialize, Serialize};
 use crate::store::Read;
 
 pub(crate) const RENEW_EVERY: Duration = Duration::from_millis(500);
-/// After these it is no longer listed, and another takes over the upkeep.
+/// After this many the coordinator is no longer listed, and another takes over if it led the controller.
 const MISSED_RENEWALS_SUSPECTED: u32 = 6;
-/// After these its pins and its unfinished commits are given up.
+/// After this many the coordinator's pins and unfinished commits are given up.
 const MISSED_RENEWALS_EXPIRED: u32 = 30;
 const SESSIONS_MAX: usize = 4096;
 

@@ -64,7 +64,7 @@ pub struct Group {
     pub replicas_wanted: usize,
     /// Moves under way: ascending by bucket, and one for each at most.
     pub incoming: Vec<PendingMove>,
-    /// Holders that gave a bucket up at a version after the watermark, so that queries may still ask them.
+    /// Voters that gave a bucket up at a version after the watermark, so that queries may still ask them.
     pub former: Vec<(Version, Bucket, WorkerId)>,
 }
 
@@ -95,7 +95,7 @@ pub enum MemberState {
 pub struct Registration {
     pub session: SessionId,
     pub since: Version,
-    /// Its commits below this sequence number can no longer win a swap.
+    /// Its commits below this sequence number can no longer win: this is the writer's fence.
     pub lowest_open: u64,
 }
 
@@ -161,12 +161,15 @@ impl Snapshot {
         self.members().filter(|(_, member)| member.state == MemberState::Active)
     }
 
-    /// Most active workers, or where one zone has half of them, most in most zones. So any zone may be missing.
+    /// Whether `counts` holds for a majority of the active workers. If there are three or more zones and one has at
+    /// least half of the workers, it must hold for a majority in a majority of the zones instead, so that any one zone
+    /// may be down.
     pub fn most_workers(&self, counts: impl Fn(&Member) -> bool) -> bool {
         self.enough_workers(counts, |some, all| 2 * some > all)
     }
 
-    /// Half of the active workers, counted likewise. They always include one of [`Snapshot::most_workers`].
+    /// Like [`Snapshot::most_workers`], but half is enough. Any set that passes this intersects any set that passes
+    /// that.
     pub fn half_of_the_workers(&self, counts: impl Fn(&Member) -> bool) -> bool {
         self.enough_workers(counts, |some, all| 2 * some >= all)
     }
@@ -178,7 +181,7 @@ impl Snapshot {
             (*some, *all) = (*some + usize::from(counts(member)), *all + 1);
         }
         let (some, all) = zones.values().fold((0, 0), |sum, zone| (sum.0 + zone.0, sum.1 + zone.1));
-        // A plain count spares the most workers, wherever they are. Of two zones, neither can be spared.
+        // A plain count tolerates the most failed workers. With two zones, no rule could tolerate the loss of either.
         if zones.len() < 3 || zones.values().all(|zone| 2 * zone.1 < all) {
             return is_enough(some, all);
         }
@@ -214,12 +217,12 @@ impl Group {
         Some(&self.incoming[index])
     }
 
-    /// The workers that a commit to `bucket` is sent to: its holders, and then its learner.
+    /// The workers that a commit to `bucket` is sent to: its voters, and then its learner.
     pub fn recipients(&self, bucket: Bucket) -> impl Iterator<Item = WorkerId> {
         self.map.voters(bucket).iter().copied().chain(self.incoming(bucket).map(|incoming| incoming.to))
     }
 
-    /// Every copy that must be kept: of holders, learners and former holders. It may repeat one.
+    /// Every copy that must be kept: of voters, learners and former voters. It may repeat one.
     pub fn copies(&self) -> impl Iterator<Item = (Bucket, WorkerId)> {
         let voters = (0..self.map.buckets())
             .flat_map(|bucket| self.map.voters(bucket).iter().map(move |&worker| (bucket, worker)));

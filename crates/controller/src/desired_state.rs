@@ -9,8 +9,8 @@ use berth_types::{Bucket, GroupId, ReplicaKey, Result, Table, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-/// Keeps each bucket map turned round, so that an assignment costs only as much as the worker holds.
-/// Commits leave a group as it is, and so do not undo that.
+/// Caches each bucket map inverted, from worker to buckets, so that a desired state costs only as much as the worker
+/// holds. Commits do not change a group, so they leave the cache valid.
 #[derive(Default)]
 pub(crate) struct DesiredStates {
     indexes: Mutex<FxHashMap<GroupId, Arc<Index>>>,
@@ -66,7 +66,7 @@ impl DesiredStates {
     }
 }
 
-/// Holders first, then those that held the bucket lately. None for a table that is gone.
+/// Voters first, then those that held the bucket lately. None for a table that is gone.
 pub(crate) async fn locate(catalog: &Catalog, keys: &[ReplicaKey]) -> Result<Vec<Vec<SocketAddr>>> {
     let mut snapshot = catalog.cached();
     if keys.iter().any(|key| key.table >= snapshot.next_table) {

@@ -11,8 +11,8 @@ use tokio::time::{self, Instant, sleep_until};
 
 use crate::Controller;
 
-/// A worker is lost once it has missed this many calls in a row. Counting calls and not time means that a
-/// coordinator that was itself paused blames nobody.
+/// A worker is lost once it has missed this many probes in a row. Counting probes and not time means that a coordinator
+/// that was itself paused blames nobody.
 const MISSED_PROBES_LOST: u32 = 12;
 const PROBE_EVERY_MIN: Duration = Duration::from_millis(250);
 
@@ -59,8 +59,8 @@ impl Controller {
     }
 }
 
-/// Nobody, when so many are away that the fault is more likely here or in a whole zone, or when there are
-/// not enough others to take their buckets.
+/// The workers to replace. None if so many are away that the fault is more likely here or in a whole zone, or if there
+/// are not enough others to take their buckets.
 fn lost(snapshot: &Snapshot, missed: &FxHashMap<WorkerId, u32>) -> Vec<WorkerId> {
     let active: Vec<WorkerId> = snapshot.active_members().map(|(worker, _)| worker).collect();
     let away: Vec<WorkerId> = active.iter().copied().filter(|worker| missed.contains_key(worker)).collect();

@@ -1,4 +1,11 @@
-//! Lets go of what nobody can need any more: old versions, dead writers, drained workers and the old log.
+//! Garbage collection in the catalog: old versions, dropped tables, dead writers, drained workers and the old log.
+//!
+//! The *GC watermark* is the oldest version that a query may still read. Workers compact the commits up to it, and
+//! delete the tables that were dropped by then.
+//!
+//! Invariant: the watermark only rises, and never past the oldest pin of a live session. A query whose coordinator's
+//! lease has expired may find its version gone. Workers then refuse the read, since they serve only the exact heads
+//! that it names.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,7 +23,7 @@ const WATERMARK_SLACK_ROUNDS: usize = 3;
 /// A new watermark makes every worker look at its disk again.
 const WATERMARK_EVERY_ROUNDS: u64 = 3;
 const CHECKPOINT_EVERY_ROUNDS: u64 = 5;
-/// etcd holds on to every entry and checkpoint that was deleted since the last time but one.
+/// etcd holds on to every entry and checkpoint that was deleted since the reclaim before the last.
 const RECLAIM_EVERY_ROUNDS: u64 = 5;
 
 impl Controller {
@@ -66,7 +73,7 @@ impl Controller {
     }
 }
 
-/// A writer that registered after the roll was called may belong to a session that it does not list yet.
+/// A writer that registered after the sessions were read may belong to a session that is not among them.
 fn retirement(snapshot: &Snapshot, sessions: &SessionList) -> Option<Change> {
     let dead = snapshot
         .writers

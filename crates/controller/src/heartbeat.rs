@@ -24,7 +24,7 @@ pub(crate) struct Membership {
     desired_states: DesiredStates,
     join_requests: mpsc::Sender<JoinRequest>,
     queue: tokio::sync::Mutex<mpsc::Receiver<JoinRequest>>,
-    /// When each worker last checked in here, and what it could not serve.
+    /// When each worker last sent a heartbeat here, and what it could not serve.
     reports: Mutex<FxHashMap<WorkerId, (Instant, Vec<ReplicaKey>)>>,
 }
 
@@ -45,9 +45,9 @@ impl Membership {
         self.witnesses.hear(&call).await?;
         let Heartbeat { name, zone, address, cores, seen, applied_stamp, lagging, has_failed_disk } = call;
         let joiner = Joiner { name, zone, address, cores, is_new: seen.is_none() };
-        // Workers delete on the word of this answer, so a coordinator that has lost the catalog gives none.
+        // Workers delete data by this reply, so a coordinator that cannot reach the catalog gives none.
         let recent = self.catalog.recent().await?;
-        // Joining would end its replacement. It still needs its assignment, to rewrite what its disk failed to sync.
+        // Joining would end its replacement. It still needs its desired state, to rewrite what its disk failed to sync.
         let stays_as_it_is = has_failed_disk && recent.member_named(&joiner.name).is_some();
         if !is_on_record(&recent, &joiner) && !stays_as_it_is {
             self.join(joiner.clone()).await?;

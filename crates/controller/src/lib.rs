@@ -1,7 +1,8 @@
-//! The cluster's upkeep: members, bucket maps, fences and the watermark.
+//! The cluster's control loops: membership, failure detection, rebalancing and garbage collection.
 //!
-//! Every coordinator answers heartbeats. One at a time does the rest, and if two believe that they are the
-//! one, the catalog's swap still keeps each change right.
+//! Every coordinator answers heartbeats. Only the *leader*, the live coordinator whose name sorts first, runs the other
+//! loops. There is no election: if two believe that they lead, the catalog's compare-and-swap still validates each
+//! change against the version that it follows.
 
 mod desired_state;
 mod failure_detector;
@@ -54,7 +55,7 @@ pub struct Controller {
 }
 
 impl Controller {
-    /// From here on, an embedded catalog serves nothing until its workers have vouched for it.
+    /// From here on, an embedded catalog serves nothing until its workers have confirmed that it is up to date.
     pub fn new(
         catalog: Catalog,
         network: Network,
@@ -93,7 +94,7 @@ impl Controller {
         self.catalog.trust().check()
     }
 
-    /// As reported lately by the workers that check in with this coordinator.
+    /// As reported lately by the workers that send their heartbeats to this coordinator.
     pub fn lagging(&self) -> Vec<(WorkerId, ReplicaKey)> {
         self.membership.lagging()
     }

@@ -1,4 +1,16 @@
-//! Which buckets should move next, and which moves may take effect. Pure.
+//! Rebalancing policy: which buckets should move next, and which moves may take effect. Pure.
+//!
+//! A move changes one replica of a bucket, in every table of its group, by way of a learner, as in Raft:
+//!
+//! ```text
+//!                        voters     learner   former voter
+//!                        w0 w1 w2
+//! Change::PlanMoves      w0 w1 w2   w3                       w3 fetches the bucket, and is sent new commits
+//! Change::FinishMoves    w0 w1 w3             w2             w2 keeps it for queries of earlier versions
+//! Change::Watermark      w0 w1 w3                            w2 may drop it
+//! ```
+//!
+//! A move with no `from` adds a replica. All buckets of a group have equally many, so they gain one together.
 
 use berth_catalog::{Group, MemberState, PendingMove, Snapshot};
 use berth_scheduler::placement::layout::{self, Member, Move};
@@ -98,8 +110,8 @@ fn added_replica(snapshot: &Snapshot, group: &Group, members: &[Member], since: 
     (0..group.map.buckets()).map(learner).collect()
 }
 
-/// The moves that no load stands in the way of. One that began before a move was planned has staged nothing
-/// on the learner, and would lose a voter; but a worker that is lost is no voter anyway.
+/// The moves that need not wait for a bulk load. A load that began before a move was planned has staged nothing on the
+/// learner, and would lose a voter by the move. Repairs never wait, since a lost worker gives no vote anyway.
 pub(crate) fn promotable(snapshot: &Snapshot, id: GroupId, oldest_load: Version) -> Vec<PendingMove> {
     let incoming = snapshot.groups.get(&id).into_iter().flat_map(|group| &group.incoming);
     incoming.filter(|it| it.since <= oldest_load || is_repair(snapshot, it)).copied().collect()

@@ -1,7 +1,11 @@
-//! Makes learners voters, at a version whose heads they have said they hold.
+//! Promotes learners to voters, which finishes their moves.
 //!
-//! Commits keep changing those heads. So it asks for what is new, and swaps for the buckets that stood still
-//! meanwhile. For those that never do, it takes a turn among the writers.
+//! Invariant: a learner is promoted only by a compare-and-swap (CAS) against a version whose heads it has reported as
+//! synced, for every table and draft in the group. So a move never lowers the number of voters that have a commit.
+//!
+//! Commits keep changing those heads. Each try therefore asks the learners to catch up, reads the catalog again, and
+//! finishes the moves of the buckets that did not change meanwhile. For buckets that always do, it joins the writers'
+//! lock queue, so that they pause.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,7 +32,7 @@ pub(crate) struct Promotion<'a> {
     group: GroupId,
     waiter_id: WaiterId,
     snapshot: Arc<Snapshot>,
-    /// Those that it is still trying to finish.
+    /// The moves that it is still trying to finish.
     moves: Vec<PendingMove>,
     /// What learners have said they hold, synced.
     held: FxHashSet<(WorkerId, ReplicaKey, Head)>,
@@ -85,13 +89,17 @@ impl Promotion<'_> {
             }
             self.catch_up().await;
             self.refresh().await?;
-            // Even with none ready, since it gives up the turn.
+            // Even with none ready, since it releases the lock.
             self.try_finish(&self.ready()).await?;
         }
         Ok(())
     }
 
     async fn try_finish(&mut self, ready: &[PendingMove]) -> Result<()> {
+        assert!(
+            ready.iter().all(|&incoming| self.missing(incoming).next().is_none()),
+            "a learner has every head of the version at which it is promoted"
+        );
         let buckets = ready.iter().map(|incoming| incoming.bucket).collect();
         let finish = Change::FinishMoves { group: self.group, buckets, waiter_id: self.waiter_id };
         if let CasOutcome::Won(version) =

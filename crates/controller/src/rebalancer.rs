@@ -1,4 +1,5 @@
-//! Keeps each group's next moves on record, and hands over the buckets that have arrived.
+//! The rebalancing loop: records each group's next [`moves`] in the catalog, and promotes the learners that have caught
+//! up.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,5 +1,8 @@
-//! What workers remember is the evidence that a catalog has been wiped or rolled back. A worker that was wiped
-//! along with it remembers nothing, so the coordinator's settings also say whether the cluster is new.
+//! Detects a catalog that was wiped or rolled back, with the workers as witnesses.
+//!
+//! Each heartbeat says which cluster the worker's disk belongs to, and the highest version that it has seen. If that is
+//! later than the catalog's, the catalog has lost commits, and the coordinator stops serving. A worker that was wiped
+//! along with the catalog remembers nothing, so the coordinator's settings also say whether the cluster is new.
 
 use berth_catalog::{Catalog, Snapshot, Trust};
 use berth_protocol::members::Heartbeat;
@@ -71,8 +74,8 @@ impl Witnesses {
     }
 
     fn other_cluster(&self, snapshot: &Snapshot, worker: &Heartbeat) -> Error {
-        // A stray worker must not stop a cluster that is in use. Having workers is no sign of that, since one that
-        // lost its disk along with the catalog's joins without a doubt.
+        // A stray worker must not stop a cluster that is in use. Having workers is no sign of that, since one that lost
+        // its disk along with the catalog's joins without objecting.
         if snapshot.next_table == TableId(0) {
             self.refuse(format!(
                 "the catalog is empty, but worker \"{}\" holds data of an earlier one; put that catalog back, or \

@@ -54,7 +54,7 @@ pub struct BucketLink {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Linked {
     pub refused: Vec<ReplicaKey>,
-    /// It has just fetched staged segments that it had missed, and fetches more if it is asked again.
+    /// The worker has just fetched staged segments that it had missed, and fetches more if it is asked again.
     pub is_progressing: bool,
 }
 

@@ -18,7 +18,7 @@ pub struct Heartbeat {
     pub cores: u32,
     /// The cluster and the highest version that its disk remembers.
     pub seen: Option<(ClusterId, Version)>,
-    /// The [`DesiredState::stamp`] of the last one that it has acted on in full.
+    /// The [`DesiredState::stamp`] of the last desired state that it accepted.
     pub applied_stamp: Option<u64>,
     /// Replicas of its last desired state that it cannot serve yet.
     pub lagging: Vec<ReplicaKey>,

@@ -1,4 +1,8 @@
 //! Answers a coordinator's commits: write, make readable, sync, and only then acknowledge.
+//!
+//! Invariant: a worker acknowledges a link only if it can prove the new head, and has synced since. One that missed
+//! earlier commits or staged segments tries to fetch them from its peers first, and refuses the buckets for which it
+//! cannot.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
@@ -23,7 +27,7 @@ const CATCH_UP_WAIT: Duration = Duration::from_secs(2);
 pub(crate) struct LogWriter {
     queue: mpsc::SyncSender<Box<dyn FnOnce() + Send>>,
     room: Arc<Semaphore>,
-    /// Those who wait for a sync wait here, without a thread each.
+    /// Callers queue here for a sync, so that they do not take a thread each.
     syncing: Mutex<()>,
 }
 

@@ -1,4 +1,4 @@
-//! The newest assignment, in the form that upkeep asks questions of.
+//! The newest desired state, indexed for the questions that repair, compaction and garbage collection ask.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -7,8 +7,8 @@ use berth_protocol::members::DesiredState;
 use berth_storage::{Intent, Vote};
 use berth_types::{CommitId, Head, Layout, ReplicaKey, TableId};
 
-/// Much longer than an assignment can be out of date, so that one which predates a move never drops the
-/// learner's copy.
+/// Much longer than a desired state can be out of date, so that one which predates a move never drops the learner's
+/// copy.
 const READ_REPLICA_LIFETIME: Duration = Duration::from_secs(90);
 
 #[derive(Clone)]

@@ -1,7 +1,7 @@
 //! Whether the worker's disk works.
 //!
 //! A worker whose disk has *failed* still answers calls, so no timeout would find it. It probes the disk, and tells
-//! the cluster itself: it is not healthy, its load says so, and it refuses commits and the controller's roll call,
+//! the cluster itself: it is not healthy, its load says so, and it refuses commits and the controller's probes,
 //! which gets it replaced like a lost worker. A disk that is full, or slow but moving, has not failed.
 //!
 //! Waiting is counted in ticks and not by the clock, so that a process that was paused does not blame its disk.

@@ -1,4 +1,4 @@
-//! A holder that missed part of a load fetches the staged segments from its peers, so that it can still vote.
+//! A voter that missed part of a load fetches the staged segments from its peers, so that it can still vote.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use rustc_hash::FxHashSet;
 use crate::Replicas;
 use crate::pull::SEGMENTS_PER_PAGE_MAX;
 
-/// Then it reports, and goes on only if it is asked again, which it is if its vote is needed.
+/// After fetching for this long the worker replies. The coordinator asks again if the quorum needs it.
 const FILL_FOR: Duration = Duration::from_secs(1);
 
 struct Gaps {
@@ -24,7 +24,7 @@ struct Gaps {
 }
 
 impl Replicas {
-    /// Says whether it filled any. Takes them from whichever holders answer first.
+    /// Says whether it filled any. Takes them from whichever peers answer first.
     pub(crate) async fn fill(
         self: &Arc<Self>,
         cluster: ClusterId,

@@ -79,7 +79,7 @@ impl Replicas {
         if version.is_some() || self.identity.joined() != Some((cluster, worker)) {
             let this = self.clone();
             let record = move || {
-                // A worker whose disk is full must still get its assignment, which lets it make room.
+                // A worker whose disk is full must still get its desired state, which lets it make room.
                 let remember = |version| this.identity.remember(version).ok();
                 this.identity.join(cluster, worker).map(|()| version.map(remember))
             };

@@ -1,5 +1,17 @@
-//! A worker's side of commits, repair and compaction: it keeps the store at what the cluster assigns, and
-//! lets queries read it.
+//! A worker's side of replication: it takes commits, repairs and compacts its replicas, and lets queries read them.
+//!
+//! Replicas have no leader and no log to follow. The catalog names each bucket's contents by a *head*, and a worker
+//! either can *prove* a head, with the links and segments that lead to it, or cannot.
+//!
+//! | Module | Idea |
+//! |---|---|
+//! | `commit`, `gaps` | stages and links a coordinator's commits |
+//! | `heartbeat`, `desired_state` | learns which heads it should have |
+//! | `repair`, `pull` | anti-entropy: fetches the heads that it lacks from its peers |
+//! | `maintenance`, `disk` | compaction, garbage collection, scrubbing, and the disk's health |
+//!
+//! Invariant: a read gets exactly the heads that it names, or is refused. So a replica that is behind, or whose disk
+//! was wiped or restored, can cost time but cannot give a wrong answer.
 
 mod commit;
 mod desired_state;
@@ -36,7 +48,7 @@ use crate::pull::{KEYS_PER_PULL, Pulls};
 
 /// How long a query waits for heads that are being fetched.
 const READ_WAIT: Duration = Duration::from_secs(10);
-/// How long it waits for a replica that is under repair: another holder can answer sooner.
+/// How long it waits for a replica that is under repair: another replica can answer sooner.
 const READ_WAIT_LAGGING: Duration = Duration::from_millis(200);
 
 pub struct Config {
@@ -49,7 +61,7 @@ pub struct Config {
     pub coordinators: watch::Receiver<Vec<SocketAddr>>,
 }
 
-/// A worker's store, with the tasks that keep it at what the cluster has assigned.
+/// A worker's store, with the tasks that keep it in its desired state.
 pub struct Replicas {
     config: Config,
     network: Network,
@@ -62,9 +74,9 @@ pub struct Replicas {
     current: watch::Sender<Option<Current>>,
     /// The one that last answered a heartbeat.
     coordinator: Mutex<Option<SocketAddr>>,
-    /// Assigned replicas that it cannot serve yet.
+    /// Replicas of its desired state that it cannot serve yet.
     lagging: Mutex<FxHashSet<ReplicaKey>>,
-    /// Told when the peers do not give what it lacks.
+    /// Notified when no peer has what this worker lacks.
     stuck: Notify,
     has_caught_up: AtomicBool,
     disk_fault: watch::Sender<Option<Fault>>,

@@ -1,4 +1,4 @@
-//! Compaction, collection and the scrub, all off the I/O thread.
+//! Compaction, garbage collection and scrubbing, all off the I/O thread.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -10,10 +10,10 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use crate::Replicas;
 use crate::desired_state::Current;
 
-/// With no new version there are still read replica copies to expire.
+/// With no new version there are still read replicas to expire.
 const IDLE_INTERVAL: Duration = Duration::from_secs(20);
 const KEYS_PER_JOB: usize = 512;
-/// It takes half of the cores, up to this many.
+/// Maintenance takes half of the cores, up to this many.
 const JOBS_MAX: u32 = 8;
 /// 4 TB in about a week, and a small store once a minute.
 const SCRUB_STEP_BYTES: u64 = 32 << 20;

@@ -25,8 +25,8 @@ use crate::desired_state::Current;
 const PAGE_BYTES: usize = 4 << 20;
 pub(crate) const SEGMENTS_PER_PAGE_MAX: usize = 4096;
 pub(crate) const KEYS_PER_PULL: usize = 256;
-/// A peer may compact, or find its own copy damaged, between describing a head and sending it. And the holders
-/// of a replicated table may be slow to greet all the workers that want it at once.
+/// A peer may compact, or find its own copy damaged, between describing a head and sending it. And the voters of a
+/// replicated table may be slow to answer all the workers that want it at once.
 const ROUNDS: usize = 3;
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// For a peer that answers probes while its disk hangs.
@@ -37,14 +37,14 @@ const PAGES_SERVED_MAX: usize = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Urgency {
-    /// By a query or a commit.
+    /// A query or a commit waits for it.
     Awaited,
     /// One pull at a time, at a bounded rate.
     Background,
 }
 
 pub(crate) struct Pulls {
-    /// After every write, and every pull.
+    /// Notified after every write, and every pull.
     pub progress: Notify,
     /// Replicas that a pull has taken on, so that 150 queries fetch a bucket once.
     claimed: Mutex<FxHashSet<ReplicaKey>>,
@@ -126,17 +126,17 @@ impl Replicas {
         self.call_within(to, call, TIMEOUT, CALL_DEADLINE).await
     }
 
-    /// Claims only what it is fetching right now, so that a query or a commit can get a replica ahead of its turn.
+    /// Claims only what it is fetching right now, so that a query or a commit can get a replica ahead of the rest.
     pub(crate) async fn obtain_in_background(self: &Arc<Self>, heads: &[(ReplicaKey, Head)]) {
         let mut chunks: Vec<_> = heads.chunks(KEYS_PER_PULL).collect();
-        // A caller that gives up and starts over must not meet the same stubborn replicas first each time.
+        // A caller that gives up and starts over must not meet the same unobtainable replicas first each time.
         chunks.shuffle(&mut rand::rng());
         for heads in chunks {
             self.pull(None, heads.to_vec(), Urgency::Background).await;
         }
     }
 
-    /// For a query or a commit that waits. Without a `coordinator` it asks the one that it checks in with.
+    /// For a query or a commit that waits. Without a `coordinator` it asks the one that last answered a heartbeat.
     pub(crate) async fn obtain(
         self: &Arc<Self>,
         coordinator: Option<SocketAddr>,
@@ -195,8 +195,8 @@ impl Pull {
         }
     }
 
-    /// Asks all holders at once and takes each head from the first that has it, so that a paused holder costs
-    /// nothing. Says whether another round may get more.
+    /// Asks all voters at once and takes each head from the first that has it, so that a paused voter costs nothing.
+    /// Says whether another round may get more.
     async fn round(&self) -> Result<bool> {
         let Replicas { store, identity, .. } = &*self.replicas;
         let mut lacking: FxHashMap<_, _> = store.lacking(self.heads.iter().copied()).into_iter().collect();

@@ -1,4 +1,15 @@
-//! Brings lagging, wiped, rolled-back and damaged replicas up to their assigned heads.
+//! Anti-entropy: brings lagging, wiped, rolled-back and damaged replicas up to the heads of the desired state.
+//!
+//! A commit needs only a quorum, so a replica may miss it. All four cases look the same from here: a head that the
+//! store cannot prove.
+//!
+//! ```text
+//! desired state ─► heads that the store lacks ─► pull from peers ─► sync
+//!                                                   └─► no peer has them ─► salvage: read this disk again
+//! ```
+//!
+//! Until then the replica is *lagging*, which the worker reports in its heartbeats. What has been fetched is kept,
+//! so a repair that is interrupted need not start over.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,15 +21,15 @@ use berth_types::{Head, ReplicaKey, Result};
 use crate::Replicas;
 use crate::desired_state::Current;
 
-/// A head that an assignment names may still be on its way here, since a majority is enough to commit.
+/// A head that the desired state names may still be on its way here, since a majority is enough to commit.
 const IN_FLIGHT_GRACE: Duration = Duration::from_millis(200);
-/// After this it starts over from the newest assignment, whose heads the peers are sure to have.
+/// After this it starts over from the newest desired state, whose heads the peers are sure to have.
 const PASS_MAX: Duration = Duration::from_secs(5);
 /// What no peer gives may be lost for good, and must not keep the worker from being ready for ever.
 const FRUITLESS_PASSES_MAX: u64 = 2;
 /// Gives the peers another try first.
 const SALVAGE_DELAY: Duration = Duration::from_secs(2);
-/// It rests this many times as long as it has worked, since what it looks for may be lost for good.
+/// Salvage rests this many times as long as it has worked, since what it looks for may be lost for good.
 const SALVAGE_REST: u32 = 10;
 
 impl Replicas {
@@ -50,7 +61,7 @@ impl Replicas {
         }
     }
 
-    /// Says whether every assigned head is here now.
+    /// Says whether every desired head is here now.
     async fn repair(self: &Arc<Self>, current: Current) -> Result<bool> {
         let mut lacking = self.on_disk(move |store| store.lacking(current.heads())).await?;
         if !lacking.is_empty() {

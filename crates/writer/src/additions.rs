@@ -24,7 +24,7 @@ struct TableAdditions {
 }
 
 impl Additions {
-    /// Counts the segments in, and numbers them.
+    /// Adds the segments to their buckets' totals, and gives each its ordinal.
     pub fn enter(&mut self, encoded: Vec<Encoded>) -> Vec<StagedSegment> {
         let mut numbered = Vec::new();
         for Encoded { table, segments, columns } in encoded {
@@ -77,6 +77,7 @@ impl Additions {
                 columns,
             });
         }
+        assert!(by_key.is_empty(), "every segment was entered before it is proposed");
         Proposal { commit: Arc::new(Commit { id, lowest_open, tables, edits }), writes }
     }
 }

@@ -8,7 +8,7 @@ const COLUMNS_MAX: usize = 1600;
 const BUCKETS_MAX: u32 = 65_536;
 const REPLICAS_MAX: u32 = 7;
 const REPLICAS_DEFAULT: u32 = 3;
-/// Enough to share a table evenly, also once the cluster has grown severalfold.
+/// Enough to distribute a table evenly, also once the cluster has grown severalfold.
 const BUCKETS_PER_WORKER: usize = 12;
 const BUCKETS_DEFAULT_MIN: usize = 64;
 

@@ -1,6 +1,16 @@
 //! Group commit: small transactions that wait together become one commit, with one segment for each bucket.
 //!
-//! A member's rows are mixed with the others', so one that is interrupted aborts the commit, and the rest commit anew.
+//! ```text
+//! arrive   A    B  C  D         E
+//! commit   [A───────────][B C D──────][E─────]
+//! ```
+//!
+//! No timer gathers a group: it is whatever queued up while the one before was committing. A group that takes long
+//! stops holding up the next.
+//!
+//! Invariant: a transaction is committed at most once. A group is tried again, or split up, only after an error that
+//! proves that it did not commit, and never after an in-doubt outcome. Members' rows are mixed, so one that is
+//! interrupted aborts the whole commit, and the others commit again without it.
 
 use std::future::ready;
 use std::sync::Arc;

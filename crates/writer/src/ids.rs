@@ -1,4 +1,16 @@
 //! Commit ids, and the fence that tells workers which staged data can never be committed.
+//!
+//! A coordinator registers in the catalog as a *writer*, and numbers its commits in sequence. A commit is *open* until
+//! it has won or been given up. The writer's *fence* is a sequence number in the catalog, below which the catalog
+//! refuses its commits. When a coordinator's lease expires, its writer is retired, which fences off all of them.
+//!
+//! ```text
+//! sequence   7     8         9      10    11
+//!            won   aborted   open   won   open      the fence may rise to 9; then workers may delete what 8 staged
+//! ```
+//!
+//! Invariant: a writer never raises its fence past one of its open commits. And a commit below the fence has either won
+//! already or never will, even if its compare-and-swap is still on its way.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -60,7 +72,7 @@ impl Ids {
         Ok(writer)
     }
 
-    /// Puts aborts on record. Commits that win move the fence themselves.
+    /// Raises the fence past aborted commits. Commits that win raise it themselves.
     pub async fn keep_fencing(self: Arc<Self>) {
         loop {
             tokio::time::sleep(FENCE_EVERY).await;
@@ -93,11 +105,12 @@ impl OpenCommit {
 
 impl Drop for OpenCommit {
     fn drop(&mut self) {
-        self.ids.sequences.lock().open.remove(&self.id.sequence);
+        let was_open = self.ids.sequences.lock().open.remove(&self.id.sequence);
+        debug_assert!(was_open, "a commit id is closed once");
     }
 }
 
-/// For a change on the way to a commit: doubt about that one is no doubt about the client's rows.
+/// For a change that only prepares a commit. If its outcome is in doubt, the client's rows are still not committed.
 pub(crate) fn nothing_committed(error: berth_types::Error) -> berth_types::Error {
     match error.code {
         Code::OutcomeUnknown => Code::Unavailable.error("the catalog is out of reach; nothing was committed"),

@@ -1,7 +1,12 @@
-//! Rows to segments, and a transaction's segments and DDL to one committed version.
+//! The write path on a coordinator: rows become segments, and a transaction's segments and DDL become one version.
 //!
-//! A small transaction joins a [`group`] of others, and costs each worker one message. A large one becomes
-//! a [`load`], which stages its rows as they come. Both end in a [`commit`].
+//! ```text
+//! Transaction ─┬─ up to 1 MiB ─► group_commit (by itself, if it has DDL) ─┬─► commit: link on a quorum of each
+//!              └─ larger ──────► load ─► staging, as the rows arrive ─────┘           bucket, then one CAS
+//! ```
+//!
+//! A small transaction's segments travel with its links, so it costs each worker one message. [`commit`] has the
+//! protocol, and [`ids`] says how the data of an aborted commit is collected.
 
 mod additions;
 mod commit;
@@ -59,7 +64,7 @@ struct Context {
     network: Network,
     ids: Arc<ids::Ids>,
     memory: memory::MemoryPool,
-    /// Apart, so that a small commit never waits behind a load.
+    /// Separate thread pools, so that a small commit never waits behind a load.
     small_encoder: segments::Encoder,
     load_encoder: segments::Encoder,
 }

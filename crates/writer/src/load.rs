@@ -1,4 +1,5 @@
-//! A transaction too large to hold: it fills one buffer while earlier ones are encoded and staged.
+//! A bulk load: a transaction too large to keep in memory. It fills one buffer while earlier ones are encoded and
+//! staged.
 
 use std::sync::Arc;
 
@@ -15,7 +16,7 @@ use crate::rows::Rows;
 use crate::runner::{self, Contents};
 use crate::staging::Staging;
 
-/// Up to here a transaction's rows travel with its links, and need no share of the loads' memory.
+/// Up to here a transaction's rows travel with its links, and need none of the loads' memory.
 pub(crate) const SMALL_BYTES_MAX: usize = 1 << 20;
 
 pub(crate) struct BulkLoad {

@@ -17,7 +17,7 @@ pub(crate) struct MemoryPool {
     loads: Arc<()>,
 }
 
-/// One load's claim to an equal part of the budget.
+/// One load's equal part of the pool.
 pub(crate) struct FairShare {
     total_bytes: usize,
     kibibytes: Arc<Semaphore>,
@@ -66,7 +66,7 @@ impl FairShare {
         })
     }
 
-    /// A batch that is larger than the budget is here already, and must be able to pass.
+    /// A batch that is larger than the pool is here already, and must be able to pass.
     fn permits(&self, bytes: usize) -> u32 {
         (bytes.min(self.total_bytes / BUFFERS_PER_LOAD).div_ceil(1 << 10)) as u32
     }

@@ -26,7 +26,7 @@ pub(crate) struct Contents {
     pub edits: Vec<Edit>,
 }
 
-/// Gives up with the error of `interrupt`, unless the swap has won by then. A swap that is under way is awaited.
+/// Gives up with the error of `interrupt`, unless the compare-and-swap has won by then. One in flight is awaited.
 pub(crate) async fn commit(
     context: &Context,
     contents: impl Future<Output = Result<Contents>>,
@@ -39,7 +39,8 @@ pub(crate) async fn commit(
             None => context.ids.open().await?,
         };
         let unstaged = staged.enter(context.small_encoder.encode(rest).await?);
-        // The pin keeps the parents from being compacted away, and finds a lost quorum while that is harmless.
+        // The pin keeps the parents from being compacted away, and finds out that the catalog is unreachable before any
+        // outcome can be in doubt.
         let pinned = context.catalog.pin().await?;
         staged.omit_known(&pinned);
         let proposal = staged.propose(open.id, open.fence_after(), unstaged, edits);
@@ -65,7 +66,7 @@ async fn drive(
     let mut event = Event::Tick;
     loop {
         let actions = machine.handle(began.elapsed(), event);
-        // A swap that was lost may be followed by the next at once, so this is the only gap between them.
+        // A lost compare-and-swap may be followed by the next at once, so this is the only gap between them.
         if actions.iter().any(|action| matches!(action, Action::Append(..)))
             && let Some(error) = interrupt.as_mut().now_or_never()
         {

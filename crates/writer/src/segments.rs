@@ -1,4 +1,4 @@
-//! Cuts rows into segments, one for each bucket unless it is large, on threads of their own.
+//! Divides rows into segments, one for each bucket unless it is large, on threads of their own.
 //!
 //! Picking each bucket's rows out of a large buffer would miss the cache for every value. So each batch is
 //! first put in bucket order, and then stripes of neighbouring buckets are copied out in runs.
@@ -17,7 +17,7 @@ use rayon::prelude::*;
 use crate::rows::{Rows, bytes_of};
 
 const STRIPE_ROWS: usize = 32 << 10;
-/// As Arrow. It bounds a message, and lets one large bucket use every thread.
+/// Measured as Arrow arrays. It bounds a message, and lets one large bucket use every thread.
 const SEGMENT_BYTES_MAX: usize = 16 << 20;
 
 /// Some of one table's rows.

@@ -1,7 +1,20 @@
-//! Sends a load's segments to their replicas, at the pace of each bucket's majority.
+//! Sends a bulk load's segments to their replicas, at the speed of each bucket's quorum.
 //!
-//! A worker that misses a flush is sent no more unless a bucket needs it for its majority, so that it holds
-//! up one flush and not all. It fetches what it lacks from its peers, to vote or after the commit.
+//! *Staged* segments are synced on a worker under the commit's id, where no query looks until the commit has linked
+//! them and won. A *flush* stages one buffer of rows. It ends once every bucket has a quorum and the other workers have
+//! answered, failed or run out of their grace period.
+//!
+//! ```text
+//! flush   w0       w1       w2
+//! 1       synced   synced   too slow    w2 is behind from here on
+//! 2       synced   synced   not sent
+//! 3       synced   fails    synced      the quorum needs w2, so it is sent this flush after all
+//! ```
+//!
+//! A slow worker thus holds up one flush and not all. It fetches what it lacks from its peers: when it is asked to
+//! link, or by repair after the commit.
+//!
+//! Invariant: when a flush succeeds, each of its segments is synced on a majority of its bucket's voters.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,9 +37,9 @@ const MESSAGE_BYTES: usize = 8 << 20;
 const MESSAGES_IN_FLIGHT: usize = 3;
 const SEND_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
-/// The rest get this, and as long again as the majorities took. Fetching the whole commit later costs more.
+/// The other workers get this, and as long again as the quorums took. Fetching the whole commit later costs more.
 const GRACE: Duration = Duration::from_secs(3);
-/// One that has not even answered probes for this long gets none of that.
+/// A worker that has not even answered probes for this long gets no grace period.
 const SUSPECTED_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -39,7 +52,7 @@ pub(crate) struct Staging {
 struct Flush<'a> {
     context: &'a Context,
     commit: CommitId,
-    /// Of workers that are being tried again.
+    /// The last error of each worker that is being tried again.
     failures: Mutex<FxHashMap<WorkerId, Error>>,
 }
 
@@ -114,7 +127,7 @@ fn by_recipient(
     Ok(by_worker)
 }
 
-/// A bucket where too few holders count.
+/// A bucket in which `counts` holds for no majority of the voters.
 fn bucket_without_quorum(
     snapshot: &Snapshot,
     keys: &FxHashSet<ReplicaKey>,

@@ -24,16 +24,17 @@ pub struct Transaction {
     edits: Vec<Edit>,
     /// Its drafts last for as long as this is open.
     owner: Option<OpenCommit>,
-    /// The first appends, for as long as they were small together. Kept, so that a savepoint among them can return.
+    /// The first appends, up to [`SMALL_BYTES_MAX`] together. They are kept after a bulk load has taken over, so that
+    /// the transaction can roll back to a savepoint among them.
     first_rows: Vec<(Arc<Table>, Rows)>,
     state: State,
     appends: usize,
-    /// Each with the count of appends after its last.
+    /// Each table, with the value of `appends` just after its last append.
     written: BTreeMap<TableId, (Arc<Table>, usize)>,
 }
 
 enum State {
-    /// All of its rows are among the first.
+    /// All of its rows are in `first_rows`.
     Small {
         bytes: usize,
     },

@@ -1,5 +1,7 @@
-//! An embedded catalog is one file, which an old copy can replace. So before a change is confirmed, most
-//! workers put its version on their disks, and a coordinator that starts asks them for it.
+//! Protects an embedded catalog against rollback. It is one file, which an old copy can replace.
+//!
+//! So workers act as its *witnesses*: before a change is confirmed to a client, a majority of them sync its version. A
+//! coordinator that starts asks half of them, and refuses to serve if one has seen a later version than its file has.
 
 use berth_protocol::data::Addressee;
 use berth_protocol::members::Remember;

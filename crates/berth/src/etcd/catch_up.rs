@@ -1,4 +1,11 @@
 //! Brings a member's disk up to date while its etcd is not running. The [parent](super) says why that is enough.
+//!
+//! 1. A [`Survey`] asks every other member for its term and the position of its last entry.
+//! 2. If one has a newer log, it becomes the *donor*, and this member appends the donor's entries after its own commit
+//!    index.
+//! 3. If this member has no usable log or database, or the donor's log does not reach back so far, it copies the
+//!    donor's snapshot, database and log instead.
+//! 4. Either way it records the highest term seen, with a vote for itself, so that it cannot vote twice in that term.
 
 use std::fs::File;
 use std::io::Write;
@@ -13,7 +20,7 @@ use super::raft::{self, Entry, HardState, Identity, SnapshotFile, Summary};
 use super::wal::Wal;
 use super::wire::{Report, Request, Wire};
 
-/// That of the entries which list a new cluster's members. Leaders have later ones.
+/// The term of the entries that list a new cluster's members. Every leader has a later one.
 const FOUNDING_TERM: u64 = 1;
 const OVERRIDE: &str = "`berth catalog --config FILE --vouch present`";
 

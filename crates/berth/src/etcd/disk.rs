@@ -5,7 +5,7 @@
 //! | `member/wal`, `member/snap` | etcd's log, and its snapshots and database, in etcd's formats |
 //! | `member.copy` | another member's files, while they arrive |
 //! | `member.replaced` | the last files that a copy replaced, in case they turn out to be the only good ones |
-//! | `vouched` | an operator's word, for the next start |
+//! | `vouched` | an operator's override (`--vouch`), for the next start |
 
 use std::fs::{self, DirBuilder, File, TryLockError};
 use std::io::{self, ErrorKind};
@@ -21,7 +21,7 @@ use super::wal::numbers_in_name;
 use crate::files;
 use crate::node::once_free;
 
-/// So that a word that was never used, or that an old disk brings back, does not switch off a later check.
+/// So that an override that was never used, or that an old disk brings back, does not switch off a later check.
 const PRESENT_VALID_FOR: Duration = Duration::from_secs(120);
 const VOUCHED_NEW: &str = "berth vouch 1: new\n";
 const VOUCHED_PRESENT: &str = "berth vouch 1: present\n";

@@ -18,8 +18,8 @@ use super::wire::{PROTOCOL, Request, Wire};
 
 pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Of all the addresses that `relay` makes up, which differ in their ports. The nodes' certificate must cover it. A name would
-/// not do: etcd may ask DNS for it, for 30 s.
+/// The host of every address that `relay` makes up; they differ in their ports. The nodes' certificate must cover it. A
+/// name would not do: etcd may ask DNS for it, for 30 s.
 pub const RELAYED_HOST: &str = "0.0.0.0";
 
 #[derive(Clone)]

@@ -52,7 +52,7 @@ const RETRY: Duration = Duration::from_millis(200);
 /// A member that waits asks again after a tenth of the time that it has waited, within these bounds.
 const ASK_AGAIN_AFTER_MIN: Duration = Duration::from_millis(30);
 const ASK_AGAIN_AFTER_MAX: Duration = Duration::from_secs(1);
-/// Members that start together wait for each other this long without a word in the log.
+/// Members that start together wait for each other this long before they log a warning.
 const FIRST_REMINDER: Duration = Duration::from_secs(2);
 const REMINDER: Duration = Duration::from_secs(10);
 
@@ -78,7 +78,7 @@ pub struct Args {
     /// Where etcd itself serves the metrics that are passed on
     #[arg(long, default_value_t = 7421)]
     metrics_port: u16,
-    /// Give the member your word, whether it is waiting or yet to start, and exit
+    /// Override the member's check of its disk, whether it is waiting or yet to start, and exit
     #[arg(long)]
     vouch: Option<Vouch>,
     /// etcd refuses writes while its database is larger
@@ -96,7 +96,7 @@ pub struct Args {
     /// Reach the other members, which are on this host's loopback and use TLS, from --listen
     #[arg(long, hide = true)]
     relay: bool,
-    /// Be the member's probe instead
+    /// Run as the member's helper process instead: see `probe`
     #[arg(long, hide = true)]
     probe: bool,
 }

@@ -11,7 +11,8 @@ use tokio::time::timeout;
 
 use super::raft::Summary;
 
-/// In the place of the build, so that members can be upgraded one at a time. Change it with any message.
+/// Sent in the handshake instead of the build's version, so that members can be upgraded one at a time. Change it with
+/// any message.
 pub const PROTOCOL: &str = "etcd catch-up 1";
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 const MESSAGE_BYTES_MAX: usize = 16 << 20;

@@ -1,4 +1,4 @@
-//! The coordinator's settings for admission, timeouts and upkeep. Their defaults belong to the crates that
+//! The coordinator's settings for admission, timeouts and the controller. Their defaults belong to the crates that
 //! act on them.
 
 use std::num::NonZeroUsize;

@@ -63,7 +63,7 @@ pub(crate) struct Etcd {
     preferred: AtomicUsize,
     highest_revision: AtomicI64,
     revision_at_last_reclaim: AtomicI64,
-    /// Whether the last put that etcd answered was refused for lack of space. Every beat is one.
+    /// Whether the last put that etcd answered was refused for lack of space. Every lease renewal is a put.
     is_full: watch::Sender<bool>,
 }
 

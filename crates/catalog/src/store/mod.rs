@@ -18,7 +18,7 @@ pub(crate) trait Store: Send + Sync {
     /// it may still take effect later.
     async fn transact(&self, transaction: Transaction) -> Result<Reply>;
 
-    /// Fails if the store is known to refuse writes for lack of space. One that is not sent has no doubtful outcome.
+    /// Fails if the store is known to refuse writes for lack of space. A write that is never sent cannot end in doubt.
     async fn wait_for_room(&self) -> Result<()> {
         Ok(())
     }

@@ -26,7 +26,7 @@ const STREAMS_MAX: u32 = 64;
 
 /// What a request is told of its connection.
 pub struct Client {
-    /// It crosses the network in the clear, although there is a certificate.
+    /// The connection crosses the network without TLS, although the coordinator has a certificate.
     pub is_exposed: bool,
     pending: Arc<Pending>,
     registration: Mutex<Option<Registration>>,

@@ -21,7 +21,7 @@ use crate::Frontend;
 pub use login::require_login;
 
 pub const REQUEST_BYTES_MAX: usize = 16 << 20;
-/// The name of the quota that all share who have not logged in.
+/// The name of the quota for all clients that have not logged in.
 const ANONYMOUS: &str = "";
 
 pub fn public_routes() -> Router<Arc<Frontend>> {

@@ -24,7 +24,7 @@ use crate::users::{Login, refused};
 use crate::{Frontend, Tls};
 
 pub struct Security {
-    /// Where there is one, sessions from other machines must use it.
+    /// If TLS is set up, sessions from other machines must use it.
     tls: Option<TlsAcceptor>,
     scram: ScramServerAuth,
 }

@@ -169,7 +169,7 @@ impl Session {
             }
             Statement::Query(query) => {
                 if query.reads != Reads::SystemTables {
-                    // The client will hold us to these columns, and a table may just have been replaced.
+                    // The client decodes rows by these columns, and a table may just have been replaced.
                     self.frontend.coordinator.catalog().sync().await?;
                 }
                 Some(self.describe(sql, query.reads).await?.schema)

@@ -1,14 +1,22 @@
-//! One commit, from its links to its swap, as a state machine: events and time in, actions out.
+//! The commit protocol, as a state machine without I/O: events and time in, actions out.
+//!
+//! A commit first *links*: it asks every replica of each bucket that it writes to record, durably, that a new head is
+//! the *parent* head plus the commit's segments. No query names that head yet. When every bucket has a quorum, the
+//! commit is appended to the catalog by a compare-and-swap (CAS). That is the commit point.
 //!
 //! ```text
-//!           ┌── a head or a holder changed: only those buckets ──┐
-//!           ▼                                                    │
-//! start ─► link ─► a majority for every bucket ─► swap ─► lost ──┤
-//!           │ ▲                                    │             └─► again and again: wait for a turn
-//!           └─┘ refused: refresh, ask again        └─► won
+//!           ┌── again, for the buckets whose head or voters changed ──┐
+//!           ▼                                                         │
+//! start ─► link ─► a quorum for every bucket ─► CAS ─► lost ──────────┤
+//!           │ ▲                                  │                    └─► repeatedly: join the lock queue
+//!           └─┘ refused: refresh, ask again      └─► won
 //! ```
 //!
-//! The swap is against the very version whose heads and holders the votes were counted for.
+//! Invariant: the CAS is against the very version whose heads and voters the quorums were counted for. So the head that
+//! a commit makes, and all before it, is synced on a majority of the bucket's voters at that version.
+//!
+//! The outcome is in doubt only if the result of the CAS cannot be read back. After any other failure here, nothing
+//! was committed.
 
 mod quorums;
 #[cfg(test)]
@@ -26,12 +34,12 @@ use crate::ids::nothing_committed;
 pub(crate) use quorums::CallId;
 use quorums::Quorums;
 
-/// Of a worker's silence. Nothing waits for it while the other replicas answer.
+/// How long a worker may be silent before a call to it fails. Nothing waits for it while the other replicas answer.
 pub(crate) const TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) const ASK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(3);
-/// How long a bucket may be without a willing majority: time for a worker to restart or catch up.
+/// How long a bucket may be without a possible quorum: time for a worker to restart or catch up.
 pub(crate) const STUCK_MAX: Duration = Duration::from_secs(8);
 /// For workers that are alive but never answer.
 pub(crate) const DURATION_MAX: Duration = Duration::from_secs(120);
@@ -78,7 +86,7 @@ enum Awaiting {
 pub(crate) struct CommitMachine {
     commit: Arc<Commit>,
     snapshot: Arc<Snapshot>,
-    /// Whether the ballots are yet to be brought up to `snapshot`.
+    /// Whether the quorums are yet to be brought up to `snapshot`.
     is_new_snapshot: bool,
     quorums: Quorums,
     waiter: LockWaiter,
@@ -86,7 +94,7 @@ pub(crate) struct CommitMachine {
     refresh_at: Option<Duration>,
     relinks: u32,
     linked_at: Duration,
-    /// How long the last links took to gain their majorities.
+    /// How long the last links took to reach their quorums.
     round: Duration,
     stuck_since: Option<Duration>,
 }
@@ -117,7 +125,7 @@ impl CommitMachine {
         self.awaiting.is_none().then(|| self.refresh_at.unwrap_or(DURATION_MAX))
     }
 
-    /// While it is, the commit may have happened. At any other time, abandoning the machine aborts the commit.
+    /// While the CAS is in flight, the commit may have happened. At any other time, abandoning the machine aborts it.
     pub fn is_cas_in_flight(&self) -> bool {
         self.awaiting == Some(Awaiting::Cas)
     }
@@ -177,6 +185,7 @@ impl CommitMachine {
         if should_queue && !is_queued && self.stuck_since.is_none() {
             actions.push(self.append(Awaiting::Queueing, self.waiter.request(self.round)));
         } else if is_reached {
+            self.quorums.assert_reached_at(&self.snapshot);
             actions.push(self.append(Awaiting::Cas, Change::Commit(self.commit.clone())));
         } else {
             actions.extend(self.refresh_if_due(now));
@@ -208,6 +217,7 @@ impl CommitMachine {
     }
 
     fn append(&mut self, awaiting: Awaiting, change: Change) -> Action {
+        assert!(self.awaiting.is_none(), "a commit has one request with the catalog at a time");
         self.awaiting = Some(awaiting);
         self.refresh_at = None;
         Action::Append(self.snapshot.version, change)
@@ -227,7 +237,7 @@ pub(crate) fn dropped() -> Error {
     Code::UndefinedTable.error("a table was dropped while rows were being added to it; nothing was committed")
 }
 
-/// `failures` are those of the bucket's holders. A full disk keeps its code.
+/// `failures` are those of the bucket's voters. A full disk keeps its code.
 pub(crate) fn no_quorum<'a>(
     snapshot: &Snapshot,
     key: ReplicaKey,

@@ -1,4 +1,13 @@
-//! Which holders have linked a commit onto which parent, bucket by bucket.
+//! Counts a commit's acknowledgements, bucket by bucket.
+//!
+//! An acknowledgement says that one worker has synced the commit on top of one parent head. So it is void once another
+//! commit changes that bucket's head, and it counts only while the worker is a voter.
+//!
+//! ```text
+//! bucket  parent  w0      w1       w2       w3 (learner)
+//! 0       a7      synced  synced   pending                 reached
+//! 1       3c      synced  refused  pending  synced         not reached: the learner does not count
+//! ```
 
 use std::collections::BTreeMap;
 
@@ -15,16 +24,15 @@ pub(crate) struct CallId(u32);
 pub(super) struct Quorums {
     commit: CommitId,
     quorums: Vec<BucketQuorum>,
-    /// How many are not carried, so that a reply need not look at them all.
+    /// How many quorums are not reached, so that a reply need not look at them all.
     unreached: usize,
-    /// The worker, and each ballot that it was asked about with the parent at the time.
+    /// For each open call: its worker, and the index of each quorum that it is about, with the parent at the time.
     calls: FxHashMap<CallId, (WorkerId, Vec<(usize, Head)>)>,
     next_call: u32,
     failures: FxHashMap<WorkerId, Error>,
 }
 
-/// The vote on one bucket. It is carried once a majority of the holders have synced the commit on top of
-/// `parent`.
+/// It is reached once a majority of the bucket's voters have synced the commit on top of `parent`.
 struct BucketQuorum {
     write: BucketWrite,
     parent: Head,
@@ -81,7 +89,28 @@ impl Quorums {
         self.unreached == 0
     }
 
-    /// Keeps the votes that still hold for `snapshot`. Says whether a changed head voided any.
+    /// Checks the protocol's invariant against `snapshot` itself, and not against what was noted of it.
+    pub fn assert_reached_at(&self, snapshot: &Snapshot) {
+        for quorum in &self.quorums {
+            let ReplicaKey { table, bucket } = quorum.write.key;
+            let state = snapshot.table(table).expect("the quorums were rebased onto this snapshot");
+            assert_eq!(
+                quorum.parent, state.buckets[bucket as usize].head,
+                "a commit is linked onto the newest head"
+            );
+            let map = &snapshot.groups[&state.table.group].map;
+            let has_synced = |voter: &&WorkerId| {
+                quorum
+                    .recipients
+                    .iter()
+                    .any(|recipient| recipient.worker == **voter && recipient.ack == Ack::Synced)
+            };
+            let synced = map.voters(bucket).iter().filter(has_synced).count();
+            assert!(synced >= map.majority(), "a commit is synced on a majority of the voters");
+        }
+    }
+
+    /// Keeps the acknowledgements that are still valid at `snapshot`. Says whether a changed head voided any.
     pub fn rebase(&mut self, snapshot: &Snapshot) -> Result<bool> {
         let mut is_relinked = false;
         for quorum in &mut self.quorums {
@@ -107,7 +136,7 @@ impl Quorums {
         Ok(is_relinked)
     }
 
-    /// One message for each worker that has not been asked, or whose refusal leaves a bucket short.
+    /// One message for each worker that has not been asked, or whose refusal leaves a bucket without its quorum.
     pub fn ask(&mut self, snapshot: &Snapshot) -> Vec<Action> {
         let mut asked: BTreeMap<WorkerId, Vec<(usize, Head)>> = BTreeMap::new();
         for (index, quorum) in self.quorums.iter_mut().enumerate() {
@@ -146,7 +175,7 @@ impl Quorums {
         Action::Link { call, worker, address: snapshot.workers[worker.index()].address, message }
     }
 
-    /// Says whether it refused a bucket that is still short.
+    /// Records a reply. Says whether the worker refused a bucket that has no quorum yet.
     pub fn count(&mut self, call: CallId, reply: Result<Linked>) -> bool {
         let Some((worker, asked)) = self.calls.remove(&call) else { return false };
         let refused = reply.map(|linked| FxHashSet::from_iter(linked.refused));
@@ -173,7 +202,7 @@ impl Quorums {
         is_refused
     }
 
-    /// Why some bucket gets no majority unless a worker changes its answer.
+    /// Why some bucket gets no quorum unless a worker changes its answer.
     pub fn unreachable(&self, snapshot: &Snapshot) -> Option<Error> {
         let quorum = self.quorums.iter().find(|quorum| quorum.is_unreachable())?;
         let failed = quorum.voters().filter(|recipient| recipient.has_failed);

@@ -1,5 +1,5 @@
-//! Competing commits in a simulated cluster, replayable by seed: the production machine and the production
-//! fold, with messages that are lost, late and repeated, and buckets that move meanwhile.
+//! Competing commits in a simulated cluster, replayable by seed: the production state machines of the commit and
+//! of the catalog, with messages that are lost, late and repeated, and buckets that move meanwhile.
 
 use std::collections::{BTreeMap, BTreeSet};
 
