@@ -1,5 +1,5 @@
 -- Lists what PostgreSQL 15 has, so that Berth can tell what it lacks from what is misspelt:
---   psql -Atf scripts/list-postgres-names.sql > crates/exec/src/reference/names.txt
+--   psql -Atf scripts/list-postgres-names.sql > crates/sql/src/reference/names.txt
 -- A line is `type NAME`, `table SCHEMA.NAME`, `setting NAME`, or `call NAME SIGNATURE...` for a function or an operator.
 -- A signature has a letter for the category of each argument's type (`pg_type.typcategory`, with P for any type),
 -- and ends in `*` if the last may repeat.

@@ -1,8 +1,8 @@
 """Makes up spellings of dates, times, intervals and numbers, good and bad, and asks PostgreSQL what they mean.
 
-    python3 tests/sql/spellings.py postgres://HOST/DATABASE [COUNT [SEED]] > crates/literals/tests/spellings.tsv
+    python3 tests/sql/spellings.py postgres://HOST/DATABASE [COUNT [SEED]] > crates/sql/tests/spellings.tsv
 
-`cargo test -p berth-literals` then compares. Each line has a type, a session's zone, a text, and its value as integers
+`cargo test -p berth-sql --test spellings` then compares. Each line has a type, a session's zone, a text, and its value as integers
 or the SQLSTATE that it was refused with.
 """
 

@@ -3,9 +3,9 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use berth_literals::Zone;
 use berth_scheduler::placement::Policy;
 use berth_scheduler::supervisor::Routing;
+use berth_sql::literals::Zone;
 use berth_types::{Code, Error, Result};
 
 #[derive(Debug, Clone, Default)]

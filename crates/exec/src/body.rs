@@ -4,18 +4,19 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::task::Poll;
 
+use berth_sql::bounds::meter::{self, Meter, cancelled};
+use berth_sql::error;
 use berth_types::{Error, Result};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
-use crate::bounds::meter::{self, Meter, cancelled};
 use crate::bounds::repetition::portions;
 use crate::direct::{self, Flow, Step};
 use crate::operators::Operators;
 use crate::run::{Batches, Partitions, Request, Run};
 use crate::yielding::{Turn, yielding};
-use crate::{QueryMemory, codec, error};
+use crate::{QueryMemory, codec};
 
 #[derive(Debug, Clone)]
 pub struct RunContext {
@@ -72,7 +73,7 @@ impl FragmentPlan {
 
 pub(crate) fn supervised(output: Flow, context: &RunContext) -> Batches {
     let mut output = Some(portions(output));
-    let mut meter = Some(Meter::new(&context.memory, context.cancel.clone()));
+    let mut meter = Some(Meter::new(context.memory.reserve(), context.cancel.clone()));
     let mut turn = Turn::default();
     let mut cancel = Box::pin(context.cancel.clone().cancelled_owned());
     let batches = stream::poll_fn(move |cx| {

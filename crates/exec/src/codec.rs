@@ -3,6 +3,7 @@
 use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{Schema, SchemaRef};
+use berth_sql::error;
 use berth_types::{Code, Error};
 use bytes::Bytes;
 use datafusion::common::{internal_datafusion_err, internal_err, not_impl_err};
@@ -31,7 +32,7 @@ use crate::steps::stepped;
 use crate::window_memory::metered;
 use crate::wrapper::{Execute, WrapperExec};
 use crate::yielding::{with_checkpoint, with_yields};
-use crate::{InputExec, deep_plans, error};
+use crate::{InputExec, deep_plans};
 
 /// Where functions are looked up by name.
 static FUNCTIONS: LazyLock<Arc<TaskContext>> = LazyLock::new(|| SESSION.task_ctx());

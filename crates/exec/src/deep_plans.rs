@@ -7,6 +7,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
+use berth_sql::error::wrap;
 use berth_types::Code;
 use datafusion::common::{internal_datafusion_err, internal_err};
 use datafusion::error::Result;
@@ -22,8 +23,6 @@ use datafusion_proto::protobuf::{
     PhysicalExprNode, PhysicalExtensionExprNode, PhysicalExtensionNode, PhysicalPlanNode,
 };
 use prost::Message;
-
-use crate::error::wrap;
 
 const LEVELS_IN_MESSAGE: usize = 28;
 /// Decoding and running recurse this deep on a worker's stack.

@@ -6,6 +6,9 @@ use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
+use berth_sql::error::wrap;
+use berth_sql::functions::with_one_nan;
+use berth_sql::session::CONFIG;
 use berth_types::{Code, Error};
 use datafusion::common::stats::Precision;
 use datafusion::common::tree_node::TreeNodeRecursion;
@@ -14,7 +17,6 @@ use datafusion::error::Result;
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{Expr, Extension, LogicalPlan, UserDefinedLogicalNodeCore};
 use datafusion::physical_expr::PhysicalExpr;
-
 use datafusion::physical_plan::statistics::StatisticsArgs;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, PlanProperties};
@@ -23,10 +25,7 @@ use parking_lot::Mutex;
 
 use crate::bounds::repetition::portions;
 use crate::concat::one_stream;
-use crate::error::wrap;
-use crate::postgres::with_one_nan;
 use crate::run::Run;
-use crate::session::CONFIG;
 use crate::task::task;
 use crate::yielding::yielding;
 use crate::{Batches, Request};

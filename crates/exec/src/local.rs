@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use berth_sql::error;
 use berth_types::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::execution::TaskContext;
@@ -19,7 +20,7 @@ use crate::input::execute;
 use crate::operators::reread_inputs;
 use crate::run::{Batches, Request, Run};
 use crate::yielding::yielding;
-use crate::{InputExec, RunContext, codec, encode, error};
+use crate::{InputExec, RunContext, codec, encode};
 
 /// `task` is of the session that planned it, and has its functions.
 pub fn run_locally(

@@ -63,7 +63,7 @@ impl Memory {
                 std::fs::remove_dir_all(entry.path()).map_err(|cause| unusable(&cause))?;
             }
         }
-        let runtime = crate::task::runtime(DiskManagerMode::Directories(vec![spill_dir.clone()]))
+        let runtime = berth_sql::session::runtime(DiskManagerMode::Directories(vec![spill_dir.clone()]))
             .map_err(|cause| unusable(&cause))?;
         let disk = rustix::fs::statvfs(&spill_dir).map_err(|cause| unusable(&cause))?;
         let spill_bytes_max = (disk.f_bavail * disk.f_frsize / 2).max(SPILL_BYTES_MIN);
@@ -79,7 +79,7 @@ impl Memory {
         Memory {
             budget: Arc::new(Budget::new(limit_bytes)),
             runtime: Arc::new(
-                crate::task::runtime(DiskManagerMode::Disabled).expect("it needs no resources"),
+                berth_sql::session::runtime(DiskManagerMode::Disabled).expect("it needs no resources"),
             ),
         }
     }
@@ -136,6 +136,20 @@ impl Reservation {
 
     pub fn bytes(&self) -> usize {
         self.bytes
+    }
+}
+
+impl berth_sql::bounds::meter::Reservation for Reservation {
+    fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn try_grow(&mut self, bytes: usize) -> Result<()> {
+        Reservation::try_grow(self, bytes)
+    }
+
+    fn shrink(&mut self, bytes: usize) {
+        Reservation::shrink(self, bytes);
     }
 }
 

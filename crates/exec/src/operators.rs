@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use berth_sql::error;
 use berth_types::Result;
 use datafusion::execution::SendableRecordBatchStream;
 use datafusion::physical_plan::ExecutionPlan;
@@ -14,7 +15,7 @@ use datafusion_proto::protobuf::PhysicalPlanNode;
 use crate::input::{Inputs, execute};
 use crate::run::Run;
 use crate::wrapper::Execute;
-use crate::{InputExec, codec, direct, error};
+use crate::{InputExec, codec, direct};
 
 pub(crate) struct Operators {
     template: Template,

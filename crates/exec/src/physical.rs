@@ -3,10 +3,9 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use berth_sql::error;
 use datafusion::catalog::Session;
-
 use datafusion::common::tree_node::{Transformed, TransformedResult};
-
 use datafusion::error::Result;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, UserDefinedLogicalNode};
@@ -14,7 +13,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 
 use crate::session::SESSION;
-use crate::{InputExec, InputNode, error};
+use crate::{InputExec, InputNode};
 
 /// Plans `plan` as it stands: it must have been analysed, and no logical optimiser runs.
 pub async fn physical(plan: &LogicalPlan) -> berth_types::Result<Arc<dyn ExecutionPlan>> {

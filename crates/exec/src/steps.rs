@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::{Poll, ready};
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
+use berth_sql::bounds::meter;
 use berth_types::{Code, Error};
 use datafusion::error::{DataFusionError, Result};
 use datafusion::physical_expr::expressions::Column;
@@ -16,7 +17,6 @@ use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::{Stream, StreamExt, stream};
 
 use crate::bounds::expression::room_for;
-use crate::bounds::meter;
 use crate::wrapper::WrapperExec;
 use crate::yielding::turn_is_over;
 

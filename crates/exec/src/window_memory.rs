@@ -8,6 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch, StringViewArray};
+use berth_sql::bounds::windows::charged;
 use berth_types::batch_bytes;
 use datafusion::common::{internal_datafusion_err, internal_err};
 use datafusion::error::Result;
@@ -20,7 +21,6 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 
 use crate::bounds::repetition::portions;
-use crate::bounds::windows::charged;
 use crate::task::task;
 use crate::wrapper::WrapperExec;
 

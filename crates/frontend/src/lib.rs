@@ -10,18 +10,17 @@ mod flight;
 mod http;
 mod interrupt;
 mod introspection;
+mod portable;
 mod postgres;
 mod rows;
 mod session;
 mod settings;
-mod skim;
 mod socket;
 mod sql;
 #[cfg(test)]
 mod tests;
 mod tls;
 mod users;
-mod values;
 
 use std::sync::Arc;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use berth_coordinator::parse_duration;
-use berth_literals::{Zone, boolean};
+use berth_sql::literals::{Zone, boolean};
 use berth_types::{Code, Result};
 
 use crate::users::{Login, Role};
@@ -89,7 +89,7 @@ pub struct Settings {
 
 fn definition(name: &str) -> Result<&'static Definition> {
     let found = DEFINITIONS.iter().find(|known| known.name.eq_ignore_ascii_case(name));
-    found.ok_or_else(|| berth_exec::reference::missing_setting(name))
+    found.ok_or_else(|| berth_sql::reference::missing_setting(name))
 }
 
 /// The name as PostgreSQL capitalises it.

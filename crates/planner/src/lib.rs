@@ -6,27 +6,23 @@ mod import;
 mod options;
 mod prune;
 mod split;
-mod sql;
 pub mod submitted;
 mod tree;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, SchemaRef};
-use berth_exec::planning_error;
-use berth_types::{Graph, Result, Table, TableState};
+use berth_sql::planning_error;
+use berth_types::{Graph, Result, Table};
 use datafusion::common::ScalarValue;
 use datafusion::sql::parser::Statement;
 use serde::{Deserialize, Serialize};
 
+use berth_sql::bind::{self, Bound, Provider};
+pub use berth_sql::{Description, Tables};
 use import::{Relation, import};
-pub use options::{JoinStrategy, Options};
-pub use sql::{check_size, parameter_types, unless_valid, with_statement};
 use tree::{Col, Columns};
 
-/// By name.
-pub type Tables = BTreeMap<String, Arc<TableState>>;
+pub use options::{JoinStrategy, Options};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Plan {
@@ -39,16 +35,9 @@ pub struct Plan {
     pub reusable: bool,
 }
 
-#[derive(Debug, Clone)]
-pub struct Description {
-    /// `None` where the statement does not say.
-    pub parameters: Vec<Option<DataType>>,
-    pub schema: SchemaRef,
-}
-
 /// Plans a query or an INSERT.
 pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, options: &Options) -> Result<Plan> {
-    sql::with_statement(sql, |statement| {
+    berth_sql::parse::with_statement(sql, |statement| {
         let Distributed { bound, columns, root, result } =
             distributed(statement, parameters, tables, options)?;
         let graph = fragment::graph(&root, &result, &columns)?;
@@ -58,12 +47,14 @@ pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, option
 
 /// What a statement takes and gives, without planning how to run it.
 pub async fn describe(sql: &str, tables: &Tables) -> Result<Description> {
-    sql::with_statement(sql, |statement| sql::describe(statement, tables).map_err(planning_error))
+    berth_sql::parse::with_statement(sql, |statement| {
+        bind::describe(statement, tables).map_err(planning_error)
+    })
 }
 
 /// A statement with its exchanges, before it is cut at them.
 struct Distributed {
-    bound: sql::Bound,
+    bound: Bound,
     columns: Columns,
     root: distribute::Placed,
     /// The answer's columns, with their names.
@@ -76,12 +67,13 @@ fn distributed(
     tables: &Tables,
     options: &Options,
 ) -> Result<Distributed> {
-    let bound = sql::bind(statement, parameters, sql::Provider::new(tables).in_zone(&options.time_zone))
+    let bound = bind::bind(statement, parameters, Provider::new(tables).in_zone(&options.time_zone))
         .map_err(planning_error)?;
     let mut columns = Columns::default();
     let Relation { tree, columns: result } =
         import(&bound, &mut columns, &|_, _| None).map_err(planning_error)?;
     let root = distribute::distribute(&tree, &result, &mut columns, options);
-    let names = bound.plan.schema().fields().iter().map(|field| sql::column_name(field.name()).to_owned());
+    let names =
+        bound.plan.schema().fields().iter().map(|field| berth_sql::column_name(field.name()).to_owned());
     Ok(Distributed { result: result.into_iter().zip(names).collect(), bound, columns, root })
 }

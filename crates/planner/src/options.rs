@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use berth_literals::Zone;
+use berth_sql::literals::Zone;
 use berth_types::{Code, Error};
 use serde::{Deserialize, Serialize};
 

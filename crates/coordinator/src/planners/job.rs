@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_exec::error;
 use berth_planner::{Description, Options, Tables, submitted};
+use berth_sql::error;
 use berth_types::{Error, Result, TableState, encoded_schema};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;

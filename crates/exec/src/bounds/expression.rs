@@ -9,6 +9,9 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, new_empty_array};
 use arrow::datatypes::{DataType, FieldRef, Schema};
+use berth_sql::bounds::RESULT_BYTES_MAX;
+use berth_sql::bounds::{meter, sizes};
+use berth_sql::error::wrap;
 use berth_types::Code;
 use datafusion::error::Result;
 use datafusion::logical_expr::ColumnarValue;
@@ -17,10 +20,6 @@ use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::utils::collect_columns;
 use datafusion::scalar::ScalarValue;
 use datafusion_proto::protobuf::physical_expr_node::ExprType;
-
-use super::call::RESULT_BYTES_MAX;
-use super::{meter, sizes};
-use crate::error::wrap;
 
 /// A batch of these is as small as one of ordinary text. DataFusion needs some arguments to be plain literals, such
 /// as the separator of `string_agg`, whose memory it does not count. So this limits those as well.

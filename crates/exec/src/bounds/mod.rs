@@ -1,34 +1,4 @@
-//! Keeps every expression within its query's memory, and short enough to be cancelled.
-//!
-//! A kernel of Arrow or DataFusion can be neither stopped nor refused memory once it has been called, and a failed
-//! allocation ends the process. So what a call may cost is worked out before it, from its arguments.
-//!
-//! - A value's **size** is what it would take if it shared nothing, since any copy may undo the sharing (`sizes`).
-//! - A **bound** gives the most bytes and steps that a call can take. A step is about a nanosecond (`bound`).
-//! - The **meter** of a thread charges those bytes to the query that it is running, and sees its cancel (`meter`).
-//!
-//! The invariant: whatever can give more than it was given asks the meter first.
-//!
-//! | What grows | Where it asks |
-//! |---|---|
-//! | A scalar function. One that `declared` does not list cannot be called | `call` |
-//! | LIKE, which becomes a function unless its pattern is plain, and aggregates that are sized by an argument | `analyser` |
-//! | A long constant that is copied to every row, a cast, a CASE, a great many values at once | `expression` |
-//! | A select list, which gives fewer rows at a time if they are long | `crate::steps` |
-//! | A join or `unnest` that repeats long values | `repetition` |
-//! | A window, which gives a value for every row | `windows` |
+//! The operators' side of [`berth_sql::bounds`]: what grows without being a call of a function.
 
-mod analyser;
-mod bound;
-mod call;
-mod declared;
 pub(crate) mod expression;
-pub(crate) mod meter;
-mod pattern;
 pub(crate) mod repetition;
-mod sizes;
-pub(crate) mod windows;
-
-pub(crate) use analyser::{check, like_functions, needs_bound, rewrite};
-pub use call::linear;
-pub(crate) use call::scalar;

@@ -10,6 +10,8 @@ use std::task::{Poll, ready};
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::compute::concat;
 use arrow::datatypes::{DataType, Schema};
+use berth_sql::bounds::meter::{self, UNRESERVED_BYTES};
+use berth_sql::bounds::sizes::{self, SLOT_BYTES};
 use datafusion::common::internal_datafusion_err;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
@@ -23,8 +25,6 @@ use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use super::meter::{self, UNRESERVED_BYTES};
-use super::sizes::{self, SLOT_BYTES};
 use crate::task::task;
 use crate::wrapper::WrapperExec;
 

@@ -24,6 +24,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::datatypes::{Schema, SchemaRef};
+use berth_sql::error;
 use berth_types::RuntimeFilter;
 use datafusion::error::Result;
 use datafusion::physical_expr::PhysicalExpr;
@@ -40,7 +41,7 @@ use crate::bounds::expression::room_for;
 use crate::input::execute;
 use crate::run::Run;
 use crate::yielding::with_yields;
-use crate::{InputExec, codec, error};
+use crate::{InputExec, codec};
 
 const BATCH_ROWS: usize = 8192;
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{Schema, SchemaRef};
+use berth_sql::error::wrap;
 use berth_types::RuntimeFilter;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::error::Result;
@@ -19,7 +20,6 @@ use super::{
     renamed, runtime_filters,
 };
 use crate::bounds::repetition::portions;
-use crate::error::wrap;
 use crate::input::adopt;
 use crate::steps::in_steps;
 use crate::yielding::pause;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat, prep_null_mask_filter, take};
 use arrow::datatypes::{DataType, Decimal128Type, FieldRef, Int16Type, Int32Type, Int64Type, Schema};
+use berth_sql::functions::add_small;
 use datafusion::common::cast::as_boolean_array;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::error::{DataFusionError, Result};
@@ -17,7 +18,6 @@ use datafusion::scalar::ScalarValue;
 use super::like::Words;
 use super::repeats::Repeats;
 use super::{Expr, evaluate};
-use crate::postgres::add_small;
 
 /// Every branch of a CASE is computed for every row, so there must not be many.
 const BRANCHES_MAX: usize = 8;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, RecordBatch, UInt32Array, UInt64Array};
 use arrow::compute::{LexicographicalComparator, concat, concat_batches, take, take_arrays};
 use arrow::datatypes::{Field, Schema, SchemaRef};
+use berth_sql::bounds::windows::charged;
 use berth_types::{RuntimeFilter, batch_bytes};
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::MemoryConsumer;
@@ -31,7 +32,6 @@ use super::{
     parts, renamed,
 };
 use crate::bounds::repetition::unshared;
-use crate::bounds::windows::charged;
 use crate::codec;
 use crate::window_memory::metered;
 use crate::yielding::pause;

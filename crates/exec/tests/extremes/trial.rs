@@ -4,7 +4,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Once, mpsc};
 use std::time::Duration;
 
-use berth_exec::{FragmentPlan, InputNode, Memory, Request, RunContext, encode, error, physical, session};
+use berth_exec::{FragmentPlan, InputNode, Memory, Request, RunContext, encode, physical, session};
+use berth_sql::error;
 use berth_types::{Code, Result};
 use datafusion::catalog::MemTable;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
@@ -65,7 +66,7 @@ pub fn run_all(statements: &[String]) -> Vec<Result<()>> {
 }
 
 fn run(sql: &str, memory: &Memory) -> Result<()> {
-    let planned = std::panic::catch_unwind(|| berth_exec::folding(|| block_on(plan(sql))));
+    let planned = std::panic::catch_unwind(|| berth_sql::bounds::meter::folding(|| block_on(plan(sql))));
     let (body, inputs) = planned.unwrap_or_else(|payload| Err(berth_types::Error::from_panic(payload)))?;
     let context = RunContext { memory: memory.query(LIMIT_BYTES), cancel: Default::default() };
     let (_running, ended) = mpsc::channel::<()>();
@@ -93,10 +94,13 @@ async fn plan(sql: &str) -> Result<(FragmentPlan, Vec<Vec<usize>>)> {
     let session = session();
     let mut statement = session.sql_to_statement(sql, &Dialect::PostgreSQL).map_err(error)?;
     if let Statement::Statement(statement) = &mut statement {
-        berth_exec::respell(statement);
+        berth_sql::desugar::respell(statement);
     }
-    let plan =
-        session.statement_to_plan(statement).await.and_then(berth_exec::follow_numbers).map_err(error)?;
+    let plan = session
+        .statement_to_plan(statement)
+        .await
+        .and_then(berth_sql::typing::follow_numbers)
+        .map_err(error)?;
     let mut inputs = Vec::new();
     let plan = session.optimize(&plan).map_err(error)?.transform_up_with_subqueries(|node| match node {
         LogicalPlan::TableScan(scan) if scan.table_name.table() == "x" => {

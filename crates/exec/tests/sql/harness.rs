@@ -11,9 +11,10 @@ use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::{DataType, Int64Type};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use berth_exec::{
-    Batches, FragmentPlan, InputExec, InputNode, Memory, Request, RunContext, encode, error, physical,
-    session, unordered,
+    Batches, FragmentPlan, InputExec, InputNode, Memory, Request, RunContext, encode, physical, session,
+    unordered,
 };
+use berth_sql::error;
 use berth_types::{Code, Result, RuntimeFilter, Test, fingerprint, text_hashes};
 use datafusion::catalog::MemTable;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -59,10 +60,13 @@ impl Query {
         let session = session();
         let mut statement = session.sql_to_statement(sql, &Dialect::PostgreSQL).map_err(error)?;
         if let Statement::Statement(statement) = &mut statement {
-            berth_exec::respell(statement);
+            berth_sql::desugar::respell(statement);
         }
-        let plan =
-            session.statement_to_plan(statement).await.and_then(berth_exec::follow_numbers).map_err(error)?;
+        let plan = session
+            .statement_to_plan(statement)
+            .await
+            .and_then(berth_sql::typing::follow_numbers)
+            .map_err(error)?;
         let mut inputs = Vec::new();
         let plan = session.optimize(&plan).map_err(error)?.transform_up_with_subqueries(|node| match node {
             LogicalPlan::TableScan(scan) if scan.table_name.table() == "t" => {

@@ -10,12 +10,12 @@ use arrow::datatypes::{
 };
 use arrow::error::ArrowError;
 use arrow::util::display::array_value_to_string;
-use berth_literals::{Zone, excerpt};
+use berth_sql::literals::{Zone, excerpt};
+use berth_sql::values::{pg_type, sql_name};
 use berth_types::{Code, Column, ColumnType, Error};
 
 use super::null_refused;
 use super::text_column::text_column;
-use crate::values::{pg_type, sql_name};
 
 /// Why a column does not fit, and the first row that does not.
 #[derive(Debug)]

@@ -1,7 +1,8 @@
 //! Reads PostgreSQL's CSV and text formats. CSV libraries do not tell `""` from an empty field, which is NULL.
 
 use arrow::array::RecordBatch;
-use berth_literals::excerpt;
+use berth_sql::literals::excerpt;
+use berth_sql::values::utf8;
 use berth_types::{Error, Result};
 
 use super::text_column::{TextColumn, text_column};
@@ -9,7 +10,6 @@ use super::{
     BATCH_BYTES, BATCH_ROWS, Decoder, Dialect, END_MARKER, ESCAPES, Header, Quoting, Target, malformed,
     null_refused,
 };
-use crate::values::utf8;
 
 const RECORD_BYTES_MAX: usize = 64 << 20;
 

@@ -10,10 +10,9 @@ mod text_column;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, new_null_array};
-use berth_literals::Zone;
+use berth_sql::literals::Zone;
+use berth_sql::values::Form;
 use berth_types::{Code, Column, Error, Result, Table};
-
-use crate::values::Form;
 
 pub use convert::convert;
 pub use ipc_messages::Messages;

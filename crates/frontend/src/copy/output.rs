@@ -1,9 +1,9 @@
 //! Writes rows in PostgreSQL's CSV and text formats.
 
 use arrow::datatypes::Schema;
+use berth_sql::values::Encoder;
 
 use super::{Dialect, END_MARKER, ESCAPES, Header, Quoting};
-use crate::values::Encoder;
 
 pub struct DelimitedWriter {
     dialect: Dialect,

@@ -1,10 +1,10 @@
 use arrow::array::{Float64Array, Int32Array, Int64Array, StringArray, StringViewArray};
 use arrow::compute::concat_batches;
 use arrow::ipc::writer::StreamWriter;
+use berth_sql::values::Encoder;
 use berth_types::{ColumnType, GroupId, Layout, TableId};
 
 use super::*;
-use crate::values::Encoder;
 
 fn table() -> Arc<Table> {
     let id = Column { name: "id".into(), kind: ColumnType::Integer, nullable: false };

@@ -2,7 +2,7 @@
 
 use arrow::array::*;
 use arrow::datatypes::*;
-use berth_literals::{self as literals, Zone};
+use berth_sql::literals::{self, Zone};
 use berth_types::{ColumnType, Result};
 
 pub trait TextColumn: Send {

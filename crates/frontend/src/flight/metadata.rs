@@ -8,7 +8,7 @@ use berth_catalog::Catalog;
 use berth_types::{Code, Result};
 
 use crate::introspection::{DATABASE, Relation, relations};
-use crate::values::portable_schema;
+use crate::portable::portable_schema;
 
 pub async fn list(command: Command, catalog: &Catalog) -> Result<RecordBatch> {
     let relations = match command {

@@ -22,10 +22,10 @@ use tonic::{Request, Response, Status, Streaming};
 
 use crate::Frontend;
 use crate::http::{REQUEST_BYTES_MAX, grpc_status as status};
+use crate::portable::{portable, portable_schema};
 use crate::rows::Rows;
 use crate::session::Session;
 use crate::users::Login;
-use crate::values::{portable, portable_schema};
 use statement::Handle;
 
 type Replies<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;

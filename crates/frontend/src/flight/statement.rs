@@ -5,7 +5,8 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow_flight::FlightData;
 use arrow_flight::sql::server::PeekableFlightDataStream as Upload;
 use arrow_flight::sql::{CommandStatementIngest, TableExistsOption, TableNotExistOption};
-use berth_literals::Zone;
+use berth_sql::literals::Zone;
+use berth_sql::values::{Encoder, Form, arrow_type, parameter, pg_type};
 use berth_types::{Code, Error, Result};
 use berth_writer::TableSpec;
 use bytes::Bytes;
@@ -19,7 +20,6 @@ use crate::rows::Rows;
 use crate::session::{Outcome, Prepared, Session, columns_for};
 use crate::settings::IDLE_MAX;
 use crate::sql::{self, Statement};
-use crate::values::{Encoder, Form, arrow_type, parameter, pg_type};
 
 /// As the PostgreSQL protocol would carry it: a type's id, and the value as text.
 type Parameter = (u32, Option<String>);

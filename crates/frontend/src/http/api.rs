@@ -9,7 +9,9 @@ use axum::extract::{self, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use berth_coordinator::{Charge, Mode};
-use berth_literals::Zone;
+use berth_sql::literals::Zone;
+use berth_sql::parse::skim;
+use berth_sql::values::{Encoder, Form, parameter, pg_type, sql_name};
 use berth_types::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::api::Type;
@@ -19,13 +21,12 @@ use serde_json::{Value, json};
 
 use super::Failure;
 use super::bodies::charged_reply;
+use crate::Frontend;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
 use crate::session::{Block, Outcome, Prepared, Session};
 use crate::sql::{self, Query, Reads, Statement};
 use crate::users::Login;
-use crate::values::{Encoder, Form, parameter, pg_type, sql_name};
-use crate::{Frontend, skim};
 
 const REPLY_BYTES_MAX: usize = 64 << 20;
 const ROWS_BETWEEN_YIELDS: u64 = 1024;

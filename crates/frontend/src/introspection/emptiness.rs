@@ -3,7 +3,7 @@
 
 use std::ops::ControlFlow;
 
-use berth_exec::syntax::folded;
+use berth_sql::ast::folded;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, JoinOperator, ObjectName, Query, Select, SetExpr, SetOperator, TableFactor,

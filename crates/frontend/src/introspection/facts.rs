@@ -9,13 +9,13 @@ use arrow::array::{
 use arrow::datatypes::SchemaRef;
 use berth_catalog::Snapshot;
 use berth_coordinator::system_schema;
+use berth_sql::values::{pg_type, type_modifier, type_size};
 use berth_types::{Layout, Table};
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 use serde::{Deserialize, Serialize};
 
 use crate::settings::Settings;
 use crate::users::{Login, Role};
-use crate::values::{pg_type, type_modifier, type_size};
 
 pub const DATABASE: &str = "berth";
 

@@ -7,6 +7,8 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, Int32Type};
+use berth_sql::parse::skim;
+use berth_sql::values::type_name;
 use berth_types::Result;
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::{
@@ -16,8 +18,6 @@ use datafusion_pg_catalog::pg_catalog::{array_bounds_udf, create_current_schemas
 use pgwire::api::Type;
 
 use super::facts::{DATABASE, FIRST_USER_OID, Facts, OWNER, POSTGRES, Relation, SCHEMAS};
-use super::type_names::type_name;
-use crate::skim;
 use crate::users::Role;
 
 /// Gets no call if the first argument is NULL. A later NULL is the empty string.

@@ -8,15 +8,16 @@ mod functions;
 mod rewrite;
 mod run;
 mod tables;
-mod type_names;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
+use self::run::Input;
 use berth_catalog::Edit;
 use berth_coordinator::{Charge, Coordinator, system_schema};
 use berth_planner::Description;
+use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use datafusion::common::TableReference;
@@ -26,10 +27,8 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 
-use self::run::Input;
 use crate::rows::Rows;
 use crate::settings::Settings;
-use crate::skim::{self, Lexeme};
 use crate::users::Login;
 
 pub use facts::{DATABASE, Relation, relations};

@@ -3,15 +3,15 @@
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use berth_exec::respell;
-use berth_exec::syntax::{call, folded, is_name};
+use berth_sql::ast::{call, folded, is_name};
+use berth_sql::desugar::respell;
+use berth_sql::parse::skim::{self, Lexeme};
 use datafusion::execution::SessionState;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::*;
 
 use super::emptiness::{Emptiness, last_name};
 use super::tables::in_pg_catalog;
-use crate::skim::{self, Lexeme};
 
 /// Ends a column's name once for each earlier column of that name, since DataFusion wants them unique.
 pub const REPEATED: char = '\u{1}';
@@ -20,7 +20,7 @@ pub fn rewrite(statement: &mut Statement, state: &SessionState) -> berth_types::
     let Statement::Statement(statement) = statement else { return Ok(()) };
     respell(statement);
     let _ = VisitMut::visit(statement, &mut Rewriter { empty: Emptiness(state) });
-    berth_exec::check_available(statement, state)
+    berth_sql::desugar::check_available(statement, state)
 }
 
 /// `OPERATOR(pg_catalog.~)` becomes `~`.

@@ -8,8 +8,9 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use berth_coordinator::Introspector;
-use berth_exec::{Memory, RunContext, error};
+use berth_exec::{Memory, RunContext};
 use berth_planner::Description;
+use berth_sql::error;
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use datafusion::execution::SessionState;
@@ -59,8 +60,8 @@ impl Input {
 
 fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
     with_plan(runtime, sql, input, async |state, plan| {
-        let parameters = berth_planner::parameter_types(&plan).map_err(error)?;
-        let plan = berth_exec::follow_numbers(plan).map_err(error)?;
+        let parameters = berth_sql::bind::parameter_types(&plan).map_err(error)?;
+        let plan = berth_sql::typing::follow_numbers(plan).map_err(error)?;
         let coerced = state.analyzer().execute_and_check(plan.clone(), state.config_options(), |_, _| {});
         Ok(Description { parameters, schema: with_plain_names(coerced.unwrap_or(plan).schema().inner()) })
     })
@@ -68,7 +69,8 @@ fn describe(runtime: &Runtime, sql: &str, input: Bytes) -> Result<Description> {
 
 fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Bytes) -> Result<Bytes> {
     with_plan(runtime, sql, input, async |state, plan| {
-        let plan = plan.with_param_values(parameters).and_then(berth_exec::follow_numbers).map_err(error)?;
+        let plan =
+            plan.with_param_values(parameters).and_then(berth_sql::typing::follow_numbers).map_err(error)?;
         let plan = state.create_physical_plan(&plan).await.map_err(error)?;
         let mut writer = writer(&with_plain_names(&plan.schema()))?;
         // A cancel kills this process.
@@ -103,13 +105,13 @@ fn with_plan<T>(
             tables::provide(&state, &table, &facts).await?;
         }
         let plan = state.statement_to_plan(statement).await.map_err(error)?;
-        berth_planner::check_size(&plan).map_err(error)?;
+        berth_sql::parse::check_size(&plan).map_err(error)?;
         let only_queries =
             SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
         only_queries.verify_plan(&plan).map_err(error)?;
         then(state, plan).await
     };
-    berth_planner::with_statement(&rewrite::with_plain_operators(sql), |statement| {
+    berth_sql::parse::with_statement(&rewrite::with_plain_operators(sql), |statement| {
         runtime.block_on(work(statement))
     })
 }

@@ -9,6 +9,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, SchemaRef};
+use berth_sql::parse::skim;
 use berth_types::{Error, Result};
 use datafusion::catalog::view::ViewTable;
 use datafusion::catalog::{
@@ -25,7 +26,6 @@ use datafusion_pg_catalog::pg_catalog::{PG_CATALOG_TABLES, PgCatalogSchemaProvid
 
 use super::facts::{DATABASE, Facts, POSTGRES, SCHEMAS};
 use super::functions;
-use crate::skim;
 
 /// By schema and name.
 static VIEWS: LazyLock<HashMap<(&str, &str), &str>> = LazyLock::new(|| {
@@ -67,10 +67,10 @@ pub fn state(facts: &Arc<Facts>) -> datafusion::error::Result<SessionState> {
         .with_type_planner(Arc::new(CatalogTypes))
         .build();
     state.mark_start_execution();
-    berth_exec::set_time_zone(state.config_mut().options_mut(), facts.settings.time_zone());
+    berth_sql::rules::set_time_zone(state.config_mut().options_mut(), facts.settings.time_zone());
     state.register_udtf("pg_get_keywords", POSTGRES.pg_get_keywords.clone());
     for function in functions::all(facts) {
-        state.register_udf(Arc::new(berth_exec::linear(function)))?;
+        state.register_udf(Arc::new(berth_sql::bounds::linear(function)))?;
     }
     Ok(state)
 }
@@ -85,7 +85,7 @@ impl TypePlanner for CatalogTypes {
             Some(field) if matches!(written, ast::DataType::Custom(..) | ast::DataType::Regclass) => {
                 Ok(Some(field))
             }
-            _ => berth_exec::type_planner().plan_type_field(written),
+            _ => berth_sql::typing::type_planner().plan_type_field(written),
         }
     }
 }
@@ -116,7 +116,7 @@ pub async fn provide(state: &SessionState, name: &TableReference, facts: &Facts)
     if let Some(provider) = provider {
         schema.register_table(table.to_owned(), provider).map_err(Error::internal)?;
     } else if !super::is_table_function(name) {
-        return Err(berth_exec::reference::missing_table(name));
+        return Err(berth_sql::reference::missing_table(name));
     }
     Ok(())
 }

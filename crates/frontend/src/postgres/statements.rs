@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use arrow::datatypes::Schema;
 use berth_coordinator::{Charge, Quota};
+use berth_sql::values::pg_type;
 use berth_types::{Code, Result};
 use parking_lot::Mutex;
 use pgwire::api::Type;
 
 use crate::session::Prepared;
-use crate::values::pg_type;
 
 const BYTES_MAX: usize = 128 << 20;
 const COUNT_MAX: usize = 16_384;

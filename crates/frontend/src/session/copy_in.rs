@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use berth_coordinator::Charge;
-use berth_literals::Zone;
+use berth_sql::literals::Zone;
+use berth_sql::values::Form;
 use berth_types::{Error, Result, Table};
 
 use super::Session;
 use crate::copy::{Decoder, Format, Target, decoder};
-use crate::values::Form;
 
 /// Clients send as little as a row at a time, which is not worth a trip to another thread.
 const GATHER_BYTES: usize = 1 << 20;

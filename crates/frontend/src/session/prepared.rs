@@ -3,13 +3,13 @@
 use std::sync::OnceLock;
 
 use arrow::datatypes::SchemaRef;
+use berth_sql::parse::skim::{self, Lexeme};
+use berth_sql::values::{arrow_type, pg_type, sql_name};
 use berth_types::{Code, Result};
 use pgwire::api::Type;
 
 use super::Session;
-use crate::skim::{self, Lexeme};
 use crate::sql::{self, Reads, Statement};
-use crate::values::{arrow_type, pg_type, sql_name};
 
 pub struct Prepared {
     /// None if the text is empty.

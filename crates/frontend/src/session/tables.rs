@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, Schema};
+use berth_sql::values::column_type;
 use berth_types::{Code, Column, Error, Result, Table};
 use berth_writer::TableSpec;
 
 use super::{Outcome, Session, done};
 use crate::copy::convert;
 use crate::rows::Rows;
-use crate::values::column_type;
 
 /// The columns of a table that can hold such rows.
 pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {

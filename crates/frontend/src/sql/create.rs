@@ -1,5 +1,6 @@
 //! CREATE TABLE.
 
+use berth_sql::parse::skim;
 use berth_types::{Code, Column, ColumnType, Result};
 use berth_writer::TableSpec;
 use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, TimezoneInfo};
@@ -8,7 +9,6 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use super::Statement;
 use super::query::query;
 use super::reader::{Reader, boolean, unsupported};
-use crate::skim;
 
 /// What DECIMAL means without a precision. PostgreSQL's own keeps any number of digits.
 const PLAIN_DECIMAL: ColumnType = ColumnType::Decimal { precision: 38, scale: 10 };

@@ -8,12 +8,11 @@ mod reader;
 pub mod relations;
 
 use berth_coordinator::Mode;
+use berth_sql::parse::skim;
 use berth_types::{Code, Error, Result};
 use berth_writer::TableSpec;
 
 use crate::copy::Format;
-use crate::skim;
-
 use parse::parse;
 
 /// A statement that is longer takes too long to parse on an I/O thread.

@@ -1,13 +1,13 @@
 //! One statement's text to a [`Statement`].
 
 use berth_coordinator::Mode;
+use berth_sql::parse::skim;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::query::{query, starts_query};
 use super::reader::{Reader, boolean, unsupported};
 use super::{Control, Query, Reads, Statement, copy, create};
-use crate::skim;
 
 /// Statements that PostgreSQL has and Berth lacks, by their first word.
 const ABSENT: &str = "alter analyze call checkpoint cluster comment do execute grant import listen load lock notify \
@@ -26,7 +26,7 @@ pub fn parse(sql: &str) -> Result<Statement> {
     if skim::starts_with(sql, "insert") {
         return Ok(Statement::Insert(Query { text: sql.to_owned(), reads: Reads::Tables, mode: Mode::Run }));
     }
-    whole_statement(sql).map_err(|error| berth_planner::unless_valid(sql, error))
+    whole_statement(sql).map_err(|error| berth_sql::parse::unless_valid(sql, error))
 }
 
 fn whole_statement(sql: &str) -> Result<Statement> {

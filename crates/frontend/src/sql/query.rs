@@ -1,10 +1,10 @@
 //! A query, alone or inside another statement. Only the planner parses it in full.
 
 use berth_coordinator::Mode;
+use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Result};
 
 use super::{Query, relations};
-use crate::skim::{self, Lexeme};
 
 pub fn query(sql: &str) -> Result<Query> {
     if !starts_query(sql) {

@@ -1,13 +1,12 @@
 //! The pieces that our own statements are read with, over sqlparser's tokens.
 
-use berth_exec::syntax::folded;
+use berth_sql::ast::folded;
+use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::DataType;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
-
-use crate::skim::{self, Lexeme};
 
 pub struct Reader<'a> {
     sql: &'a str,
@@ -187,6 +186,6 @@ impl<'a> Reader<'a> {
 }
 
 pub fn boolean(option: &str, value: &str) -> Result<bool> {
-    berth_literals::boolean(value)
+    berth_sql::literals::boolean(value)
         .map_err(|_| Code::InvalidSetting.error(format!("{option} must be true or false, not '{value}'")))
 }

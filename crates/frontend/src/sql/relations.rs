@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Result};
 use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement as Parsed;
@@ -10,7 +11,6 @@ use datafusion::sql::sqlparser::ast::Statement;
 
 use super::Reads;
 use crate::introspection;
-use crate::skim::{self, Lexeme};
 
 /// Parsing takes hundreds of bytes for each word or symbol, and here no budget watches it.
 const PARSED_LEXEMES_MAX: usize = 20_000;
@@ -64,14 +64,14 @@ fn first_after_from(sql: &str) -> Vec<TableReference> {
 }
 
 fn read_by(sql: &str) -> Result<Vec<TableReference>> {
-    berth_planner::with_statement(sql, |mut statement| {
+    berth_sql::parse::with_statement(sql, |mut statement| {
         if let Parsed::Statement(inner) = &mut statement
             && let Statement::Insert(insert) = &mut **inner
             && let Some(source) = insert.source.take()
         {
             **inner = Statement::Query(source);
         }
-        Ok(resolve_table_references(&statement, true).map_err(berth_exec::error)?.0)
+        Ok(resolve_table_references(&statement, true).map_err(berth_sql::error)?.0)
     })
 }
 

@@ -4,13 +4,13 @@
 //! Otherwise, where too many would meet in a few places, each argument is made distinct by a grouping of its
 //! own, and the results are joined on the groups.
 
+use berth_sql::session::SESSION;
 use datafusion::common::JoinType;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Case, Expr, Operator, binary_expr, when};
 
 use super::levels::Levels;
 use super::{Distributor, Placed};
-use crate::sql::SESSION;
 use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
 /// Fewer are merged sooner than the input is read again.

@@ -1,10 +1,10 @@
 //! An aggregate as two, the upper of which adds up the finished values of the lower.
 
 use arrow::datatypes::DataType;
+use berth_sql::session::SESSION;
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, cast, lit, when};
 
-use crate::sql::SESSION;
 use crate::tree::{Col, Columns};
 
 const COUNT: DataType = DataType::Decimal128(20, 0);

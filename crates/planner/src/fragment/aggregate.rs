@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
+use berth_sql::session::SESSION;
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::Expr;
 use datafusion::physical_expr::aggregate::{LoweredAggregate, LoweredAggregateBuilder};
@@ -13,7 +14,6 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 
 use super::lower::{Exec, Lowered, Lowering};
 use crate::distribute::needs_sorted_rows;
-use crate::sql::SESSION;
 use crate::tree::{Aggregate, Col, Node, Phase};
 
 impl Lowering<'_> {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_exec::{InputExec, InputNode, unordered};
+use berth_sql::session::SESSION;
 use berth_types::{Fragment, Input};
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, DFSchema, Result, internal_datafusion_err};
@@ -28,7 +29,6 @@ use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
 use datafusion::physical_planner::create_window_expr_with_name;
 
 use super::positions;
-use crate::sql::SESSION;
 use crate::tree::{Col, Columns, Node, Op, SortKey, Window, substitute};
 
 pub type Exec = Arc<dyn ExecutionPlan>;

@@ -8,15 +8,16 @@ mod outline;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use self::lower::Lowering;
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_exec::{FragmentPlan, error};
+use berth_exec::FragmentPlan;
+use berth_sql::error;
 use berth_types::{
     BucketSet, Code, Fragment, FragmentId, Graph, HASH_PARTITIONS, Input, Layout, Output, Partitioning,
     Program, Result, Split, SplitBy,
 };
 use datafusion::physical_plan::ExecutionPlan;
 
-use self::lower::Lowering;
 use crate::distribute::Placed;
 use crate::split::{self, LeafSplitBy};
 use crate::tree::{Col, Columns, Distribution, Node, Op, Route, Scan, Space, Tree, intersect};

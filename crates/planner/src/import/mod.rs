@@ -6,8 +6,12 @@ mod subquery;
 
 use std::collections::HashMap;
 
+use self::domain::Outer;
 use arrow::compute::SortOptions;
 use berth_exec::InputNode;
+use berth_sql::bind::{Bound, Source};
+use berth_sql::rewrite::{Fence, Lateral, SharedRef, SubqueryCall, has_call};
+use berth_sql::search::{recurses, takes_rows_in_order};
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, JoinType, NullEquality, Result, internal_err, not_impl_err};
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
@@ -16,13 +20,8 @@ use datafusion::logical_expr::{
     SortExpr, binary_expr, lit,
 };
 
-use self::domain::Outer;
 use crate::prune;
-use crate::sql::{Bound, Fence, Lateral, SharedRef, Source, SubqueryCall, has_call};
-use crate::tree::{
-    Aggregate, Col, Columns, GroupingSets, Join, Node, Op, Scan, SortKey, Tree, Window, recurses,
-    takes_rows_in_order,
-};
+use crate::tree::{Aggregate, Col, Columns, GroupingSets, Join, Node, Op, Scan, SortKey, Tree, Window};
 
 /// A tree, and its columns in the order of the plan's schema.
 #[derive(Debug, Clone)]

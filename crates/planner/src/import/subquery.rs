@@ -1,6 +1,7 @@
 //! Expressions, and the subqueries that are left in them. Each becomes a join.
 
 use arrow::datatypes::DataType;
+use berth_sql::rewrite::{Lateral, SubqueryCall};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{JoinType, Result, internal_err, not_impl_err};
 use datafusion::functions_aggregate::count::count_udaf;
@@ -10,7 +11,6 @@ use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 use super::decorrelate::{self, Decorrelated};
 use super::domain::{Outer, is_large};
 use super::{Importer, Relation, Scope};
-use crate::sql::{Lateral, SubqueryCall};
 use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
 impl Importer<'_> {
@@ -113,7 +113,7 @@ impl Importer<'_> {
             let aggregate = Aggregate::new(vec![], [count, first].into_iter().zip(calls).collect());
             tree = Node::new(Op::Aggregate(aggregate), vec![tree]);
             // Checked row by row above the join, as a subquery that no row needs is no error.
-            value = berth_exec::only_row().call(vec![count.expr(), first.expr()]);
+            value = berth_sql::functions::only_row().call(vec![count.expr(), first.expr()]);
         }
         if !decorrelate::is_correlated(&tree) {
             self.attach(scope, JoinType::Inner, None, Decorrelated { tree, conditions: vec![] });

@@ -6,6 +6,7 @@ use std::ops::Bound::{Excluded, Included};
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Date32Array, RecordBatch};
+use berth_sql::session::SESSION;
 use berth_types::{ColumnRange, ColumnType, Layout, Value};
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::conjunction;
@@ -13,7 +14,6 @@ use datafusion::logical_expr::{Expr, lit};
 use datafusion::physical_expr::create_physical_expr;
 
 use super::ranges;
-use crate::sql::SESSION;
 use crate::tree::conditions::membership;
 use crate::tree::{Col, ColSet, Columns, Scan, substitute};
 

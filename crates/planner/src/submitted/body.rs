@@ -4,7 +4,8 @@ use std::cell::RefCell;
 use std::sync::Arc;
 
 use arrow::datatypes::Schema;
-use berth_exec::error;
+use berth_sql::bind::{self, Bound, Provider};
+use berth_sql::error;
 use berth_types::{Code, Error, Fragment, FragmentId, Input, Result, Table};
 use datafusion::error::DataFusionError;
 use datafusion::logical_expr::TableScan;
@@ -15,7 +16,6 @@ use super::received::{Received, exchange};
 use super::{split, substrait};
 use crate::fragment::{self, Blueprint};
 use crate::import::{Relation, import};
-use crate::sql::{self, Bound, Provider};
 use crate::tree::Columns;
 use crate::{Tables, distribute};
 
@@ -59,9 +59,9 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
         Ok((fragment, bound.tables.into_iter().chain(target).collect(), bound.reusable))
     };
     let outcome = match (&spec.sql, &spec.substrait) {
-        (Some(text), None) => {
-            sql::with_statement(text, |statement| finish(sql::bind(statement, &[], provider).map_err(error)?))
-        }
+        (Some(text), None) => berth_sql::parse::with_statement(text, |statement| {
+            finish(bind::bind(statement, &[], provider).map_err(error)?)
+        }),
         (None, Some(encoded)) => substrait::with_plan(encoded, provider, finish),
         _ => Err(refusal(r#"it needs one body: either "sql" or "substrait""#)),
     };
@@ -114,7 +114,7 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
     let partitioning = layout::partitioning(&leaves)?;
     layout::check_instances(spec, &root, &leaves, &partitioning, by_input.as_ref())?;
     let fields = bound.plan.schema().fields().iter();
-    let fields = fields.map(|field| field.as_ref().clone().with_name(sql::column_name(field.name())));
+    let fields = fields.map(|field| field.as_ref().clone().with_name(berth_sql::column_name(field.name())));
     let schema = &Schema::new(fields.collect::<Vec<_>>());
     let (output, target) = layout::output(&spec.output, schema, context.tables)?;
     let inputs = leaves.iter().map(|leaf| match leaf {

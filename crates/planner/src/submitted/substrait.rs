@@ -7,7 +7,9 @@ use std::sync::{Arc, Mutex};
 use async_trait::async_trait;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
-use berth_exec::error;
+use berth_sql::bind::{self, Bound, Provider};
+use berth_sql::error;
+use berth_sql::session::SESSION;
 use berth_types::{Code, Result};
 use datafusion::catalog::TableProvider;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
@@ -25,8 +27,6 @@ use datafusion_substrait::substrait::proto::Plan;
 use datafusion_substrait::substrait::proto::expression::field_reference::{ReferenceType, RootType};
 use datafusion_substrait::substrait::proto::expression::{FieldReference, reference_segment};
 use prost::Message;
-
-use crate::sql::{self, Bound, Provider, SESSION};
 
 /// Protobuf nests at most 100 deep, but a long list, of a union's arms say, can become as deep a tree.
 const BYTES_MAX: usize = 256 << 10;
@@ -50,8 +50,8 @@ pub fn with_plan<T>(encoded: &str, provider: Provider, work: impl FnOnce(Bound) 
         // The consumer unwraps fields that a plan may lack.
         let plan = catch_unwind(AssertUnwindSafe(|| consume(&plan, &provider)));
         let plan = plan.map_err(|_| malformed(&"a field is missing or out of range"))?.map_err(error)?;
-        sql::check_size(&plan).map_err(error)?;
-        work(sql::optimise(plan, None, provider).map_err(error)?)
+        berth_sql::parse::check_size(&plan).map_err(error)?;
+        work(bind::optimise(plan, None, provider).map_err(error)?)
     })
 }
 

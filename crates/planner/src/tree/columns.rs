@@ -54,7 +54,7 @@ pub fn substitute(expr: &Expr, mut with: impl FnMut(Col) -> Expr) -> Expr {
 
 impl Columns {
     pub fn add(&mut self, label: &str, kind: &DataType) -> Col {
-        self.0.push(Arc::new(Field::new(berth_exec::suffix::as_written(label), kind.clone(), true)));
+        self.0.push(Arc::new(Field::new(berth_sql::suffix::as_written(label), kind.clone(), true)));
         Col(self.0.len() as u32 - 1)
     }
 

@@ -14,20 +14,17 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::compute::SortOptions;
-use berth_exec::search::any_operator;
+use berth_sql::search::ignores_order;
 use berth_types::{BucketSet, ColumnRange, TableState};
-use datafusion::catalog::cte_worktable::CteWorkTable;
-use datafusion::common::{JoinType, Result};
-use datafusion::datasource::source_as_provider;
-use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, TableScan, Unnest};
+use datafusion::common::JoinType;
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Unnest};
+
+use crate::JoinStrategy;
+use estimate::Estimate;
 
 pub use bucket_sets::{intersect, unite};
 pub use columns::{Col, ColSet, Columns, substitute};
 pub use distribution::{Distribution, Route, Space};
-use estimate::Estimate;
-pub use order::{ignores_order, takes_rows_in_order};
-
-use crate::JoinStrategy;
 
 pub type Tree = Rc<Node>;
 
@@ -232,13 +229,6 @@ impl Op {
 
 pub fn is_literal(plan: &LogicalPlan) -> bool {
     matches!(plan, LogicalPlan::Values(_) | LogicalPlan::EmptyRelation(_))
-}
-
-/// Whether it reads the previous round of a recursive query.
-pub fn recurses(plan: &LogicalPlan) -> Result<bool> {
-    let is_work_table =
-        |scan: &TableScan| source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>());
-    any_operator(plan, |part| Ok(matches!(part, LogicalPlan::TableScan(scan) if is_work_table(scan))))
 }
 
 impl Join {

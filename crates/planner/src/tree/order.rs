@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use datafusion::logical_expr::{Expr, SortExpr, WindowFrameUnits};
+use datafusion::logical_expr::SortExpr;
 
 use super::{ColSet, Node, Op, SortKey, Tree};
 
@@ -43,35 +43,4 @@ impl Node {
             _ => self.clone(),
         }
     }
-}
-
-/// Whether an aggregate or window call has no ORDER BY, and gives what it would with that of its input.
-pub fn takes_rows_in_order(call: &Expr) -> bool {
-    match call {
-        Expr::Alias(alias) => takes_rows_in_order(&alias.expr),
-        Expr::AggregateFunction(call) => {
-            // DataFusion makes `nth_value` of `(array_agg(x))[1]`.
-            ["array_agg", "string_agg", "nth_value"].contains(&call.func.name())
-                && !call.params.distinct
-                && call.params.order_by.is_empty()
-        }
-        // An order would part rows that these take for peers.
-        Expr::WindowFunction(call) => {
-            !["rank", "dense_rank", "percent_rank", "cume_dist"].contains(&call.fun.name())
-                && call.params.window_frame.units == WindowFrameUnits::Rows
-                && call.params.order_by.is_empty()
-        }
-        _ => false,
-    }
-}
-
-/// Whether an aggregate call gives exactly the same value whatever the order of its rows.
-pub fn ignores_order(call: &Expr, gives_float: bool) -> bool {
-    let Expr::AggregateFunction(function) = call else { return false };
-    !call.is_volatile()
-        && match function.func.name() {
-            "count" | "min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" => true,
-            "sum" | "avg" => !gives_float,
-            _ => false,
-        }
 }

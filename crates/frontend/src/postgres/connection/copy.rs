@@ -1,6 +1,7 @@
 //! The messages of COPY, to the client and from it.
 
 use arrow::ipc::writer::StreamWriter;
+use berth_sql::values::Encoder;
 use berth_types::{Code, Error, Result};
 use pgwire::messages::PgWireFrontendMessage as Received;
 use pgwire::messages::copy::{
@@ -11,9 +12,9 @@ use super::Connection;
 use super::results::{Formats, column_count, format_code};
 use crate::copy::{DelimitedWriter, Format};
 use crate::interrupt::Interrupt;
+use crate::portable::{portable, portable_schema};
 use crate::rows::Rows;
 use crate::session::CopyIn;
-use crate::values::{Encoder, portable, portable_schema};
 
 impl Connection {
     pub async fn copy_out(&mut self, mut rows: Rows, format: &Format, interrupt: &Interrupt) -> Result<u64> {

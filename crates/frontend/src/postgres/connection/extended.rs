@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
 use berth_coordinator::Charge;
+use berth_sql::values::parameter;
 use berth_types::{Code, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -21,7 +22,6 @@ use crate::postgres::statements::NamedStatement;
 use crate::rows::Rows;
 use crate::session::Prepared;
 use crate::sql::Statement;
-use crate::values::parameter;
 
 const PORTALS_MAX: usize = 1000;
 const RUNNING_PORTALS_MAX: usize = 32;

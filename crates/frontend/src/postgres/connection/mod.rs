@@ -6,7 +6,10 @@ mod results;
 
 use std::time::Duration;
 
+use self::extended::Portals;
+use self::results::{Formats, row_tag};
 use berth_coordinator::Registration;
+use berth_sql::parse::skim;
 use berth_types::{Code, Error, Result};
 use datafusion::scalar::ScalarValue;
 use pgwire::messages::PgWireFrontendMessage as Received;
@@ -15,14 +18,11 @@ use pgwire::messages::startup::ParameterStatus;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 
-use self::extended::Portals;
-use self::results::{Formats, row_tag};
 use super::statements::Statements;
 use super::wire::Wire;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
 use crate::session::{Block, Outcome, Session};
-use crate::skim;
 use crate::sql::{self, Control, Statement};
 
 /// How long a client may take none of the rows that wait for it.

@@ -2,7 +2,8 @@
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
-use berth_literals::Zone;
+use berth_sql::literals::Zone;
+use berth_sql::values::{Encoder, Form, pg_type, type_modifier, type_size};
 use berth_types::{Code, Result};
 use bytes::BufMut;
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW as DATA_ROW, RowDescription};
@@ -11,7 +12,6 @@ use super::Connection;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
 use crate::sql::Statement;
-use crate::values::{Encoder, Form, pg_type, type_modifier, type_size};
 
 const COLUMNS_MAX: usize = 10_000;
 

@@ -3,7 +3,7 @@
 //! DataFusion's unparser drops an aggregate's ORDER BY and the brackets around NOT, so it only names types.
 
 use arrow::datatypes::DataType;
-use berth_exec::error;
+use berth_sql::error;
 use berth_types::Result;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::expr::{NullTreatment, Sort};

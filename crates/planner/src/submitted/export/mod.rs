@@ -8,18 +8,18 @@ mod select;
 
 use std::rc::Rc;
 
+use self::select::Writer;
 use berth_types::{BucketSet, Code, Error, Layout, Partitioning, Result};
 
-use self::select::Writer;
 use super::document::{Document, OutputSpec, Spec, SplitSpec, Whole};
 use crate::fragment::leaves;
 use crate::tree::{Col, Columns, Distribution, Node, Op, Route, Space, Tree};
-use crate::{Distributed, Options, Tables, distributed, split, sql};
+use crate::{Distributed, Options, Tables, distributed, split};
 
 /// The JSON of a plan that gives the same answer as `sql`.
 pub async fn export(sql: &str, tables: &Tables, options: &Options) -> Result<String> {
     let options = &Options { for_export: true, ..options.clone() };
-    let fragments = sql::with_statement(sql, |statement| {
+    let fragments = berth_sql::parse::with_statement(sql, |statement| {
         let Distributed { bound, columns, root, result } = distributed(statement, &[], tables, options)?;
         if bound.insert_into.is_some() {
             return Err(unsupported("an INSERT"));

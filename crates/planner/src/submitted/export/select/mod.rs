@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use arrow::datatypes::DataType;
-use berth_exec::error;
+use berth_sql::error;
 use berth_types::Result;
 use datafusion::common::JoinType;
 use datafusion::common::tree_node::{Transformed, TreeNode};

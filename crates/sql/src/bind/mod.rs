@@ -1,0 +1,160 @@
+//! From SQL text to DataFusion's optimised logical plan.
+
+mod parameters;
+mod provider;
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use berth_types::Table;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
+use datafusion::error::DataFusionError;
+use datafusion::logical_expr::dml::InsertOp;
+use datafusion::logical_expr::expr_rewriter::coerce_plan_expr_for_schema;
+use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Values, Volatility, WriteOp};
+use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
+use datafusion::optimizer::{AnalyzerRule, OptimizerContext};
+use datafusion::sql::parser::Statement;
+use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
+use datafusion::sql::sqlparser::ast;
+
+use crate::repair::{frame_bounds, labels, repair};
+use crate::resolve::{column_name, resolve_names};
+use crate::rewrite::subquery::Hider;
+use crate::rewrite::{fence, prepare, set_operations, shared, sort_inputs};
+use crate::search::{any_expression, any_operator};
+use crate::session::{SESSION, analyse};
+use crate::{Description, Tables};
+
+pub use parameters::parameter_types;
+pub use provider::{Provider, Source};
+
+pub struct Bound {
+    pub plan: LogicalPlan,
+    /// What each [`shared::SharedRef`] stands for. Each refers only to earlier ones.
+    pub shared: Vec<LogicalPlan>,
+    pub tables: Vec<Arc<Table>>,
+    pub insert_into: Option<Arc<Table>>,
+    pub reusable: bool,
+}
+
+pub fn bind(statement: Statement, parameters: &[ScalarValue], provider: Provider) -> Result<Bound> {
+    let (plan, insert_into) = resolve(statement, parameters, &provider)?;
+    let mut plan = complete(plan, parameters)?;
+    if let Some(table) = &insert_into {
+        plan = coerce_plan_expr_for_schema(plan, &table.schema().try_into()?)?;
+    }
+    optimise(plan, insert_into, provider)
+}
+
+/// `provider` is the one that `plan` was resolved with.
+pub fn optimise(plan: LogicalPlan, insert_into: Option<Arc<Table>>, provider: Provider) -> Result<Bound> {
+    let reusable = !provider.folded_time() && !is_folded_too_early(&plan)?;
+    let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone());
+    let finish = |plan| {
+        let plan = fence::add(analyse(plan, &provider.analysis)?)?;
+        SESSION.optimizer().optimize(plan, &context, |_, _| {})
+    };
+    let hider = Hider::new(&finish);
+    let optimise = |plan| finish(hider.hide(prepare(plan)?)?.data);
+    let (plan, shared) = shared::extract(plan, &provider.with_names.take(), &optimise)?;
+    let plan = optimise(plan)?;
+    Ok(Bound { plan, shared, tables: provider.into_tables(), insert_into, reusable })
+}
+
+pub fn describe(statement: Statement, tables: &Tables) -> Result<Description> {
+    let (plan, _) = resolve(statement, &[], &Provider::new(tables))?;
+    let parameters = parameter_types(&plan)?;
+    let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
+    let plan = prepare(complete(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?)?;
+    let analyse = |plan| analyse(plan, SESSION.config_options());
+    let plan = analyse(Hider::new(&analyse).hide(plan)?.data)?;
+    let fields = plan.schema().fields().iter();
+    let fields = fields.map(|field| Field::new(column_name(field.name()), field.data_type().clone(), true));
+    Ok(Description { parameters, schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())) })
+}
+
+/// The query, or the rows that an INSERT adds and its table.
+fn resolve(
+    statement: Statement,
+    parameters: &[ScalarValue],
+    provider: &Provider,
+) -> Result<(LogicalPlan, Option<Arc<Table>>)> {
+    let mut statement = match statement {
+        Statement::Statement(ours)
+            if matches!(*ours, ast::Statement::Query(_) | ast::Statement::Insert(_)) =>
+        {
+            ours
+        }
+        other => return not_impl_err!("{}", other.to_string().split_whitespace().next().unwrap_or_default()),
+    };
+    let ours = |cause: berth_types::Error| DataFusionError::External(cause.into());
+    resolve_names(&mut statement, provider).map_err(ours)?;
+    *provider.with_names.borrow_mut() = repair(&mut statement)?;
+    crate::desugar::check_available(&statement, &SESSION).map_err(ours)?;
+    let binder =
+        SqlToRel::new_with_options(provider, ParserOptions::from(&SESSION.config_options().sql_parser));
+    frame_bounds::as_literals(&mut statement, |offset| {
+        let offset = binder.sql_to_expr(offset, &DFSchema::empty(), &mut PlannerContext::new());
+        offset.and_then(|offset| Ok(provider.computed(offset)?.as_literal().cloned())).transpose()
+    })?;
+    labels::add(&mut statement);
+    let context = &mut PlannerContext::new().with_prepare_param_data_types(parameters::fields(parameters));
+    let plan = binder.sql_statement_to_plan_with_context(*statement, context)?;
+    crate::parse::check_size(&plan)?;
+    match plan {
+        LogicalPlan::Dml(dml) => match (&dml.op, dml.target.downcast_ref::<Source>()) {
+            (WriteOp::Insert(InsertOp::Append), Some(Source(state))) => {
+                Ok((with_nullable_values(Arc::unwrap_or_clone(dml.input))?, Some(state.table.clone())))
+            }
+            (op, _) => not_impl_err!("{op}"),
+        },
+        LogicalPlan::Ddl(_) => not_impl_err!("SELECT INTO"),
+        query => Ok((query, None)),
+    }
+}
+
+/// The VALUES of an INSERT are declared like the table's columns, but nothing has checked them for NULL yet.
+fn with_nullable_values(rows: LogicalPlan) -> Result<LogicalPlan> {
+    let relaxed = rows.transform_up(|node| match node {
+        LogicalPlan::Values(Values { schema, values }) => {
+            let fields = schema.fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+            let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()).try_into()?);
+            Ok(Transformed::yes(LogicalPlan::Values(Values { schema, values })))
+        }
+        LogicalPlan::Projection(Projection { ref input, .. })
+            if matches!(**input, LogicalPlan::Values(_)) =>
+        {
+            node.recompute_schema().map(Transformed::yes)
+        }
+        other => Ok(Transformed::no(other)),
+    });
+    Ok(relaxed?.data)
+}
+
+/// Fills in the parameters, and settles what depends on their types.
+fn complete(plan: LogicalPlan, parameters: &[ScalarValue]) -> Result<LogicalPlan> {
+    // While the arguments of `grouping` are still written as its keys are.
+    let mut plan = ResolveGroupingFunction::new().analyze(plan, SESSION.config_options())?;
+    if !parameters.is_empty() || !plan.get_parameter_names()?.is_empty() {
+        plan = parameters::fill_in(plan, parameters)?;
+    }
+    let plan = set_operations::widen(sort_inputs::pass_on(plan)?, set_operations::other_kind)?;
+    set_operations::widen(crate::typing::follow_numbers(plan)?, set_operations::wider_integer)
+}
+
+/// Whether planning will compute a value that the next run must compute again.
+fn is_folded_too_early(plan: &LogicalPlan) -> Result<bool> {
+    any_operator(plan, |operator| {
+        // VALUES are evaluated as they are planned, even `random()`.
+        let is_values = matches!(operator, LogicalPlan::Values(_));
+        any_expression(operator, |part| is_stable(part) || is_values && part.is_volatile_node())
+    })
+}
+
+/// Whether it is constant for one statement only, as `now()` and `'today'` are.
+fn is_stable(expr: &Expr) -> bool {
+    matches!(expr, Expr::ScalarFunction(call) if call.func.signature().volatility == Volatility::Stable)
+        || crate::functions::text::reading::is_relative_time(expr)
+}

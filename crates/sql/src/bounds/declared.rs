@@ -1,0 +1,105 @@
+//! Every function that can be called, with its bound. Any other is refused with `0A000`.
+//!
+//! To add a function, put its name under the [`Bound`] that holds for it, and run `tests/extremes`.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use super::bound::Bound;
+
+/// Without their aliases.
+const SCALARS: &[(Bound, &str)] = &[
+    (
+        Bound::Fixed,
+        "+ - * / % negate abs ceil floor round round_as_numeric round_to_even float_to_numeric trunc signum div gcd lcm
+         factorial power sqrt cbrt exp ln log log2 log10 pi random degrees radians isnan iszero nanvl
+         sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh
+         now current_date current_time round_timestamp
+         age date_pli duration_in_days interval_div interval_mul interval_span interval_larger interval_smaller",
+    ),
+    (
+        Bound::Linear,
+        "coalesce nullif nvl nvl2 only_row arrow_typeof version uuid struct named_struct get_field
+         || concat ascii chr bit_length octet_length character_length left right substr overlay reverse ends_with
+         lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape read_as
+         try_read_as wide_number add_in_zone
+         make_date make_time date_bin date_part date_trunc from_unixtime timezone to_local_time width_bucket
+         make_array array_append array_prepend array_concat array_element subscript array_slice array_pop_back
+         array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims
+         empty array_min array_max array_sum array_avg array_product array_add array_subtract array_scale
+         array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
+         array_elements shift_left shift_right exclusive_or bytea_length text_to_bytea",
+    ),
+    (Bound::Expands, "as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
+         quote_literal quote_nullable"),
+    (
+        Bound::Sorts,
+        "array_sort array_distinct array_union array_intersect array_except array_mode array_percentile_cont
+         array_percentile_disc map arraycontains arrayoverlap",
+    ),
+    (
+        Bound::EachArgument,
+        "concat_ws greatest least to_date to_time to_timestamp to_timestamp_seconds to_timestamp_millis
+         to_timestamp_micros to_timestamp_nanos to_unixtime",
+    ),
+    (Bound::Searches, "strpos contains starts_with split_part substr_index find_in_set btrim ltrim rtrim"),
+    (Bound::Aligns, "levenshtein translate"),
+    (Bound::ComparesItems, "array_has_all array_has_any"),
+    (Bound::RepeatsText, "repeat"),
+    (Bound::RepeatsItem, "array_repeat"),
+    (Bound::Pads, "lpad rpad"),
+    (Bound::Series, "range generate_series"),
+    (Bound::Replaces, "replace"),
+    (
+        Bound::EachItem,
+        "array_to_string array_has array_position array_positions array_remove array_remove_n array_remove_all
+         array_replace array_replace_n array_replace_all map_extract",
+    ),
+    (Bound::Like, "textlike texticlike"),
+    (Bound::Matches, "regexp_like"),
+    (Bound::Captures, "regexp_match substring_of"),
+    (Bound::MatchesAll, "regexp_count regexp_instr regexp_substr regexp_matches_to_array regexp_split_to_array"),
+    (Bound::ReplacesMatches, "regexp_replace"),
+];
+
+/// Aggregates and window functions. Each holds a fixed state, or no more than the values that it has read, and
+/// says how much. `analyser` limits the arguments that would make a state larger.
+const OVER_ROWS: &str = "count sum avg min max any_value first_value last_value nth_value grouping bool_and bool_or
+    bit_and bit_or bit_xor array_agg string_agg median percentile_cont var var_pop stddev stddev_pop covar_samp
+    covar_pop corr regr_slope regr_intercept regr_count regr_r2 regr_avgx regr_avgy regr_sxx regr_syy regr_sxy
+    approx_distinct approx_median approx_percentile_cont approx_percentile_cont_with_weight
+    row_number rank dense_rank percent_rank cume_dist ntile lag lead";
+
+pub(super) fn bound(scalar_function: &str) -> Option<Bound> {
+    static BY_NAME: LazyLock<HashMap<&str, Bound>> = LazyLock::new(|| {
+        let each =
+            |(bound, names): &(Bound, &'static str)| names.split_whitespace().zip(std::iter::repeat(*bound));
+        SCALARS.iter().flat_map(each).collect()
+    });
+    BY_NAME.get(scalar_function).copied()
+}
+
+pub(super) fn is_declared_over_rows(function: &str) -> bool {
+    OVER_ROWS.split_whitespace().any(|name| name == function)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// They make values of any type or size, or tell of Arrow and files.
+    const REFUSED: &str = "array_resize arrays_zip arrow_field arrow_metadata cast_to_type file_row_index
+        input_file_name try_cast_to_type union_extract union_tag with_metadata";
+
+    #[test]
+    fn no_function_is_refused_by_an_oversight() {
+        let session = &crate::session::SESSION;
+        let scalars =
+            session.scalar_functions().values().map(|each| each.name()).filter(|name| bound(name).is_none());
+        let aggregates = session.aggregate_functions().values().map(|each| each.name());
+        let windows = session.window_functions().values().map(|each| each.name());
+        let others = aggregates.chain(windows).filter(|name| !is_declared_over_rows(name));
+        let refused: std::collections::BTreeSet<&str> = scalars.chain(others).collect();
+        assert_eq!(refused, REFUSED.split_whitespace().collect());
+    }
+}

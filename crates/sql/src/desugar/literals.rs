@@ -1,0 +1,189 @@
+//! Numbers and intervals, which DataFusion's binder reads itself. They are read here, and written again in a
+//! form that it cannot mistake.
+
+use datafusion::sql::sqlparser::ast::{
+    self, BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArguments,
+    TimezoneInfo, TypedString, UnaryOperator, Value, ValueWithSpan, Values, WindowFrameBound, WindowSpec,
+};
+
+use super::refusals::refusal;
+use crate::ast::{call, cast, nested, plain_arguments, quoted, text};
+use crate::functions::text::print;
+use crate::functions::text::reading::WIDE_NUMBER;
+use crate::literals::{Decimal, Interval, Qualifier, Unit, exact_decimal, interval};
+
+/// That of a plain `numeric`.
+const PLAIN_SCALE: i8 = 10;
+
+/// Its operands have been respelt.
+pub(super) fn respelt(expr: Expr) -> Expr {
+    match expr {
+        Expr::Value(ValueWithSpan { value: Value::Number(number, long), span }) => match in_full(&number) {
+            Some(plain) => Expr::Value(Value::Number(plain, long).with_span(span)),
+            None => call(WIDE_NUMBER.name, [text(number)]),
+        },
+        Expr::Interval(written) => respelt_interval(written),
+        Expr::UnaryOp { op: UnaryOperator::Minus, expr } => match wide_number(&expr) {
+            Some(digits) if !digits.starts_with('-') => call(WIDE_NUMBER.name, [text(format!("-{digits}"))]),
+            // DataFusion would put the minus before the text, where it only negates the first amount.
+            _ if matches!(*expr, Expr::Interval(_)) => {
+                Expr::UnaryOp { op: UnaryOperator::Minus, expr: nested(*expr) }
+            }
+            _ => Expr::UnaryOp { op: UnaryOperator::Minus, expr },
+        },
+        Expr::TypedString(typed)
+            if matches!(
+                typed.data_type,
+                DataType::Timestamp(Some(_), _) | DataType::Numeric(_) | DataType::Decimal(_)
+            ) =>
+        {
+            respelt(cast(Expr::Value(typed.value), typed.data_type))
+        }
+        Expr::Cast { expr: ref value, ref data_type, .. } => constant_cast(value, data_type).unwrap_or(expr),
+        other => other,
+    }
+}
+
+/// DataFusion gives `1e18` a negative scale, on which its optimiser panics. With a point, 9223372036854775808
+/// is a decimal, and not an unsigned integer.
+fn in_full(number: &str) -> Option<String> {
+    if number.parse::<i64>().is_ok() {
+        return Some(number.into());
+    }
+    let (Decimal { unscaled, scale, .. }, mut digits) = (exact_decimal(number).ok()?, Vec::new());
+    print::decimal(unscaled, scale, &mut digits);
+    digits.extend((scale == 0).then_some(b'.'));
+    String::from_utf8(digits).ok()
+}
+
+/// The binder would round the quoted one in `VALUES (1.5), ('2.254')`, by a cast like any that was written, and
+/// refuse one below a timestamp.
+pub(super) fn type_quoted_cells(values: &mut Values) {
+    fn is_numeric(cell: &Expr) -> bool {
+        use BinaryOperator::{Divide, Minus, Multiply, Plus};
+        match cell {
+            Expr::Value(ValueWithSpan { value: Value::Number(number, _), .. }) => {
+                number.parse::<i64>().is_err()
+            }
+            Expr::Cast { data_type, .. } => matches!(data_type, DataType::Numeric(_) | DataType::Decimal(_)),
+            Expr::Nested(inner) | Expr::UnaryOp { expr: inner, .. } => is_numeric(inner),
+            Expr::BinaryOp { left, op: Plus | Minus | Multiply | Divide, right } => {
+                is_numeric(left) || is_numeric(right)
+            }
+            _ => false,
+        }
+    }
+    for column in 0..values.rows.first().map_or(0, |row| row.len()) {
+        let cells = || values.rows.iter().filter_map(|row| row.get(column));
+        let has_numeric = cells().any(is_numeric);
+        let timestamp = cells().filter_map(timestamp_zone).max_by_key(|zone| *zone == TimezoneInfo::Tz);
+        for cell in values.rows.iter_mut().filter_map(|row| row.get_mut(column)) {
+            *cell = match (quoted(cell), timestamp) {
+                (Some(value), Some(zone)) => cast(text(value), DataType::Timestamp(None, zone)),
+                (Some(value), None) if has_numeric && exact_decimal(value).is_ok() => {
+                    Expr::value(Value::Number(value.trim().into(), false))
+                }
+                _ => continue,
+            };
+        }
+    }
+}
+
+/// For a cast to a timestamp, or a literal of one.
+fn timestamp_zone(cell: &Expr) -> Option<TimezoneInfo> {
+    let (Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. })) = cell else {
+        return None;
+    };
+    match data_type {
+        DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => Some(TimezoneInfo::Tz),
+        DataType::Timestamp(..) => Some(TimezoneInfo::None),
+        _ => None,
+    }
+}
+
+fn wide_number(expr: &Expr) -> Option<String> {
+    let Expr::Function(Function { name, args: FunctionArguments::List(list), .. }) = expr else {
+        return None;
+    };
+    let arguments = (name.to_string() == WIDE_NUMBER.name).then(|| plain_arguments(&list.args))??;
+    quoted(arguments.first()?).map(String::from)
+}
+
+fn constant_cast(value: &Expr, to: &DataType) -> Option<Expr> {
+    match to {
+        // It keeps all its places.
+        DataType::Numeric(ExactNumberInfo::None) | DataType::Decimal(ExactNumberInfo::None) => {
+            let number = match value {
+                Expr::Value(ValueWithSpan { value: Value::Number(number, _), .. }) => number,
+                other => quoted(other)?,
+            };
+            let Ok(Decimal { scale, precision, .. }) = exact_decimal(number) else {
+                return Some(call(WIDE_NUMBER.name, [text(number)]));
+            };
+            let own = ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into());
+            (scale > PLAIN_SCALE || precision as i8 - scale > 38 - PLAIN_SCALE)
+                .then(|| cast(text(number), DataType::Numeric(own)))
+        }
+        DataType::Numeric(_) | DataType::Decimal(_) => Some(cast(text(wide_number(value)?), to.clone())),
+        DataType::Interval { fields, precision } if fields.is_some() || precision.is_some() => {
+            let units = fields.map_or("YEAR TO SECOND".into(), |fields| fields.to_string());
+            let (first, last) = units.split_once(" TO ").unwrap_or((&units, &units));
+            Some(read_interval(quoted(value)?, qualifier(first, last, *precision)?))
+        }
+        _ => None,
+    }
+}
+
+fn qualifier(first: &str, last: &str, digits: Option<u64>) -> Option<Qualifier> {
+    let unit = |name| {
+        Unit::named(name).filter(|unit| {
+            (Unit::Second..=Unit::Year).contains(unit) && ![Unit::Week, Unit::Quarter].contains(unit)
+        })
+    };
+    Some(Qualifier { first: unit(first)?, last: unit(last)?, digits: digits.unwrap_or(6).min(6) as u32 })
+}
+
+fn respelt_interval(written: ast::Interval) -> Expr {
+    let qualifier = match &written.leading_field {
+        None => Some(Qualifier::NONE),
+        Some(first) => {
+            let digits = written.leading_precision.filter(|_| *first == DateTimeField::Second);
+            let last = written.last_field.as_ref().unwrap_or(first);
+            qualifier(&first.to_string(), &last.to_string(), written.fractional_seconds_precision.or(digits))
+        }
+    };
+    match (quoted(&written.value), qualifier, &written.leading_field) {
+        (Some(value), Some(qualifier), _) => read_interval(value, qualifier),
+        // `INTERVAL '2' WEEK` is not PostgreSQL's, but can mean only one thing.
+        (Some(value), None, Some(unit)) => read_interval(&format!("{value} {unit}"), Qualifier::NONE),
+        _ => Expr::Interval(written),
+    }
+}
+
+fn read_interval(value: &str, qualifier: Qualifier) -> Expr {
+    match interval(value, qualifier) {
+        Ok(Interval { months, days, us }) => Expr::Interval(ast::Interval {
+            value: Box::new(text(format!("{months} months {days} days {us} microseconds"))),
+            leading_field: None,
+            leading_precision: None,
+            last_field: None,
+            fractional_seconds_precision: None,
+        }),
+        Err(error) if interval(value, Qualifier::NONE).is_ok() => refusal(&error.message),
+        // The cast will say what is wrong.
+        Err(_) => cast(text(value), DataType::Interval { fields: None, precision: None }),
+    }
+}
+
+/// The parser takes any quoted offset of a window's frame for an interval, even in `RANGE '1.5' PRECEDING`.
+pub(super) fn unquote_offsets(window: &mut WindowSpec) {
+    let frames = window.window_frame.iter_mut();
+    for bound in frames.flat_map(|frame| frame.end_bound.iter_mut().chain([&mut frame.start_bound])) {
+        if let WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) = bound
+            && let Expr::Interval(ast::Interval { value, leading_field: None, .. }) = offset.as_ref()
+            && let Some(number) = quoted(value).filter(|text| exact_decimal(text).is_ok())
+        {
+            **offset = Expr::value(Value::Number(number.trim().into(), false));
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Rewrites what DataFusion lacks, or would misread, in terms of what it has, before a statement is planned.
+
+mod available;
+mod calls;
+mod literals;
+mod quantified;
+pub(crate) mod refusals;
+mod rows;
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, CharacterLength, DataType, Expr, Function, NamedWindowDefinition, NamedWindowExpr, Query,
+    Select, SetExpr, Statement, TableFactor, Value, ValueWithSpan, VisitMut, VisitorMut, WindowType,
+};
+
+use crate::ast::{call, cast, has_part, is_name, text, whole};
+use crate::functions::datetime::time::ROUND;
+use crate::functions::text::regex::{SUBSTRING, TO_REGEX};
+
+pub use available::check_available;
+
+/// Call this on every statement before planning it.
+pub fn respell(statement: &mut Statement) {
+    let is_insert = matches!(statement, Statement::Insert(_));
+    let _ = VisitMut::visit(statement, &mut Respeller { rows_are_inserted: is_insert });
+}
+
+struct Respeller {
+    /// The next query gives the rows of an INSERT, whose table decides their types.
+    rows_are_inserted: bool,
+}
+
+impl VisitorMut for Respeller {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        if let (false, SetExpr::Values(rows)) =
+            (std::mem::take(&mut self.rows_are_inserted), query.body.as_mut())
+        {
+            literals::type_quoted_cells(rows);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        refusals::guard_aliases(query);
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<()> {
+        select.selection.iter_mut().for_each(rows::in_condition);
+        for NamedWindowDefinition(_, definition) in &mut select.named_window {
+            if let NamedWindowExpr::WindowSpec(window) = definition {
+                literals::unquote_offsets(window);
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<()> {
+        if let TableFactor::UNNEST { array_exprs, .. } = factor {
+            *array_exprs = array_exprs.drain(..).map(calls::elements).collect();
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        if let Expr::Function(Function { over: Some(WindowType::WindowSpec(window)), .. }) = expr {
+            literals::unquote_offsets(window);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+        *expr = respelt(literals::respelt(std::mem::replace(expr, Expr::value(Value::Null))));
+        ControlFlow::Continue(())
+    }
+}
+
+fn respelt(expr: Expr) -> Expr {
+    match expr {
+        Expr::AtTimeZone { timestamp, time_zone } => call("timezone", [*time_zone, *timestamp]),
+        Expr::Extract { field, expr, .. } => call("date_part", [text(field.to_string()), *expr]),
+        Expr::SimilarTo { negated, expr, pattern, escape_char } => {
+            let regex = call(TO_REGEX.name, [*pattern, escape_char.map_or(text("\\"), Expr::Value)]);
+            let op = if negated { BinaryOperator::PGRegexNotMatch } else { BinaryOperator::PGRegexMatch };
+            Expr::BinaryOp { left: expr, op, right: Box::new(regex) }
+        }
+        // DataFusion would cast a pattern to a position.
+        Expr::Substring { expr, substring_from: Some(from), substring_for, shorthand: false, .. } => {
+            call(SUBSTRING.name, [*expr, *from].into_iter().chain(substring_for.map(|length| *length)))
+        }
+        // DataFusion takes no smallint here, which is how drivers send a small number.
+        Expr::Substring { expr, substring_from, substring_for, special, shorthand } => {
+            let widened = |place: Box<Expr>| Box::new(cast(*place, DataType::BigInt(None)));
+            let [substring_from, substring_for] =
+                [substring_from, substring_for].map(|place| place.map(widened));
+            Expr::Substring { expr, substring_from, substring_for, special, shorthand }
+        }
+        Expr::Cast { .. } => respelt_cast(expr),
+        Expr::Collate { expr, collation } if ["\"C\"", "\"POSIX\""].contains(&&*collation.to_string()) => {
+            *expr
+        }
+        Expr::Like { .. } | Expr::ILike { .. } => quantified::like(expr),
+        Expr::AnyOp { .. } | Expr::AllOp { .. } => quantified::comparison(expr),
+        // Between its brackets DataFusion does not see the columns of outer queries.
+        Expr::Array(array) if has_part(&array, is_name) => call("make_array", array.elem),
+        // DataFusion would take it for a bytea.
+        Expr::Value(ValueWithSpan { value: Value::HexStringLiteral(_), .. }) => {
+            refusals::refusal("bit strings")
+        }
+        Expr::BinaryOp { left, op: BinaryOperator::PGStartsWith, right } => {
+            call("starts_with", [*left, *right])
+        }
+        Expr::Function(function) => calls::respelt_call(function),
+        other => rows::field_by_field(&other).unwrap_or(other),
+    }
+}
+
+fn respelt_cast(expr: Expr) -> Expr {
+    let Expr::Cast { data_type, .. } = &expr else { return expr };
+    match *data_type {
+        DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::CharacterVarying(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::Char(Some(CharacterLength::IntegerLength { length, .. }))
+        | DataType::Character(Some(CharacterLength::IntegerLength { length, .. })) => {
+            call("left", [expr, whole(length)])
+        }
+        DataType::Timestamp(Some(digits @ ..6), _) => call(ROUND.name, [expr, whole(digits)]),
+        DataType::Char(None) | DataType::Character(None) => call("left", [expr, whole(1)]),
+        _ => expr,
+    }
+}

@@ -1,0 +1,97 @@
+//! `ANY` and `ALL` over an array, and `LIKE`. DataFusion's `ANY` passes over an array's NULLs.
+
+use datafusion::sql::sqlparser::ast::BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
+use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, UnaryOperator, Value};
+
+use crate::ast::{binary, call, has_part, is_name, joined, plain_arguments, quoted, text};
+use crate::functions::text::array_text;
+use crate::functions::text::patterns::LIKE_ESCAPE;
+
+/// Each element gets a copy of the value that it is compared with, which nesting would multiply.
+const COPIED_BYTES_MAX: usize = 16 << 10;
+
+pub(super) fn comparison(test: Expr) -> Expr {
+    let (Expr::AnyOp { left, compare_op, right, .. } | Expr::AllOp { left, compare_op, right }) = &test
+    else {
+        return test;
+    };
+    let is_all = matches!(test, Expr::AllOp { .. });
+    match (elements(right), compare_op, is_all) {
+        (Some(list), ..) if list.is_empty() => return Expr::value(Value::Boolean(is_all)),
+        (Some(list), Eq, false) | (Some(list), NotEq, true) => {
+            return Expr::InList { expr: left.clone(), list, negated: is_all };
+        }
+        (Some(list), ..) if can_copy(left, &list) => {
+            let each = list.into_iter().map(|element| binary(*left.clone(), compare_op.clone(), element));
+            return joined(each.collect(), if is_all { &And } else { &Or }).expect("there is an element");
+        }
+        _ => {}
+    }
+    let opposite = match compare_op {
+        _ if is_all || matches!(**right, Expr::Subquery(_)) => return test,
+        // A constant array becomes a list, which is right and by which scans skip. Beside a constant it is
+        // folded first.
+        Eq if !has_part(right, is_name) && has_part(&test, is_variable) => return test,
+        Eq => NotEq,
+        NotEq => Eq,
+        Lt => GtEq,
+        LtEq => Gt,
+        Gt => LtEq,
+        GtEq => Lt,
+        _ => return test,
+    };
+    let none = Expr::AllOp { left: left.clone(), compare_op: opposite, right: right.clone() };
+    let some = Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(Expr::Nested(Box::new(none))) };
+    Expr::Nested(Box::new(some))
+}
+
+pub(super) fn like(mut test: Expr) -> Expr {
+    let (Expr::Like { expr, any, pattern, escape_char, .. }
+    | Expr::ILike { expr, any, pattern, escape_char, .. }) = &mut test
+    else {
+        return test;
+    };
+    if let Some(escape) = escape_char.take() {
+        **pattern = call(LIKE_ESCAPE.name, [pattern.as_ref().clone(), Expr::Value(escape)]);
+    }
+    let Some(patterns) = elements(pattern).filter(|list| *any && !list.is_empty() && can_copy(expr, list))
+    else {
+        return test;
+    };
+    (*any, **pattern) = (false, Expr::value(Value::Null));
+    let one = |each: Expr| {
+        let mut one = test.clone();
+        if let Expr::Like { pattern, .. } | Expr::ILike { pattern, .. } = &mut one {
+            **pattern = each;
+        }
+        one
+    };
+    joined(patterns.into_iter().map(one).collect(), &Or).expect("there is a pattern")
+}
+
+fn is_variable(part: &Expr) -> bool {
+    is_name(part) || matches!(part, Expr::Value(value) if matches!(value.value, Value::Placeholder(_)))
+}
+
+fn can_copy(value: &Expr, elements: &[Expr]) -> bool {
+    value.to_string().len() * elements.len() <= COPIED_BYTES_MAX
+}
+
+/// Those of an array that is spelt out. Quoted ones take the type of what they are compared with.
+fn elements(array: &Expr) -> Option<Vec<Expr>> {
+    match array {
+        Expr::Nested(inner) => elements(inner),
+        Expr::Cast { expr, .. } if quoted(expr).is_some() => elements(expr),
+        Expr::Array(array) => Some(array.elem.clone()),
+        Expr::Function(function) if function.name.to_string() == "make_array" => match &function.args {
+            FunctionArguments::List(list) => plain_arguments(&list.args),
+            _ => None,
+        },
+        other => {
+            let element = |item: Option<Vec<u8>>| {
+                item.map_or(Expr::value(Value::Null), |item| text(String::from_utf8_lossy(&item)))
+            };
+            Some(array_text::items(quoted(other)?)?.into_iter().map(element).collect())
+        }
+    }
+}

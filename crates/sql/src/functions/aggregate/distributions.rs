@@ -1,0 +1,160 @@
+//! Histograms and ranks. Percentiles and `mode` are respelt as these functions of an `array_agg`. DataFusion has
+//! only `percentile_cont`, and interpolates to six places.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int32Array, new_empty_array, new_null_array};
+use arrow::compute::{SortOptions, cast, concat, partition, sort_to_indices, take};
+use arrow::datatypes::{DataType, Decimal128Type, DurationMicrosecondType, Float64Type, Int32Type, i256};
+use berth_types::Code;
+use datafusion::error::Result;
+
+use crate::error::wrap;
+use crate::functions::datetime::intervals::{DURATION, INTERVAL, SPAN};
+use crate::functions::scalar::Scalar;
+
+/// Takes the values, whether their order is descending, and the fraction.
+pub(crate) const PERCENTILE: Scalar = Scalar {
+    name: "array_percentile_disc",
+    takes: |kinds| match kinds {
+        [list @ DataType::List(_), _, fraction] if fraction.is_numeric() || fraction.is_null() => {
+            Some(vec![list.clone(), DataType::Boolean, DataType::Float64])
+        }
+        _ => None,
+    },
+    gives: item_type,
+    compute: |arguments| {
+        pick(arguments, |row, sorted| {
+            Ok(((fraction(arguments, row)? * sorted.len() as f64).ceil() as usize).max(1) - 1)
+        })
+    },
+};
+
+/// Takes what [`PERCENTILE`] does, of numbers or durations.
+pub(crate) const INTERPOLATE: Scalar = Scalar {
+    name: "array_percentile_cont",
+    takes: |kinds| {
+        let taken = (PERCENTILE.takes)(kinds)?;
+        Some(item_type(&taken)).filter(|item| item.is_numeric() || *item == DURATION).and(Some(taken))
+    },
+    gives: |kinds| if item_type(kinds) == DURATION { DURATION } else { DataType::Float64 },
+    compute: interpolate,
+};
+
+/// Takes the values, and whether their order is descending. Of equally common ones, the first wins.
+pub(crate) const MODE: Scalar = Scalar {
+    name: "array_mode",
+    takes: |kinds| matches!(kinds, [DataType::List(_), _]).then(|| vec![kinds[0].clone(), DataType::Boolean]),
+    gives: item_type,
+    compute: |arguments| {
+        pick(arguments, |_, sorted| {
+            let runs = partition(std::slice::from_ref(sorted))?.ranges();
+            Ok(runs.into_iter().rev().max_by_key(Range::len).map_or(0, |longest| longest.start))
+        })
+    },
+};
+
+/// Takes a value, the start and the end of the buckets, and their number.
+pub(crate) const WIDTH_BUCKET: Scalar = Scalar {
+    name: "width_bucket",
+    takes: |kinds| {
+        let [bounds @ .., count] = kinds else { return None };
+        let scale = |kind: &DataType| if let DataType::Decimal128(_, scale) = kind { *scale } else { 0 };
+        let kind = match bounds.iter().any(DataType::is_floating) {
+            true => DataType::Float64,
+            false => DataType::Decimal128(38, bounds.iter().map(scale).max()?),
+        };
+        (bounds.len() == 3
+            && bounds.iter().all(|kind| kind.is_numeric() || kind.is_null())
+            && count.is_integer())
+        .then(|| vec![kind.clone(), kind.clone(), kind, DataType::Int32])
+    },
+    gives: |_| DataType::Int32,
+    compute: |arguments| {
+        let each = |row| {
+            if arguments.iter().any(|argument| argument.is_null(row)) {
+                return Ok(None);
+            }
+            let invalid = "width_bucket needs two different bounds, and at least one bucket";
+            width_bucket(arguments, row).map(Some).ok_or_else(|| wrap(Code::InvalidData.error(invalid)))
+        };
+        Ok(Arc::new((0..arguments[0].len()).map(each).collect::<Result<Int32Array>>()?))
+    },
+};
+
+fn fraction(arguments: &[ArrayRef], row: usize) -> Result<f64> {
+    let fractions = arguments[2].as_primitive::<Float64Type>();
+    let given = fractions.is_valid(row).then(|| fractions.value(row));
+    let invalid = || wrap(Code::OutOfRange.error("a percentile must be between 0 and 1"));
+    given.filter(|fraction| (0.0..=1.0).contains(fraction)).ok_or_else(invalid)
+}
+
+fn interpolate(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+    let lists = arguments[0].as_list::<i32>();
+    let is_duration = lists.value_type() == DURATION;
+    let each = |(row, list): (usize, Option<ArrayRef>)| {
+        let Some(list) = list.filter(|list| list.logical_null_count() < list.len()) else { return Ok(None) };
+        let numbers =
+            cast(&if is_duration { cast(&list, &DataType::Int64)? } else { list }, &DataType::Float64)?;
+        let mut numbers: Vec<f64> = numbers.as_primitive::<Float64Type>().iter().flatten().collect();
+        let is_descending = arguments[1].as_boolean().value(row);
+        let order = |a: &f64, b: &f64| if is_descending { b.total_cmp(a) } else { a.total_cmp(b) };
+        let place = fraction(arguments, row)? * (numbers.len() - 1) as f64;
+        let (_, &mut before, rest) = numbers.select_nth_unstable_by(place as usize, order);
+        let after = rest.iter().copied().min_by(order).filter(|_| place.fract() > 0.0);
+        Ok(Some(after.map_or(before, |after| before + (after - before) * place.fract())))
+    };
+    let found: Float64Array = lists.iter().enumerate().map(each).collect::<Result<_>>()?;
+    Ok(match is_duration {
+        true => Arc::new(found.unary::<_, DurationMicrosecondType>(|us| us.round_ties_even() as i64)),
+        false => Arc::new(found),
+    })
+}
+
+fn width_bucket(arguments: &[ArrayRef], row: usize) -> Option<i32> {
+    let count =
+        Some(arguments[3].as_primitive::<Int32Type>().value(row)).filter(|n| (1..i32::MAX).contains(n))?;
+    let whole_buckets = if arguments[0].data_type().is_floating() {
+        let [value, start, end] = [0, 1, 2].map(|at| arguments[at].as_primitive::<Float64Type>().value(row));
+        let place = f64::from(count) * (value - start) / (end - start);
+        Some(place.floor()).filter(|place| start != end && !place.is_nan())?
+    } else {
+        let exact = |at: usize| i256::from_i128(arguments[at].as_primitive::<Decimal128Type>().value(row));
+        let (offset, width) = (exact(0) - exact(1), exact(2) - exact(1));
+        let place = (offset * i256::from(count)).checked_div(width)?;
+        let is_before = offset.signum() == -width.signum();
+        if is_before { -1.0 } else { place.min(count.into()).as_i128() as f64 }
+    };
+    Some(whole_buckets.clamp(-1.0, count.into()) as i32 + 1)
+}
+
+fn item_type(kinds: &[DataType]) -> DataType {
+    match &kinds[0] {
+        DataType::List(item) => item.data_type().clone(),
+        other => other.clone(),
+    }
+}
+
+/// From each list, the item that `position` chooses among those that are not NULL, once they are sorted.
+fn pick(arguments: &[ArrayRef], position: impl Fn(usize, &ArrayRef) -> Result<usize>) -> Result<ArrayRef> {
+    let lists = arguments[0].as_list::<i32>();
+    let mut picked = vec![new_empty_array(&lists.value_type())];
+    for (row, list) in lists.iter().enumerate() {
+        let Some(list) = list.filter(|list| list.logical_null_count() < list.len()) else {
+            picked.push(new_null_array(&lists.value_type(), 1));
+            continue;
+        };
+        let order = SortOptions { descending: arguments[1].as_boolean().value(row), nulls_first: false };
+        let keys = if *list.data_type() == INTERVAL {
+            (SPAN.compute)(std::slice::from_ref(&list))?
+        } else {
+            list.clone()
+        };
+        let places =
+            sort_to_indices(&keys, Some(order), None)?.slice(0, list.len() - list.logical_null_count());
+        let chosen = position(row, &take(&keys, &places, None)?)?;
+        picked.push(list.slice(places.value(chosen) as usize, 1));
+    }
+    Ok(concat(&picked.iter().map(AsRef::as_ref).collect::<Vec<_>>())?)
+}

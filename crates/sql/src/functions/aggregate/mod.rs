@@ -1,0 +1,231 @@
+//! DataFusion's own aggregates, with other result types, overflow checked, NaN largest and frames that lose nothing.
+
+pub(crate) mod distributions;
+mod finishing;
+mod frames;
+mod statistics;
+mod sum;
+
+use std::cmp::Ordering;
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{
+    ArrowNativeTypeOp, ArrowPrimitiveType, DECIMAL128_MAX_PRECISION, DataType, Decimal128Type, FieldRef,
+    Float32Type, Float64Type, Int64Type, UInt64Type,
+};
+use datafusion::common::plan_err;
+use datafusion::error::Result;
+use datafusion::functions_aggregate::min_max::min_udaf;
+use datafusion::functions_aggregate::sum::sum_udaf;
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::utils::AggregateOrderSensitivity;
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, GroupsAccumulator, ReversedUDAF, Signature, Volatility,
+};
+use datafusion_functions_aggregate_common::aggregate::groups_accumulator::prim_op::PrimitiveGroupsAccumulator;
+
+use super::datetime::interval_order::Extreme;
+use super::datetime::intervals::INTERVAL;
+use super::number::arithmetic::decimal::QUOTIENT_SCALE;
+use finishing::Finished;
+use frames::{FloatTotal, Recomputed};
+use sum::{DistinctSum, GroupSums, Sum};
+
+/// The sum of bigints is a bigint, so that optimisers may put one sum on top of another.
+pub(crate) static SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Sum, sum_udaf()));
+/// The sum of bigints is a numeric, as in PostgreSQL. Once its argument is cast, [`SUM`] takes its place.
+pub(crate) static SQL_SUM: LazyLock<Arc<AggregateUDF>> =
+    LazyLock::new(|| Aggregate::of(Kind::SqlSum, sum_udaf()));
+pub(crate) static MIN: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate::of(Kind::Min, min_udaf()));
+
+static OWN_COERCION: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
+
+/// Ours, in place of DataFusion's.
+pub(crate) fn checked(builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+    if let Some(statistic) = statistics::in_place_of(&builtin) {
+        return Aggregate::of(Kind::Recomputed, statistic);
+    }
+    let kind = match builtin.name() {
+        "sum" => return SUM.clone(),
+        "min" => return MIN.clone(),
+        "avg" => Kind::Avg,
+        "max" => Kind::Max,
+        "bool_and" | "bool_or" => Kind::Recomputed,
+        name if name.starts_with("bit_") => Kind::Recomputed,
+        _ => return builtin,
+    };
+    Aggregate::of(kind, builtin)
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Aggregate {
+    kind: Kind,
+    builtin: Arc<AggregateUDF>,
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+enum Kind {
+    Sum,
+    SqlSum,
+    Avg,
+    Min,
+    Max,
+    /// It differs only over a moving frame.
+    Recomputed,
+}
+
+/// Returns a checked accumulator if the sum's type can overflow. A decimal below the greatest precision
+/// cannot: its sum has ten digits more than its input, and an i128 has room for more still.
+macro_rules! return_if_checked {
+    ($self:ident, $call:ident, $accumulator:ident($($extra:expr)?)) => {
+        let kind = $call.return_field.data_type().clone();
+        match kind {
+            _ if !matches!($self.kind, Kind::Sum | Kind::SqlSum) => {}
+            DataType::Int64 => return Ok(Box::new($accumulator::<Int64Type>::new(kind, $($extra)?))),
+            DataType::UInt64 => return Ok(Box::new($accumulator::<UInt64Type>::new(kind, $($extra)?))),
+            DataType::Decimal128(DECIMAL128_MAX_PRECISION, _) => {
+                return Ok(Box::new($accumulator::<Decimal128Type>::new(kind, $($extra)?)));
+            }
+            _ => {}
+        }
+    };
+}
+
+impl Aggregate {
+    fn of(kind: Kind, builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
+        Arc::new(Aggregate { kind, builtin }.into())
+    }
+
+    /// The result's type, if it needs a last step of ours.
+    fn to_finish(&self, call: &AccumulatorArgs) -> Option<DataType> {
+        let kind = call.return_field.data_type();
+        match (&self.kind, kind) {
+            (Kind::Min | Kind::Max, _) => None,
+            (Kind::Avg, DataType::Decimal128(..)) | (_, DataType::Float64) => Some(kind.clone()),
+            _ => None,
+        }
+    }
+
+    fn compares_intervals(&self, call: &AccumulatorArgs) -> bool {
+        matches!(self.kind, Kind::Min | Kind::Max) && *call.return_field.data_type() == INTERVAL
+    }
+}
+
+impl AggregateUDFImpl for Aggregate {
+    fn name(&self) -> &str {
+        self.builtin.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        self.builtin.aliases()
+    }
+
+    fn signature(&self) -> &Signature {
+        if self.kind == Kind::SqlSum { &OWN_COERCION } else { self.builtin.signature() }
+    }
+
+    fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
+        if self.kind != Kind::SqlSum {
+            return self.builtin.coerce_types(kinds);
+        }
+        Ok(vec![match kinds {
+            [DataType::Int64 | DataType::UInt64] => DataType::Decimal128(20, 0),
+            [DataType::Null] => DataType::Int32,
+            [kind] if kind.is_floating() => DataType::Float64,
+            [kind @ (DataType::Duration(_) | DataType::Interval(_))] => kind.clone(),
+            // Not to a bigint, which the next round of coercion would take for a numeric.
+            [kind] if kind.is_integer() || kind.is_decimal() => kind.clone(),
+            _ => return plan_err!("sum takes one number or interval"),
+        }])
+    }
+
+    fn return_type(&self, kinds: &[DataType]) -> Result<DataType> {
+        match (&self.kind, kinds) {
+            (Kind::Avg, [DataType::Decimal128(_, scale)]) => {
+                Ok(DataType::Decimal128(DECIMAL128_MAX_PRECISION, QUOTIENT_SCALE.max(*scale)))
+            }
+            (Kind::SqlSum, [kind]) if kind.is_integer() => Ok(DataType::Int64),
+            _ => self.builtin.return_type(kinds),
+        }
+    }
+
+    fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        self.builtin.state_fields(call)
+    }
+
+    fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if self.compares_intervals(&call) {
+            return Ok(Box::new(Extreme::new(self.kind == Kind::Max, false)));
+        }
+        if let Some(kind) = self.to_finish(&call) {
+            return Ok(Box::new(Finished { sums: self.builtin.accumulator(call)?, kind }));
+        }
+        if call.is_distinct {
+            return_if_checked!(self, call, DistinctSum(self.builtin.accumulator(call)?));
+        } else {
+            return_if_checked!(self, call, Sum());
+        }
+        self.builtin.accumulator(call)
+    }
+
+    fn create_sliding_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        if self.compares_intervals(&call) {
+            return Ok(Box::new(Extreme::new(self.kind == Kind::Max, true)));
+        }
+        if self.kind == Kind::Recomputed {
+            return Ok(Box::new(Recomputed::new(self.builtin.clone(), &call)));
+        }
+        if !call.is_distinct {
+            return_if_checked!(self, call, Sum());
+            if !matches!(self.kind, Kind::Min | Kind::Max)
+                && *call.return_field.data_type() == DataType::Float64
+            {
+                return Ok(Box::new(FloatTotal::new(self.kind == Kind::Avg)));
+            }
+        }
+        if let Some(kind) = self.to_finish(&call) {
+            return Ok(Box::new(Finished { sums: self.builtin.create_sliding_accumulator(call)?, kind }));
+        }
+        self.builtin.create_sliding_accumulator(call)
+    }
+
+    fn groups_accumulator_supported(&self, call: AccumulatorArgs) -> bool {
+        !self.compares_intervals(&call) && self.builtin.groups_accumulator_supported(call)
+    }
+
+    fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        return_if_checked!(self, call, GroupSums());
+        if let Some(kind) = self.to_finish(&call) {
+            return Ok(Box::new(Finished { sums: self.builtin.create_groups_accumulator(call)?, kind }));
+        }
+        match (&self.kind, call.return_field.data_type()) {
+            (Kind::Min, DataType::Float32) => Ok(extremes::<Float32Type>(f32::NAN, Ordering::Less)),
+            (Kind::Min, DataType::Float64) => Ok(extremes::<Float64Type>(f64::NAN, Ordering::Less)),
+            (Kind::Max, DataType::Float32) => {
+                Ok(extremes::<Float32Type>(f32::NEG_INFINITY, Ordering::Greater))
+            }
+            (Kind::Max, DataType::Float64) => {
+                Ok(extremes::<Float64Type>(f64::NEG_INFINITY, Ordering::Greater))
+            }
+            _ => self.builtin.create_groups_accumulator(call),
+        }
+    }
+
+    fn reverse_expr(&self) -> ReversedUDAF {
+        ReversedUDAF::Identical
+    }
+
+    fn order_sensitivity(&self) -> AggregateOrderSensitivity {
+        AggregateOrderSensitivity::Insensitive
+    }
+}
+
+/// DataFusion's own keeps whichever comes last of a NaN and a number.
+fn extremes<T: ArrowPrimitiveType + Send>(start: T::Native, wanted: Ordering) -> Box<dyn GroupsAccumulator> {
+    let keep = move |kept: &mut T::Native, value: T::Native| {
+        if value.compare(*kept) == wanted {
+            *kept = value
+        }
+    };
+    Box::new(PrimitiveGroupsAccumulator::<T, _>::new(&T::DATA_TYPE, keep).with_starting_value(start))
+}

@@ -1,0 +1,269 @@
+//! Variances, covariances and regressions.
+//!
+//! DataFusion's keep a running mean in a float, so the variance of values that are large and close, such as
+//! timestamps, is wrong from the fifth digit or from the first. Ours are exact where PostgreSQL's are, for the
+//! variance of integers and decimals, and follow its formulas for the rest.
+
+mod sums;
+
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Float64Array};
+use arrow::datatypes::{DataType, Field, FieldRef};
+use datafusion::common::{internal_datafusion_err, not_impl_err, plan_err};
+use datafusion::error::Result;
+use datafusion::functions_aggregate::array_agg::DistinctArrayAggAccumulator;
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::utils::format_state_name;
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
+};
+use datafusion::scalar::ScalarValue;
+
+use crate::functions::scalar::is_untyped;
+use sums::{Exact, Moments, Sums};
+
+/// It is given at least one row.
+type Formula = fn(Moments) -> Option<f64>;
+
+/// DataFusion's name, the number of arguments, and the result.
+const STATISTICS: [(&str, usize, Formula); 15] = [
+    ("var_pop", 1, |of| Some(of.xx / of.count)),
+    ("var", 1, |of| quotient(of.xx, of.count - 1.0)),
+    ("stddev_pop", 1, |of| Some((of.xx / of.count).sqrt())),
+    ("stddev", 1, |of| quotient(of.xx, of.count - 1.0).map(f64::sqrt)),
+    ("covar_pop", 2, |of| Some(of.xy / of.count)),
+    ("covar_samp", 2, |of| quotient(of.xy, of.count - 1.0)),
+    ("corr", 2, |of| quotient(of.xy, (of.xx * of.yy).sqrt())),
+    ("regr_avgx", 2, |of| Some(of.x / of.count)),
+    ("regr_avgy", 2, |of| Some(of.y / of.count)),
+    ("regr_sxx", 2, |of| Some(of.xx)),
+    ("regr_syy", 2, |of| Some(of.yy)),
+    ("regr_sxy", 2, |of| Some(of.xy)),
+    ("regr_slope", 2, |of| quotient(of.xy, of.xx)),
+    ("regr_intercept", 2, |of| Some((of.y - quotient(of.x * of.xy, of.xx)?) / of.count)),
+    ("regr_r2", 2, |of| (of.xx != 0.0).then(|| quotient(of.xy * of.xy, of.xx * of.yy).unwrap_or(1.0))),
+];
+
+fn quotient(dividend: f64, divisor: f64) -> Option<f64> {
+    (divisor != 0.0).then(|| dividend / divisor)
+}
+
+/// Ours, if `builtin` is one of the statistics.
+pub(crate) fn in_place_of(builtin: &AggregateUDF) -> Option<Arc<AggregateUDF>> {
+    let (name, arity, formula) = STATISTICS.into_iter().find(|(name, ..)| *name == builtin.name())?;
+    Some(Arc::new(Statistic { name, aliases: builtin.aliases().to_vec(), arity, formula }.into()))
+}
+
+#[derive(Debug)]
+struct Statistic {
+    name: &'static str,
+    aliases: Vec<String>,
+    arity: usize,
+    formula: Formula,
+}
+
+impl PartialEq for Statistic {
+    fn eq(&self, other: &Statistic) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Statistic {}
+
+impl Hash for Statistic {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}
+
+impl AggregateUDFImpl for Statistic {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn aliases(&self) -> &[String] {
+        &self.aliases
+    }
+
+    fn signature(&self) -> &Signature {
+        static OWN: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
+        &OWN
+    }
+
+    fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
+        if kinds.len() != self.arity || !kinds.iter().all(|kind| kind.is_numeric() || is_untyped(kind)) {
+            return plan_err!("No function matches: {} takes {} numbers", self.name, self.arity);
+        }
+        Ok(match kinds {
+            [decimal @ DataType::Decimal128(..)] => vec![decimal.clone()],
+            [kind] if kind.is_integer() => vec![DataType::Decimal128(20, 0)],
+            _ => vec![DataType::Float64; self.arity],
+        })
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(DataType::Float64)
+    }
+
+    fn state_fields(&self, call: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        let values = DataType::new_list(call.input_fields[0].data_type().clone(), true);
+        let kind = if call.is_distinct { values } else { DataType::Binary };
+        Ok(vec![Arc::new(Field::new(format_state_name(call.name, "sums"), kind, true))])
+    }
+
+    fn accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        let (formula, kind) = (self.formula, call.expr_fields[0].data_type().clone());
+        match (call.is_distinct, self.arity) {
+            (false, _) => Ok(one_group(formula, kind)),
+            (true, 1) => {
+                let values = DistinctArrayAggAccumulator::try_new(&kind, None, true)?;
+                Ok(Box::new(Distinct { values, formula }))
+            }
+            (true, _) => not_impl_err!("{}(DISTINCT ...); use SELECT DISTINCT in a subquery", self.name),
+        }
+    }
+
+    fn groups_accumulator_supported(&self, call: AccumulatorArgs) -> bool {
+        !call.is_distinct
+    }
+
+    fn create_groups_accumulator(&self, call: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        Ok(match call.expr_fields[0].data_type().clone() {
+            DataType::Float64 => Box::new(Groups::<Moments>::new(self.formula, DataType::Float64, 0)),
+            decimal => Box::new(Groups::<Exact>::new(self.formula, decimal, 0)),
+        })
+    }
+}
+
+fn one_group(formula: Formula, kind: DataType) -> Box<dyn Accumulator> {
+    match kind {
+        DataType::Float64 => Box::new(Groups::<Moments>::new(formula, kind, 1)),
+        _ => Box::new(Groups::<Exact>::new(formula, kind, 1)),
+    }
+}
+
+/// As an [`Accumulator`] it has one group.
+#[derive(Debug)]
+struct Groups<S> {
+    sums: Vec<S>,
+    formula: Formula,
+    kind: DataType,
+}
+
+impl<S: Sums> Groups<S> {
+    fn new(formula: Formula, kind: DataType, group_count: usize) -> Groups<S> {
+        Groups { sums: vec![S::default(); group_count], formula, kind }
+    }
+
+    fn result(&self, sums: S) -> Result<Option<f64>> {
+        Ok(Some(sums.moments(&self.kind)?).filter(|moments| moments.count > 0.0).and_then(self.formula))
+    }
+}
+
+fn filtered<S: Sums>(columns: &[ArrayRef], filter: Option<&BooleanArray>) -> impl Iterator<Item = Option<S>> {
+    let is_kept = move |row| filter.is_none_or(|filter| filter.is_valid(row) && filter.value(row));
+    S::of_rows(columns).enumerate().map(move |(row, sums)| sums.filter(|_| is_kept(row)))
+}
+
+fn encoded<S: Sums>(sums: S) -> Vec<u8> {
+    postcard::to_stdvec(&sums).expect("numbers can be encoded")
+}
+
+fn decoded<S: Sums>(state: Option<&[u8]>) -> Result<S> {
+    let sums = state.map_or(Ok(S::default()), postcard::from_bytes);
+    sums.map_err(|cause| internal_datafusion_err!("the state of a statistic is damaged: {cause}"))
+}
+
+impl<S: Sums> GroupsAccumulator for Groups<S> {
+    fn update_batch(
+        &mut self,
+        columns: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        group_count: usize,
+    ) -> Result<()> {
+        self.sums.resize(group_count, S::default());
+        let mut rows = filtered(columns, filter).zip(groups).filter_map(|(row, group)| Some((row?, *group)));
+        Ok(rows.try_for_each(|(row, group)| self.sums[group].add(row))?)
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
+        self.sums.resize(group_count, S::default());
+        let mut rows = states[0].as_binary::<i32>().iter().zip(groups);
+        rows.try_for_each(|(state, group)| Ok(self.sums[*group].add(decoded(state)?)?))
+    }
+
+    fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
+        let states = emit.take_needed(&mut self.sums).into_iter().map(encoded);
+        Ok(vec![Arc::new(BinaryArray::from_iter_values(states))])
+    }
+
+    fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
+        let states = filtered::<S>(columns, filter).map(|row| row.map(encoded));
+        Ok(vec![Arc::new(states.collect::<BinaryArray>())])
+    }
+
+    fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
+        let results = emit.take_needed(&mut self.sums).into_iter().map(|sums| self.result(sums));
+        Ok(Arc::new(results.collect::<Result<Float64Array>>()?))
+    }
+
+    fn size(&self) -> usize {
+        self.sums.capacity() * size_of::<S>()
+    }
+}
+
+impl<S: Sums> Accumulator for Groups<S> {
+    fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        Ok(S::of_rows(columns).flatten().try_for_each(|row| self.sums[0].add(row))?)
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        states[0].as_binary::<i32>().iter().try_for_each(|state| Ok(self.sums[0].add(decoded(state)?)?))
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        Ok(vec![ScalarValue::Binary(Some(encoded(self.sums[0])))])
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        self.result(self.sums[0]).map(ScalarValue::Float64)
+    }
+
+    fn size(&self) -> usize {
+        size_of::<Self>() + size_of::<S>()
+    }
+}
+
+#[derive(Debug)]
+struct Distinct {
+    values: DistinctArrayAggAccumulator,
+    formula: Formula,
+}
+
+impl Accumulator for Distinct {
+    fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        self.values.update_batch(columns)
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.values.merge_batch(states)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.values.state()
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let values = self.values.evaluate()?.to_array()?.as_list::<i32>().value(0);
+        let mut sums = one_group(self.formula, values.data_type().clone());
+        sums.update_batch(&[values])?;
+        sums.evaluate()
+    }
+
+    fn size(&self) -> usize {
+        self.values.size()
+    }
+}

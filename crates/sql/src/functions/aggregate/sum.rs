@@ -1,0 +1,173 @@
+//! Accumulators for sums that fail instead of wrapping.
+
+use std::fmt::Debug;
+use std::marker::PhantomData;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, PrimitiveArray};
+use arrow::compute::sum_checked;
+use arrow::datatypes::{ArrowNativeTypeOp, ArrowNumericType, DataType, Decimal128Type};
+use arrow::error::ArrowError;
+use datafusion::error::Result;
+use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
+use datafusion::physical_expr::NullState;
+use datafusion::scalar::ScalarValue;
+
+/// Without groups, or over a window's frame.
+#[derive(Debug)]
+pub(crate) struct Sum<T: ArrowNumericType> {
+    kind: DataType,
+    sum: T::Native,
+    values: usize,
+}
+
+pub(crate) struct GroupSums<T: ArrowNumericType> {
+    kind: DataType,
+    sums: Vec<T::Native>,
+    nulls: NullState,
+}
+
+/// DataFusion's accumulator collects the values, and they are added here.
+#[derive(Debug)]
+pub(crate) struct DistinctSum<T> {
+    kind: DataType,
+    values: Box<dyn Accumulator>,
+    number: PhantomData<fn() -> T>,
+}
+
+impl<T: ArrowNumericType> Sum<T> {
+    pub(crate) fn new(kind: DataType) -> Self {
+        Sum { kind, sum: T::Native::ZERO, values: 0 }
+    }
+}
+
+impl<T: ArrowNumericType + Debug> Accumulator for Sum<T> {
+    fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        let values = columns[0].as_primitive::<T>();
+        self.sum = self.sum.add_checked(sum_checked(values)?.unwrap_or_default())?;
+        self.values += values.len() - values.null_count();
+        Ok(())
+    }
+
+    fn retract_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        let values = columns[0].as_primitive::<T>();
+        self.sum = self.sum.sub_checked(sum_checked(values)?.unwrap_or_default())?;
+        self.values -= values.len() - values.null_count();
+        Ok(())
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        true
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.update_batch(states)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        Ok(vec![self.evaluate()?])
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let sum = ScalarValue::new_primitive::<T>((self.values > 0).then_some(self.sum), &self.kind)?;
+        if self.kind.is_decimal() {
+            fits(&sum.to_array()?)?;
+        }
+        Ok(sum)
+    }
+
+    fn size(&self) -> usize {
+        size_of::<Self>()
+    }
+}
+
+impl<T: ArrowNumericType> GroupSums<T> {
+    pub(crate) fn new(kind: DataType) -> Self {
+        GroupSums { kind, sums: Vec::new(), nulls: NullState::new() }
+    }
+}
+
+impl<T: ArrowNumericType + Send> GroupsAccumulator for GroupSums<T> {
+    fn update_batch(
+        &mut self,
+        columns: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        group_count: usize,
+    ) -> Result<()> {
+        self.sums.resize(group_count, T::Native::ZERO);
+        let (sums, mut overflowed) = (&mut self.sums[..], false);
+        self.nulls.accumulate(groups, columns[0].as_primitive::<T>(), filter, group_count, |group, value| {
+            let (before, after) = (sums[group], sums[group].add_wrapping(value));
+            if after.is_lt(before) != value.is_lt(T::Native::ZERO) {
+                overflowed = true;
+            }
+            sums[group] = after;
+        });
+        if overflowed {
+            return Err(ArrowError::ArithmeticOverflow(format!("a sum does not fit in {}", self.kind)).into());
+        }
+        Ok(())
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], group_count: usize) -> Result<()> {
+        self.update_batch(states, groups, None, group_count)
+    }
+
+    fn evaluate(&mut self, emit: EmitTo) -> Result<ArrayRef> {
+        let sums = PrimitiveArray::<T>::new(emit.take_needed(&mut self.sums).into(), self.nulls.build(emit));
+        let sums: ArrayRef = Arc::new(sums.with_data_type(self.kind.clone()));
+        fits(&sums)?;
+        Ok(sums)
+    }
+
+    fn state(&mut self, emit: EmitTo) -> Result<Vec<ArrayRef>> {
+        Ok(vec![self.evaluate(emit)?])
+    }
+
+    fn convert_to_state(&self, columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
+        let rows: Vec<usize> = (0..columns[0].len()).collect();
+        let mut each = GroupSums::<T>::new(self.kind.clone());
+        each.update_batch(columns, &rows, filter, rows.len())?;
+        each.state(EmitTo::All)
+    }
+
+    fn size(&self) -> usize {
+        self.sums.capacity() * size_of::<T::Native>() + self.nulls.size()
+    }
+}
+
+impl<T> DistinctSum<T> {
+    pub(crate) fn new(kind: DataType, values: Box<dyn Accumulator>) -> Self {
+        DistinctSum { kind, values, number: PhantomData }
+    }
+}
+
+impl<T: ArrowNumericType + Debug> Accumulator for DistinctSum<T> {
+    fn update_batch(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        self.values.update_batch(columns)
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.values.merge_batch(states)
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.values.state()
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        let mut sum = Sum::<T>::new(self.kind.clone());
+        sum.update_batch(&[self.values.state()?[0].to_array()?.as_list::<i32>().value(0)])?;
+        sum.evaluate()
+    }
+
+    fn size(&self) -> usize {
+        self.values.size()
+    }
+}
+
+fn fits(sums: &ArrayRef) -> Result<(), ArrowError> {
+    let decimals = sums.as_primitive_opt::<Decimal128Type>();
+    decimals.map_or(Ok(()), |sums| sums.validate_decimal_precision(sums.precision()))
+}

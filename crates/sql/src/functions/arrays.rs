@@ -1,0 +1,189 @@
+//! Functions of arrays. DataFusion's change only the first match, give NULL for a NULL to look for, find that an
+//! array contains a NULL, and take an array of two dimensions for one of arrays.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, ListArray, UInt32Array};
+use arrow::buffer::OffsetBuffer;
+use arrow::compute::kernels::cmp::not_distinct;
+use arrow::compute::kernels::zip::zip;
+use arrow::compute::{filter, not, take};
+use arrow::datatypes::{DataType, Field};
+use arrow::row::{RowConverter, SortField};
+use datafusion::common::DFSchema;
+use datafusion::error::Result;
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
+use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
+use datafusion::logical_expr::{Expr, ExprSchemable, cast};
+use datafusion::scalar::ScalarValue;
+use datafusion::sql::sqlparser::ast::BinaryOperator;
+
+use super::scalar::{Scalar, is_untyped};
+
+pub(crate) const REMOVE: Scalar = Scalar {
+    name: "array_remove",
+    takes: |kinds| with_items(kinds).filter(|_| kinds.len() == 2),
+    gives: |kinds| kinds[0].clone(),
+    compute: |arguments| {
+        let items = Items::of(&arguments[0]);
+        let kept = not(&items.matching(&arguments[1])?)?;
+        let count = |ends: &[i32]| kept.slice(ends[0] as usize, (ends[1] - ends[0]) as usize).true_count();
+        let offsets = OffsetBuffer::from_lengths(items.offsets.windows(2).map(count));
+        Ok(lists(offsets, filter(&items.values, &kept)?, &arguments[0]))
+    },
+};
+
+pub(crate) const REPLACE: Scalar = Scalar {
+    name: "array_replace",
+    takes: |kinds| with_items(kinds).filter(|_| kinds.len() == 3),
+    gives: |kinds| kinds[0].clone(),
+    compute: |arguments| {
+        let items = Items::of(&arguments[0]);
+        let values = zip(&items.matching(&arguments[1])?, &items.beside(&arguments[2])?, &items.values)?;
+        Ok(lists(items.offsets, values, &arguments[0]))
+    },
+};
+
+/// An array of any number of dimensions, as one of one.
+pub(crate) const ELEMENTS: Scalar = Scalar {
+    name: "array_elements",
+    takes: |kinds| match kinds {
+        [DataType::List(_) | DataType::Null] => Some(kinds.to_vec()),
+        [DataType::FixedSizeList(item, _) | DataType::LargeList(item)] => {
+            Some(vec![DataType::List(item.clone())])
+        }
+        _ => None,
+    },
+    gives: |kinds| match &kinds[0] {
+        DataType::List(item) if matches!(item.data_type(), DataType::List(_)) => {
+            (ELEMENTS.gives)(&[item.data_type().clone()])
+        }
+        DataType::List(item) => DataType::new_list(item.data_type().clone(), true),
+        other => other.clone(),
+    },
+    compute: |arguments| {
+        if arguments[0].data_type().is_null() {
+            return Ok(arguments[0].clone());
+        }
+        let Items { mut values, mut offsets } = Items::of(&arguments[0]);
+        while matches!(values.data_type(), DataType::List(_)) {
+            let inner = Items::of(&values);
+            offsets = OffsetBuffer::new(offsets.iter().map(|end| inner.offsets[*end as usize]).collect());
+            values = inner.values;
+        }
+        Ok(lists(offsets, values, &arguments[0]))
+    },
+};
+
+pub(crate) const CONTAINS: Scalar = Scalar {
+    name: "arraycontains",
+    takes: two_arrays,
+    gives: |_| DataType::Boolean,
+    compute: |arguments| look_up(arguments, |found, sought| found == sought),
+};
+
+pub(crate) const OVERLAPS: Scalar = Scalar {
+    name: "arrayoverlap",
+    compute: |arguments| look_up(arguments, |found, _| found > 0),
+    ..CONTAINS
+};
+
+fn two_arrays(kinds: &[DataType]) -> Option<Vec<DataType>> {
+    let [DataType::List(one), DataType::List(other)] = kinds else { return None };
+    Some(vec![DataType::new_list(comparison_coercion(one.data_type(), other.data_type())?, true); 2])
+}
+
+/// Looks for the items of each second array in the first. `judge` gets how many were found, and of how many.
+fn look_up(arguments: &[ArrayRef], judge: fn(usize, usize) -> bool) -> Result<ArrayRef> {
+    let [whole, part] = [0, 1].map(|at| Items::of(&arguments[at]));
+    let converter = RowConverter::new(vec![SortField::new(whole.values.data_type().clone())])?;
+    let (held, sought) = (
+        converter.convert_columns(&[whole.values])?,
+        converter.convert_columns(std::slice::from_ref(&part.values))?,
+    );
+    let nulls = part.values.logical_nulls();
+    let answers = (0..arguments[0].len()).map(|row| {
+        let places = |ends: &OffsetBuffer<i32>| ends[row] as usize..ends[row + 1] as usize;
+        let held: HashSet<_> = places(&whole.offsets).map(|at| held.row(at)).collect();
+        let is_found = |at: &usize| {
+            nulls.as_ref().is_none_or(|nulls| nulls.is_valid(*at)) && held.contains(&sought.row(*at))
+        };
+        let answer = judge(places(&part.offsets).filter(is_found).count(), places(&part.offsets).len());
+        arguments.iter().all(|arrays| arrays.is_valid(row)).then_some(answer)
+    });
+    Ok(Arc::new(answers.collect::<BooleanArray>()))
+}
+
+/// `@>`, `<@`, `&&`, and `||` with a bare NULL, which is an array where DataFusion takes it for an item.
+#[derive(Debug)]
+pub(crate) struct ArrayOperators;
+
+impl ExprPlanner for ArrayOperators {
+    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
+        let is_null = |operand: &Expr| matches!(operand, Expr::Literal(ScalarValue::Null, _));
+        let is_array = |operand: &Expr| operand.get_type(schema).is_ok_and(|kind| kind.is_list());
+        let (test, whole, part) = match raw.op {
+            BinaryOperator::StringConcat if is_null(&raw.right) && is_array(&raw.left) => {
+                return Ok(PlannerResult::Planned(raw.left));
+            }
+            BinaryOperator::StringConcat if is_null(&raw.left) && is_array(&raw.right) => {
+                return Ok(PlannerResult::Planned(raw.right));
+            }
+            BinaryOperator::AtArrow => (CONTAINS, &raw.left, &raw.right),
+            BinaryOperator::ArrowAt => (CONTAINS, &raw.right, &raw.left),
+            BinaryOperator::PGOverlap => (OVERLAPS, &raw.left, &raw.right),
+            _ => return Ok(PlannerResult::Original(raw)),
+        };
+        let kinds = [whole.get_type(schema)?, part.get_type(schema)?];
+        let Some(array) = kinds.iter().find(|kind| kind.is_list()) else {
+            return Ok(PlannerResult::Original(raw));
+        };
+        let elements = |operand: &Expr, kind| {
+            ELEMENTS.call(vec![if is_untyped(kind) {
+                cast(operand.clone(), array.clone())
+            } else {
+                operand.clone()
+            }])
+        };
+        Ok(PlannerResult::Planned(test.call(vec![elements(whole, &kinds[0]), elements(part, &kinds[1])])))
+    }
+}
+
+/// For an array, and values like its items. Quoted constants take the items' type.
+fn with_items(kinds: &[DataType]) -> Option<Vec<DataType>> {
+    let [DataType::List(item), others @ ..] = kinds else { return None };
+    let mut typed = others.iter().filter(|kind| !kind.is_string());
+    let item = typed.try_fold(item.data_type().clone(), |item, other| comparison_coercion(&item, other))?;
+    Some([vec![DataType::new_list(item.clone(), true)], vec![item; others.len()]].concat())
+}
+
+/// Those of a column of arrays, end to end.
+pub(crate) struct Items {
+    pub values: ArrayRef,
+    pub offsets: OffsetBuffer<i32>,
+}
+
+impl Items {
+    pub fn of(column: &ArrayRef) -> Items {
+        let (lists, ends) = (column.as_list::<i32>(), column.as_list::<i32>().offsets());
+        let values = lists.values().slice(ends[0] as usize, (ends[lists.len()] - ends[0]) as usize);
+        Items { values, offsets: OffsetBuffer::from_lengths(ends.lengths()) }
+    }
+
+    /// For each item, the value that `column` has in its row.
+    fn beside(&self, column: &ArrayRef) -> Result<ArrayRef> {
+        let rows = self.offsets.lengths().zip(0..).flat_map(|(length, row)| std::iter::repeat_n(row, length));
+        Ok(take(column, &UInt32Array::from_iter_values(rows), None)?)
+    }
+
+    fn matching(&self, wanted: &ArrayRef) -> Result<BooleanArray> {
+        Ok(not_distinct(&self.values, &self.beside(wanted)?)?)
+    }
+}
+
+/// They are NULL where `original` is.
+pub(crate) fn lists(offsets: OffsetBuffer<i32>, values: ArrayRef, original: &ArrayRef) -> ArrayRef {
+    let item = Arc::new(Field::new_list_field(values.data_type().clone(), true));
+    Arc::new(ListArray::new(item, offsets, values, original.nulls().cloned()))
+}

@@ -1,0 +1,133 @@
+//! DataFusion's scalar functions, with a check before or after the call.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, FieldRef, Int32Type, Int64Type, TimeUnit};
+use berth_types::Code;
+use datafusion::common::{plan_datafusion_err, plan_err};
+use datafusion::error::Result;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+use datafusion::scalar::ScalarValue;
+
+use super::datetime::intervals::INTERVAL;
+use super::number::floats;
+use super::scalar::is_untyped;
+use crate::error::wrap;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+enum Check {
+    /// It has a domain, or can overflow.
+    Finite,
+    /// The second argument is the result's length.
+    Pads,
+    /// It lists the values from the first argument to the second.
+    Counts,
+    /// The result may need a digit more than the argument has, as that of `ceil(9.5)` does.
+    Carries,
+    /// The first argument is a year, of which -1 comes just before 1.
+    Dates,
+}
+
+/// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Checked(Arc<ScalarUDF>, Check);
+
+pub(crate) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
+    let check = match function.name() {
+        "acos" | "acosh" | "asin" | "exp" | "ln" | "log" | "log2" | "log10" | "power" => Check::Finite,
+        "lpad" | "rpad" => Check::Pads,
+        "ceil" | "floor" => Check::Carries,
+        "make_date" => Check::Dates,
+        "range" | "generate_series" => Check::Counts,
+        _ => return function,
+    };
+    Arc::new(Checked(function, check).into())
+}
+
+impl ScalarUDFImpl for Checked {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        self.0.aliases()
+    }
+
+    fn schema_name(&self, arguments: &[Expr]) -> Result<String> {
+        self.0.schema_name(arguments)
+    }
+
+    fn signature(&self) -> &Signature {
+        static OWN: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
+        if matches!(self.1, Check::Carries | Check::Counts) { &OWN } else { self.0.signature() }
+    }
+
+    fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
+        match kinds {
+            _ if self.1 == Check::Counts => series_types(kinds).ok_or_else(|| {
+                plan_datafusion_err!("{} takes integers, or two instants and an interval", self.name())
+            }),
+            _ if self.1 != Check::Carries => self.0.coerce_types(kinds),
+            [DataType::Decimal128(_, scale)] => {
+                Ok(vec![DataType::Decimal128(DECIMAL128_MAX_PRECISION, *scale)])
+            }
+            [kind] if kind.is_numeric() || kind.is_null() => Ok(vec![DataType::Float64]),
+            _ => plan_err!("{} takes one number", self.name()),
+        }
+    }
+
+    fn return_type(&self, kinds: &[DataType]) -> Result<DataType> {
+        self.0.return_type(kinds)
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        self.0.return_field_from_args(call)
+    }
+
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        match (self.name(), &mut call.args[..]) {
+            // DataFusion reserves room by a negative length before it takes that for none.
+            ("lpad" | "rpad", [_, ColumnarValue::Array(lengths), ..]) => {
+                *lengths = Arc::new(
+                    lengths.as_primitive::<Int64Type>().unary::<_, Int64Type>(|length| length.max(0)),
+                );
+            }
+            ("lpad" | "rpad", [_, ColumnarValue::Scalar(ScalarValue::Int64(Some(length))), ..]) => {
+                *length = (*length).max(0);
+            }
+            ("make_date", [years, ..]) => *years = with_year_zero(&years.to_array(call.number_rows)?)?.into(),
+            _ => {}
+        }
+        if self.1 == Check::Finite {
+            let (operands, rows) = (call.args.clone(), call.number_rows);
+            let result = self.0.invoke_with_args(call)?.into_array(rows)?;
+            return Ok(ColumnarValue::Array(floats::check(result, &operands, self.name(), false)?));
+        }
+        self.0.invoke_with_args(call)
+    }
+}
+
+/// DataFusion counts years as astronomers do.
+fn with_year_zero(years: &ArrayRef) -> Result<ArrayRef> {
+    let counted = years.as_primitive::<Int32Type>().try_unary::<_, Int32Type, _>(|year| match year {
+        0 => Err(wrap(Code::InvalidData.error("there is no year 0"))),
+        _ => Ok(year + i32::from(year < 0)),
+    });
+    Ok(Arc::new(counted?))
+}
+
+/// Those that DataFusion's `generate_series` takes. A series of dates is one of timestamps, as in PostgreSQL.
+pub fn series_types(kinds: &[DataType]) -> Option<Vec<DataType>> {
+    if kinds.len() != 3 || !kinds.iter().any(DataType::is_temporal) {
+        let are_whole = kinds.iter().all(|kind| kind.is_integer() || is_untyped(kind));
+        return (are_whole && (1..=3).contains(&kinds.len())).then(|| vec![DataType::Int64; kinds.len()]);
+    }
+    let zone = kinds
+        .iter()
+        .find_map(|kind| if let DataType::Timestamp(_, zone) = kind { zone.clone() } else { None });
+    let instant = DataType::Timestamp(TimeUnit::Nanosecond, zone);
+    (!kinds.iter().any(DataType::is_numeric)).then(|| vec![instant.clone(), instant, INTERVAL])
+}

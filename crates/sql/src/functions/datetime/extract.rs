@@ -1,0 +1,266 @@
+//! `extract` and `date_part`. DataFusion's lacks many parts, has a year 0, drops the fraction of a second, and
+//! gives a whole duration in the unit that is asked for, where PostgreSQL gives that one field.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, PrimitiveArray};
+use arrow::compute::cast;
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Date32Type, Field, FieldRef, Float64Type, Int32Type,
+    IntervalMonthDayNanoType, Time64MicrosecondType, TimeUnit, TimestampMicrosecondType,
+};
+use berth_types::{Code, ColumnType};
+use datafusion::common::{internal_err, not_impl_err, plan_err};
+use datafusion::error::Result;
+use datafusion::functions::datetime::date_part;
+use datafusion::logical_expr::preimage::PreimageResult;
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility, lit,
+};
+use datafusion::scalar::ScalarValue;
+
+use super::intervals::{DAYS_IN_MONTH, DURATION, IN_DAYS, INTERVAL};
+use super::zone;
+use crate::error::wrap;
+use crate::functions::scalar::is_untyped;
+use crate::literals::calendar::{
+    DAY_US, Date, EPOCH_JULIAN_DAY, HOUR_US, MINUTE_US, days_since_monday, iso_week,
+};
+use crate::literals::{Interval, Unit, excerpt};
+
+pub(crate) fn function() -> Arc<ScalarUDF> {
+    Arc::new(DatePart(date_part(), Signature::user_defined(Volatility::Immutable)).into())
+}
+
+/// Holds DataFusion's, which can turn a comparison of years into a range.
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct DatePart(Arc<ScalarUDF>, Signature);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Part {
+    Of(Unit),
+    DayOfWeek,
+    IsoDayOfWeek,
+    DayOfYear,
+    IsoYear,
+    JulianDay,
+    Epoch,
+    /// From UTC: all of it in seconds, or its hours, or its minutes.
+    Offset(Unit),
+}
+
+impl Part {
+    pub fn named(name: &str) -> Option<Part> {
+        let name = name.trim_matches(['\'', '"']);
+        Some(match name.to_ascii_lowercase().as_str() {
+            "dow" => Part::DayOfWeek,
+            "isodow" => Part::IsoDayOfWeek,
+            "doy" => Part::DayOfYear,
+            "isoyear" => Part::IsoYear,
+            "j" | "jd" | "julian" => Part::JulianDay,
+            "epoch" => Part::Epoch,
+            "timezone" => Part::Offset(Unit::Second),
+            "timezone_h" | "timezone_hour" => Part::Offset(Unit::Hour),
+            "timezone_m" | "timezone_minute" => Part::Offset(Unit::Minute),
+            "mm" => Part::Of(Unit::Minute),
+            _ => Part::Of(Unit::named(name)?),
+        })
+    }
+
+    fn of(constant: &ScalarValue) -> Result<Part> {
+        let name = constant.try_as_str().flatten().unwrap_or_default();
+        let unknown = || Code::InvalidSetting.error(format!("unit \"{}\" not recognized", excerpt(name)));
+        Part::named(name).ok_or_else(|| wrap(unknown()))
+    }
+
+    fn has_fraction(self) -> bool {
+        matches!(self, Part::Of(Unit::Millisecond | Unit::Second) | Part::JulianDay | Part::Epoch)
+    }
+
+    /// For a part that hours, minutes and seconds decide.
+    fn of_clock(self) -> Option<fn(i64) -> f64> {
+        Some(match self {
+            Part::Of(Unit::Microsecond) => |us| (us % MINUTE_US) as f64,
+            Part::Of(Unit::Millisecond) => |us| (us % MINUTE_US) as f64 / 1e3,
+            Part::Of(Unit::Second) => |us| (us % MINUTE_US) as f64 / 1e6,
+            Part::Of(Unit::Minute) => |us| (us / MINUTE_US % 60) as f64,
+            Part::Of(Unit::Hour) => |us| (us / HOUR_US) as f64,
+            _ => return None,
+        })
+    }
+
+    /// For a part that the days since 1970 decide.
+    fn of_day(self) -> Option<fn(i64) -> i64> {
+        /// Counts periods from the year 1 on, and from 1 BC back.
+        fn ordinal(year: i64, years: i64) -> i64 {
+            if year > 0 { (year + years - 1) / years } else { year / years - 1 }
+        }
+        Some(match self {
+            Part::Of(Unit::Day) => |day| Date::of(day).day,
+            Part::Of(Unit::Week) => |day| iso_week(day).1,
+            Part::Of(Unit::Month) => |day| Date::of(day).month,
+            Part::Of(Unit::Quarter) => |day| (Date::of(day).month + 2) / 3,
+            Part::Of(Unit::Year) => |day| ordinal(Date::of(day).year, 1),
+            Part::Of(Unit::Decade) => |day| Date::of(day).year.div_euclid(10),
+            Part::Of(Unit::Century) => |day| ordinal(Date::of(day).year, 100),
+            Part::Of(Unit::Millennium) => |day| ordinal(Date::of(day).year, 1000),
+            Part::DayOfWeek => |day| (days_since_monday(day) + 1) % 7,
+            Part::IsoDayOfWeek => |day| days_since_monday(day) + 1,
+            Part::DayOfYear => |day| day - Date::new_year(Date::of(day).year).days() + 1,
+            Part::IsoYear => |day| ordinal(iso_week(day).0, 1),
+            _ => return None,
+        })
+    }
+
+    fn of_interval(self) -> Option<fn(Interval) -> f64> {
+        Some(match self {
+            Part::Of(Unit::Day) => |interval| interval.days.into(),
+            Part::Of(Unit::Month) => |interval| (interval.months % 12).into(),
+            Part::Of(Unit::Quarter) => |interval| (interval.months % 12 / 3 + 1).into(),
+            Part::Of(Unit::Year) => |interval| (interval.months / 12).into(),
+            Part::Of(Unit::Decade) => |interval| (interval.months / 120).into(),
+            Part::Of(Unit::Century) => |interval| (interval.months / 1200).into(),
+            Part::Of(Unit::Millennium) => |interval| (interval.months / 12_000).into(),
+            Part::Epoch => |Interval { months, days, us }| {
+                let (years, months) = (f64::from(months / 12), i64::from(months % 12));
+                let days = years * 365.25 + (months * DAYS_IN_MONTH) as f64 + f64::from(days);
+                (days * DAY_US as f64 + us as f64) / 1e6
+            },
+            _ => return None,
+        })
+    }
+
+    /// `None` if values of their type have no such part.
+    fn of_column(self, values: &ArrayRef, zone: &crate::literals::Zone) -> Option<ArrayRef> {
+        type Instant = TimestampMicrosecondType;
+        Some(match (values.data_type(), self, self.of_clock(), self.of_day()) {
+            (DataType::Date32, _, _, Some(of)) => {
+                self.each::<Date32Type>(values, |day| of(day.into()) as f64)
+            }
+            (DataType::Date32, _, Some(_), _) => self.each::<Date32Type>(values, |_| 0.0),
+            (DataType::Date32, Part::Epoch, ..) => {
+                self.each::<Date32Type>(values, |day| f64::from(day) * 86_400.0)
+            }
+            (DataType::Date32, Part::JulianDay, ..) => {
+                self.each::<Date32Type>(values, |day| (i64::from(day) + EPOCH_JULIAN_DAY) as f64)
+            }
+            (DataType::Timestamp(..), _, _, Some(of)) => {
+                self.each::<Instant>(values, |us| of(us.div_euclid(DAY_US)) as f64)
+            }
+            (DataType::Timestamp(..), _, Some(of), _) => {
+                self.each::<Instant>(values, |us| of(us.rem_euclid(DAY_US)))
+            }
+            (DataType::Timestamp(..), Part::Epoch, ..) => self.each::<Instant>(values, |us| us as f64 / 1e6),
+            (DataType::Timestamp(..), Part::JulianDay, ..) => {
+                self.each::<Instant>(values, |us| us as f64 / DAY_US as f64 + EPOCH_JULIAN_DAY as f64)
+            }
+            (DataType::Timestamp(_, Some(_)), Part::Offset(unit), ..) => {
+                self.each::<Instant>(values, |us| match unit {
+                    Unit::Hour => zone.east_s(us) / 3600,
+                    Unit::Minute => zone.east_s(us) / 60 % 60,
+                    _ => zone.east_s(us),
+                } as f64)
+            }
+            (DataType::Time64(_), _, Some(of), _) => self.each::<Time64MicrosecondType>(values, of),
+            (DataType::Time64(_), Part::Epoch, ..) => {
+                self.each::<Time64MicrosecondType>(values, |us| us as f64 / 1e6)
+            }
+            (DataType::Interval(_), _, Some(of), _) => {
+                self.each::<IntervalMonthDayNanoType>(values, |interval| of(interval.nanoseconds / 1000))
+            }
+            (DataType::Interval(_), ..) => {
+                let of = self.of_interval()?;
+                self.each::<IntervalMonthDayNanoType>(values, |interval| of(zone::interval(interval)))
+            }
+            _ => return None,
+        })
+    }
+
+    fn each<T: ArrowPrimitiveType>(self, values: &ArrayRef, of: impl Fn(T::Native) -> f64) -> ArrayRef {
+        let values: &PrimitiveArray<T> = values.as_primitive();
+        match self.has_fraction() {
+            true => Arc::new(values.unary::<_, Float64Type>(of)),
+            false => Arc::new(values.unary::<_, Int32Type>(|value| of(value) as i32)),
+        }
+    }
+}
+
+pub(crate) fn has_fraction(part: &ScalarValue) -> bool {
+    Part::of(part).is_ok_and(Part::has_fraction)
+}
+
+impl ScalarUDFImpl for DatePart {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn aliases(&self) -> &[String] {
+        self.0.aliases()
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.1
+    }
+
+    fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
+        let Some(([part, time], zone)) = zone::optional(kinds, 2) else {
+            return plan_err!("date_part takes a part and a time");
+        };
+        let time = match time {
+            DataType::Date32 => DataType::Date32,
+            DataType::Timestamp(_, Some(_)) => ColumnType::TimestampTz.arrow(),
+            DataType::Timestamp(..) => ColumnType::Timestamp.arrow(),
+            DataType::Time32(_) | DataType::Time64(_) => DataType::Time64(TimeUnit::Microsecond),
+            DataType::Interval(_) => INTERVAL,
+            DataType::Duration(_) => DURATION,
+            other if is_untyped(other) => ColumnType::Timestamp.arrow(),
+            other => return plan_err!("No function matches date_part of {other}"),
+        };
+        Ok([part.clone(), time].into_iter().chain(zone).collect())
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        internal_err!("the type of date_part depends on the part")
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        let [Some(part), ..] = call.scalar_arguments else {
+            return not_impl_err!("date_part with a part that is not a constant");
+        };
+        let kind = if Part::of(part)?.has_fraction() { DataType::Float64 } else { DataType::Int32 };
+        Ok(Arc::new(Field::new(self.name(), kind, true)))
+    }
+
+    fn preimage(
+        &self,
+        arguments: &[Expr],
+        value: &Expr,
+        context: &SimplifyContext,
+    ) -> Result<PreimageResult> {
+        match (arguments, value) {
+            ([Expr::Literal(part, _), time], Expr::Literal(ScalarValue::Int32(Some(1..)), _))
+                if Part::of(part)? == Part::Of(Unit::Year) =>
+            {
+                self.0.preimage(&[lit("year"), time.clone()], value, context)
+            }
+            _ => Ok(PreimageResult::None),
+        }
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let ColumnarValue::Scalar(name) = &call.args[0] else {
+            return internal_err!("the part was a constant");
+        };
+        let mut values = call.args[1].to_array(call.number_rows)?;
+        if matches!(values.data_type(), DataType::Duration(_)) {
+            values = (IN_DAYS.compute)(&[cast(&values, &DURATION)?])?;
+        }
+        let zone = zone::constant(call.args.get(2).map(|name| name.to_array(1)).transpose()?.as_ref())?;
+        match Part::of(name)?.of_column(&values, &zone) {
+            Some(parts) => Ok(ColumnarValue::Array(parts)),
+            None => not_impl_err!("the part \"{name}\" of a value of this type"),
+        }
+    }
+}

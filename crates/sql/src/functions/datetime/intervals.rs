@@ -1,0 +1,170 @@
+//! Intervals. One that is written out is Arrow's months, days and nanoseconds, which Arrow compares field by
+//! field. The difference of two timestamps is a duration, which can be sorted and averaged as a number.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, AsArray, Date32Array, DurationMicrosecondArray, IntervalMonthDayNanoArray, PrimitiveArray,
+};
+use arrow::compute::try_binary;
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Date32Type, DurationMicrosecondType, Float64Type, Int64Type,
+    IntervalMonthDayNano, IntervalMonthDayNanoType, IntervalUnit, TimeUnit, TimestampMicrosecondType,
+};
+use arrow::error::ArrowError;
+use arrow::temporal_conversions::{MICROSECONDS_IN_DAY, timestamp_us_to_datetime};
+use berth_types::ColumnType;
+use chrono::{Datelike, NaiveDateTime};
+use datafusion::error::Result;
+
+use crate::functions::scalar::{Scalar, is_untyped};
+
+pub(crate) const INTERVAL: DataType = DataType::Interval(IntervalUnit::MonthDayNano);
+pub(crate) const DURATION: DataType = DataType::Duration(TimeUnit::Microsecond);
+/// Wherever a month has no date to start from.
+pub(crate) const DAYS_IN_MONTH: i64 = 30;
+
+pub(crate) fn is_interval(kind: &DataType) -> bool {
+    matches!(kind, DataType::Interval(_) | DataType::Duration(_))
+}
+
+/// An interval as a duration, by which PostgreSQL compares it.
+pub(crate) const SPAN: Scalar = Scalar {
+    name: "interval_span",
+    takes: |kinds| matches!(kinds, [kind] if is_interval(kind) || is_untyped(kind)).then(|| vec![INTERVAL]),
+    gives: |_| DURATION,
+    compute: |arguments| {
+        let span = |interval: IntervalMonthDayNano| {
+            let days = i64::from(interval.months) * DAYS_IN_MONTH + i64::from(interval.days);
+            let us = days.checked_mul(MICROSECONDS_IN_DAY);
+            us.and_then(|us| us.checked_add(interval.nanoseconds / 1000)).ok_or_else(out_of_range)
+        };
+        let intervals = arguments[0].as_primitive::<IntervalMonthDayNanoType>();
+        Ok(Arc::new(intervals.try_unary::<_, DurationMicrosecondType, _>(span)?))
+    },
+};
+
+/// A duration as days and a time of day. Arrow's cast would leave it all in hours.
+pub(crate) const IN_DAYS: Scalar = Scalar {
+    name: "duration_in_days",
+    takes: |kinds| matches!(kinds, [DataType::Duration(_)]).then(|| vec![DURATION]),
+    gives: |_| INTERVAL,
+    compute: |arguments| {
+        let in_days = |us: i64| {
+            IntervalMonthDayNano::new(0, (us / MICROSECONDS_IN_DAY) as i32, us % MICROSECONDS_IN_DAY * 1000)
+        };
+        let durations = arguments[0].as_primitive::<DurationMicrosecondType>();
+        Ok(Arc::new(durations.unary::<_, IntervalMonthDayNanoType>(in_days)))
+    },
+};
+
+pub(crate) const MULTIPLY: Scalar = Scalar {
+    name: "interval_mul",
+    takes: interval_and_number,
+    gives: |kinds| kinds[0].clone(),
+    compute: |arguments| scale(arguments, |part, factor| Ok(part * factor)),
+};
+
+pub(crate) const DIVIDE: Scalar = Scalar {
+    name: "interval_div",
+    compute: |arguments| {
+        scale(arguments, |part, divisor| {
+            (divisor != 0.0).then(|| part / divisor).ok_or(ArrowError::DivideByZero)
+        })
+    },
+    ..MULTIPLY
+};
+
+/// `date + integer`. DataFusion goes through an interval and the calendar, at many times the cost.
+pub(crate) const ADD_DAYS: Scalar = Scalar {
+    name: "date_pli",
+    takes: |kinds| {
+        matches!(kinds, [DataType::Date32, days] if days.is_integer())
+            .then(|| vec![DataType::Date32, DataType::Int64])
+    },
+    gives: |_| DataType::Date32,
+    compute: |arguments| {
+        let dates: Date32Array = pairwise::<Date32Type, Int64Type, _>(arguments, |date, days| {
+            let sum = i32::try_from(days).ok().and_then(|days| date.checked_add(days));
+            sum.ok_or_else(|| ArrowError::ArithmeticOverflow("date".into()))
+        })?;
+        Ok(Arc::new(dates))
+    },
+};
+
+pub(crate) const AGE: Scalar = Scalar {
+    name: "age",
+    takes: |kinds| {
+        let is_instant =
+            |kind| matches!(kind, &DataType::Date32 | &DataType::Timestamp(..)) || is_untyped(kind);
+        (kinds.len() == 2 && kinds.iter().all(is_instant)).then(|| vec![ColumnType::Timestamp.arrow(); 2])
+    },
+    gives: |_| INTERVAL,
+    compute: |arguments| {
+        type Instant = TimestampMicrosecondType;
+        let ages: IntervalMonthDayNanoArray = pairwise::<Instant, Instant, _>(arguments, |to, from| {
+            let ends = timestamp_us_to_datetime(to).zip(timestamp_us_to_datetime(from));
+            let (to, from) = ends.ok_or_else(out_of_range)?;
+            Ok(if to < from { age(from, to).wrapping_neg() } else { age(to, from) })
+        })?;
+        Ok(Arc::new(ages))
+    },
+};
+
+fn out_of_range() -> ArrowError {
+    ArrowError::ArithmeticOverflow("interval".into())
+}
+
+fn pairwise<A: ArrowPrimitiveType, B: ArrowPrimitiveType, Out: ArrowPrimitiveType>(
+    arguments: &[ArrayRef],
+    each: impl Fn(A::Native, B::Native) -> Result<Out::Native, ArrowError>,
+) -> Result<PrimitiveArray<Out>> {
+    Ok(try_binary(arguments[0].as_primitive::<A>(), arguments[1].as_primitive::<B>(), each)?)
+}
+
+fn interval_and_number(kinds: &[DataType]) -> Option<Vec<DataType>> {
+    let [interval, number] = kinds else { return None };
+    let kind = if matches!(interval, DataType::Duration(_)) { DURATION } else { INTERVAL };
+    (is_interval(interval) && (number.is_numeric() || is_untyped(number)))
+        .then(|| vec![kind, DataType::Float64])
+}
+
+/// What is left of a month becomes days, and what is left of a day becomes time.
+fn scale(arguments: &[ArrayRef], by: fn(f64, f64) -> Result<f64, ArrowError>) -> Result<ArrayRef> {
+    let within = |value: f64, most: f64| (value.abs() < most).then_some(value).ok_or_else(out_of_range);
+    if *arguments[0].data_type() == DURATION {
+        let each = |us, number| Ok(within(by(us as f64, number)?, i64::MAX as f64)?.round_ties_even() as i64);
+        let scaled: DurationMicrosecondArray =
+            pairwise::<DurationMicrosecondType, Float64Type, _>(arguments, each)?;
+        return Ok(Arc::new(scaled));
+    }
+    let each = |interval: IntervalMonthDayNano, number| {
+        let months = within(by(interval.months.into(), number)?, i32::MAX.into())?;
+        // To six places, so that a third of a month is ten whole days.
+        let from_months = (months.fract() * DAYS_IN_MONTH as f64 * 1e6).round() / 1e6;
+        let days = by(interval.days.into(), number)?;
+        let part_days = days.fract() + from_months.fract();
+        let days = within(days.trunc() + from_months.trunc() + part_days.trunc(), i32::MAX.into())?;
+        let us = by((interval.nanoseconds / 1000) as f64, number)?
+            + part_days.fract() * MICROSECONDS_IN_DAY as f64;
+        let us = within(us, (i64::MAX / 1000 - 1) as f64)?.round_ties_even();
+        Ok(IntervalMonthDayNano::new(months as i32, days as i32, us as i64 * 1000))
+    };
+    let scaled: IntervalMonthDayNanoArray =
+        pairwise::<IntervalMonthDayNanoType, Float64Type, _>(arguments, each)?;
+    Ok(Arc::new(scaled))
+}
+
+/// Field by field, borrowing the days of the earlier one's month.
+fn age(later: NaiveDateTime, earlier: NaiveDateTime) -> IntervalMonthDayNano {
+    let mut months = (later.year() - earlier.year()) * 12 + later.month() as i32 - earlier.month() as i32;
+    let mut days = later.day() as i32 - earlier.day() as i32;
+    let mut us = (later.time() - earlier.time()).num_microseconds().unwrap_or(0);
+    if us < 0 {
+        (days, us) = (days - 1, us + MICROSECONDS_IN_DAY);
+    }
+    if days < 0 {
+        (months, days) = (months - 1, days + i32::from(earlier.num_days_in_month()));
+    }
+    IntervalMonthDayNano::new(months, days, us * 1000)
+}

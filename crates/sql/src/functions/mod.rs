@@ -1,0 +1,94 @@
+//! PostgreSQL's functions.
+
+pub(crate) mod aggregate;
+pub(crate) mod arrays;
+pub(crate) mod checked;
+mod coalesce;
+pub(crate) mod datetime;
+pub(crate) mod number;
+mod only_row;
+pub(crate) mod scalar;
+pub(crate) mod subscripts;
+pub mod text;
+mod time_series;
+pub(crate) mod windows;
+
+use std::sync::Arc;
+
+use datafusion::execution::SessionStateDefaults;
+use datafusion::logical_expr::{AggregateUDF, ScalarUDF, WindowUDF};
+
+use crate::bounds;
+use aggregate::distributions;
+use datetime::{extract, interval_order, intervals, time, truncate, zone};
+use number::{arithmetic, bits, digits, quotient};
+use text::{bytea, concatenation, patterns, print, quoting, reading, regex, templates};
+
+pub use number::arithmetic::decimal::add_small;
+pub use number::floats::with_one_nan;
+pub use only_row::only_row;
+
+/// The casts make values of any Arrow type, of any size, and `array_dims` is not PostgreSQL's. The rest have
+/// other names too, which ours must not get.
+const LEFT_OUT: [&str; 6] =
+    ["arrow_cast", "arrow_try_cast", "array_dims", "array_remove", "array_replace", "to_char"];
+const OWN_SCALARS: &[scalar::Scalar] = &[
+    arrays::CONTAINS,
+    arrays::ELEMENTS,
+    arrays::OVERLAPS,
+    arrays::REMOVE,
+    arrays::REPLACE,
+    digits::ROUND_AS_NUMERIC,
+    digits::TO_DECIMAL,
+    distributions::INTERPOLATE,
+    distributions::MODE,
+    distributions::PERCENTILE,
+    distributions::WIDTH_BUCKET,
+    intervals::ADD_DAYS,
+    intervals::AGE,
+    intervals::DIVIDE,
+    intervals::IN_DAYS,
+    intervals::MULTIPLY,
+    intervals::SPAN,
+    interval_order::LONGEST,
+    interval_order::SHORTEST,
+    patterns::LIKE_ESCAPE,
+    print::AS_TEXT,
+    print::ITEMS_AS_TEXT,
+    quotient::DIV,
+    reading::READ,
+    reading::READ_OR_NULL,
+    reading::WIDE_NUMBER,
+    subscripts::SUBSCRIPT,
+    templates::PARSE,
+    templates::TO_CHAR,
+    time::FROM_EPOCH,
+    time::ROUND,
+    zone::ADD,
+    zone::AT_ZONE,
+];
+
+pub(crate) fn scalar_functions() -> Vec<Arc<ScalarUDF>> {
+    // Of two functions with one name, the later wins.
+    let scalars = SessionStateDefaults::default_scalar_functions().into_iter().map(checked::checked);
+    let scalars = scalars.filter(|function| !LEFT_OUT.contains(&function.name()));
+    let scalars =
+        scalars.chain(arithmetic::functions()).chain([time::now(), time_series::function(), only_row()]);
+    let scalars = scalars.chain([
+        concatenation::CONCATENATE.clone(),
+        coalesce::function(),
+        extract::function(),
+        truncate::function(),
+    ]);
+    let families = [OWN_SCALARS, &bits::FUNCTIONS, &bytea::FUNCTIONS, &quoting::FUNCTIONS, &regex::FUNCTIONS];
+    let scalars = scalars.chain(families.concat().into_iter().map(scalar::Scalar::function));
+    scalars.chain(bounds::like_functions()).map(bounds::scalar).collect()
+}
+
+pub(crate) fn aggregate_functions() -> Vec<Arc<AggregateUDF>> {
+    SessionStateDefaults::default_aggregate_functions().into_iter().map(aggregate::checked).collect()
+}
+
+pub(crate) fn window_functions() -> Vec<Arc<WindowUDF>> {
+    SessionStateDefaults::default_window_functions().into_iter().map(windows::irreversible).collect()
+}

@@ -1,0 +1,146 @@
+//! Arithmetic that fails where DataFusion's operators would wrap, or give an infinity.
+
+pub(crate) mod decimal;
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{ArrayRef, Datum, Scalar};
+use arrow::compute::kernels::numeric;
+use arrow::datatypes::{DataType, Field, FieldRef};
+use arrow::error::ArrowError;
+use datafusion::common::plan_err;
+use datafusion::error::Result;
+use datafusion::logical_expr::binary::binary_numeric_coercion;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, Operator, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
+    Volatility,
+};
+use datafusion::scalar::ScalarValue;
+
+use super::floats;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Arithmetic {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Remainder,
+    Negate,
+    /// To the nearest whole number, and from a half to the even one, as a cast of a float does.
+    RoundToEven,
+}
+
+static FUNCTIONS: LazyLock<[Arc<ScalarUDF>; 7]> = LazyLock::new(|| {
+    use Arithmetic::*;
+    [Add, Subtract, Multiply, Divide, Remainder, Negate, RoundToEven].map(|each| Arc::new(each.into()))
+});
+
+static SIGNATURE: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
+
+pub(crate) fn functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
+    FUNCTIONS.iter().cloned()
+}
+
+impl Arithmetic {
+    pub(crate) fn of(operator: Operator) -> Option<Arithmetic> {
+        match operator {
+            Operator::Plus => Some(Arithmetic::Add),
+            Operator::Minus => Some(Arithmetic::Subtract),
+            Operator::Multiply => Some(Arithmetic::Multiply),
+            Operator::Divide => Some(Arithmetic::Divide),
+            Operator::Modulo => Some(Arithmetic::Remainder),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn call(self, operands: Vec<Expr>) -> Expr {
+        FUNCTIONS[self as usize].call(operands)
+    }
+
+    /// Arrow's checked kernels. A unary operation ignores `right`.
+    pub(crate) fn kernel(self, left: &dyn Datum, right: &dyn Datum) -> Result<ArrayRef, ArrowError> {
+        match self {
+            Arithmetic::Add => numeric::add(left, right),
+            Arithmetic::Subtract => numeric::sub(left, right),
+            Arithmetic::Multiply => numeric::mul(left, right),
+            Arithmetic::Divide => numeric::div(left, right),
+            Arithmetic::Remainder => numeric::rem(left, right),
+            Arithmetic::Negate => numeric::neg(left.get().0),
+            Arithmetic::RoundToEven => floats::round_to_even(left.get().0),
+        }
+    }
+
+    fn arity(self) -> usize {
+        if matches!(self, Arithmetic::Negate | Arithmetic::RoundToEven) { 1 } else { 2 }
+    }
+}
+
+impl ScalarUDFImpl for Arithmetic {
+    fn name(&self) -> &str {
+        match self {
+            Arithmetic::Add => "+",
+            Arithmetic::Subtract => "-",
+            Arithmetic::Multiply => "*",
+            Arithmetic::Divide => "/",
+            Arithmetic::Remainder => "%",
+            Arithmetic::Negate => "negate",
+            Arithmetic::RoundToEven => "round_to_even",
+        }
+    }
+
+    fn signature(&self) -> &Signature {
+        &SIGNATURE
+    }
+
+    fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
+        if kinds.len() != self.arity() || !kinds.iter().all(|kind| kind.is_numeric() || kind.is_null()) {
+            return plan_err!("{} takes {} numbers", self.name(), self.arity());
+        }
+        if *self == Arithmetic::RoundToEven {
+            return Ok(vec![DataType::Float64]);
+        }
+        if kinds.iter().any(DataType::is_decimal) {
+            let decimals: Option<Vec<_>> = kinds.iter().map(decimal::holding).collect();
+            return Ok(decimals.unwrap_or_else(|| vec![DataType::Float64; kinds.len()]));
+        }
+        let common = binary_numeric_coercion(&kinds[0], &kinds[kinds.len() - 1]);
+        Ok(vec![common.unwrap_or(DataType::Int64); kinds.len()])
+    }
+
+    fn return_type(&self, kinds: &[DataType]) -> Result<DataType> {
+        Ok(match kinds {
+            [DataType::Decimal128(p1, s1), DataType::Decimal128(p2, s2)] => {
+                decimal::result_type(*self, (*p1, *s1), (*p2, *s2))
+            }
+            _ => kinds[0].clone(),
+        })
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        let kinds: Vec<_> = call.arg_fields.iter().map(|field| field.data_type().clone()).collect();
+        let nullable = call.arg_fields.iter().any(|field| field.is_nullable());
+        Ok(Arc::new(Field::new(self.name(), self.return_type(&kinds)?, nullable)))
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let datum = |value: &ColumnarValue| -> Result<Box<dyn Datum>> {
+            Ok(match value {
+                ColumnarValue::Array(array) => Box::new(array.clone()),
+                ColumnarValue::Scalar(scalar) => Box::new(Scalar::new(scalar.to_array()?)),
+            })
+        };
+        let (left, right) = (datum(&call.args[0])?, datum(&call.args[call.args.len() - 1])?);
+        let result = match call.return_type() {
+            kind @ DataType::Decimal128(..) => decimal::compute(*self, left.as_ref(), right.as_ref(), kind)?,
+            _ => {
+                let divides = matches!(self, Arithmetic::Divide | Arithmetic::Remainder);
+                floats::check(self.kernel(left.as_ref(), right.as_ref())?, &call.args, self.name(), divides)?
+            }
+        };
+        if call.args.iter().all(|value| matches!(value, ColumnarValue::Scalar(_))) {
+            return Ok(ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?));
+        }
+        Ok(ColumnarValue::Array(result))
+    }
+}

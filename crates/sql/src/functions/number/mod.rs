@@ -1,0 +1,7 @@
+//! Arithmetic and functions of numbers.
+
+pub(crate) mod arithmetic;
+pub(crate) mod bits;
+pub(crate) mod digits;
+pub(crate) mod floats;
+pub(crate) mod quotient;

@@ -1,0 +1,82 @@
+//! A scalar function as plain data, for those that need nothing of DataFusion but to be called.
+
+use std::hash::{Hash, Hasher};
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::ArrayRef;
+use arrow::datatypes::DataType;
+use datafusion::common::plan_datafusion_err;
+use datafusion::error::Result;
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+use datafusion::scalar::ScalarValue;
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Scalar {
+    pub name: &'static str,
+    /// The types that arguments of these types are cast to, if it takes them at all.
+    pub takes: fn(&[DataType]) -> Option<Vec<DataType>>,
+    pub gives: fn(&[DataType]) -> DataType,
+    /// The arguments have the types that it takes, and one length.
+    pub compute: fn(&[ArrayRef]) -> Result<ArrayRef>,
+}
+
+impl Scalar {
+    pub fn function(self) -> Arc<ScalarUDF> {
+        Arc::new(self.into())
+    }
+
+    pub fn call(self, arguments: Vec<Expr>) -> Expr {
+        self.function().call(arguments)
+    }
+}
+
+impl PartialEq for Scalar {
+    fn eq(&self, other: &Scalar) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Scalar {}
+
+impl Hash for Scalar {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}
+
+impl ScalarUDFImpl for Scalar {
+    fn name(&self) -> &str {
+        self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        static OWN: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
+        &OWN
+    }
+
+    fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
+        (self.takes)(kinds).ok_or_else(|| {
+            let kinds: Vec<String> = kinds.iter().map(DataType::to_string).collect();
+            plan_datafusion_err!("No function matches {}({})", self.name, kinds.join(", "))
+        })
+    }
+
+    fn return_type(&self, kinds: &[DataType]) -> Result<DataType> {
+        Ok((self.gives)(&self.coerce_types(kinds)?))
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        let result = (self.compute)(&ColumnarValue::values_to_arrays(&call.args)?)?;
+        if call.args.iter().all(|value| matches!(value, ColumnarValue::Scalar(_))) {
+            return Ok(ColumnarValue::Scalar(ScalarValue::try_from_array(&result, 0)?));
+        }
+        Ok(ColumnarValue::Array(result))
+    }
+}
+
+/// A quoted constant and NULL take whatever type is wanted of them.
+pub(crate) fn is_untyped(kind: &DataType) -> bool {
+    kind.is_string() || kind.is_null()
+}

@@ -1,0 +1,188 @@
+//! Casts from text. Arrow's parsers take other spellings than PostgreSQL's, and give some another meaning.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, PrimitiveArray, StringViewArray};
+use arrow::datatypes::*;
+use berth_types::{Code, ColumnType};
+use datafusion::common::DFSchema;
+use datafusion::error::Result;
+use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
+use datafusion::scalar::ScalarValue;
+
+use crate::error::wrap;
+use crate::functions::arrays::{Items, lists};
+use crate::functions::datetime::intervals::{ADD_DAYS, INTERVAL};
+use crate::functions::datetime::{time, zone};
+use crate::functions::scalar::Scalar;
+use crate::literals::{self, Qualifier, Zone};
+
+/// Takes text or an array of it, a NULL of the type that is wanted, and perhaps a zone.
+pub(crate) const READ: Scalar = Scalar {
+    name: "read_as",
+    takes: |kinds| {
+        let ([text, to], zone) = zone::optional(kinds, 2)? else { return None };
+        let (text, own) = types(text, to)?;
+        (own == *to).then(|| [text, own].into_iter().chain(zone).collect())
+    },
+    gives: |kinds| kinds[1].clone(),
+    compute: |arguments| {
+        column(&arguments[0], arguments[1].data_type(), &zone::constant(arguments.get(2))?, false)
+    },
+};
+
+/// For `TRY_CAST`.
+pub(crate) const READ_OR_NULL: Scalar = Scalar {
+    name: "try_read_as",
+    compute: |arguments| {
+        column(&arguments[0], arguments[1].data_type(), &zone::constant(arguments.get(2))?, true)
+    },
+    ..READ
+};
+
+/// Stands for a number that no decimal holds. It has a value only where it is cast to a float.
+pub(crate) const WIDE_NUMBER: Scalar = Scalar {
+    name: "wide_number",
+    takes: |kinds| matches!(kinds, [DataType::Utf8]).then(|| kinds.to_vec()),
+    gives: |_| DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0),
+    compute: |arguments| {
+        let texts = arguments[0].as_string::<i32>();
+        texts.iter().flatten().try_for_each(|text| literals::exact_decimal(text).map(drop)).map_err(wrap)?;
+        Ok(arrow::array::new_null_array(&(WIDE_NUMBER.gives)(&[]), arguments[0].len()))
+    },
+};
+
+/// What [`READ`] takes and gives on the way between two types, if it is on that way.
+fn types(from: &DataType, to: &DataType) -> Option<(DataType, DataType)> {
+    use DataType::*;
+    let own = match (from, to) {
+        (List(from), List(to)) => {
+            let (text, own) = types(from.data_type(), to.data_type())?;
+            return Some((DataType::new_list(text, true), DataType::new_list(own, true)));
+        }
+        _ if !from.is_string() => return None,
+        (_, Boolean | Int16 | Int32 | Int64 | Float32 | Float64 | Decimal128(..) | Date32) => to.clone(),
+        (_, Timestamp(_, None)) => ColumnType::Timestamp.arrow(),
+        (_, Timestamp(..)) => ColumnType::TimestampTz.arrow(),
+        (_, Time32(_) | Time64(_)) => Time64(TimeUnit::Microsecond),
+        (_, Interval(_)) => INTERVAL,
+        _ => return None,
+    };
+    Some((Utf8View, own))
+}
+
+/// `value` as it is, unless it is text. Then it is read as `to`, or as a type that Arrow casts to that exactly.
+pub(crate) fn read(value: Expr, to: &DataType, session: Option<&Zone>, schema: &DFSchema) -> Result<Expr> {
+    let Some((text, own)) = types(&value.get_type(schema)?, to) else { return Ok(value) };
+    // An INSERT has thousands, and a call would be folded for each.
+    if let Some(constant) = value.as_literal().and_then(ScalarValue::try_as_str) {
+        let texts: ArrayRef = Arc::new(StringViewArray::from(vec![constant]));
+        let values = column(&texts, &own, session.unwrap_or(&Zone::default()), false)?;
+        return Ok(lit(ScalarValue::try_from_array(&values, 0)?));
+    }
+    Ok(READ.call(arguments(value.cast_to(&text, schema)?, own, session)?))
+}
+
+/// The same, with NULL for what cannot be read.
+pub(crate) fn read_or_null(
+    value: Expr,
+    to: &DataType,
+    session: Option<&Zone>,
+    schema: &DFSchema,
+) -> Result<Expr> {
+    let Some((text, own)) = types(&value.get_type(schema)?, to) else { return Ok(value) };
+    Ok(READ_OR_NULL.call(arguments(value.cast_to(&text, schema)?, own, session)?))
+}
+
+fn arguments(text: Expr, kind: DataType, session: Option<&Zone>) -> Result<Vec<Expr>> {
+    // DataFusion takes the NULLs of both timestamp types for equal, and would compute just one of the two calls.
+    let zone = (session.is_some() || zone::is_instant(&kind))
+        .then(|| zone::argument(session.unwrap_or(&Zone::default())));
+    Ok([text, lit(ScalarValue::try_from(kind)?)].into_iter().chain(zone).collect())
+}
+
+/// Whether it is a [`WIDE_NUMBER`] so far beyond all decimals that it compares with them rightly as a float.
+pub(crate) fn is_huge(number: &Expr) -> bool {
+    let Expr::ScalarFunction(call) = number else { return false };
+    let text = call.args.first().and_then(Expr::as_literal).and_then(ScalarValue::try_as_str).flatten();
+    let value = text.filter(|_| call.name() == WIDE_NUMBER.name).and_then(|text| text.parse::<f64>().ok());
+    value.is_some_and(|value| (1e39..=f64::MAX).contains(&value.abs()))
+}
+
+/// `'now'`, `'today'` and their kin, in terms of `now()`.
+pub(crate) fn relative(value: &Expr, to: &DataType) -> Option<Expr> {
+    let is_dated = matches!(to, DataType::Date32 | DataType::Timestamp(..));
+    let now = || time::now().call(Vec::new());
+    match relative_word(value)? {
+        None if is_dated || matches!(to, DataType::Time64(_)) => Some(now()),
+        Some(days) if is_dated => Some(ADD_DAYS.call(vec![cast(now(), DataType::Date32), lit(days)])),
+        _ => None,
+    }
+}
+
+/// Whether it is a constant such as `'today'`, which may mean something else when the statement is run again.
+pub fn is_relative_time(expr: &Expr) -> bool {
+    relative_word(expr).is_some()
+}
+
+/// The days from today, or none for `'now'`.
+fn relative_word(constant: &Expr) -> Option<Option<i64>> {
+    let text = constant.as_literal()?.try_as_str()??.trim_ascii();
+    let words = [("now", None), ("yesterday", Some(-1)), ("today", Some(0)), ("tomorrow", Some(1))];
+    words.into_iter().find(|(word, _)| word.eq_ignore_ascii_case(text)).map(|(_, days)| days)
+}
+
+fn column(texts: &ArrayRef, kind: &DataType, zone: &Zone, errors_are_null: bool) -> Result<ArrayRef> {
+    let source = Source { texts, kind, errors_are_null };
+    match *kind {
+        DataType::List(ref item) => {
+            let Items { values, offsets } = Items::of(texts);
+            Ok(lists(offsets, column(&values, item.data_type(), zone, errors_are_null)?, texts))
+        }
+        DataType::Boolean => Ok(Arc::new(source.values::<_, BooleanArray>(literals::boolean)?)),
+        DataType::Int16 => source.each::<Int16Type>(|text| literals::integer("smallint", text)),
+        DataType::Int32 => source.each::<Int32Type>(|text| literals::integer("integer", text)),
+        DataType::Int64 => source.each::<Int64Type>(|text| literals::integer("bigint", text)),
+        DataType::Float32 => source.each::<Float32Type>(|text| literals::float("real", text)),
+        DataType::Float64 => source.each::<Float64Type>(|text| literals::float("double precision", text)),
+        DataType::Decimal128(precision, scale) => {
+            source.each::<Decimal128Type>(|text| literals::decimal(text, precision, scale))
+        }
+        DataType::Date32 => source.each::<Date32Type>(literals::date),
+        DataType::Timestamp(_, None) => source.each::<TimestampMicrosecondType>(literals::timestamp),
+        DataType::Timestamp(..) => {
+            source.each::<TimestampMicrosecondType>(|text| literals::timestamptz(text, zone))
+        }
+        DataType::Time64(_) => source.each::<Time64MicrosecondType>(literals::time),
+        _ => source.each::<IntervalMonthDayNanoType>(|text| {
+            let literals::Interval { months, days, us } = literals::interval(text, Qualifier::NONE)?;
+            Ok(IntervalMonthDayNano::new(months, days, us * 1000))
+        }),
+    }
+}
+
+struct Source<'a> {
+    texts: &'a ArrayRef,
+    kind: &'a DataType,
+    errors_are_null: bool,
+}
+
+impl Source<'_> {
+    fn each<T: ArrowPrimitiveType>(
+        &self,
+        read: impl Fn(&str) -> berth_types::Result<T::Native>,
+    ) -> Result<ArrayRef> {
+        Ok(Arc::new(self.values::<_, PrimitiveArray<T>>(read)?.with_data_type(self.kind.clone())))
+    }
+
+    fn values<T, All: FromIterator<Option<T>>>(
+        &self,
+        read: impl Fn(&str) -> berth_types::Result<T>,
+    ) -> Result<All> {
+        let values = self.texts.as_string_view().iter().map(|text| match text.map(&read).transpose() {
+            Err(error) if self.errors_are_null && error.code != Code::Unsupported => Ok(None),
+            other => other,
+        });
+        values.collect::<berth_types::Result<All>>().map_err(wrap)
+    }
+}

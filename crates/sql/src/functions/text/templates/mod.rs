@@ -1,0 +1,129 @@
+//! `to_char` and `to_timestamp`, with PostgreSQL's templates. DataFusion's take `strftime` formats, and would
+//! print 'YYYY-MM' as it stands.
+
+mod number;
+mod time;
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, StringViewBuilder, TimestampMicrosecondArray};
+use arrow::datatypes::{DataType, Decimal128Type, Float64Type, TimestampMicrosecondType};
+use berth_types::{Code, ColumnType};
+use datafusion::error::Result;
+
+use super::print;
+use crate::error::wrap;
+use crate::functions::datetime::zone;
+use crate::functions::number::arithmetic::decimal;
+use crate::functions::scalar::{Scalar, is_untyped};
+
+/// It bounds a result too, which no memory pool sees.
+const TEMPLATE_BYTES_MAX: usize = 1000;
+
+pub(crate) const TO_CHAR: Scalar = Scalar {
+    name: "to_char",
+    takes: |kinds| {
+        let (kinds, zone) = zone::optional(kinds, 2)?;
+        let value = match kinds {
+            [DataType::Timestamp(_, None) | DataType::Null, _] => ColumnType::Timestamp.arrow(),
+            [DataType::Timestamp(..) | DataType::Date32, _] => ColumnType::TimestampTz.arrow(),
+            [kind, _] if kind.is_floating() => DataType::Float64,
+            [kind, _] => decimal::holding(kind)?,
+            _ => return None,
+        };
+        is_untyped(&kinds[1]).then(|| [value, DataType::Utf8View].into_iter().chain(zone).collect())
+    },
+    gives: |_| DataType::Utf8View,
+    compute: to_char,
+};
+
+/// The local time for `to_timestamp` and `to_date` with a template.
+pub(crate) const PARSE: Scalar = Scalar {
+    name: "parse_timestamp",
+    takes: |kinds| (kinds.len() == 2 && kinds.iter().all(is_untyped)).then(|| vec![DataType::Utf8View; 2]),
+    gives: |_| ColumnType::Timestamp.arrow(),
+    compute: |arguments| {
+        let mut templates = Templates::new(time::Template::new);
+        let parse = |row| match row {
+            (Some(text), Some(template)) => templates.get(template)?.parse(text).map(Some),
+            _ => Ok(None),
+        };
+        let rows = arguments[0].as_string_view().iter().zip(arguments[1].as_string_view());
+        Ok(Arc::new(rows.map(parse).collect::<Result<TimestampMicrosecondArray>>()?))
+    },
+};
+
+/// Keeps the last template that it has read, since all rows nearly always have the same.
+struct Templates<'a, T> {
+    read: fn(&str) -> Result<T>,
+    last: Option<(&'a str, T)>,
+}
+
+impl<'a, T> Templates<'a, T> {
+    fn new(read: fn(&str) -> Result<T>) -> Self {
+        Templates { read, last: None }
+    }
+
+    fn get(&mut self, text: &'a str) -> Result<&T> {
+        if text.len() > TEMPLATE_BYTES_MAX {
+            return Err(wrap(
+                Code::TooComplex.error(format!("a template may have {TEMPLATE_BYTES_MAX} bytes")),
+            ));
+        }
+        self.last.take_if(|(last, _)| *last != text);
+        Ok(match &mut self.last {
+            Some((_, template)) => template,
+            none => &none.insert((text, (self.read)(text)?)).1,
+        })
+    }
+}
+
+fn to_char(arguments: &[ArrayRef]) -> Result<ArrayRef> {
+    let (values, templates) = (&arguments[0], &arguments[1]);
+    match *values.data_type() {
+        DataType::Timestamp(_, ref label) => {
+            let zone = label.as_ref().map(|_| zone::constant(arguments.get(2))).transpose()?;
+            let instants = values.as_primitive::<TimestampMicrosecondType>().iter();
+            format(instants, templates, time::Template::new, |us, template, out| {
+                template.format(us, zone.as_ref(), out)
+            })
+        }
+        DataType::Decimal128(_, scale) => {
+            let numbers = values.as_primitive::<Decimal128Type>().iter();
+            format(numbers, templates, number::Template::new, |unscaled, template, out| {
+                let mut digits = Vec::new();
+                print::decimal(unscaled, scale, &mut digits);
+                template.format(&String::from_utf8_lossy(&digits), out)
+            })
+        }
+        _ => {
+            let numbers = values.as_primitive::<Float64Type>().iter();
+            format(numbers, templates, number::Template::new, |value, template, out| {
+                template.format(&format!("{value:.*}", template.places()), out)
+            })
+        }
+    }
+}
+
+fn format<Value: Copy + PartialEq, T>(
+    values: impl ExactSizeIterator<Item = Option<Value>>,
+    texts: &ArrayRef,
+    read: fn(&str) -> Result<T>,
+    write: impl Fn(Value, &T, &mut String) -> Result<()>,
+) -> Result<ArrayRef> {
+    let (mut templates, mut results) = (Templates::new(read), StringViewBuilder::with_capacity(values.len()));
+    let (mut last, mut result) = (None, String::new());
+    for (value, text) in values.zip(texts.as_string_view()) {
+        let Some(row @ (value, text)) = value.zip(text) else {
+            results.append_null();
+            continue;
+        };
+        // Rows are often sorted by the date that they are grouped by.
+        if last.replace(row) != Some(row) {
+            result.clear();
+            write(value, templates.get(text)?, &mut result)?;
+        }
+        results.append_value(&result);
+    }
+    Ok(Arc::new(results.finish()))
+}

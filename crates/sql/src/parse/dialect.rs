@@ -1,0 +1,279 @@
+//! sqlparser's dialect for PostgreSQL, mended where it reads valid SQL wrongly or not at all.
+
+use std::any::TypeId;
+use std::cell::Cell;
+use std::panic::resume_unwind;
+
+use datafusion::sql::sqlparser::ast::{BinaryOperator, DataType, Expr, UnaryOperator};
+use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::Token;
+
+use super::tokens::is_word;
+use crate::ast::{binary, call, cast, whole};
+use crate::reference::has_type;
+
+type Parsed = Result<Expr, ParserError>;
+
+/// The parser tries one reading after another, and so can take twice as long for each bracket. It asks its dialect
+/// something at every turn, and each question is counted as a step.
+#[derive(Debug)]
+pub struct Postgres {
+    steps_left: Cell<usize>,
+}
+
+/// What the parser unwinds with. It would take an error as a reason to try another reading.
+pub struct OutOfSteps;
+
+impl Postgres {
+    pub fn with_steps(steps: usize) -> Postgres {
+        Postgres { steps_left: Cell::new(steps) }
+    }
+
+    fn step(&self) {
+        match self.steps_left.get().checked_sub(1) {
+            Some(left) => self.steps_left.set(left),
+            None => resume_unwind(Box::new(OutOfSteps)),
+        }
+    }
+}
+
+/// Passes on what sqlparser's own dialect says.
+macro_rules! as_in_sqlparser {
+    ($($question:ident($($argument:ident: $kind:ty)?) -> $answer:ty;)*) => {
+        $(fn $question(&self $(, $argument: $kind)?) -> $answer {
+            self.step();
+            PostgreSqlDialect {}.$question($($argument)?)
+        })*
+    };
+}
+
+/// `supports_named_fn_args_with_expr_name` is left out: with it the parser reads each argument twice, and so
+/// takes twice as long for each call that is inside another.
+impl Dialect for Postgres {
+    as_in_sqlparser! {
+        dialect() -> TypeId;
+        identifier_quote_style(name: &str) -> Option<char>;
+        is_custom_operator_part(symbol: char) -> bool;
+        is_delimited_identifier_start(symbol: char) -> bool;
+        is_identifier_part(symbol: char) -> bool;
+        is_identifier_start(symbol: char) -> bool;
+        is_reserved_for_identifier(word: Keyword) -> bool;
+        prec_value(level: Precedence) -> u8;
+        allow_extract_custom() -> bool;
+        allow_extract_single_quotes() -> bool;
+        supports_array_typedef_with_brackets() -> bool;
+        supports_bitwise_shift_operators() -> bool;
+        supports_comma_separated_trim() -> bool;
+        supports_empty_projections() -> bool;
+        supports_filter_during_aggregation() -> bool;
+        supports_group_by_expr() -> bool;
+        supports_insert_table_alias() -> bool;
+        supports_interval_options() -> bool;
+        supports_nested_comments() -> bool;
+        supports_notnull_operator() -> bool;
+        supports_numeric_literal_underscores() -> bool;
+        supports_select_wildcard_with_alias() -> bool;
+        supports_string_escape_constant() -> bool;
+        supports_unicode_string_literal() -> bool;
+    }
+
+    fn supports_named_fn_args_with_assignment_operator(&self) -> bool {
+        true
+    }
+
+    /// sqlparser also reserves the words of other databases, such as `sample`, `top` and `view`.
+    fn is_table_alias(&self, word: &Keyword, _: &mut Parser) -> bool {
+        use Keyword::*;
+        self.step();
+        !ends_clause(word)
+            && !matches!(
+                word,
+                CROSS | FULL | INNER | JOIN | LEFT | NATURAL | OUTER | RIGHT | TABLESAMPLE | USING
+            )
+    }
+
+    fn is_column_alias(&self, word: &Keyword, _: &mut Parser) -> bool {
+        !ends_clause(word)
+    }
+
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        use Token::*;
+        let level = match &parser.peek_token_ref().token {
+            word if is_word(word, "isnull") => Precedence::Is,
+            // sqlparser binds these no tighter than `=`, and so reads `a = b ~ c` as `(a = b) ~ c`.
+            Tilde
+            | TildeAsterisk
+            | ExclamationMarkTilde
+            | ExclamationMarkTildeAsterisk
+            | DoubleTilde
+            | DoubleTildeAsterisk
+            | ExclamationMarkDoubleTilde
+            | ExclamationMarkDoubleTildeAsterisk => Precedence::PgOther,
+            // These are operators in other databases, and aliases here.
+            Word(word)
+                if matches!(word.keyword, Keyword::XOR | Keyword::DIV | Keyword::MATCH | Keyword::MEMBER) =>
+            {
+                return Some(Ok(self.prec_unknown()));
+            }
+            _ => return PostgreSqlDialect {}.get_next_precedence(parser),
+        };
+        Some(Ok(self.prec_value(level)))
+    }
+
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Parsed> {
+        self.step();
+        match &parser.peek_token_ref().token {
+            // sqlparser reads `-x ^ 2` as `-(x ^ 2)`, and `@x + 1` as `(@x) + 1`.
+            Token::Minus => {
+                parser.advance_token();
+                Some(
+                    operand(parser, Precedence::AtTz)
+                        .map(|expr| Expr::UnaryOp { op: UnaryOperator::Minus, expr }),
+                )
+            }
+            Token::AtSign => Some(prefixed(parser).map(|value| call("abs", [value]))),
+            Token::PGSquareRoot => Some(prefixed(parser).map(|value| call("sqrt", [value]))),
+            Token::PGCubeRoot => Some(prefixed(parser).map(|value| call("cbrt", [value]))),
+            Token::Tilde => Some(prefixed(parser).map(complement)),
+            // It takes `inet '1.2.3.4'` for a column and its alias, if it does not know the type.
+            Token::Word(word)
+                if matches!(parser.peek_nth_token_ref(1).token, Token::SingleQuotedString(_))
+                    && (word.keyword == Keyword::NoKeyword || has_type(&word.value.to_lowercase())) =>
+            {
+                parser.maybe_parse(constant_of_unknown_type).transpose()
+            }
+            _ => None,
+        }
+    }
+
+    fn parse_infix(&self, parser: &mut Parser, left: &Expr, _: u8) -> Option<Parsed> {
+        use Keyword::{ASYMMETRIC, BETWEEN, DISTINCT, FROM, IN, IS, NOT, SYMMETRIC};
+        let left = || Box::new(left.clone());
+        // sqlparser takes it for an alias.
+        if is_word(&parser.peek_token_ref().token, "isnull") {
+            parser.advance_token();
+            return Some(Ok(Expr::IsNull(left())));
+        }
+        // sqlparser lets these take everything to their right, AND and OR too.
+        if parser.parse_keywords(&[IS, DISTINCT, FROM]) {
+            return Some(operand(parser, Precedence::Is).map(|right| Expr::IsDistinctFrom(left(), right)));
+        }
+        if parser.parse_keywords(&[IS, NOT, DISTINCT, FROM]) {
+            return Some(operand(parser, Precedence::Is).map(|right| Expr::IsNotDistinctFrom(left(), right)));
+        }
+        // It takes COLLATE only after a name or a literal, and not after a cast.
+        if parser.parse_keyword(Keyword::COLLATE) {
+            return Some(
+                parser.parse_object_name(false).map(|collation| Expr::Collate { expr: left(), collation }),
+            );
+        }
+        let negated = parser.parse_keyword(NOT);
+        if parser.parse_keywords(&[BETWEEN, ASYMMETRIC]) {
+            return Some(parser.parse_between(*left(), negated));
+        }
+        if parser.parse_keywords(&[BETWEEN, SYMMETRIC]) {
+            return Some(parser.parse_between(*left(), negated).map(either_way));
+        }
+        if parser.peek_keyword(IN) && starts_list_with_subquery(parser) {
+            parser.advance_token();
+            return Some(list(parser).map(|list| Expr::InList { expr: left(), list, negated }));
+        }
+        if negated {
+            parser.prev_token();
+        }
+        None
+    }
+}
+
+fn ends_clause(word: &Keyword) -> bool {
+    use Keyword::*;
+    matches!(
+        word,
+        ARRAY
+            | END
+            | EXCEPT
+            | FETCH
+            | FOR
+            | FROM
+            | GROUP
+            | HAVING
+            | INTERSECT
+            | INTO
+            | LATERAL
+            | LIMIT
+            | OFFSET
+            | ON
+            | ORDER
+            | QUALIFY
+            | RETURNING
+            | SELECT
+            | UNION
+            | WHERE
+            | WINDOW
+            | WITH
+    )
+}
+
+fn operand(parser: &mut Parser, tighter_than: Precedence) -> Result<Box<Expr>, ParserError> {
+    parser.parse_subexpr(PostgreSqlDialect {}.prec_value(tighter_than)).map(Box::new)
+}
+
+fn prefixed(parser: &mut Parser) -> Parsed {
+    parser.advance_token();
+    operand(parser, Precedence::PgOther).map(|value| *value)
+}
+
+/// `~x`, which DataFusion lacks, is `-1 - x`.
+fn complement(value: Expr) -> Expr {
+    let minus_one = Expr::UnaryOp { op: UnaryOperator::Minus, expr: whole(1).into() };
+    binary(minus_one, BinaryOperator::Minus, value)
+}
+
+fn constant_of_unknown_type(parser: &mut Parser) -> Parsed {
+    match parser.parse_data_type()? {
+        kind @ DataType::Custom(..) => Ok(cast(Expr::Value(parser.parse_value()?), kind)),
+        _ => parser.expected_ref("a type that the parser does not know", parser.peek_token_ref()),
+    }
+}
+
+/// `BETWEEN SYMMETRIC`, from the plain `BETWEEN`.
+fn either_way(between: Expr) -> Expr {
+    let Expr::Between { expr, negated, low, high } = between.clone() else { return between };
+    let reversed = Expr::Between { expr, negated, low: high, high: low };
+    binary(between, if negated { BinaryOperator::And } else { BinaryOperator::Or }, reversed)
+}
+
+/// At the IN of `IN ((SELECT ...), ...)` or `IN ((SELECT ...) + 1)`, where sqlparser takes the first item for
+/// the whole list.
+fn starts_list_with_subquery(parser: &Parser) -> bool {
+    use Keyword::{EXCEPT, FETCH, FOR, INTERSECT, LIMIT, OFFSET, ORDER, UNION};
+    let ahead = (parser.index()..).map(|index| &parser.token_at(index).token);
+    let mut ahead = ahead.take_while(|token| **token != Token::EOF);
+    let mut next = || ahead.find(|token| !matches!(token, Token::Whitespace(_)));
+    if [next(), next(), next()][1..] != [Some(&Token::LParen); 2] {
+        return false;
+    }
+    let mut open = 1;
+    while open > 0 {
+        match next() {
+            Some(Token::LParen) => open += 1,
+            Some(Token::RParen) => open -= 1,
+            Some(_) => {}
+            None => return false,
+        }
+    }
+    match next() {
+        Some(Token::Word(word)) => {
+            ![EXCEPT, FETCH, FOR, INTERSECT, LIMIT, OFFSET, ORDER, UNION].contains(&word.keyword)
+        }
+        after => after != Some(&Token::RParen),
+    }
+}
+
+fn list(parser: &mut Parser) -> Result<Vec<Expr>, ParserError> {
+    parser.expect_token(&Token::LParen)?;
+    let items = parser.parse_comma_separated(Parser::parse_expr)?;
+    parser.expect_token(&Token::RParen).map(|_| items)
+}

@@ -1,0 +1,259 @@
+//! Labels for expressions that DataFusion would give the same name.
+//!
+//! It finds groups, aggregates, windows and sort keys by their printed names. But it prints `CAST(x AS t)` as `x`,
+//! a subquery as the name of its column or as `EXISTS`, and no brackets. So such expressions are bound inside a call
+//! that prints what tells them apart, and which the optimiser takes away again.
+//!
+//! Each expression gets two digests. The *printed* one covers no more than DataFusion prints, and the *exact* one
+//! also covers shape and subqueries. Expressions of one SELECT that agree in the first but not in the second are
+//! namesakes, and each is labelled with its exact digest. Two copies of one expression always get the same labels.
+
+use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::mem::{discriminant, replace, take};
+use std::ops::ControlFlow;
+use std::sync::{Arc, LazyLock};
+
+use arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::{Result, internal_err};
+use datafusion::logical_expr::simplify::{ExprSimplifyResult, SimplifyContext};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+use datafusion::sql::sqlparser::ast::{self, Query, Select, SetExpr, Value, VisitMut, VisitorMut};
+
+use crate::ast::{call, text};
+
+pub static LABELLED: LazyLock<Arc<ScalarUDF>> =
+    LazyLock::new(|| Arc::new(Labelled(Signature::any(2, Volatility::Immutable)).into()));
+
+pub fn add(statement: &mut ast::Statement) {
+    let _ = statement.visit(&mut Labeller);
+}
+
+struct Labeller;
+
+impl VisitorMut for Labeller {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        in_body(&mut query.body, &mut query.order_by);
+        ControlFlow::Continue(())
+    }
+
+    /// A cast of a value is often beside that value, so it always has a label. The binder reads types from the
+    /// casts of literals and parameters, which have one only if they need it.
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        if matches!(expr, ast::Expr::Cast { expr: operand, .. } if !is_constant(operand)) {
+            wrap(expr, None);
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn in_body(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) {
+    match body {
+        SetExpr::Select(select) => in_select(select, order),
+        SetExpr::SetOperation { left, right, .. } => {
+            [left, right].into_iter().for_each(|arm| in_body(arm, &mut None))
+        }
+        _ => {}
+    }
+}
+
+/// Nothing in FROM and WHERE is found by its name.
+fn in_select(select: &mut Select, order: &mut Option<ast::OrderBy>) {
+    let unnamed = (take(&mut select.from), select.selection.take());
+    let mut namesakes = Namesakes::default();
+    let _ = (select.visit(&mut namesakes), order.visit(&mut namesakes));
+    if namesakes.exact_by_printed.values().any(Option::is_none) {
+        namesakes.is_labelling = true;
+        let _ = (select.visit(&mut namesakes), order.visit(&mut namesakes));
+    }
+    (select.from, select.selection) = unnamed;
+}
+
+#[derive(Clone, Copy, Default)]
+struct Digests {
+    printed: u64,
+    exact: u64,
+}
+
+/// Goes over a SELECT once to find the namesakes, and again to label them.
+#[derive(Default)]
+struct Namesakes {
+    /// `None` where there are several.
+    exact_by_printed: HashMap<u64, Option<u64>>,
+    is_labelling: bool,
+    /// For each open expression, the digests of its parts so far.
+    open: Vec<Vec<Digests>>,
+    open_queries: usize,
+}
+
+impl VisitorMut for Namesakes {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, _: &mut Query) -> ControlFlow<()> {
+        self.open_queries += 1;
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
+        self.open_queries -= 1;
+        if let (0, Some(parts)) = (self.open_queries, self.open.last_mut()) {
+            parts.push(Digests { printed: 0, exact: digest(query.to_string()) });
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, _: &mut ast::Expr) -> ControlFlow<()> {
+        if self.open_queries == 0 {
+            self.open.push(Vec::new());
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<()> {
+        if self.open_queries > 0 {
+            return ControlFlow::Continue(());
+        }
+        let own = digests(expr, &self.open.pop().expect("it was opened"));
+        self.open.last_mut().into_iter().for_each(|parts| parts.push(own));
+        let (exact, label) = match &*expr {
+            ast::Expr::Cast { expr, data_type, .. } if is_constant(expr) => {
+                (digest((own.exact, data_type)), Some(None))
+            }
+            ast::Expr::TypedString(constant) => (digest((own.exact, &constant.data_type)), Some(None)),
+            other => (own.exact, is_operation(other).then_some(Some(own.exact))),
+        };
+        let known = self.exact_by_printed.entry(own.printed).or_insert(Some(exact));
+        known.take_if(|known| *known != exact);
+        if self.is_labelling {
+            // The binder must see the subquery of ANY and ALL, so only the whole comparison has a label.
+            if let ast::Expr::AnyOp { right, .. } | ast::Expr::AllOp { right, .. } = expr {
+                unwrap(right);
+            }
+            if let (None, Some(label)) = (known, label) {
+                wrap(expr, label);
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn digests(expr: &ast::Expr, parts: &[Digests]) -> Digests {
+    use ast::Expr::*;
+    let own = match expr {
+        // A cast's label tells it apart, however its type is spelt.
+        Nested(_) | Cast { .. } => return parts[0],
+        Identifier(name) => digest(&name.value),
+        CompoundIdentifier(names) => digest(names),
+        Value(constant) => digest(&constant.value),
+        TypedString(constant) => digest(&constant.value.value),
+        Function(call) => digest(call.name.to_string().to_lowercase()),
+        BinaryOp { op, .. } | AnyOp { compare_op: op, .. } | AllOp { compare_op: op, .. } => digest(op),
+        UnaryOp { op, .. } => digest(op),
+        other => digest(discriminant(other)),
+    };
+    let exact = digest((own, parts.iter().map(|part| part.exact).collect::<Vec<_>>()));
+    match expr {
+        // Not even its left side is printed.
+        InSubquery { .. } => Digests { printed: own, exact },
+        // A sum does not depend on how its terms are grouped.
+        _ => Digests { printed: parts.iter().fold(own, |sum, part| sum.wrapping_add(part.printed)), exact },
+    }
+}
+
+fn digest(value: impl Hash) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    value.hash(&mut hasher);
+    hasher.finish()
+}
+
+fn is_constant(expr: &ast::Expr) -> bool {
+    matches!(expr, ast::Expr::Value(_))
+}
+
+/// Whether its name could lack a bracket or a subquery.
+fn is_operation(expr: &ast::Expr) -> bool {
+    use ast::Expr::*;
+    matches!(
+        expr,
+        BinaryOp { .. }
+            | UnaryOp { .. }
+            | Between { .. }
+            | InList { .. }
+            | Like { .. }
+            | ILike { .. }
+            | IsNull(_)
+            | IsNotNull(_)
+            | IsTrue(_)
+            | IsNotTrue(_)
+            | IsFalse(_)
+            | IsNotFalse(_)
+            | IsUnknown(_)
+            | IsNotUnknown(_)
+            | IsDistinctFrom(..)
+            | IsNotDistinctFrom(..)
+            | Subquery(_)
+            | Exists { .. }
+            | InSubquery { .. }
+            | AnyOp { .. }
+            | AllOp { .. }
+    )
+}
+
+/// A cast needs no digest: see [`Labelled::schema_name`].
+fn wrap(expr: &mut ast::Expr, digest: Option<u64>) {
+    let label = text(digest.map(|digest| format!("{digest:x}")).unwrap_or_default());
+    *expr = call(LABELLED.name(), [replace(expr, ast::Expr::value(Value::Null)), label]);
+}
+
+fn unwrap(expr: &mut ast::Expr) {
+    if let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = expr
+        && name.to_string() == LABELLED.name()
+        && let Some(ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(inner))) = list.args.first_mut()
+    {
+        *expr = replace(inner, ast::Expr::value(Value::Null));
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Labelled(Signature);
+
+impl ScalarUDFImpl for Labelled {
+    fn name(&self) -> &str {
+        "labelled"
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.0
+    }
+
+    /// With a cast's type as it was bound, so that `::int` and `::integer` are one group.
+    fn schema_name(&self, args: &[Expr]) -> Result<String> {
+        Ok(match args {
+            [Expr::Cast(cast), label] => {
+                format!("labelled({}, {}, {label})", cast.expr.schema_name(), cast.field.data_type())
+            }
+            [value, label] => format!("labelled({}, {label})", value.schema_name()),
+            _ => self.name().to_owned(),
+        })
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        internal_err!("its type comes with its field")
+    }
+
+    fn return_field_from_args(&self, call: ReturnFieldArgs) -> Result<FieldRef> {
+        Ok(call.arg_fields[0].clone())
+    }
+
+    fn simplify(&self, mut args: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
+        Ok(ExprSimplifyResult::Simplified(args.swap_remove(0)))
+    }
+
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        Ok(call.args.swap_remove(0))
+    }
+}

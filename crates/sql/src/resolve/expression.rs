@@ -1,0 +1,235 @@
+//! The names inside an expression.
+
+use std::ops::ControlFlow;
+
+use berth_types::{Code, Error, Result};
+use datafusion::sql::sqlparser::ast::{
+    AccessExpr, ArrayElemTypeDef, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident,
+    ObjectName, ObjectNamePart, Query, TypedString, VisitMut, VisitorMut, visit_expressions_mut,
+};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+
+use super::scope::{Column, Relation, Resolver, exact, only, unsupported};
+use crate::ast::{cast, folded, text};
+use crate::reference::has_type;
+use crate::suffix::NAME_SUFFIX;
+
+/// Words that PostgreSQL reads as values, and the parser as columns.
+const VALUE_WORDS: [&str; 4] = ["current_catalog", "current_role", "current_schema", "default"];
+const SYSTEM_COLUMNS: [&str; 6] = ["cmax", "cmin", "ctid", "tableoid", "xmax", "xmin"];
+
+impl Resolver<'_> {
+    /// A bare name that no input has may be one of `outputs`.
+    pub fn expressions(&mut self, tree: &mut impl VisitMut, outputs: &[Column]) -> Result<()> {
+        tree.visit(&mut Names { resolver: self, outputs, open_queries: 0 }).break_value().map_or(Ok(()), Err)
+    }
+
+    /// The columns of `name.*`.
+    pub fn all_of(&self, name: &ObjectName) -> Result<Vec<Column>> {
+        let name = name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default();
+        let (relation, depth) = self.relation(&name).ok_or_else(|| no_relation(&name))?;
+        let seen = |column: &Column| Column { name: column.name.clone(), value: value_of(column, depth) };
+        Ok(relation.columns.iter().map(seen).collect())
+    }
+
+    /// With how many scopes out it is.
+    fn relation(&self, name: &str) -> Option<(&Relation, usize)> {
+        self.scopes.iter().rev().zip(0..).find_map(|(scope, depth)| Some((scope.relation(name)?, depth)))
+    }
+
+    fn column(&self, name: &str) -> Result<Option<Expr>> {
+        for (scope, depth) in self.scopes.iter().rev().zip(0..) {
+            if let Some(column) = only(&scope.columns, name)? {
+                return Ok(Some(value_of(column, depth)));
+            }
+        }
+        Ok(None)
+    }
+
+    fn bare(&self, word: &Ident, outputs: &[Column]) -> Result<Expr> {
+        let name = folded(word);
+        if word.quote_style.is_none() && VALUE_WORDS.contains(&&*name) {
+            return Err(unsupported(format!("{} in this place", name.to_uppercase())));
+        }
+        match self.column(&name)? {
+            Some(value) => Ok(value),
+            None if self.relation(&name).is_some() => {
+                Err(unsupported(format!("the whole row \"{name}\" as a value; name its columns")))
+            }
+            None => only(outputs, &name)?.map(|output| output.value.clone()).ok_or_else(|| no_column(&name)),
+        }
+    }
+
+    /// `[[berth.]public.]relation.column`, or the fields of a column that is a struct.
+    fn qualified(&self, words: &[Ident]) -> Result<Expr> {
+        let names: Vec<String> = words.iter().map(folded).collect();
+        let names: Vec<&str> = names.iter().map(String::as_str).collect();
+        let (first, rest) = match &names[..] {
+            ["berth", "public", table, rest @ ..] | ["public" | "fragment", table, rest @ ..]
+                if !rest.is_empty() =>
+            {
+                (*table, rest)
+            }
+            all => (all[0], &all[1..]),
+        };
+        let (value, fields) = match self.relation(first) {
+            Some((relation, depth)) => {
+                let column = only(&relation.columns, rest[0])?.ok_or_else(|| no_column(&names.join(".")))?;
+                (value_of(column, depth), &rest[1..])
+            }
+            None => (self.column(first)?.ok_or_else(|| no_relation(first))?, rest),
+        };
+        let access_chain: Vec<_> = fields.iter().map(|field| AccessExpr::Dot(text(*field))).collect();
+        Ok(if fields.is_empty() {
+            value
+        } else {
+            Expr::CompoundFieldAccess { root: value.into(), access_chain }
+        })
+    }
+}
+
+/// The binder takes an outer `port.code` for a field of a nearer column `port`. It tries no such thing if a
+/// schema's name comes first, and it matches a relation that has no schema to any.
+fn value_of(column: &Column, depth: usize) -> Expr {
+    let mut value = column.value.clone();
+    let _ = visit_expressions_mut(&mut value, |part| {
+        if let (1.., Expr::CompoundIdentifier(names)) = (depth, part) {
+            names.insert(0, exact(NAME_SUFFIX));
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    value
+}
+
+fn no_column(name: &str) -> Error {
+    if SYSTEM_COLUMNS.contains(&name) {
+        return unsupported(format!("the system column {name}"));
+    }
+    Code::UndefinedColumn.error(format!("column \"{name}\" does not exist"))
+}
+
+fn no_relation(name: &str) -> Error {
+    Code::UndefinedTable.error(format!("missing FROM-clause entry for table \"{name}\""))
+}
+
+struct Names<'a, 'b> {
+    resolver: &'a mut Resolver<'b>,
+    outputs: &'a [Column],
+    /// A subquery is resolved whole as it is entered, and its parts are then passed over.
+    open_queries: usize,
+}
+
+fn flow(outcome: Result<()>) -> ControlFlow<Error> {
+    outcome.map_or_else(ControlFlow::Break, ControlFlow::Continue)
+}
+
+impl VisitorMut for Names<'_, '_> {
+    type Break = Error;
+
+    fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<Error> {
+        self.open_queries += 1;
+        flow(if self.open_queries == 1 { self.resolver.query(query).map(drop) } else { Ok(()) })
+    }
+
+    fn post_visit_query(&mut self, _: &mut Query) -> ControlFlow<Error> {
+        self.open_queries -= 1;
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        if let (0, Expr::CompoundFieldAccess { root, access_chain }) = (self.open_queries, expr) {
+            gather_name(root, access_chain);
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<Error> {
+        let value = match expr {
+            _ if self.open_queries > 0 => return ControlFlow::Continue(()),
+            Expr::Identifier(word) => self.resolver.bare(word, self.outputs),
+            Expr::CompoundIdentifier(words) => self.resolver.qualified(words),
+            Expr::Function(call) => {
+                drop_catalog(&mut call.name);
+                // The binder would answer with DataFusion's.
+                if call.name.to_string().eq_ignore_ascii_case("version") {
+                    return ControlFlow::Break(unsupported("version() in a query on tables"));
+                }
+                return flow(self.whole_rows(&mut call.args));
+            }
+            // Only a cast is later made to cut its text.
+            Expr::TypedString(TypedString {
+                data_type: kind @ (DataType::Varchar(Some(_)) | DataType::Char(Some(_))),
+                value,
+                ..
+            }) => Ok(cast(Expr::Value(value.clone()), kind.clone())),
+            Expr::Cast { data_type, array, .. } => {
+                resolve_type(data_type, std::mem::take(array));
+                return ControlFlow::Continue(());
+            }
+            _ => return ControlFlow::Continue(()),
+        };
+        flow(value.map(|value| *expr = value))
+    }
+}
+
+impl Names<'_, '_> {
+    /// The `t` of `count(t.*)`.
+    fn whole_rows(&self, arguments: &mut FunctionArguments) -> Result<()> {
+        let FunctionArguments::List(list) = arguments else { return Ok(()) };
+        for argument in &mut list.args {
+            if let FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(name)) = argument
+                && let Some(Expr::CompoundIdentifier(first)) =
+                    self.resolver.all_of(name)?.first().map(|column| &column.value)
+            {
+                *name = first[first.len() - 2].clone().into();
+            }
+        }
+        Ok(())
+    }
+}
+
+fn drop_catalog(name: &mut ObjectName) {
+    if name.0.len() == 2 && name.0[0].as_ident().is_some_and(|schema| folded(schema) == "pg_catalog") {
+        name.0.remove(0);
+    }
+}
+
+/// The parser does not know `pg_catalog.int4` or `"int4"`, and the binder passes over the ARRAY of `int ARRAY`.
+fn resolve_type(kind: &mut DataType, is_array: bool) {
+    if let DataType::Custom(name, _) = kind {
+        drop_catalog(name);
+    }
+    if let DataType::Custom(name, modifiers) = kind
+        && let ([ObjectNamePart::Identifier(word)], []) = (&name.0[..], &modifiers[..])
+        && let word = folded(word)
+        && word != "char"
+        && has_type(&word)
+        && let Ok(known) =
+            Parser::new(&PostgreSqlDialect {}).try_with_sql(&word).and_then(|mut own| own.parse_data_type())
+    {
+        *kind = known;
+    }
+    if is_array {
+        *kind = DataType::Array(ArrayElemTypeDef::SquareBracket(kind.clone().into(), None));
+    }
+}
+
+/// The parser reads `t.a[1]` as `t`, `.a` and `[1]`. This makes `t.a` one name, and any later field no name.
+fn gather_name(root: &mut Expr, chain: &mut Vec<AccessExpr>) {
+    if let Expr::Identifier(first) = root {
+        let mut words = vec![first.clone()];
+        while let Some(AccessExpr::Dot(Expr::Identifier(word))) = chain.first() {
+            words.push(word.clone());
+            chain.remove(0);
+        }
+        if words.len() > 1 {
+            *root = Expr::CompoundIdentifier(words);
+        }
+    }
+    for step in chain {
+        if let AccessExpr::Dot(Expr::Identifier(field)) = step {
+            *step = AccessExpr::Dot(text(folded(field)));
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! What a FROM clause brings into sight.
+
+use berth_types::{Code, Result};
+use datafusion::sql::planner::object_name_to_table_reference;
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, Join, JoinConstraint, JoinOperator, ObjectName, TableAlias, TableAliasColumnDef,
+    TableFactor, TableFunctionArgs, TableWithJoins, Value, VisitMut,
+};
+
+use super::scope::{Column, Output, Relation, Resolver, Scope, exact, only, suffixed, unsupported};
+use crate::ast::{binary, call, folded, joined};
+use crate::error;
+
+/// Whose columns a join gives, and whose value a merged column has.
+#[derive(Clone, Copy)]
+enum Kept {
+    Left,
+    Right,
+    Either,
+    OnlyLeft,
+    OnlyRight,
+}
+
+impl Resolver<'_> {
+    pub fn from(&mut self, items: &mut [TableWithJoins]) -> Result<Scope> {
+        let (mut all, outer_scopes) = (Scope::default(), self.scopes.len());
+        for item in items {
+            let own = self.within(&mut all, |resolver| resolver.joins(item, outer_scopes))?;
+            all.extend(own)?;
+        }
+        Ok(all)
+    }
+
+    /// The scopes after the first `outer_scopes` are what stands to the left, which only LATERAL sees.
+    fn joins(&mut self, item: &mut TableWithJoins, outer_scopes: usize) -> Result<Scope> {
+        let mut left = self.relation_in_from(&mut item.relation, outer_scopes)?;
+        for join in &mut item.joins {
+            let right = self
+                .within(&mut left, |resolver| resolver.relation_in_from(&mut join.relation, outer_scopes))?;
+            left = self.not_lateral(outer_scopes, |resolver| resolver.join(left, right, join))?;
+        }
+        Ok(left)
+    }
+
+    fn not_lateral<T>(&mut self, outer_scopes: usize, work: impl FnOnce(&mut Self) -> T) -> T {
+        let to_the_left = self.scopes.split_off(outer_scopes);
+        let outcome = work(self);
+        self.scopes.extend(to_the_left);
+        outcome
+    }
+
+    fn join(&mut self, mut left: Scope, mut right: Scope, join: &mut Join) -> Result<Scope> {
+        use JoinOperator as Is;
+        let (kept, constraint) = match &mut join.join_operator {
+            Is::Join(on) | Is::Inner(on) | Is::Left(on) | Is::LeftOuter(on) | Is::CrossJoin(on) => {
+                (Kept::Left, on)
+            }
+            Is::Right(on) | Is::RightOuter(on) => (Kept::Right, on),
+            Is::FullOuter(on) => (Kept::Either, on),
+            Is::Semi(on) | Is::Anti(on) | Is::LeftSemi(on) | Is::LeftAnti(on) => (Kept::OnlyLeft, on),
+            Is::RightSemi(on) | Is::RightAnti(on) => (Kept::OnlyRight, on),
+            _ => return Err(unsupported("this kind of join")),
+        };
+        let shared: Option<Vec<String>> = match constraint {
+            JoinConstraint::Using(names) => Some(names.iter().map(last_name).collect()),
+            JoinConstraint::Natural => {
+                let names = left.columns.iter().map(|column| column.name.clone());
+                Some(names.filter(|name| right.columns.iter().any(|other| other.name == *name)).collect())
+            }
+            JoinConstraint::On(_) | JoinConstraint::None => None,
+        };
+        let (mut merged, mut equalities) = (Vec::new(), Vec::new());
+        for name in shared.iter().flatten() {
+            let (a, b) = (take(&mut left, name, "left")?, take(&mut right, name, "right")?);
+            equalities.push(binary(a.clone(), BinaryOperator::Eq, b.clone()));
+            let value = match kept {
+                Kept::Left => crate::typing::merged::merged(a, b),
+                Kept::Right => crate::typing::merged::merged(b, a),
+                Kept::OnlyLeft => a,
+                Kept::OnlyRight => b,
+                Kept::Either => call("coalesce", [a, b]),
+            };
+            merged.push(Column { name: name.clone(), value });
+        }
+        let (relations, columns) = (left.relations.len(), left.columns.len());
+        let mut both = left;
+        both.extend(right)?;
+        if shared.is_some() {
+            let condition = joined(equalities, &BinaryOperator::And);
+            *constraint = JoinConstraint::On(condition.unwrap_or(Expr::value(Value::Boolean(true))));
+        } else {
+            self.within(&mut both, |resolver| resolver.expressions(constraint, &[]))?;
+        }
+        match kept {
+            Kept::OnlyLeft => drop((both.relations.drain(relations..), both.columns.drain(columns..))),
+            Kept::OnlyRight => drop((both.relations.drain(..relations), both.columns.drain(..columns))),
+            _ => {}
+        }
+        both.columns.splice(..0, merged);
+        Ok(both)
+    }
+
+    fn relation_in_from(&mut self, relation: &mut TableFactor, outer_scopes: usize) -> Result<Scope> {
+        match relation {
+            TableFactor::Table { name, args: None, alias, .. } => self.table(name, alias),
+            TableFactor::Table { name, args: Some(TableFunctionArgs { args, .. }), alias, .. }
+            | TableFactor::Function { name, args, alias, .. } => {
+                let function = last_name(name);
+                *name = ObjectName::from(vec![function.as_str().into()]);
+                let width = if function == "unnest" { args.len() } else { 1 };
+                self.function(&function, args, width, alias)
+            }
+            TableFactor::UNNEST { array_exprs, alias, .. } => {
+                let width = array_exprs.len();
+                self.function("unnest", array_exprs, width, alias)
+            }
+            TableFactor::Derived { lateral, subquery, alias, .. } => {
+                let in_sight = if *lateral { self.scopes.len() } else { outer_scopes };
+                let outputs = self.not_lateral(in_sight, |resolver| resolver.query(subquery))?;
+                let has_name = alias.is_some();
+                let mut scope = self.named("subquery", outputs, alias)?;
+                scope.relations.retain(|_| has_name);
+                Ok(scope)
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                let mut scope = self.joins(table_with_joins, outer_scopes)?;
+                if let Some(alias) = alias.take() {
+                    rename(scope.columns.iter_mut().map(|column| &mut column.name), &alias)?;
+                    scope.relations =
+                        vec![Relation { name: folded(&alias.name), columns: scope.columns.clone() }];
+                }
+                Ok(scope)
+            }
+            other => Err(unsupported(format!("{other} in FROM"))),
+        }
+    }
+
+    fn table(&mut self, name: &mut ObjectName, alias: &mut Option<TableAlias>) -> Result<Scope> {
+        let (own, is_bare) = (last_name(name), name.0.len() == 1);
+        let outputs = match self.with_queries.iter_mut().rfind(|with| is_bare && with.name == own) {
+            Some(with) => {
+                with.is_read = true;
+                *name = exact(&with.relation).into();
+                with.outputs.clone().ok_or_else(|| {
+                    unsupported(format!(
+                        "reading \"{own}\" before the first term of its WITH query has ended"
+                    ))
+                })?
+            }
+            None => {
+                let reference = object_name_to_table_reference(name.clone(), true).map_err(error)?;
+                let schema = self.tables.get_table_source(reference).map_err(error)?.schema();
+                let names = schema.fields().iter().map(|field| field.name());
+                names.map(|name| Output { name: name.clone(), field: name.clone() }).collect()
+            }
+        };
+        let scope = self.named(&own, outputs, alias)?;
+        // The binder would fold or split the name of a recursive query that reads itself without an alias.
+        let is_plain = is_bare && !own.contains(|letter: char| letter.is_uppercase() || letter == '.');
+        alias.take_if(|alias| is_plain && alias.name.value == last_name(name));
+        Ok(scope)
+    }
+
+    /// Its arguments see what stands to its left, with or without LATERAL.
+    fn function(
+        &mut self,
+        name: &str,
+        arguments: &mut impl VisitMut,
+        width: usize,
+        alias: &mut Option<TableAlias>,
+    ) -> Result<Scope> {
+        self.within(&mut Scope::default(), |resolver| resolver.expressions(arguments, &[]))?;
+        let column = match alias {
+            Some(alias) if width == 1 => folded(&alias.name),
+            _ => name.to_owned(),
+        };
+        let output = |position| Output { name: column.clone(), field: suffixed(&column, position) };
+        let scope = self.named(name, (0..width).map(output).collect(), alias)?;
+        let fields =
+            scope.fields.iter().map(|field| TableAliasColumnDef { name: exact(field), data_type: None });
+        alias.as_mut().expect("it has just been named").columns = fields.collect();
+        Ok(scope)
+    }
+
+    /// The scope of one relation. Its alias becomes the binder's name for it.
+    fn named(
+        &mut self,
+        own: &str,
+        mut outputs: Vec<Output>,
+        alias: &mut Option<TableAlias>,
+    ) -> Result<Scope> {
+        let name = alias.as_ref().map_or(own.to_owned(), |alias| folded(&alias.name));
+        if let Some(alias) = alias {
+            rename(outputs.iter_mut().map(|output| &mut output.name), alias)?;
+        }
+        let relation = exact(self.name_relation(&name));
+        let column = |output: &Output| Column {
+            name: output.name.clone(),
+            value: Expr::CompoundIdentifier(vec![relation.clone(), exact(&output.field)]),
+        };
+        let columns: Vec<Column> = outputs.iter().map(column).collect();
+        *alias = Some(TableAlias { explicit: true, name: relation, columns: Vec::new(), at: None });
+        Ok(Scope {
+            relations: vec![Relation { name, columns: columns.clone() }],
+            columns,
+            fields: outputs.into_iter().map(|output| output.field).collect(),
+        })
+    }
+}
+
+/// Gives the first columns the names that an alias lists.
+pub fn rename<'a>(names: impl ExactSizeIterator<Item = &'a mut String>, alias: &TableAlias) -> Result<()> {
+    if alias.columns.len() > names.len() {
+        let (table, available, given) = (folded(&alias.name), names.len(), alias.columns.len());
+        return Err(Code::InvalidStatement.error(format!(
+            "table \"{table}\" has {available} columns available but {given} columns specified"
+        )));
+    }
+    names.zip(&alias.columns).for_each(|(name, given)| *name = folded(&given.name));
+    Ok(())
+}
+
+/// Takes a column that a join merges out of one side.
+fn take(side: &mut Scope, name: &str, which: &str) -> Result<Expr> {
+    let Some(column) = only(&side.columns, name)?.cloned() else {
+        let message = format!("column \"{name}\" specified in USING clause does not exist in {which} table");
+        return Err(Code::UndefinedColumn.error(message));
+    };
+    side.columns.retain(|other| other.name != name);
+    Ok(column.value)
+}
+
+fn last_name(name: &ObjectName) -> String {
+    name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default()
+}

@@ -1,0 +1,126 @@
+//! What names mean at one place in a statement.
+
+use berth_types::{Code, Error, Result};
+use datafusion::logical_expr::planner::ContextProvider;
+use datafusion::sql::sqlparser::ast::{Expr, Ident};
+
+use crate::suffix::NAME_SUFFIX;
+
+pub struct Resolver<'a> {
+    pub tables: &'a dyn ContextProvider,
+    /// From the outermost query's to the innermost.
+    pub scopes: Vec<Scope>,
+    /// The binder's names for the relations of all open queries, whether they are in sight or not.
+    pub relation_names: Vec<String>,
+    pub with_queries: Vec<WithQuery>,
+}
+
+/// What a FROM clause, or a part of one, brings into sight.
+#[derive(Default)]
+pub struct Scope {
+    pub relations: Vec<Relation>,
+    /// What a bare name can mean, and `*` does.
+    pub columns: Vec<Column>,
+    /// The binder's names for all columns, with those that a join or an alias hides.
+    pub fields: Vec<String>,
+}
+
+pub struct Relation {
+    pub name: String,
+    pub columns: Vec<Column>,
+}
+
+#[derive(Clone)]
+pub struct Column {
+    pub name: String,
+    /// A `relation.field`, or an expression of those that a join has merged.
+    pub value: Expr,
+}
+
+/// A column of a query's result.
+#[derive(Clone)]
+pub struct Output {
+    pub name: String,
+    /// The binder's name for it.
+    pub field: String,
+}
+
+pub struct WithQuery {
+    pub name: String,
+    /// The binder's name for it.
+    pub relation: String,
+    /// `None` until they are known. Only under RECURSIVE is it in sight before that.
+    pub outputs: Option<Vec<Output>>,
+    pub is_read: bool,
+}
+
+impl<'a> Resolver<'a> {
+    pub fn new(tables: &'a dyn ContextProvider) -> Resolver<'a> {
+        Resolver { tables, scopes: Vec::new(), relation_names: Vec::new(), with_queries: Vec::new() }
+    }
+
+    /// Runs `work` with `scope` as the innermost.
+    pub fn within<T>(&mut self, scope: &mut Scope, work: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.scopes.push(std::mem::take(scope));
+        let outcome = work(self);
+        *scope = self.scopes.pop().expect("it was pushed above");
+        outcome
+    }
+
+    /// The binder's name for a new relation. It depends only on the queries around, so that two copies of a
+    /// subquery stay equal.
+    pub fn name_relation(&mut self, name: &str) -> String {
+        let is_taken = self.relation_names.iter().any(|taken| taken == name);
+        let name = if is_taken { suffixed(name, self.relation_names.len()) } else { name.to_owned() };
+        self.relation_names.push(name.clone());
+        name
+    }
+}
+
+impl Scope {
+    /// Adds what stands beside it in a FROM clause.
+    pub fn extend(&mut self, other: Scope) -> Result<()> {
+        if let Some(twice) = other.relations.iter().find(|relation| self.relation(&relation.name).is_some()) {
+            let message = format!("table name \"{}\" specified more than once", twice.name);
+            return Err(Code::DuplicateAlias.error(message));
+        }
+        self.relations.extend(other.relations);
+        self.columns.extend(other.columns);
+        self.fields.extend(other.fields);
+        Ok(())
+    }
+
+    pub fn relation(&self, name: &str) -> Option<&Relation> {
+        self.relations.iter().find(|relation| relation.name == name)
+    }
+}
+
+/// The one of `columns` that has this name.
+pub fn only<'a>(columns: &'a [Column], name: &str) -> Result<Option<&'a Column>> {
+    let mut named = columns.iter().filter(|column| column.name == name);
+    match (named.next(), named.next()) {
+        (only, None) => Ok(only),
+        _ => Err(ambiguous(name)),
+    }
+}
+
+pub fn ambiguous(name: &str) -> Error {
+    Code::AmbiguousColumn.error(format!("column reference \"{name}\" is ambiguous"))
+}
+
+pub fn unsupported(feature: impl std::fmt::Display) -> Error {
+    Code::Unsupported.error(format!("not supported: {feature}"))
+}
+
+pub fn suffixed(name: &str, number: usize) -> String {
+    format!("{name}{NAME_SUFFIX}{number}")
+}
+
+/// The name that the client sees.
+pub fn column_name(field: &str) -> &str {
+    field.split(NAME_SUFFIX).next().unwrap_or(field)
+}
+
+pub fn exact(name: impl Into<String>) -> Ident {
+    Ident::with_quote('"', name)
+}

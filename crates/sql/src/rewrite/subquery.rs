@@ -1,0 +1,364 @@
+//! Keeps subqueries from DataFusion's optimiser, except the simple ones that it turns into joins well.
+//!
+//! It refuses many of the others, and loses the columns of some. So each becomes a call of a function whose
+//! arguments are the outer values that it uses, and is optimised by itself with placeholders for them.
+//! `import::subquery` then makes a join of the call.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, JoinType, Result, not_impl_err, plan_err};
+use datafusion::logical_expr::expr::Placeholder;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::{merge_schema, split_conjunction};
+use datafusion::logical_expr::{
+    BinaryExpr, ColumnarValue, Expr, ExprSchemable, Join, LogicalPlan, LogicalPlanBuilder, Operator,
+    ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
+};
+use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
+
+use super::lateral::Lateral;
+use crate::session::{SESSION, analyse};
+
+/// DataFusion's checks of a plan take time that doubles with each subquery inside another.
+const SHOWN_NESTING_MAX: usize = 3;
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct SubqueryCall {
+    /// Optimised. Placeholder `$n` is the call's argument number `n`, from one.
+    pub plan: LogicalPlan,
+    /// Whether it asks if there is a row, or for the value of the only one.
+    pub is_exists: bool,
+    kinds: Vec<DataType>,
+    name: String,
+    signature: Signature,
+}
+
+pub struct Hider<'a> {
+    optimise: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>,
+    calls: Cell<usize>,
+}
+
+impl SubqueryCall {
+    pub fn of(expr: &Expr) -> Option<(&SubqueryCall, &[Expr])> {
+        let Expr::ScalarFunction(call) = expr else { return None };
+        Some((call.func.inner().downcast_ref()?, &call.args))
+    }
+}
+
+impl<'a> Hider<'a> {
+    pub fn new(optimise: &'a dyn Fn(LogicalPlan) -> Result<LogicalPlan>) -> Hider<'a> {
+        Hider { optimise, calls: Cell::new(0) }
+    }
+
+    /// Works from the inside out, so that a reference past a subquery has become an argument within it.
+    pub fn hide(&self, plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+        match plan {
+            // DataFusion runs it whole, with its subqueries.
+            LogicalPlan::RecursiveQuery(_) => return Ok(Transformed::no(plan)),
+            LogicalPlan::Values(_) if has_subquery(&plan)? => {
+                return not_impl_err!("a subquery in these VALUES; write UNION ALL");
+            }
+            LogicalPlan::Aggregate(node) if node.aggr_expr.iter().any(belongs_to_outer_query) => {
+                return not_impl_err!(
+                    "an aggregate of only an outer query's columns; compute it in that query"
+                );
+            }
+            _ => {}
+        }
+        let plan = plan.map_children(|input| self.hide(input))?.data;
+        if let LogicalPlan::Join(join) = &plan
+            && let Some(subquery) = lateral_subquery(join)?
+        {
+            let mut arguments = Vec::new();
+            let schema = coerced_schema(&[&join.left])?;
+            let subquery = (self.optimise)(with_placeholders(subquery, &schema, &mut arguments)?)?;
+            let added = subquery.schema().clone();
+            let call = self.call_of(subquery, true, arguments, &schema)?;
+            return Lateral::plan(join.left.as_ref().clone(), call, join.join_type, &added)
+                .map(Transformed::yes);
+        }
+        if !has_subquery(&plan)? {
+            return Ok(Transformed::yes(plan));
+        }
+        let plan = plan.map_subqueries(|subquery| self.hide(subquery))?.data;
+        let (schema, names) = (coerced_schema(&plan.inputs())?, NamePreserver::new(&plan));
+        let place = plan.clone();
+        let hidden = plan.map_expressions(|expr| {
+            let name = names.save(&expr);
+            let hidden = expr.transform_up(|part| self.call(part, &place, &schema))?;
+            Ok(hidden.update_data(|expr| name.restore(expr)))
+        })?;
+        Ok(Transformed::yes(hidden.data))
+    }
+
+    fn call(&self, expr: Expr, place: &LogicalPlan, schema: &DFSchema) -> Result<Transformed<Expr>> {
+        let (subquery, tested, negated) = match &expr {
+            Expr::ScalarSubquery(subquery) => (subquery, None, false),
+            Expr::Exists(exists) => (&exists.subquery, None, exists.negated),
+            Expr::InSubquery(among) => (&among.subquery, Some(among.expr.as_ref()), among.negated),
+            _ => return Ok(Transformed::no(expr)),
+        };
+        let is_exists = !matches!(expr, Expr::ScalarSubquery(_));
+        if (!is_exists || tested.is_some()) && subquery.subquery.schema().fields().len() != 1 {
+            return plan_err!("a subquery that is used as a value must give exactly one column");
+        }
+        let is_simple = match (is_exists, place) {
+            // DataFusion's join would compare them field by field.
+            _ if tested.is_some()
+                && matches!(
+                    subquery.subquery.schema().field(0).data_type(),
+                    DataType::Interval(_) | DataType::Duration(_)
+                ) =>
+            {
+                false
+            }
+            // Under an OR, DataFusion's join can take a column without a table's name twice.
+            (true, LogicalPlan::Filter(filter)) if tested.is_some() => {
+                !is_correlated(&subquery.subquery)?
+                    && (subquery.subquery.schema().qualified_field(0).0.is_some()
+                        || split_conjunction(&filter.predicate).contains(&&expr))
+            }
+            (true, LogicalPlan::Filter(_)) => is_simple_test(&subquery.subquery, schema)?,
+            (false, LogicalPlan::Filter(_)) => is_simple_aggregate(&subquery.subquery, schema)?,
+            _ => false,
+        };
+        if is_simple
+            && nesting(&subquery.subquery)? < SHOWN_NESTING_MAX
+            && !tested.is_some_and(|tested| tested.contains_outer() || tested.column_refs().is_empty())
+        {
+            return Ok(Transformed::no(expr));
+        }
+        let mut arguments = Vec::new();
+        let mut plan = with_placeholders(subquery.subquery.as_ref().clone(), schema, &mut arguments)?;
+        if let Some(tested) = tested {
+            // Only true or false: `membership` has dealt with NULLs.
+            let member = Expr::from(plan.schema().qualified_field(0));
+            let is_tested = member.eq(placeholder(tested.clone(), schema, &mut arguments)?);
+            plan = LogicalPlanBuilder::from(plan).filter(is_tested)?.build()?;
+        }
+        let call = self.call_of((self.optimise)(plan)?, is_exists, arguments, schema)?;
+        Ok(Transformed::yes(if negated { !call } else { call }))
+    }
+
+    fn call_of(
+        &self,
+        plan: LogicalPlan,
+        is_exists: bool,
+        arguments: Vec<Expr>,
+        schema: &DFSchema,
+    ) -> Result<Expr> {
+        let kinds = arguments.iter().map(|argument| final_type(argument, schema)).collect::<Result<_>>()?;
+        let call = SubqueryCall {
+            plan,
+            is_exists,
+            name: format!("subquery_{}", self.calls.replace(self.calls.get() + 1)),
+            signature: match arguments.is_empty() {
+                true => Signature::nullary(Volatility::Stable),
+                false => Signature::user_defined(Volatility::Stable),
+            },
+            kinds,
+        };
+        Ok(ScalarUDF::from(call).call(arguments))
+    }
+}
+
+/// As `max(o.v)` in `SELECT (SELECT max(o.v)) FROM o`, which is of all rows of `o`.
+fn belongs_to_outer_query(call: &Expr) -> bool {
+    call.contains_outer() && !call.any_column_refs()
+}
+
+/// Arguments need their final types, and a union or a CASE has that only after coercion.
+fn coerced_schema(inputs: &[&LogicalPlan]) -> Result<DFSchema> {
+    let coerce = |input: &&LogicalPlan| analyse((*input).clone(), SESSION.config_options());
+    let inputs = inputs.iter().map(coerce).collect::<Result<Vec<_>>>()?;
+    Ok(merge_schema(&inputs.iter().collect::<Vec<_>>()))
+}
+
+fn has_subquery(plan: &LogicalPlan) -> Result<bool> {
+    Ok(plan.apply_subqueries(|_| Ok(TreeNodeRecursion::Stop))? == TreeNodeRecursion::Stop)
+}
+
+/// How many subqueries stand inside one another in it, apart from hidden ones.
+pub fn nesting(plan: &LogicalPlan) -> Result<usize> {
+    let mut deepest = 0;
+    plan.apply(|operator| {
+        operator.apply_subqueries(|subquery| {
+            deepest = deepest.max(1 + nesting(subquery)?);
+            Ok(TreeNodeRecursion::Continue)
+        })
+    })?;
+    Ok(deepest)
+}
+
+fn with_placeholders(plan: LogicalPlan, outer: &DFSchema, arguments: &mut Vec<Expr>) -> Result<LogicalPlan> {
+    let replaced = plan.transform_down(|part| {
+        // The references in a LATERAL subquery are to what stands beside it.
+        if matches!(part, LogicalPlan::Subquery(_)) {
+            return Ok(Transformed::new(part, false, TreeNodeRecursion::Jump));
+        }
+        let names = NamePreserver::new(&part);
+        part.map_expressions(|expr| {
+            let name = names.save(&expr);
+            let replaced = expr.transform_up(|part| match part {
+                Expr::OuterReferenceColumn(_, name) if outer.has_column(&name) => {
+                    placeholder(Expr::Column(name), outer, arguments).map(Transformed::yes)
+                }
+                Expr::OuterReferenceColumn(..) => placeholder(part, outer, arguments).map(Transformed::yes),
+                _ if is_mistyped(&part) => not_impl_err!(
+                    "a nested subquery that refers to a UNION or CASE of mixed types further out; cast them to one type"
+                ),
+                other => Ok(Transformed::no(other)),
+            })?;
+            Ok(replaced.update_data(|expr| name.restore(expr)))
+        })
+    });
+    replaced.data()
+}
+
+/// A call is planned before the queries around it, with the types that their columns claimed when bound.
+fn is_mistyped(expr: &Expr) -> bool {
+    let Some((call, arguments)) = SubqueryCall::of(expr) else { return false };
+    arguments.iter().zip(&call.kinds).any(|(argument, kind)| {
+        let has_outer = argument.exists(|part| Ok(matches!(part, Expr::Placeholder(_)))).unwrap_or(false);
+        has_outer && final_type(argument, &DFSchema::empty()).is_ok_and(|now| now != *kind)
+    })
+}
+
+fn final_type(expr: &Expr, schema: &DFSchema) -> Result<DataType> {
+    expr.clone().rewrite(&mut TypeCoercionRewriter::new(schema))?.data.get_type(schema)
+}
+
+fn placeholder(argument: Expr, outer: &DFSchema, arguments: &mut Vec<Expr>) -> Result<Expr> {
+    let field = Arc::new(Field::new("", final_type(&argument, outer)?, true));
+    let position = arguments.iter().position(|other| *other == argument).unwrap_or_else(|| {
+        arguments.push(argument);
+        arguments.len() - 1
+    });
+    Ok(Expr::Placeholder(Placeholder::new_with_field(format!("${}", position + 1), Some(field))))
+}
+
+/// Whether it is uncorrelated but for the WHERE of its outermost SELECT.
+fn is_simple_test(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
+    match plan {
+        LogicalPlan::Projection(projection) if !plan.contains_outer_reference() => {
+            // DataFusion adds the correlated columns to this projection, where a name may not come twice.
+            let input = projection.input.schema();
+            let hides = |(table, field): (Option<_>, &Arc<Field>)| {
+                table.is_none() && input.has_column_with_unqualified_name(field.name())
+            };
+            Ok(!projection.schema.iter().any(hides)
+                && is_simple_filter(&projection.input, |condition| refers_only_to(condition, outer))?)
+        }
+        _ => Ok(!is_correlated(plan)?),
+    }
+}
+
+/// Whether it is `SELECT f(aggregates) FROM ... WHERE column = outer column AND ...`, and is NULL over no rows.
+fn is_simple_aggregate(plan: &LogicalPlan, outer: &DFSchema) -> Result<bool> {
+    let LogicalPlan::Projection(projection) = plan else { return Ok(false) };
+    let LogicalPlan::Aggregate(aggregate) = projection.input.as_ref() else { return Ok(false) };
+    let is_null_if_empty = |call: &Expr| matches!(call, Expr::AggregateFunction(call) if matches!(call.func.name(), "min" | "max" | "sum" | "avg"));
+    let is_key = |condition: &Expr| {
+        let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq, right }) = condition else { return false };
+        let sides = [(left.as_ref(), right.as_ref()), (right, left)];
+        sides.iter().any(|pair| matches!(pair, (Expr::Column(_), Expr::OuterReferenceColumn(..))))
+            && refers_only_to(condition, outer)
+    };
+    Ok(aggregate.group_expr.is_empty()
+        && aggregate.aggr_expr.iter().all(is_null_if_empty)
+        && !plan.contains_outer_reference()
+        && !projection.input.contains_outer_reference()
+        && !projection.expr.iter().any(has_call)
+        && is_correlated(&aggregate.input)?
+        && is_simple_filter(&aggregate.input, is_key)?)
+}
+
+fn is_simple_filter(plan: &LogicalPlan, is_simple: impl Fn(&Expr) -> bool) -> Result<bool> {
+    let LogicalPlan::Filter(filter) = plan else { return Ok(!is_correlated(plan)?) };
+    let mut correlated =
+        split_conjunction(&filter.predicate).into_iter().filter(|part| part.contains_outer());
+    // DataFusion gives all the columns of such conditions one table name, and then cannot tell like names apart.
+    let is_clear = |column: &&Column| filter.input.schema().field_with_unqualified_name(&column.name).is_ok();
+    Ok(correlated.all(|part| is_simple(part) && part.column_refs().iter().all(is_clear))
+        && !is_correlated(&filter.input)?)
+}
+
+fn refers_only_to(condition: &Expr, outer: &DFSchema) -> bool {
+    let is_other = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(field, name) if !has_as_bound(outer, name, field));
+    !has_call(condition)
+        && !condition.is_volatile()
+        && condition.exists(|part| Ok(is_other(part))).is_ok_and(|found| !found)
+}
+
+/// DataFusion would go on using the type that the reference was bound with.
+fn has_as_bound(outer: &DFSchema, name: &Column, bound: &Field) -> bool {
+    outer.qualified_field_from_column(name).is_ok_and(|(_, field)| field.data_type() == bound.data_type())
+}
+
+/// Whether it holds a subquery, hidden or not.
+pub fn has_call(expr: &Expr) -> bool {
+    let is_one = |part: &Expr| {
+        matches!(part, Expr::ScalarSubquery(_) | Expr::Exists(_) | Expr::InSubquery(_))
+            || SubqueryCall::of(part).is_some()
+    };
+    expr.exists(|part| Ok(is_one(part))).unwrap_or(true)
+}
+
+pub fn is_correlated(plan: &LogicalPlan) -> Result<bool> {
+    plan.exists(|part| Ok(part.contains_outer_reference()))
+}
+
+impl ScalarUDFImpl for SubqueryCall {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    /// Before coercion an argument may still claim another type.
+    fn coerce_types(&self, _: &[DataType]) -> Result<Vec<DataType>> {
+        Ok(self.kinds.clone())
+    }
+
+    fn return_type(&self, _: &[DataType]) -> Result<DataType> {
+        Ok(if self.is_exists { DataType::Boolean } else { self.plan.schema().field(0).data_type().clone() })
+    }
+
+    /// Constant folding tries this, and leaves the call alone when it fails.
+    fn invoke_with_args(&self, _: ScalarFunctionArgs) -> Result<ColumnarValue> {
+        not_impl_err!("a subquery in this place")
+    }
+}
+
+/// The right side of a join with a LATERAL subquery, filtered by the join's condition.
+fn lateral_subquery(join: &Join) -> Result<Option<LogicalPlan>> {
+    let (inner, alias) = match join.right.as_ref() {
+        LogicalPlan::SubqueryAlias(aliased) => (aliased.input.as_ref(), Some(aliased.alias.clone())),
+        other => (other, None),
+    };
+    let is_plain = matches!(join.join_type, JoinType::Inner | JoinType::Left)
+        && join.on.is_empty()
+        && !join.filter.as_ref().is_some_and(has_call);
+    let (LogicalPlan::Subquery(inner), true) = (inner, is_plain) else { return Ok(None) };
+    let mut rows = LogicalPlanBuilder::from(inner.subquery.clone());
+    if let Some(alias) = alias {
+        rows = rows.alias(alias)?;
+    }
+    if let Some(condition) = join.filter.clone() {
+        let from_inside = condition.transform_up(|part| match &part {
+            Expr::Column(name)
+                if let Ok((_, field)) = join.left.schema().qualified_field_from_column(name) =>
+            {
+                Ok(Transformed::yes(Expr::OuterReferenceColumn(field.clone(), name.clone())))
+            }
+            _ => Ok(Transformed::no(part)),
+        });
+        rows = rows.filter(from_inside.data()?)?;
+    }
+    rows.build().map(Some)
+}

@@ -1,0 +1,90 @@
+//! Casts that Arrow would do otherwise: it truncates to an integer, and reads and prints text in its own way.
+
+use arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::{DFSchema, not_impl_err};
+use datafusion::error::Result;
+use datafusion::functions::math::expr_fn::round;
+use datafusion::logical_expr::{Cast, Expr, ExprSchemable, lit};
+use datafusion::scalar::ScalarValue;
+
+use crate::functions::datetime::intervals::{DURATION, IN_DAYS};
+use crate::functions::number::arithmetic::Arithmetic;
+use crate::functions::number::digits::TO_DECIMAL;
+use crate::functions::text::print::AS_TEXT;
+use crate::functions::text::reading::{self, WIDE_NUMBER};
+use crate::functions::text::{array_text, bytea};
+use crate::literals::Zone;
+
+pub(crate) fn checked(value: Expr, field: FieldRef, schema: &DFSchema) -> Result<Expr> {
+    let to = field.data_type();
+    if matches!(to, DataType::Decimal128(..)) && value.get_type(schema)?.is_floating() {
+        return Ok(TO_DECIMAL.call(vec![value, lit(ScalarValue::try_from(to)?)]));
+    }
+    match prepared(value, to, None, schema)? {
+        Expr::Literal(read, None) if read.data_type() == *to && field.metadata().is_empty() => Ok(lit(read)),
+        value => Ok(Expr::Cast(Cast { expr: Box::new(value), field })),
+    }
+}
+
+/// A value that Arrow casts to what PostgreSQL would make of `value`. Text is read in the `session`'s zone, or in UTC.
+pub(crate) fn prepared(
+    value: Expr,
+    to: &DataType,
+    session: Option<&Zone>,
+    schema: &DFSchema,
+) -> Result<Expr> {
+    let value = match value {
+        Expr::ScalarFunction(mut call) if call.name() == WIDE_NUMBER.name && to.is_floating() => {
+            call.args.swap_remove(0)
+        }
+        other => reading::relative(&other, to).unwrap_or(other),
+    };
+    let from = value.get_type(schema)?;
+    Ok(match (&from, to) {
+        (DataType::Decimal128(_, 1..), _) if to.is_integer() => rounded(value, 0),
+        (DataType::Decimal128(_, places), DataType::Decimal128(_, fewer)) if fewer < places => {
+            rounded(value, *fewer)
+        }
+        _ if from.is_floating() && to.is_integer() => {
+            Arithmetic::RoundToEven.call(vec![value.cast_to(&DataType::Float64, schema)?])
+        }
+        _ if to.is_string()
+            && let Some(taken) = (AS_TEXT.takes)(std::slice::from_ref(&from)) =>
+        {
+            AS_TEXT.call(vec![value.cast_to(&taken[0], schema)?])
+        }
+        (DataType::Duration(_), DataType::Interval(_)) => {
+            IN_DAYS.call(vec![value.cast_to(&DURATION, schema)?])
+        }
+        _ if from.is_string() && to.is_binary() => {
+            bytea::FROM_TEXT.call(vec![value.cast_to(&DataType::Utf8View, schema)?])
+        }
+        // Arrow would give a number's bytes in memory, and those of an item's text.
+        _ if from.is_numeric() && to.is_binary() => return not_impl_err!("a cast of a number to bytea"),
+        (_, DataType::List(item)) if from.is_string() && item.data_type().is_binary() => {
+            return not_impl_err!("text as an array of bytea");
+        }
+        (_, DataType::List(_)) if from.is_string() => reading::read(array(&value)?, to, session, schema)?,
+        _ => reading::read(value, to, session, schema)?,
+    })
+}
+
+/// A cast would round too, but DataFusion takes it out of a comparison with a constant.
+fn rounded(decimal: Expr, places: i8) -> Expr {
+    round(vec![decimal, lit(i32::from(places))])
+}
+
+/// The items of `'{a,b}'`, all of which Arrow would take for one.
+fn array(text: &Expr) -> Result<Expr> {
+    let items = match text.as_literal().and_then(ScalarValue::try_as_str) {
+        Some(None) => return Ok(lit(ScalarValue::Null)),
+        text => text.flatten().and_then(array_text::items),
+    };
+    let Some(items) = items else {
+        return not_impl_err!("text as an array, but for a constant such as '{{a,b}}'; use string_to_array");
+    };
+    let item =
+        |item: Option<Vec<u8>>| ScalarValue::Utf8(item.map(|item| String::from_utf8_lossy(&item).into()));
+    let items: Vec<_> = items.into_iter().map(item).collect();
+    Ok(lit(ScalarValue::List(ScalarValue::new_list_nullable(&items, &DataType::Utf8))))
+}

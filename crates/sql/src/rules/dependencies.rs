@@ -1,0 +1,97 @@
+//! Makes DataFusion forget which columns it believes to determine others.
+//!
+//! Our tables have no unique keys, so it learns that only from GROUP BY, and learns it wrong: a key of a
+//! grouped subquery is taken to determine all the columns of any later aggregate, whatever was joined in
+//! between, and to stay unique under an outer join. On that word it adds and drops keys of groups and sorts.
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{DFSchemaRef, FunctionalDependencies};
+use datafusion::error::Result;
+use datafusion::logical_expr::planner::{
+    PlannedRelation, RelationPlanner, RelationPlannerContext, RelationPlanning,
+};
+use datafusion::logical_expr::{Distinct, LogicalPlan, Projection};
+use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
+use datafusion::sql::sqlparser::ast::TableFactor;
+
+use crate::search::any_operator;
+
+/// The optimiser's rules that act on dependencies. Other rules rebuild them, so [`Forget`] goes before each.
+pub(crate) const BELIEVERS: [&str; 4] =
+    ["replace_distinct_aggregate", "eliminate_join", "eliminate_duplicated_expr", "optimize_projections"];
+
+#[derive(Debug)]
+pub(crate) struct Forget;
+
+thread_local! {
+    /// Set for the moment between asking the binder for a relation and its asking us in turn.
+    static IS_OWN_CALL: Cell<bool> = const { Cell::new(false) };
+}
+
+impl RelationPlanner for Forget {
+    fn plan_relation(
+        &self,
+        relation: TableFactor,
+        binder: &mut dyn RelationPlannerContext,
+    ) -> Result<RelationPlanning> {
+        if IS_OWN_CALL.take() || !matches!(relation, TableFactor::Table { .. } | TableFactor::Derived { .. })
+        {
+            return Ok(RelationPlanning::Original(Box::new(relation)));
+        }
+        IS_OWN_CALL.set(true);
+        let mut plan = binder.plan(relation)?;
+        if believes(&plan) && own_schema(&mut plan).is_none() {
+            let schema = plan.schema().clone();
+            plan = LogicalPlan::Projection(Projection::new_from_schema(Arc::new(plan), schema));
+        }
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(forget(plan)?.data, None))))
+    }
+}
+
+impl OptimizerRule for Forget {
+    fn name(&self) -> &str {
+        "forget_dependencies"
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        if !any_operator(&plan, |node| Ok(believes(node)))? {
+            return Ok(Transformed::no(plan));
+        }
+        // It is no reason for another round of all the rules.
+        Ok(Transformed::no(plan.transform_up_with_subqueries(forget)?.data))
+    }
+}
+
+fn believes(plan: &LogicalPlan) -> bool {
+    !plan.schema().functional_dependencies().is_empty()
+}
+
+fn forget(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if believes(&plan)
+        && let Some(schema) = own_schema(&mut plan)
+    {
+        *schema =
+            schema.as_ref().clone().with_functional_dependencies(FunctionalDependencies::empty())?.into();
+        return Ok(Transformed::yes(plan));
+    }
+    Ok(Transformed::no(plan))
+}
+
+/// Other operators show their input's schema, or one without dependencies.
+fn own_schema(plan: &mut LogicalPlan) -> Option<&mut DFSchemaRef> {
+    match plan {
+        LogicalPlan::Aggregate(node) => Some(&mut node.schema),
+        LogicalPlan::Distinct(Distinct::On(node)) => Some(&mut node.schema),
+        LogicalPlan::EmptyRelation(node) => Some(&mut node.schema),
+        LogicalPlan::Join(node) => Some(&mut node.schema),
+        LogicalPlan::Projection(node) => Some(&mut node.schema),
+        LogicalPlan::SubqueryAlias(node) => Some(&mut node.schema),
+        LogicalPlan::Union(node) => Some(&mut node.schema),
+        LogicalPlan::Unnest(node) => Some(&mut node.schema),
+        LogicalPlan::Window(node) => Some(&mut node.schema),
+        _ => None,
+    }
+}

@@ -1,0 +1,199 @@
+//! DataFusion's optimiser, with its rules kept from the plans on which they would change an answer.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{JoinType, NullEquality, ScalarValue};
+use datafusion::error::Result;
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projection, binary_expr, cast};
+use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
+
+use super::dependencies::{BELIEVERS, Forget};
+use super::guards;
+use crate::functions::datetime::time::CompareAsDates;
+use crate::search::{any_expression, any_operator, rewrite_node};
+
+type Rule = Arc<dyn OptimizerRule + Send + Sync>;
+type Rewrite<'a> = &'a dyn Fn(LogicalPlan) -> Result<Transformed<LogicalPlan>>;
+/// Gets one node, and the rule to call on it if it sees fit.
+type Guard = fn(LogicalPlan, Rewrite) -> Result<Transformed<LogicalPlan>>;
+
+pub(crate) fn rules() -> Vec<Rule> {
+    let mut rules: Vec<Rule> = Vec::new();
+    for rule in Optimizer::new().rules {
+        if BELIEVERS.contains(&rule.name()) {
+            rules.push(Arc::new(Forget));
+        }
+        let guard: Guard = match rule.name() {
+            "simplify_expressions" => keep_lists_apart,
+            "extract_equijoin_predicate" => keep_null_safe_keys_out,
+            "eliminate_cross_join" => keep_wide_keys,
+            "single_distinct_aggregation_to_group_by" => keep_types,
+            "common_sub_expression_eliminate" => keep_zones_apart,
+            "eliminate_join" => keep_marks_named,
+            "push_down_filter" => {
+                rules.push(Arc::new(CompareAsDates));
+                |plan, rewrite| stay_above_totals(guards::across_filters(plan)?, rewrite)
+            }
+            _ => {
+                rules.push(rule);
+                continue;
+            }
+        };
+        rules.push(Arc::new(Guarded { rule, guard }));
+    }
+    rules
+}
+
+#[derive(Debug)]
+struct Guarded {
+    rule: Rule,
+    guard: Guard,
+}
+
+impl OptimizerRule for Guarded {
+    fn name(&self) -> &str {
+        self.rule.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.rule.apply_order()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        (self.guard)(plan, &|plan| self.rule.rewrite(plan, config))
+    }
+}
+
+/// A condition that names no column would move below an aggregate that gives a row even for no input.
+fn stay_above_totals(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    fn filters_totals(plan: &LogicalPlan) -> bool {
+        let LogicalPlan::Filter(filter) = plan else { return false };
+        match filter.input.as_ref() {
+            LogicalPlan::Aggregate(totals) => matches!(totals.group_expr[..], [] | [Expr::GroupingSet(_)]),
+            other => filters_totals(other),
+        }
+    }
+    if filters_totals(&plan) { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
+/// Whether NULLs match is one flag for all the keys of a join, and later rules add keys and merge joins
+/// without a look at it. So `IS NOT DISTINCT FROM` stays a condition, and our planner makes the key.
+fn keep_null_safe_keys_out(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Join(join) = &plan else { return Ok(Transformed::no(plan)) };
+    let mut conditions = join.filter.iter().flat_map(split_conjunction);
+    let is_null_safe = join.null_equality == NullEquality::NullEqualsNull
+        || conditions
+            .any(|c| matches!(c, Expr::BinaryExpr(BinaryExpr { op: Operator::IsNotDistinctFrom, .. })));
+    if is_null_safe { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
+/// The rule takes a run of joins apart, and drops any key that fits none of the joins that it builds, as
+/// `a.k = b.x + c.y` may not. It is given the whole plan.
+fn keep_wide_keys(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let is_wide = |(left, right): &(Expr, Expr)| left.column_refs().len() + right.column_refs().len() > 2;
+    let has_wide_key =
+        |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Join(join) if join.on.iter().any(is_wide)));
+    if any_operator(&plan, has_wide_key)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
+/// A mark takes its table's name from the columns of the side that is asked about, and the rule may take the
+/// last of them away with an outer join. It is given the whole plan.
+fn keep_marks_named(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let is_outer =
+        |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Join(join) if join.join_type.is_outer()));
+    let marks_outer_join = |node: &LogicalPlan| match node {
+        LogicalPlan::Join(join) if join.join_type == JoinType::LeftMark => join.right.exists(is_outer),
+        _ => Ok(false),
+    };
+    if any_operator(&plan, marks_outer_join)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
+/// A constant timestamp is held equal to the same one with a zone, so the rule would compute `f(a)` and give it
+/// for `f(b)` too. It is given the whole plan.
+fn keep_zones_apart(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let has_twins = |node: &LogicalPlan| {
+        let has_zone = RefCell::new(HashMap::new());
+        any_expression(node, |part| match part {
+            Expr::Literal(ScalarValue::TimestampMicrosecond(instant, zone), _) => {
+                *has_zone.borrow_mut().entry(*instant).or_insert(zone.is_some()) != zone.is_some()
+            }
+            _ => false,
+        })
+    };
+    if any_operator(&plan, has_twins)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
+}
+
+/// The rule puts one sum on top of another, which widens a decimal a second time.
+fn keep_types(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    let schema = plan.schema().clone();
+    let rewritten = rewrite(plan)?;
+    if !rewritten.transformed {
+        return Ok(rewritten);
+    }
+    rewritten.map_data(|plan| {
+        let LogicalPlan::Projection(projection) = plan else { return Ok(plan) };
+        let columns = projection.expr.into_iter().zip(projection.schema.fields()).zip(schema.iter());
+        let columns = columns.map(|((expr, now), (table, before))| match before.data_type() {
+            kind if kind == now.data_type() => expr,
+            kind => cast(expr.unalias(), kind.clone()).alias_qualified(table.cloned(), before.name()),
+        });
+        Ok(LogicalPlan::Projection(Projection::try_new(columns.collect(), projection.input)?))
+    })
+}
+
+/// The simplifier intersects and subtracts two IN lists on one value as if they were sets: `x IN (1, 2)
+/// AND x IN (3, 4)` becomes false even where `x` is NULL. It does not see a list through an alias.
+fn keep_lists_apart(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
+    const SCREEN: &str = "\0list";
+    if !any_expression(&plan, may_join_lists)? {
+        return rewrite(plan);
+    }
+    let screened = rewrite_node(plan, |expr, _| match (may_join_lists(&expr), expr) {
+        (true, Expr::BinaryExpr(BinaryExpr { left, op, right })) => {
+            Ok(Transformed::yes(binary_expr(*left, op, right.alias(SCREEN))))
+        }
+        (_, other) => Ok(Transformed::no(other)),
+    })?;
+    let unscreen = |expr| match expr {
+        Expr::Alias(alias) if alias.name == SCREEN => Ok(Transformed::yes(*alias.expr)),
+        other => Ok(Transformed::no(other)),
+    };
+    rewrite(screened.data)?.map_data(|plan| plan.map_expressions(|expr| expr.transform_up(unscreen)).data())
+}
+
+fn may_join_lists(expr: &Expr) -> bool {
+    matches!(expr, Expr::BinaryExpr(BinaryExpr { left, op: Operator::And | Operator::Or, right })
+        if may_become_list(right) && !left.column_refs().is_disjoint(&right.column_refs()))
+}
+
+/// It may first take away what is round a list, as in `NOT (...)` and `(...) <> false`.
+fn may_become_list(expr: &Expr) -> bool {
+    let is_chain = |part: &Expr| match part {
+        Expr::InList(_) => true,
+        Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }) => {
+            part.column_refs().len() == 1
+        }
+        _ => false,
+    };
+    match expr {
+        Expr::BinaryExpr(BinaryExpr { op: Operator::And | Operator::Or, .. }) => is_chain(expr),
+        _ => expr.exists(|part| Ok(is_chain(part))).unwrap_or(true),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Guards go by name, and a rule that DataFusion renamed would run without one.
+    #[test]
+    fn every_guard_finds_its_rule() {
+        let rules: Vec<String> = rules().iter().map(|rule| format!("{rule:?}")).collect();
+        assert_eq!(rules.iter().filter(|rule| rule.starts_with("Guarded")).count(), 7);
+        assert_eq!(rules.iter().filter(|rule| *rule == "Forget").count(), BELIEVERS.len());
+    }
+}

@@ -1,0 +1,85 @@
+//! Questions about a bound plan.
+
+use datafusion::catalog::cte_worktable::CteWorkTable;
+use datafusion::common::DFSchema;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::datasource::source_as_provider;
+use datafusion::error::Result;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, WindowFrameUnits};
+
+/// Whether any operator of the plan, or of a subquery in it, passes the test.
+pub fn any_operator(plan: &LogicalPlan, mut test: impl FnMut(&LogicalPlan) -> Result<bool>) -> Result<bool> {
+    Ok(plan.apply_with_subqueries(|operator| test(operator).map(stop_if))? == TreeNodeRecursion::Stop)
+}
+
+/// Whether any part of this one operator's expressions does.
+pub fn any_expression(operator: &LogicalPlan, test: impl Fn(&Expr) -> bool) -> Result<bool> {
+    let found = operator.apply_expressions(|expr| expr.exists(|part| Ok(test(part))).map(stop_if))?;
+    Ok(found == TreeNodeRecursion::Stop)
+}
+
+fn stop_if(is_found: bool) -> TreeNodeRecursion {
+    if is_found { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue }
+}
+
+/// Rewrites the expressions of one node from their leaves up, and keeps the names of its columns.
+pub(crate) fn rewrite_node(
+    plan: LogicalPlan,
+    rewrite: impl Fn(Expr, &DFSchema) -> Result<Transformed<Expr>>,
+) -> Result<Transformed<LogicalPlan>> {
+    let schema = match &plan {
+        LogicalPlan::TableScan(scan) => {
+            DFSchema::try_from_qualified_schema(scan.table_name.clone(), &scan.source.schema())?
+        }
+        other => merge_schema(&other.inputs()),
+    };
+    let names = NamePreserver::new(&plan);
+    let named = |expr: Expr| {
+        let name = names.save(&expr);
+        Ok(expr.transform_up(|expr| rewrite(expr, &schema))?.update_data(|expr| name.restore(expr)))
+    };
+    plan.map_expressions(|expr| match expr {
+        Expr::GroupingSet(_) => expr.map_children(named)?.transform_data(|sets| rewrite(sets, &schema)),
+        _ => named(expr),
+    })
+}
+
+/// Whether it reads the previous round of a recursive query.
+pub fn recurses(plan: &LogicalPlan) -> Result<bool> {
+    let is_work_table =
+        |scan: &TableScan| source_as_provider(&scan.source).is_ok_and(|table| table.is::<CteWorkTable>());
+    any_operator(plan, |part| Ok(matches!(part, LogicalPlan::TableScan(scan) if is_work_table(scan))))
+}
+
+/// Whether an aggregate or window call has no ORDER BY, and gives what it would with that of its input.
+pub fn takes_rows_in_order(call: &Expr) -> bool {
+    match call {
+        Expr::Alias(alias) => takes_rows_in_order(&alias.expr),
+        Expr::AggregateFunction(call) => {
+            // DataFusion makes `nth_value` of `(array_agg(x))[1]`.
+            ["array_agg", "string_agg", "nth_value"].contains(&call.func.name())
+                && !call.params.distinct
+                && call.params.order_by.is_empty()
+        }
+        // An order would part rows that these take for peers.
+        Expr::WindowFunction(call) => {
+            !["rank", "dense_rank", "percent_rank", "cume_dist"].contains(&call.fun.name())
+                && call.params.window_frame.units == WindowFrameUnits::Rows
+                && call.params.order_by.is_empty()
+        }
+        _ => false,
+    }
+}
+
+/// Whether an aggregate call gives exactly the same value whatever the order of its rows.
+pub fn ignores_order(call: &Expr, gives_float: bool) -> bool {
+    let Expr::AggregateFunction(function) = call else { return false };
+    !call.is_volatile()
+        && match function.func.name() {
+            "count" | "min" | "max" | "bool_and" | "bool_or" | "bit_and" | "bit_or" | "bit_xor" => true,
+            "sum" | "avg" => !gives_float,
+            _ => false,
+        }
+}

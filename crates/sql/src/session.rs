@@ -1,0 +1,96 @@
+//! DataFusion's session, with this crate's types, functions and rules in place of its own.
+
+use std::sync::{Arc, LazyLock};
+
+use berth_types::UTC;
+use datafusion::config::{ConfigOptions, Dialect};
+use datafusion::error::Result;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::object_store::{DefaultObjectStoreRegistry, ObjectStoreRegistry, ObjectStoreUrl};
+use datafusion::execution::runtime_env::{RuntimeEnv, RuntimeEnvBuilder};
+use datafusion::execution::{SessionState, SessionStateBuilder, SessionStateDefaults};
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::optimizer::Analyzer;
+use datafusion::prelude::SessionConfig;
+
+use crate::desugar::refusals;
+use crate::functions::{self, arrays, subscripts};
+use crate::rules::{bounding, checks, dependencies, optimiser, session_zone};
+use crate::typing::{common_type, merged, operators, type_planner};
+
+/// The session in which every statement is bound and optimised.
+pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
+    let mut session = builder().build();
+    session.mark_start_execution();
+    session
+});
+
+pub static CONFIG: LazyLock<SessionConfig> = LazyLock::new(|| {
+    let mut config = SessionConfig::new().with_default_catalog_and_schema("berth", "public");
+    let options = config.options_mut();
+    options.sql_parser.dialect = Dialect::PostgreSQL;
+    options.sql_parser.parse_float_as_decimal = true;
+    options.sql_parser.enable_subquery_sort_elimination = false;
+    options.execution.time_zone = Some(UTC.into());
+    // Parallelism comes from instances and drivers.
+    options.execution.target_partitions = 1;
+    options.execution.planning_concurrency = 1;
+    // The default of 10 MB is taken by every sort, however few its rows.
+    options.execution.sort_spill_reservation_bytes = 1 << 20;
+    // Dynamic filters are state shared between operators, which encoding does not keep.
+    options.optimizer.enable_dynamic_filter_pushdown = false;
+    options.optimizer.enable_join_dynamic_filter_pushdown = false;
+    options.optimizer.enable_topk_dynamic_filter_pushdown = false;
+    options.optimizer.enable_aggregate_dynamic_filter_pushdown = false;
+    config
+});
+
+/// All of a session but its physical optimiser, which is the executor's business.
+pub fn builder() -> SessionStateBuilder {
+    let mut planners = SessionStateDefaults::default_expr_planners();
+    planners.splice(
+        ..0,
+        [
+            Arc::new(refusals::Refusals) as _,
+            Arc::new(arrays::ArrayOperators) as _,
+            Arc::new(subscripts::Subscripts) as _,
+        ],
+    );
+    planners.insert(0, Arc::new(merged::Merged));
+    planners.push(Arc::new(operators::Operators));
+
+    let mut analyser = Analyzer::new().rules;
+    let coercion = analyser.iter().position(|rule| rule.name() == "type_coercion");
+    analyser.insert(coercion.unwrap_or(0), Arc::new(common_type::CommonType));
+    analyser.push(Arc::new(session_zone::SessionZone));
+    analyser.push(Arc::new(checks::Checks));
+    analyser.push(Arc::new(bounding::Bounds));
+
+    // Unlike `with_default_features`, this leaves out file formats, table factories and functions of lambdas.
+    SessionStateBuilder::new()
+        .with_config(CONFIG.clone())
+        .with_runtime_env(Arc::new(runtime(DiskManagerMode::Disabled).expect("it needs no resources")))
+        .with_type_planner(type_planner())
+        .with_relation_planners(vec![Arc::new(dependencies::Forget)])
+        .with_expr_planners(planners)
+        .with_scalar_functions(functions::scalar_functions())
+        .with_aggregate_functions(functions::aggregate_functions())
+        .with_window_functions(functions::window_functions())
+        .with_table_function_list(SessionStateDefaults::default_table_functions())
+        .with_analyzer_rules(analyser)
+        .with_optimizer_rules(optimiser::rules())
+}
+
+/// A runtime with no object store, so that no plan can name a file.
+pub fn runtime(spill: DiskManagerMode) -> Result<RuntimeEnv> {
+    let stores = DefaultObjectStoreRegistry::new();
+    stores.deregister_store(ObjectStoreUrl::local_filesystem().as_ref())?;
+    RuntimeEnvBuilder::new()
+        .with_object_store_registry(Arc::new(stores))
+        .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(spill))
+        .build()
+}
+
+pub(crate) fn analyse(plan: LogicalPlan, config: &ConfigOptions) -> Result<LogicalPlan> {
+    SESSION.analyzer().execute_and_check(plan, config, |_, _| {})
+}

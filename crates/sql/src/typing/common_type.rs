@@ -1,0 +1,254 @@
+//! The common type of values that are compared, or chosen between.
+//!
+//! DataFusion would turn a float beside a decimal into a decimal, and a date or a string beside a
+//! timestamp into nanoseconds. Both overflow on good values. It would find no duration longer than a day
+//! that is written as an interval.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DFSchema, not_impl_err};
+use datafusion::config::ConfigOptions;
+use datafusion::error::Result;
+use datafusion::logical_expr::simplify::SimplifyContext;
+use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, case, cast, lit,
+};
+use datafusion::optimizer::AnalyzerRule;
+use datafusion::optimizer::simplify_expressions::ExprSimplifier;
+use datafusion::scalar::ScalarValue;
+
+use super::quoted;
+use crate::functions::datetime::interval_order::has_range_of_intervals;
+use crate::functions::datetime::intervals::SPAN;
+use crate::functions::datetime::zone::is_instant;
+use crate::functions::text::bytea;
+use crate::functions::text::reading::is_huge;
+use crate::search::rewrite_node;
+
+/// Runs before DataFusion's own coercion, which then has nothing to do.
+#[derive(Debug)]
+pub(crate) struct CommonType;
+
+impl AnalyzerRule for CommonType {
+    fn name(&self) -> &str {
+        "postgres_peers"
+    }
+
+    fn analyze(&self, plan: LogicalPlan, _: &ConfigOptions) -> Result<LogicalPlan> {
+        let mut changed = false;
+        plan.transform_up_with_subqueries(|node| {
+            let node = rewrite_node(node, typed_and_rewritten)?.transform_data(unify_arms)?;
+            changed |= node.transformed;
+            if changed { node.map_data(LogicalPlan::recompute_schema) } else { Ok(node) }
+        })
+        .data()
+    }
+}
+
+fn typed_and_rewritten(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let had_quoted = quoted::in_expression(&mut expr, schema)?;
+    Transformed::new_transformed(expr, had_quoted).transform_data(|expr| rewrite(expr, schema))
+}
+
+fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    if let Expr::ScalarFunction(call) = &mut expr
+        && bytea::type_arguments(call, schema)?
+    {
+        return rewrite(expr, schema).map(|rest| Transformed::yes(rest.data));
+    }
+    match &mut expr {
+        Expr::Like(like) if like.expr.get_type(schema)?.is_binary() => not_impl_err!("LIKE on a bytea"),
+        Expr::InSubquery(test) => {
+            let set = &mut test.subquery.subquery;
+            let element = set.schema().field(0).data_type().clone();
+            let value = test.expr.get_type(schema)?;
+            if element.is_floating() && value.is_decimal() {
+                *test.expr = cast(std::mem::take(&mut test.expr), DataType::Float64);
+            } else if element.is_decimal() && value.is_floating() {
+                *set = with_types(set, &[Some(DataType::Float64)])?;
+            } else {
+                return Ok(Transformed::no(expr));
+            }
+            Ok(Transformed::yes(expr))
+        }
+        // Coercion names a whole grouping set after its keys if it changes one, so each gets a fixed name.
+        Expr::GroupingSet(_) => expr.map_children(|key| match key {
+            Expr::Column(_) | Expr::Alias(_) => Ok(Transformed::no(key)),
+            _ => Ok(Transformed::yes(key.clone().alias(key.schema_name().to_string()))),
+        }),
+        Expr::ScalarFunction(call) if call.name() == "round" => {
+            let changed = call.args.get_mut(1).map(|digits| fold_digits(digits, schema)).transpose()?;
+            Ok(Transformed::new_transformed(expr, changed == Some(true)))
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op, right })
+            if compares(*op) && is_huge(left) != is_huge(right) =>
+        {
+            for side in [left, right] {
+                **side = cast(std::mem::take(side), DataType::Float64);
+            }
+            Ok(Transformed::yes(expr))
+        }
+        Expr::WindowFunction(call) if has_range_of_intervals(&call.params, schema) => {
+            not_impl_err!("RANGE with an offset over intervals; order by extract(epoch FROM ...)")
+        }
+        Expr::WindowFunction(call) if ["lag", "lead"].contains(&call.fun.name()) => {
+            let arguments = &mut call.params.args;
+            let mut changed = make_room_for_default(arguments, schema)?;
+            // DataFusion takes a NULL offset for none.
+            if let [value, Expr::Literal(offset, _), ..] = &arguments[..]
+                && offset.is_null()
+            {
+                (*arguments, changed) = (vec![lit(ScalarValue::try_from(value.get_type(schema)?)?)], true);
+            }
+            Ok(Transformed::new_transformed(expr, changed))
+        }
+        Expr::ScalarFunction(call) if ["concat", "concat_ws"].contains(&call.name()) => {
+            let changed = abbreviate_truths(&mut call.args, schema)?;
+            Ok(Transformed::new_transformed(expr, changed))
+        }
+        _ => with_common_type(expr, schema),
+    }
+}
+
+/// Gives one type to the values that `expr` compares or chooses between.
+fn with_common_type(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let is_comparison = matches!(expr, Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_));
+    let is_choice = matches!(&expr, Expr::ScalarFunction(call) if call.name() != "coalesce");
+    let peers: Vec<&mut Expr> = match &mut expr {
+        Expr::BinaryExpr(binary) if compares(binary.op) => vec![&mut binary.left, &mut binary.right],
+        Expr::Between(between) => vec![&mut between.expr, &mut between.low, &mut between.high],
+        Expr::InList(list) => list.list.iter_mut().chain([list.expr.as_mut()]).collect(),
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter_mut().map(|(_, then)| then).chain(&mut case.else_expr);
+            results.map(Box::as_mut).collect()
+        }
+        Expr::ScalarFunction(call) if ["coalesce", "nullif", "greatest", "least"].contains(&call.name()) => {
+            call.args.iter_mut().collect()
+        }
+        _ => Vec::new(),
+    };
+    let kinds: Vec<_> = peers.iter().map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
+    // What is chosen keeps its months, unless a duration is among the choices.
+    let is_span = |kind: &DataType| match kind {
+        DataType::Duration(_) => is_comparison || is_choice,
+        DataType::Interval(_) => is_comparison,
+        _ => false,
+    };
+    let changed = if kinds.iter().any(is_span) { as_spans(peers, &kinds) } else { unify(peers, &kinds) };
+    Ok(Transformed::new_transformed(expr, changed))
+}
+
+/// DataFusion casts the default of `lag` and `lead` to the type of their value, whatever it loses.
+fn make_room_for_default(arguments: &mut [Expr], schema: &DFSchema) -> Result<bool> {
+    let [value, _, default] = arguments else { return Ok(false) };
+    let (kind, other) = (value.get_type(schema)?, default.get_type(schema)?);
+    // That cast would also be in UTC, whatever the session's zone.
+    if is_instant(&kind) && other != kind {
+        *default = cast(std::mem::take(default), kind);
+        return Ok(true);
+    }
+    let wider = match (&kind, &other) {
+        (DataType::Date32 | DataType::Timestamp(..), DataType::Timestamp(..)) => Some(other),
+        (DataType::Duration(_), DataType::Interval(_)) => Some(other),
+        (_, DataType::Float64) if kind.is_numeric() => Some(other),
+        _ if kind.is_floating() || !kind.is_numeric() => None,
+        (_, DataType::Float32) => Some(other),
+        (_, DataType::Int64) if default.as_literal().is_some_and(|value| value.cast_to(&kind).is_err()) => {
+            binary_numeric_coercion(&kind, &other)
+        }
+        (_, DataType::Decimal128(..)) => binary_numeric_coercion(&kind, &other),
+        _ => None,
+    };
+    let Some(wider) = wider.filter(|wider| *wider != kind) else { return Ok(false) };
+    *value = cast(std::mem::take(value), wider);
+    Ok(true)
+}
+
+/// `concat` prints a boolean as `t` or `f`.
+fn abbreviate_truths(arguments: &mut [Expr], schema: &DFSchema) -> Result<bool> {
+    let mut changed = false;
+    for truth in arguments.iter_mut().filter(|value| matches!(value.get_type(schema), Ok(DataType::Boolean)))
+    {
+        *truth = case(std::mem::take(truth)).when(lit(true), lit("t")).when(lit(false), lit("f")).end()?;
+        changed = true;
+    }
+    Ok(changed)
+}
+
+/// The scale of `round(x, 2)` depends on whether the 2 is a literal. Coercion would hide it in a cast, and
+/// the optimiser bring it back, and so change the type under operators that have relied on it.
+fn fold_digits(digits: &mut Expr, schema: &DFSchema) -> Result<bool> {
+    if digits.any_column_refs() || !digits.get_type(schema)?.is_integer() {
+        return Ok(false);
+    }
+    let simplifier = ExprSimplifier::new(SimplifyContext::builder().build());
+    *digits =
+        simplifier.simplify(simplifier.coerce(cast(std::mem::take(digits), DataType::Int32), schema)?)?;
+    Ok(true)
+}
+
+fn unify_arms(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Union(union) = &plan else { return Ok(Transformed::no(plan)) };
+    let common = |column| {
+        let kinds = || union.inputs.iter().map(move |arm| arm.schema().field(column).data_type());
+        match common_timestamp(kinds()) {
+            Some(timestamp) => kinds().any(|kind| *kind == DataType::Date32).then(|| timestamp.clone()),
+            None if !kinds().any(DataType::is_decimal) => None,
+            None => {
+                kinds().filter(|kind| kind.is_floating()).max_by_key(|kind| kind.primitive_width()).cloned()
+            }
+        }
+    };
+    let kinds: Vec<_> = (0..union.schema.fields().len()).map(common).collect();
+    if kinds.iter().all(Option::is_none) {
+        return Ok(Transformed::no(plan));
+    }
+    let arms = union.inputs.iter().map(|arm| with_types(arm, &kinds)).collect::<Result<_>>()?;
+    Ok(Transformed::yes(LogicalPlan::Union(Union::try_new_with_loose_types(arms)?)))
+}
+
+fn with_types(plan: &Arc<LogicalPlan>, kinds: &[Option<DataType>]) -> Result<Arc<LogicalPlan>> {
+    let columns = plan.schema().columns().into_iter().zip(kinds).map(|(column, kind)| match kind {
+        Some(kind) => {
+            cast(Expr::Column(column.clone()), kind.clone()).alias_qualified(column.relation, column.name)
+        }
+        None => Expr::Column(column),
+    });
+    Ok(Arc::new(LogicalPlan::Projection(Projection::try_new(columns.collect(), plan.clone())?)))
+}
+
+fn compares(operator: Operator) -> bool {
+    use Operator::*;
+    matches!(operator, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom)
+}
+
+fn as_spans(peers: Vec<&mut Expr>, kinds: &[DataType]) -> bool {
+    let others = peers.into_iter().zip(kinds).filter(|(_, kind)| !matches!(kind, DataType::Duration(_)));
+    others.map(|(peer, _)| *peer = SPAN.call(vec![std::mem::take(peer)])).count() > 0
+}
+
+/// With a zone if any has one.
+fn common_timestamp<'a>(kinds: impl Iterator<Item = &'a DataType>) -> Option<&'a DataType> {
+    kinds
+        .filter(|kind| matches!(kind, DataType::Timestamp(TimeUnit::Microsecond, _)))
+        .max_by_key(|kind| is_instant(kind))
+}
+
+fn unify(peers: Vec<&mut Expr>, kinds: &[DataType]) -> bool {
+    let has_float = kinds.iter().any(DataType::is_floating);
+    let timestamp = common_timestamp(kinds.iter());
+    let mut changed = false;
+    for (peer, kind) in peers.into_iter().zip(kinds) {
+        let to = match timestamp {
+            Some(timestamp) if *kind == DataType::Date32 || kind.is_string() => timestamp.clone(),
+            _ if has_float && kind.is_decimal() => DataType::Float64,
+            _ => continue,
+        };
+        *peer = cast(std::mem::take(peer), to);
+        changed = true;
+    }
+    changed
+}

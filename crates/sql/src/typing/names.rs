@@ -1,0 +1,41 @@
+//! PostgreSQL's type names.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, FieldRef};
+use berth_types::ColumnType;
+use datafusion::error::Result;
+use datafusion::logical_expr::planner::TypePlanner;
+use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, TimezoneInfo};
+
+use crate::ast::folded;
+use crate::error::wrap;
+use crate::reference::missing_type;
+
+/// A session does not give out its own.
+pub fn type_planner() -> Arc<dyn TypePlanner> {
+    Arc::new(Types)
+}
+
+#[derive(Debug)]
+struct Types;
+
+impl TypePlanner for Types {
+    fn plan_type_field(&self, name: &DataType) -> Result<Option<FieldRef>> {
+        let kind = match name {
+            DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => ColumnType::TimestampTz,
+            DataType::Timestamp(..) => ColumnType::Timestamp,
+            DataType::Float(ExactNumberInfo::Precision(..=24)) => ColumnType::Real,
+            DataType::Float(_) => ColumnType::Double,
+            DataType::Character(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_) => {
+                ColumnType::Text
+            }
+            DataType::Custom(name, _) => {
+                let name = name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default();
+                return Err(wrap(missing_type(&name)));
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(Arc::new(Field::new("", kind.arrow(), true))))
+    }
+}

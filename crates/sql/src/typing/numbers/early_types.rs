@@ -1,0 +1,89 @@
+//! VALUES and recursive queries, whose types the binder fixes before the kinds of their numbers are known.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, TimeUnit};
+use berth_types::ColumnType;
+use datafusion::common::tree_node::Transformed;
+use datafusion::common::{DFSchema, not_impl_err};
+use datafusion::error::Result;
+use datafusion::logical_expr::expr_rewriter::coerce_plan_expr_for_schema;
+use datafusion::logical_expr::{
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, RecursiveQuery, cast,
+};
+
+use crate::functions::datetime::zone::is_instant;
+
+/// That of a plain `numeric`.
+const PLAIN_SCALE: i8 = 10;
+
+/// The binder has cast each cell of VALUES to what it took for its column's type. That is done again.
+pub(super) fn without_early_casts(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    let LogicalPlan::Values(rows) = &mut plan else { return Ok(Transformed::no(plan)) };
+    let mut changed = false;
+    for cell in rows.values.iter_mut().flatten() {
+        if let Expr::Cast(to) = cell
+            && *to.field.data_type() == DataType::Int64
+            && matches!(*to.expr, Expr::BinaryExpr(BinaryExpr { op: Operator::Divide, .. }))
+            && to.expr.get_type(&DFSchema::empty()).is_ok_and(|kind| kind == DataType::Int32)
+        {
+            (*cell, changed) = (std::mem::take(to.expr.as_mut()), true);
+        }
+    }
+    // Beside a date, a timestamp was cast to nanoseconds without a zone, a type that no statement can name.
+    for (column, field) in rows.schema.fields().iter().enumerate() {
+        if !matches!(field.data_type(), DataType::Timestamp(TimeUnit::Nanosecond, _)) {
+            continue;
+        }
+        let mut kind = ColumnType::Timestamp;
+        for cell in rows.values.iter_mut().map(|row| &mut row[column]) {
+            if let Expr::Cast(to) = cell
+                && to.field.data_type() == field.data_type()
+            {
+                *cell = std::mem::take(&mut to.expr);
+            }
+            if cell.get_type(&DFSchema::empty()).is_ok_and(|own| is_instant(&own)) {
+                kind = ColumnType::TimestampTz;
+            }
+        }
+        rows.values
+            .iter_mut()
+            .for_each(|row| row[column] = cast(std::mem::take(&mut row[column]), kind.arrow()));
+        changed = true;
+    }
+    Ok(Transformed::new_transformed(plan, changed))
+}
+
+/// The table of a recursive query has been bound with its first term's types.
+pub(super) fn with_types_kept(mut query: RecursiveQuery) -> Result<LogicalPlan> {
+    let mut types = query.static_term.schema().fields().iter().zip(query.schema.fields());
+    if types.any(|(now, before)| before.data_type().is_integer() != now.data_type().is_integer()) {
+        return not_impl_err!("a recursive query that starts with a sum or a quotient of this kind; cast it");
+    }
+    for term in [&mut query.static_term, &mut query.recursive_term] {
+        *term = Arc::new(coerce_plan_expr_for_schema(term.as_ref().clone(), &query.schema)?);
+    }
+    Ok(LogicalPlan::RecursiveQuery(query))
+}
+
+/// Each round is cast to those types, so `balance * 1.05` would be rounded again and again.
+pub(super) fn check_digits_kept(query: &RecursiveQuery) -> Result<()> {
+    let LogicalPlan::Projection(list) = query.recursive_term.as_ref() else { return Ok(()) };
+    let scale = |kind: &DataType| match kind {
+        DataType::Decimal128(_, scale) => *scale,
+        _ if kind.is_integer() => 0,
+        _ => i8::MAX,
+    };
+    for value in &list.expr {
+        if let Expr::Cast(to) = value.clone().unalias()
+            && let Ok(from) = to.expr.get_type(list.input.schema())
+            && from.is_numeric()
+            && scale(to.field.data_type()) < scale(&from).min(PLAIN_SCALE)
+        {
+            return not_impl_err!(
+                "a recursive query whose values need more digits than its first term has; cast that to numeric"
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,340 @@
+//! Which kind of number PostgreSQL has for each value, where that decides an answer.
+//!
+//! Some of ours are of a cheaper kind: `extract` is an integer and the average of integers a float, where it has
+//! numerics. A small constant is a bigint, and until coercion a CASE or a UNION has the type of its first arm.
+//! So its kinds are followed through the bound plan, and the few operations that tell them apart are changed.
+
+mod early_types;
+mod places;
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, FieldRef};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, NullEquality};
+use datafusion::error::Result;
+use datafusion::functions::math::round;
+use datafusion::logical_expr::{
+    BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Operator, Subquery,
+    WindowFunctionDefinition, cast, lit,
+};
+use datafusion::scalar::ScalarValue;
+
+use super::quoted;
+use crate::functions::aggregate::{SQL_SUM, SUM};
+use crate::functions::number::arithmetic::Arithmetic;
+use crate::functions::number::bits;
+use crate::functions::number::digits::ROUND_AS_NUMERIC;
+use crate::search::rewrite_node;
+use early_types::{check_digits_kept, with_types_kept, without_early_casts};
+
+/// Of two that meet, the later wins.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Number {
+    Other,
+    Integer,
+    Bigint,
+    /// A numeric that is always whole, and for which we may have an integer.
+    Whole,
+    /// We have a decimal or a float.
+    Numeric,
+    Float,
+}
+
+type Scope = HashMap<Column, Number>;
+
+/// Call this once on a plan that was bound from SQL, when its parameters have been filled in.
+pub fn follow_numbers(plan: LogicalPlan) -> Result<LogicalPlan> {
+    Ok(Follower::default().plan(plan)?.0.data)
+}
+
+#[derive(Default)]
+struct Follower {
+    /// The input columns of each operator from the root down, as far as they are known.
+    scopes: Vec<Scope>,
+    /// Of the expressions that have been visited, and whose parents have not.
+    pending: Vec<Number>,
+}
+
+impl Follower {
+    /// Also gives the kind of each column.
+    fn plan(&mut self, plan: LogicalPlan) -> Result<(Transformed<LogicalPlan>, Vec<Number>)> {
+        let (mut inputs, first) = (Vec::new(), self.pending.len());
+        self.scopes.push(Scope::new());
+        let plan = plan.map_children(|input| {
+            let (input, numbers) = self.plan(input)?;
+            self.scope().extend(input.data.schema().columns().into_iter().zip(numbers.iter().copied()));
+            inputs.push(numbers);
+            Ok(input)
+        })?;
+        let plan = plan.transform_data(without_early_casts)?.transform_data(quoted::in_set_operation)?;
+        let this = RefCell::new(&mut *self);
+        let mut plan = plan
+            .transform_data(|node| rewrite_node(node, |expr, schema| this.borrow_mut().expr(expr, schema)))?;
+        if plan.transformed {
+            plan = plan.map_data(|node| match node {
+                LogicalPlan::Values(rows) => LogicalPlanBuilder::values(rows.values)?.build(),
+                LogicalPlan::RecursiveQuery(query) => with_types_kept(query),
+                other => other.recompute_schema(),
+            })?;
+        }
+        if let LogicalPlan::RecursiveQuery(query) = &plan.data {
+            check_digits_kept(query)?;
+        }
+        let own = self.pending.split_off(first);
+        let numbers = self.outputs(&plan.data, own, inputs);
+        self.scopes.pop();
+        Ok((plan, numbers))
+    }
+
+    fn scope(&mut self) -> &mut Scope {
+        self.scopes.last_mut().expect("an operator is being visited")
+    }
+
+    fn outputs(&mut self, plan: &LogicalPlan, own: Vec<Number>, inputs: Vec<Vec<Number>>) -> Vec<Number> {
+        let width = plan.schema().fields().len();
+        let widest = |rows: &mut dyn Iterator<Item = &[Number]>| {
+            let wider =
+                |all: Vec<Number>, row: &[Number]| all.iter().zip(row).map(|(a, b)| *a.max(b)).collect();
+            rows.fold(vec![Number::Other; width], wider)
+        };
+        match plan {
+            LogicalPlan::Projection(_) => own,
+            LogicalPlan::Distinct(Distinct::On(node)) => own[node.on_expr.len()..][..width].to_vec(),
+            LogicalPlan::Values(_) => widest(&mut own.chunks(width.max(1))),
+            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+                widest(&mut inputs.iter().map(Vec::as_slice))
+            }
+            // Only INTERSECT and EXCEPT let NULLs match.
+            LogicalPlan::Join(join) if join.null_equality == NullEquality::NullEqualsNull => {
+                widest(&mut inputs.iter().map(Vec::as_slice))
+            }
+            LogicalPlan::TableScan(scan)
+                if scan.table_name.table() == "generate_series()"
+                    && plan.schema().field(0).data_type().is_integer() =>
+            {
+                vec![Number::Integer]
+            }
+            _ => {
+                if matches!(plan, LogicalPlan::Aggregate(_) | LogicalPlan::Window(_)) {
+                    self.scope().extend(plan.expressions().iter().map(as_column).zip(own));
+                }
+                let scope = self.scope();
+                let known = |(column, field): (Column, &FieldRef)| {
+                    scope.get(&column).copied().unwrap_or_else(|| of_type(field.data_type()))
+                };
+                plan.schema().columns().into_iter().zip(plan.schema().fields()).map(known).collect()
+            }
+        }
+    }
+
+    /// Its children have been visited.
+    fn expr(&mut self, mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
+        let mut count = 0;
+        expr.apply_children(|_| {
+            count += 1;
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+        let parts = self.pending.split_off(self.pending.len() - count);
+        if let Some(subquery) = subquery_of(&mut expr) {
+            let (plan, numbers) = self.plan(subquery.subquery.as_ref().clone())?;
+            subquery.subquery = Arc::new(plan.data);
+            let is_value = matches!(expr, Expr::ScalarSubquery(_));
+            self.pending.push(numbers.first().copied().filter(|_| is_value).unwrap_or(Number::Other));
+            let was_quoted = quoted::before_subquery(&mut expr)?;
+            return Ok(Transformed::new_transformed(expr, plan.transformed || was_quoted));
+        }
+        let number = match &expr {
+            Expr::Column(column) => self.scope().get(column).copied(),
+            Expr::OuterReferenceColumn(_, column) => {
+                self.scopes.iter().rev().skip(1).find_map(|scope| scope.get(column).copied())
+            }
+            Expr::GroupingSet(_) => {
+                let mut parts = parts.iter();
+                expr.apply_children(|key| {
+                    self.scope().extend(parts.next().map(|number| (as_column(key), *number)));
+                    Ok(TreeNodeRecursion::Continue)
+                })?;
+                Some(Number::Other)
+            }
+            other => from_parts(other, &parts),
+        };
+        let own = || expr.get_type(schema).map_or(Number::Other, |kind| of_type(&kind));
+        self.pending.push(match number.unwrap_or_else(own) {
+            // The days between two dates.
+            Number::Bigint if matches!(expr, Expr::BinaryExpr(_)) && parts == [Number::Other; 2] => {
+                Number::Integer
+            }
+            number => number,
+        });
+        rewrite(expr, &parts, schema)
+    }
+}
+
+fn as_column(expr: &Expr) -> Column {
+    let (table, name) = expr.qualified_name();
+    Column::new(table, name)
+}
+
+fn subquery_of(expr: &mut Expr) -> Option<&mut Subquery> {
+    match expr {
+        Expr::ScalarSubquery(subquery) => Some(subquery),
+        Expr::Exists(test) => Some(&mut test.subquery),
+        Expr::InSubquery(test) => Some(&mut test.subquery),
+        Expr::SetComparison(test) => Some(&mut test.subquery),
+        _ => None,
+    }
+}
+
+fn of_type(kind: &DataType) -> Number {
+    match kind {
+        DataType::Int64 | DataType::UInt64 => Number::Bigint,
+        _ if kind.is_integer() => Number::Integer,
+        _ if kind.is_decimal() => Number::Numeric,
+        _ if kind.is_floating() => Number::Float,
+        _ => Number::Other,
+    }
+}
+
+/// `None` if our own type says it.
+fn from_parts(expr: &Expr, parts: &[Number]) -> Option<Number> {
+    let widest = parts.iter().copied().max();
+    match expr {
+        Expr::Literal(ScalarValue::Int64(Some(value)), _) if i32::try_from(*value).is_ok() => {
+            Some(Number::Integer)
+        }
+        Expr::Alias(_) | Expr::Negative(_) => widest,
+        Expr::BinaryExpr(BinaryExpr { op: Operator::BitwiseAnd | Operator::BitwiseOr, .. }) => widest,
+        Expr::BinaryExpr(binary) if Arithmetic::of(binary.op).is_none() => {
+            Some(Number::Other).filter(|_| binary.op.is_logic_operator() || binary.op.supports_propagation())
+        }
+        Expr::BinaryExpr(binary) => arithmetic(binary.op == Operator::Divide, parts),
+        Expr::Case(case) => {
+            let arms = &parts[usize::from(case.expr.is_some())..];
+            arms.chunks(2).filter_map(<[Number]>::last).copied().max()
+        }
+        Expr::ScalarFunction(call) => of_call(call.name(), &call.args, parts),
+        Expr::AggregateFunction(call) => of_call(call.func.name(), &call.params.args, parts),
+        Expr::WindowFunction(call) => of_call(call.fun.name(), &call.params.args, parts),
+        _ => None,
+    }
+}
+
+fn arithmetic(divides: bool, operands: &[Number]) -> Option<Number> {
+    let widest = operands.iter().copied().max().filter(|_| !operands.contains(&Number::Other))?;
+    Some(if divides && widest == Number::Whole { Number::Numeric } else { widest })
+}
+
+fn of_call(name: &str, arguments: &[Expr], parts: &[Number]) -> Option<Number> {
+    use Number::{Bigint, Float, Integer, Numeric, Other, Whole};
+    let parts = parts.get(..arguments.len())?;
+    let (first, widest) = (*parts.first()?, *parts.iter().max()?);
+    Some(match name {
+        "date_part" => {
+            let part = arguments[0].as_literal()?;
+            if crate::functions::datetime::extract::has_fraction(part) { Numeric } else { Whole }
+        }
+        "*" | "/" => arithmetic(name == "/", parts)?,
+        "nullif" if widest == Bigint => first.max(Integer),
+        "coalesce" | "nullif" | "greatest" | "least" | "exclusive_or" => widest,
+        "lag" | "lead" => parts.get(2).map_or(first, |default| first.max(*default)),
+        _ if first == Other => return None,
+        "labelled" | "abs" | "min" | "max" | "first_value" | "last_value" | "nth_value" | "shift_left"
+        | "shift_right" => first,
+        "sum" if first == Integer => Bigint,
+        "sum" if first == Bigint => Numeric,
+        "sum" => first,
+        "round" => first.max(Whole),
+        "trunc" if parts.len() == 2 => first.max(Whole),
+        "avg" | "stddev" | "stddev_pop" | "var" | "var_pop" => first.max(Numeric),
+        "ceil" | "floor" | "trunc" | "signum" | "sqrt" | "exp" | "ln" | "log" | "power" => {
+            if widest < Whole {
+                Float
+            } else {
+                widest.max(Numeric)
+            }
+        }
+        _ => return None,
+    })
+}
+
+fn rewrite(mut expr: Expr, parts: &[Number], schema: &DFSchema) -> Result<Transformed<Expr>> {
+    let has_type =
+        |value: &Expr, test: fn(&DataType) -> bool| value.get_type(schema).is_ok_and(|kind| test(&kind));
+    match (&mut expr, parts) {
+        (
+            Expr::BinaryExpr(BinaryExpr { left, op: op @ (Operator::Divide | Operator::Multiply), right }),
+            _,
+        ) => {
+            let operation = Arithmetic::of(*op).expect("it is arithmetic");
+            let Some(widest @ (Number::Whole | Number::Numeric)) = arithmetic(false, parts) else {
+                return Ok(Transformed::no(expr));
+            };
+            let mut operands = vec![std::mem::take(left.as_mut()), std::mem::take(right.as_mut())];
+            // A numeric neither truncates nor overflows.
+            for operand in operands.iter_mut().filter(|_| widest == Number::Whole) {
+                if operation == Arithmetic::Divide {
+                    *operand =
+                        cast(std::mem::take(operand), DataType::Decimal128(DECIMAL128_MAX_PRECISION, 0));
+                } else if has_type(operand, |kind| *kind == DataType::Int32) {
+                    *operand = cast(std::mem::take(operand), DataType::Int64);
+                }
+            }
+            expr = operation.call(operands);
+        }
+        (Expr::AggregateFunction(call), [Number::Integer, ..]) if call.func == *SQL_SUM => {
+            call.func = SUM.clone()
+        }
+        (Expr::WindowFunction(call), [Number::Integer, ..])
+            if call.fun == WindowFunctionDefinition::AggregateUDF(SQL_SUM.clone()) =>
+        {
+            call.fun = WindowFunctionDefinition::AggregateUDF(SUM.clone());
+        }
+        (Expr::ScalarFunction(call), [Number::Integer, _])
+            if [bits::SHIFT_LEFT.name, bits::SHIFT_RIGHT.name].contains(&call.name())
+                && has_type(&call.args[0], |kind| *kind == DataType::Int64) =>
+        {
+            call.args[0] = cast(std::mem::take(&mut call.args[0]), DataType::Int32);
+        }
+        // DataFusion prints 64 bits of any negative number.
+        (Expr::ScalarFunction(call), [Number::Integer]) if call.name() == "to_hex" => {
+            call.args[0] =
+                cast(std::mem::take(&mut call.args[0]), DataType::Int64) & lit(i64::from(u32::MAX));
+        }
+        (
+            Expr::ScalarFunction(call),
+            [Number::Integer | Number::Bigint | Number::Whole | Number::Numeric, _],
+        ) if ["round", "trunc"].contains(&call.name())
+            && let Some(decimal) = places::with_all_places(call, &call.args[0].get_type(schema)?) =>
+        {
+            expr = decimal;
+        }
+        // A float's half goes to the even number, and a numeric's away from zero.
+        (Expr::ScalarFunction(call), [Number::Float]) if call.name() == "round" => {
+            expr = Arithmetic::RoundToEven.call(std::mem::take(&mut call.args));
+        }
+        (Expr::ScalarFunction(call), [Number::Numeric, _])
+            if call.name() == "round" && has_type(&call.args[0], DataType::is_floating) =>
+        {
+            expr = ROUND_AS_NUMERIC.call(std::mem::take(&mut call.args));
+        }
+        // These keep their argument's scale, which would show in text. Rounding again takes it off.
+        (Expr::ScalarFunction(call), _)
+            if ["ceil", "floor", "trunc"].contains(&call.name())
+                && has_type(&call.args[0], DataType::is_decimal)
+                && call.args[1..].iter().all(|places| places.as_literal().is_some()) =>
+        {
+            let places = call.args.get(1).cloned();
+            expr = round().call([expr].into_iter().chain(places).collect());
+        }
+        (Expr::Cast(to), [Number::Numeric])
+            if to.field.data_type().is_integer() && !has_type(&to.expr, DataType::is_decimal) =>
+        {
+            *to.expr = round().call(vec![std::mem::take(&mut to.expr)]);
+        }
+        _ => return Ok(Transformed::no(expr)),
+    }
+    Ok(Transformed::yes(expr))
+}

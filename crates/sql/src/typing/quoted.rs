@@ -1,0 +1,241 @@
+//! A quoted constant has no type of its own, and takes that of the values beside it.
+//!
+//! To DataFusion it is text. That makes a CASE or a UNION text too, and beside a decimal it is cast to that one's
+//! precision and scale, so that `price > '19.985'` would compare with 19.99.
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, NullEquality};
+use datafusion::error::Result;
+use datafusion::logical_expr::expr::WindowFunctionParams;
+use datafusion::logical_expr::{
+    Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, SubqueryAlias, Union, WindowFrameBound,
+    cast, lit,
+};
+use datafusion::scalar::ScalarValue;
+
+use crate::error::wrap;
+use crate::functions::datetime::intervals::INTERVAL;
+use crate::functions::text::array_text;
+use crate::literals::{Decimal, Interval, Qualifier, exact_decimal, interval};
+
+/// All their arguments have one type, or are arrays of it.
+const WITH_PEERS: [&str; 10] = [
+    "array_concat",
+    "array_has",
+    "array_remove",
+    "array_replace",
+    "coalesce",
+    "div",
+    "greatest",
+    "least",
+    "make_array",
+    "nullif",
+];
+
+/// A parameter that was declared as text is a `Utf8View`. It must not change the type of a result, which was
+/// described without its value.
+fn quoted(expr: &Expr, is_compared: bool) -> Option<&str> {
+    match expr {
+        Expr::Alias(alias) => quoted(&alias.expr, is_compared),
+        Expr::Literal(ScalarValue::Utf8(text), _) => text.as_deref(),
+        Expr::Literal(ScalarValue::Utf8View(text), _) if is_compared => text.as_deref(),
+        _ => None,
+    }
+}
+
+/// With all its digits.
+pub(crate) fn numeric(text: &str) -> Result<ScalarValue> {
+    let Decimal { unscaled, precision, scale } = exact_decimal(text).map_err(wrap)?;
+    Ok(ScalarValue::Decimal128(Some(unscaled), precision, scale))
+}
+
+/// `'{1.5,2.25}'`, in the smallest type that holds all its items. `None` if it is no array.
+fn numerics(text: &str) -> Result<Option<Expr>> {
+    let Some(items) = array_text::items(text) else { return Ok(None) };
+    let (mut whole, mut places) = (1, 0);
+    for item in items.iter().flatten() {
+        let Decimal { precision, scale, .. } = exact_decimal(&String::from_utf8_lossy(item)).map_err(wrap)?;
+        (whole, places) = (whole.max(precision - scale as u8), places.max(scale));
+    }
+    let item = DataType::Decimal128((whole + places as u8).min(DECIMAL128_MAX_PRECISION), places);
+    Ok(Some(cast(lit(text), DataType::new_list(item, true))))
+}
+
+fn item_type(kind: &DataType) -> &DataType {
+    if let DataType::List(item) = kind { item.data_type() } else { kind }
+}
+
+/// The type that quoted constants take beside values of these types. There is none if one of those is text.
+fn taken<'a>(kinds: impl Iterator<Item = &'a DataType>) -> Option<DataType> {
+    let kinds: Vec<_> = kinds.map(item_type).filter(|kind| !kind.is_null()).collect();
+    let all = |test: fn(&DataType) -> bool| kinds.iter().all(|kind| test(kind));
+    let rank = |kind: &DataType| {
+        let is_zoned = matches!(kind, DataType::Timestamp(_, Some(_)));
+        (kind.is_floating(), kind.is_decimal(), is_zoned, kind.primitive_width())
+    };
+    let is_one_family =
+        all(DataType::is_numeric) || all(DataType::is_temporal) || all(|kind| *kind == DataType::Boolean);
+    match kinds.iter().max_by_key(|kind| rank(kind)).filter(|_| is_one_family)? {
+        DataType::Duration(_) => Some(INTERVAL),
+        &widest => Some(widest.clone()),
+    }
+}
+
+fn typed(text: &str, kind: &DataType) -> Result<Expr> {
+    Ok(if kind.is_decimal() { lit(numeric(text)?) } else { cast(lit(text), kind.clone()) })
+}
+
+/// Types the quoted constants among the operands of `expr`, and says whether there were any.
+pub(crate) fn in_expression(expr: &mut Expr, schema: &DFSchema) -> Result<bool> {
+    use Operator::*;
+    let among = |peers: Vec<&mut Expr>, is_compared| among(peers, is_compared, false, schema);
+    match expr {
+        Expr::BinaryExpr(test)
+            if matches!(test.op, Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom) =>
+        {
+            among(vec![&mut test.left, &mut test.right], true)
+        }
+        Expr::Between(test) => among(vec![&mut test.expr, &mut test.low, &mut test.high], true),
+        Expr::InList(test) => among(test.list.iter_mut().chain([test.expr.as_mut()]).collect(), true),
+        Expr::Case(case) => {
+            let (mut tested, mut results): (Vec<_>, Vec<_>) =
+                case.when_then_expr.iter_mut().map(|(when, then)| (when.as_mut(), then.as_mut())).unzip();
+            tested.extend(case.expr.as_deref_mut());
+            results.extend(case.else_expr.as_deref_mut());
+            Ok(among(tested, true)? | among(results, false)?)
+        }
+        Expr::ScalarFunction(call) if WITH_PEERS.contains(&call.name()) => {
+            let has_arrays = call.name().starts_with("array_");
+            self::among(call.args.iter_mut().collect(), false, has_arrays, schema)
+        }
+        Expr::WindowFunction(call) if ["lag", "lead"].contains(&call.fun.name()) => {
+            among(call.params.args.iter_mut().step_by(2).collect(), false)
+        }
+        Expr::WindowFunction(call) => in_frame(&mut call.params, schema),
+        _ => Ok(false),
+    }
+}
+
+fn among(
+    mut peers: Vec<&mut Expr>,
+    is_compared: bool,
+    takes_arrays: bool,
+    schema: &DFSchema,
+) -> Result<bool> {
+    if peers.iter().all(|peer| quoted(peer, is_compared).is_none()) {
+        return Ok(false);
+    }
+    let others = peers.iter().filter(|peer| quoted(peer, is_compared).is_none());
+    let kinds: Vec<_> = others.map(|peer| peer.get_type(schema).unwrap_or(DataType::Null)).collect();
+    let Some(kind) = taken(kinds.iter()) else { return Ok(false) };
+    let may_be_array = takes_arrays || kinds.iter().any(DataType::is_list);
+    for peer in &mut peers {
+        let Some(text) = quoted(peer, is_compared) else { continue };
+        **peer = match may_be_array && text.trim_start().starts_with('{') {
+            true if kind.is_decimal()
+                && let Some(array) = numerics(text)? =>
+            {
+                array
+            }
+            true => cast(lit(text), DataType::new_list(kind.clone(), true)),
+            false => typed(text, &kind)?,
+        };
+    }
+    Ok(true)
+}
+
+/// `RANGE '90' PRECEDING` over times is 90 seconds. Arrow would read it as months.
+fn in_frame(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<bool> {
+    let is_timed = matches!(&window.order_by[..], [key] if key.expr.get_type(schema).is_ok_and(|kind| kind.is_temporal()));
+    let mut changed = false;
+    for bound in [&mut window.window_frame.start_bound, &mut window.window_frame.end_bound] {
+        if let (true, WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset)) =
+            (is_timed, bound)
+            && let ScalarValue::Utf8(Some(text)) = offset
+        {
+            let Interval { months, days, us } = interval(text, Qualifier::NONE).map_err(wrap)?;
+            (*offset, changed) = (ScalarValue::new_interval_mdn(months, days, us * 1000), true);
+        }
+    }
+    Ok(changed)
+}
+
+/// For `'1.5' IN (SELECT ...)` and its kin, before the planner takes them apart.
+pub(crate) fn before_subquery(test: &mut Expr) -> Result<bool> {
+    let (value, rows) = match test {
+        Expr::InSubquery(test) => (test.expr.as_mut(), &test.subquery.subquery),
+        Expr::SetComparison(test) => (test.expr.as_mut(), &test.subquery.subquery),
+        _ => return Ok(false),
+    };
+    let kind = taken(rows.schema().fields().iter().map(|field| field.data_type()));
+    let Some((text, kind)) = quoted(value, true).zip(kind) else { return Ok(false) };
+    *value = typed(text, &kind)?;
+    Ok(true)
+}
+
+/// DataFusion plans INTERSECT and EXCEPT as joins in which NULLs match.
+pub(crate) fn in_set_operation(plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    match &plan {
+        LogicalPlan::Union(_) => {}
+        LogicalPlan::Join(join)
+            if join.null_equality == NullEquality::NullEqualsNull
+                && join.on.len() == join.right.schema().fields().len()
+                && join.on.len() == join.left.schema().fields().len() => {}
+        _ => return Ok(Transformed::no(plan)),
+    }
+    let arms = plan.inputs();
+    let mut constants = vec![Vec::new(); arms.len()];
+    for column in 0..arms[0].schema().fields().len() {
+        let text_of = |arm| quoted(&select_list(arm)?.expr[column], false);
+        let kinds = arms
+            .iter()
+            .filter(|arm| text_of(arm).is_none())
+            .map(|arm| arm.schema().field(column).data_type());
+        let Some(kind) = taken(kinds.clone()).filter(|_| !kinds.clone().any(DataType::is_list)) else {
+            continue;
+        };
+        for (own, text) in constants.iter_mut().zip(&arms).filter_map(|(own, arm)| Some((own, text_of(arm)?)))
+        {
+            own.push((column, typed(text, &kind)?));
+        }
+    }
+    if constants.iter().all(Vec::is_empty) {
+        return Ok(Transformed::no(plan));
+    }
+    let mut values = constants.into_iter();
+    plan.map_children(|arm| with_values(arm, values.next().unwrap_or_default()))?.map_data(
+        |plan| match plan {
+            LogicalPlan::Union(union) => {
+                Union::try_new_with_loose_types(union.inputs).map(LogicalPlan::Union)
+            }
+            other => other.recompute_schema(),
+        },
+    )
+}
+
+fn select_list(arm: &LogicalPlan) -> Option<&Projection> {
+    match arm {
+        LogicalPlan::Projection(list) => Some(list),
+        LogicalPlan::Distinct(Distinct::All(rows))
+        | LogicalPlan::SubqueryAlias(SubqueryAlias { input: rows, .. }) => select_list(rows),
+        _ => None,
+    }
+}
+
+/// With other values at some positions of its [`select_list`].
+fn with_values(arm: LogicalPlan, mut values: Vec<(usize, Expr)>) -> Result<Transformed<LogicalPlan>> {
+    match arm {
+        _ if values.is_empty() => Ok(Transformed::no(arm)),
+        LogicalPlan::Projection(Projection { mut expr, input, schema, .. }) => {
+            for (column, value) in values {
+                let (table, field) = schema.qualified_field(column);
+                expr[column] = value.alias_qualified(table.cloned(), field.name());
+            }
+            Ok(Transformed::yes(LogicalPlan::Projection(Projection::try_new(expr, input)?)))
+        }
+        _ => arm
+            .map_children(|rows| with_values(rows, std::mem::take(&mut values)))?
+            .map_data(LogicalPlan::recompute_schema),
+    }
+}

@@ -1,0 +1,267 @@
+//! Writes a column's values in PostgreSQL's text or binary form.
+
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, StringViewArray};
+use arrow::compute::{CastOptions, cast_with_options};
+use arrow::datatypes::*;
+use arrow::error::ArrowError;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use berth_types::{Code, Error, Result};
+use bytes::BufMut;
+use postgres_types::Type;
+
+use super::types::{canonical, pg_type};
+use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, numeric};
+use crate::functions::text::array_text;
+use crate::functions::text::print::{
+    clock, date, decimal, double, duration, interval, real, show, timestamp, timestamptz,
+};
+use crate::literals::Zone;
+
+type WriteValue = Box<dyn Fn(usize, &mut Vec<u8>) + Send + Sync>;
+
+/// The type is looked at once for each batch, not for each value.
+pub struct Encoder {
+    column: ArrayRef,
+    write: WriteValue,
+}
+
+impl Encoder {
+    /// A `timestamptz` in text is shown in `zone`.
+    pub fn new(column: &ArrayRef, form: Form, zone: &Zone) -> Result<Encoder> {
+        let strict = CastOptions { safe: false, ..CastOptions::default() };
+        let column =
+            cast_with_options(column, &canonical(column.data_type()), &strict).map_err(unsendable)?;
+        let write = match form {
+            Form::Text => text_form(&column, zone)?,
+            Form::Binary => binary_form(&column, zone)?,
+        };
+        Ok(Encoder { column, write })
+    }
+
+    /// The value, written to `buffer`, or None for NULL.
+    pub fn value<'a>(&self, row: usize, buffer: &'a mut Vec<u8>) -> Option<&'a [u8]> {
+        if self.column.is_null(row) {
+            return None;
+        }
+        buffer.clear();
+        (self.write)(row, buffer);
+        Some(buffer)
+    }
+
+    /// The value after its length, which is -1 for NULL.
+    pub fn write_field(&self, row: usize, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.put_i32(-1);
+        if !self.column.is_null(row) {
+            (self.write)(row, out);
+            let len = (out.len() - start - 4) as u32;
+            out[start..start + 4].copy_from_slice(&len.to_be_bytes());
+        }
+    }
+}
+
+fn unsendable(error: ArrowError) -> Error {
+    Code::OutOfRange.error(format!("a value does not fit its PostgreSQL type: {error}"))
+}
+
+fn each<T: ArrowPrimitiveType>(
+    column: &ArrayRef,
+    write: impl Fn(T::Native, &mut Vec<u8>) + Send + Sync + 'static,
+) -> WriteValue {
+    let values = column.as_primitive::<T>().values().clone();
+    Box::new(move |row, out| write(values[row], out))
+}
+
+fn text_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
+    Ok(match column.data_type().clone() {
+        DataType::Boolean => {
+            let values = column.as_boolean().clone();
+            Box::new(move |row, out| out.push(if values.value(row) { b't' } else { b'f' }))
+        }
+        DataType::Int16 => each::<Int16Type>(column, show),
+        DataType::Int32 => each::<Int32Type>(column, show),
+        DataType::Int64 => each::<Int64Type>(column, show),
+        DataType::Float32 => each::<Float32Type>(column, real),
+        DataType::Float64 => each::<Float64Type>(column, double),
+        DataType::Decimal128(_, scale) => {
+            each::<Decimal128Type>(column, move |value, out| decimal(value, scale, out))
+        }
+        DataType::Decimal256(_, scale) => {
+            each::<Decimal256Type>(column, move |value, out| decimal(value, scale, out))
+        }
+        DataType::Binary => {
+            let values = column.as_binary::<i32>().clone();
+            Box::new(move |row, out| {
+                out.extend(b"\\x");
+                values.value(row).iter().for_each(|byte| show(format_args!("{byte:02x}"), out));
+            })
+        }
+        DataType::Date32 => each::<Date32Type>(column, date),
+        DataType::Time64(_) => each::<Time64MicrosecondType>(column, |us, out| clock(us.unsigned_abs(), out)),
+        DataType::Timestamp(_, None) => each::<TimestampMicrosecondType>(column, timestamp),
+        DataType::Timestamp(..) => {
+            let zone = zone.clone();
+            each::<TimestampMicrosecondType>(column, move |us, out| timestamptz(us, &zone, out))
+        }
+        DataType::Interval(_) => each::<IntervalMonthDayNanoType>(column, interval),
+        DataType::Duration(_) => each::<DurationMicrosecondType>(column, duration),
+        DataType::List(_) => text_array(column.as_list().clone(), zone)?,
+        _ => {
+            let values = strings(column)?;
+            Box::new(move |row, out| out.extend(values.value(row).as_bytes()))
+        }
+    })
+}
+
+fn binary_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
+    let put_interval = |months: i32, days: i32, us: i64, out: &mut Vec<u8>| {
+        out.put_i64(us);
+        out.put_i32(days);
+        out.put_i32(months);
+    };
+    Ok(match column.data_type() {
+        DataType::Boolean => {
+            let values = column.as_boolean().clone();
+            Box::new(move |row, out| out.push(values.value(row).into()))
+        }
+        DataType::Int16 => each::<Int16Type>(column, |value, out| out.put_i16(value)),
+        DataType::Int32 => each::<Int32Type>(column, |value, out| out.put_i32(value)),
+        DataType::Int64 => each::<Int64Type>(column, |value, out| out.put_i64(value)),
+        DataType::Float32 => each::<Float32Type>(column, |value, out| out.put_f32(value)),
+        DataType::Float64 => each::<Float64Type>(column, |value, out| out.put_f64(value)),
+        DataType::Decimal128(..) | DataType::Decimal256(..) => {
+            let text = text_form(column, zone)?;
+            Box::new(move |row, out| {
+                let mut digits = Vec::new();
+                text(row, &mut digits);
+                numeric::to_binary(&String::from_utf8_lossy(&digits), out);
+            })
+        }
+        DataType::Binary => {
+            let values = column.as_binary::<i32>().clone();
+            Box::new(move |row, out| out.extend(values.value(row)))
+        }
+        // What is too early for PostgreSQL's range becomes its -infinity.
+        DataType::Date32 => {
+            each::<Date32Type>(column, |days, out| out.put_i32(days.saturating_sub(EPOCH_DAYS)))
+        }
+        DataType::Time64(_) => each::<Time64MicrosecondType>(column, |us, out| out.put_i64(us)),
+        DataType::Timestamp(..) => {
+            each::<TimestampMicrosecondType>(column, |us, out| out.put_i64(us.saturating_sub(EPOCH_US)))
+        }
+        DataType::Interval(_) => each::<IntervalMonthDayNanoType>(column, move |value, out| {
+            put_interval(value.months, value.days, value.nanoseconds / 1000, out)
+        }),
+        DataType::Duration(_) => each::<DurationMicrosecondType>(column, move |us, out| {
+            put_interval(0, (us / DAY_US) as i32, us % DAY_US, out)
+        }),
+        DataType::List(_) => binary_array(column.as_list().clone(), zone)?,
+        _ => text_form(column, zone)?,
+    })
+}
+
+fn strings(column: &ArrayRef) -> Result<StringViewArray> {
+    if let Some(strings) = column.as_string_view_opt() {
+        return Ok(strings.clone());
+    }
+    let formatter = ArrayFormatter::try_new(column, &FormatOptions::default()).map_err(unsendable)?;
+    (0..column.len()).map(|row| formatter.value(row).try_to_string().map(Some).map_err(unsendable)).collect()
+}
+
+fn item_range(lists: &ListArray, row: usize) -> std::ops::Range<usize> {
+    lists.value_offsets()[row] as usize..lists.value_offsets()[row + 1] as usize
+}
+
+fn text_array(lists: ListArray, zone: &Zone) -> Result<WriteValue> {
+    let items = Encoder::new(lists.values(), Form::Text, zone)?;
+    Ok(Box::new(move |row, out| {
+        let mut buffer = Vec::new();
+        out.push(b'{');
+        for (position, item) in item_range(&lists, row).enumerate() {
+            if position > 0 {
+                out.push(b',');
+            }
+            match items.value(item, &mut buffer) {
+                Some(value) => array_text::write_item(value, out),
+                None => out.extend(b"NULL"),
+            }
+        }
+        out.push(b'}');
+    }))
+}
+
+fn binary_array(lists: ListArray, zone: &Zone) -> Result<WriteValue> {
+    let (item_type, form) = match lists.value_type() {
+        DataType::List(_) => (Type::TEXT, Form::Text),
+        scalar => (pg_type(&scalar), Form::Binary),
+    };
+    let items = Encoder::new(lists.values(), form, zone)?;
+    Ok(Box::new(move |row, out| {
+        let range = item_range(&lists, row);
+        let dimensions = i32::from(!range.is_empty());
+        let has_nulls = range.clone().any(|item| items.column.is_null(item));
+        out.put_i32(dimensions);
+        out.put_i32(has_nulls.into());
+        out.put_u32(item_type.oid());
+        if dimensions == 1 {
+            let lower_bound = 1;
+            out.put_i32(range.len() as i32);
+            out.put_i32(lower_bound);
+        }
+        range.for_each(|item| items.write_field(item, out));
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::scalar::ScalarValue;
+
+    use super::*;
+    use crate::values::parameter;
+
+    fn encoded(value: &ScalarValue, form: Form) -> Vec<u8> {
+        Encoder::new(&value.to_array().unwrap(), form, &Zone::default())
+            .unwrap()
+            .value(0, &mut Vec::new())
+            .unwrap()
+            .to_vec()
+    }
+
+    /// Each text is as PostgreSQL prints it.
+    #[test]
+    fn values_come_back_as_they_were_sent_in_both_formats() {
+        let cases = [
+            (Type::BOOL, &["t", "f"][..]),
+            (Type::INT8, &["-9223372036854775808"]),
+            (Type::FLOAT4, &["0.1", "1e+06", "-Infinity"]),
+            (Type::FLOAT8, &["0", "0.0001", "1.5e-05", "123456789012345", "1e+100", "NaN"]),
+            (Type::NUMERIC, &["0", "-0.05", "12.300", "99999999999999999999999999999999999999"]),
+            (Type::BYTEA, &["\\x00ff"]),
+            (Type::DATE, &["0001-01-01", "2026-02-28", "12026-01-01"]),
+            (Type::TIME, &["23:59:59.5"]),
+            (Type::TIMESTAMP, &["1969-12-31 23:59:59.999999"]),
+            (Type::TIMESTAMPTZ, &["2026-01-01 00:00:10+00"]),
+            (Type::INTERVAL, &["00:00:00", "1 year 2 mons", "-1 days +02:03:04.5", "1 day -100:00:00"]),
+            (Type::INT4_ARRAY, &["{}", "{1,NULL}"]),
+            (Type::TEXT_ARRAY, &[r#"{a,"","null",NULL,"b \"c\\",é}"#]),
+        ];
+        for (pg, texts) in cases {
+            for text in texts {
+                let value = parameter(&pg, Some(text.as_bytes()), Form::Text, &Zone::default()).unwrap();
+                assert_eq!(pg_type(&value.data_type()), pg);
+                let value =
+                    parameter(&pg, Some(&encoded(&value, Form::Binary)), Form::Binary, &Zone::default())
+                        .unwrap();
+                assert_eq!(String::from_utf8(encoded(&value, Form::Text)).unwrap(), *text);
+            }
+        }
+    }
+
+    #[test]
+    fn an_unsigned_value_past_bigint_is_an_error() {
+        assert!(
+            Encoder::new(&ScalarValue::from(u64::MAX).to_array().unwrap(), Form::Text, &Zone::default())
+                .is_err()
+        );
+    }
+}

@@ -1,0 +1,143 @@
+//! A bound parameter's bytes to a value.
+
+use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use berth_types::{Code, Error, Result, UTC};
+use bytes::Buf;
+use datafusion::scalar::ScalarValue;
+use postgres_types::Type;
+
+use super::types::{arrow_type, item_type};
+use super::{EPOCH_DAYS, EPOCH_US, Form, numeric, utf8};
+use crate::functions::text::array_text::{self, ITEMS_MAX};
+use crate::literals::{self, Decimal, Interval, Qualifier, Zone};
+
+/// A `timestamptz` in text without an offset is in `zone`.
+pub fn parameter(pg: &Type, bytes: Option<&[u8]>, form: Form, zone: &Zone) -> Result<ScalarValue> {
+    let unsupported = || Code::Unsupported.error(format!("a parameter of type {pg} is not supported"));
+    let data_type = arrow_type(pg).ok_or_else(unsupported)?;
+    let Some(bytes) = bytes else {
+        return ScalarValue::try_new_null(&data_type).map_err(crate::error);
+    };
+    if let Some(item) = item_type(pg) {
+        return array(&item, bytes, form, zone);
+    }
+    match (form, data_type) {
+        (Form::Text, _) | (Form::Binary, DataType::Utf8View) => from_text(pg, utf8(bytes)?, zone),
+        (Form::Binary, DataType::Decimal128(..)) => {
+            from_text(pg, &numeric::to_text(bytes).ok_or_else(|| malformed(pg))?, zone)
+        }
+        (Form::Binary, _) => from_binary(pg, bytes).ok_or_else(|| malformed(pg)),
+    }
+}
+
+fn malformed(pg: &Type) -> Error {
+    Code::InvalidData.error(format!("malformed or out-of-range value of type {pg}"))
+}
+
+fn from_text(pg: &Type, value: &str, zone: &Zone) -> Result<ScalarValue> {
+    Ok(match *pg {
+        Type::BOOL => literals::boolean(value)?.into(),
+        Type::INT2 => literals::integer::<i16>("smallint", value)?.into(),
+        Type::INT4 => literals::integer::<i32>("integer", value)?.into(),
+        Type::INT8 | Type::OID => literals::integer::<i64>("bigint", value)?.into(),
+        Type::FLOAT4 => literals::float::<f32>("real", value)?.into(),
+        Type::FLOAT8 => literals::float::<f64>("double precision", value)?.into(),
+        Type::NUMERIC => {
+            let Decimal { unscaled, precision, scale } = literals::exact_decimal(value)?;
+            ScalarValue::Decimal128(Some(unscaled), precision, scale)
+        }
+        Type::BYTEA => {
+            ScalarValue::Binary(Some(hex(value).ok_or_else(|| literals::invalid("bytea", value))?))
+        }
+        Type::DATE => ScalarValue::Date32(Some(literals::date(value)?)),
+        Type::TIME => ScalarValue::Time64Microsecond(Some(literals::time(value)?)),
+        Type::TIMESTAMP => timestamp(pg, literals::timestamp(value)?),
+        Type::TIMESTAMPTZ => timestamp(pg, literals::timestamptz(value, zone)?),
+        Type::INTERVAL => {
+            let Interval { months, days, us } = literals::interval(value, Qualifier::NONE)?;
+            ScalarValue::new_interval_mdn(months, days, us * 1000)
+        }
+        _ => ScalarValue::Utf8View(Some(value.to_owned())),
+    })
+}
+
+fn from_binary(pg: &Type, bytes: &[u8]) -> Option<ScalarValue> {
+    let int4 = || bytes.try_into().ok().map(i32::from_be_bytes);
+    let int8 = || bytes.try_into().ok().map(i64::from_be_bytes);
+    Some(match *pg {
+        Type::BOOL => (u8::from_be_bytes(bytes.try_into().ok()?) != 0).into(),
+        Type::INT2 => i16::from_be_bytes(bytes.try_into().ok()?).into(),
+        Type::INT4 => int4()?.into(),
+        Type::INT8 => int8()?.into(),
+        Type::OID => i64::from(int4()? as u32).into(),
+        Type::FLOAT4 => f32::from_bits(int4()? as u32).into(),
+        Type::FLOAT8 => f64::from_bits(int8()? as u64).into(),
+        Type::BYTEA => ScalarValue::Binary(Some(bytes.to_vec())),
+        Type::DATE => ScalarValue::Date32(Some(int4()?.checked_add(EPOCH_DAYS)?)),
+        Type::TIME => ScalarValue::Time64Microsecond(Some(int8()?)),
+        Type::TIMESTAMP | Type::TIMESTAMPTZ => timestamp(pg, int8()?.checked_add(EPOCH_US)?),
+        Type::INTERVAL if bytes.len() == 16 => {
+            let mut fields = bytes;
+            let (micros, days, months) = (fields.get_i64(), fields.get_i32(), fields.get_i32());
+            ScalarValue::new_interval_mdn(months, days, micros.checked_mul(1000)?)
+        }
+        _ => return None,
+    })
+}
+
+fn timestamp(pg: &Type, micros: i64) -> ScalarValue {
+    ScalarValue::TimestampMicrosecond(Some(micros), (*pg == Type::TIMESTAMPTZ).then(|| UTC.into()))
+}
+
+fn hex(text: &str) -> Option<Vec<u8>> {
+    let Some(digits) = text.strip_prefix("\\x") else { return (!text.contains('\\')).then(|| text.into()) };
+    (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(digits.get(at..at + 2)?, 16).ok()).collect()
+}
+
+fn array(item: &Type, bytes: &[u8], form: Form, zone: &Zone) -> Result<ScalarValue> {
+    let items = match form {
+        Form::Text => array_text::items(utf8(bytes)?),
+        Form::Binary => binary_items(bytes),
+    };
+    let items = items.ok_or_else(|| {
+        Code::InvalidData
+            .error(format!("malformed array: it must have one dimension, of {ITEMS_MAX} items at most"))
+    })?;
+    let values = items
+        .iter()
+        .map(|bytes| parameter(item, bytes.as_deref(), form, zone))
+        .collect::<Result<Vec<_>>>()?;
+    let data_type = match parameter(item, None, form, zone)?.data_type() {
+        DataType::Decimal128(..) => narrowest_decimal(&values),
+        other => other,
+    };
+    let values: Result<Vec<_>, _> = values.iter().map(|value| value.cast_to(&data_type)).collect();
+    Ok(ScalarValue::List(ScalarValue::new_list_nullable(&values.map_err(crate::error)?, &data_type)))
+}
+
+/// One with all 38 digits would have no type in common with a column of another scale.
+fn narrowest_decimal(values: &[ScalarValue]) -> DataType {
+    let widest = |(whole, places): (u8, i8), value: &ScalarValue| match *value {
+        ScalarValue::Decimal128(Some(_), digits, scale) => {
+            (whole.max(digits - scale as u8), places.max(scale))
+        }
+        _ => (whole, places),
+    };
+    let (whole, places) = values.iter().fold((1, 0), widest);
+    DataType::Decimal128((whole + places as u8).min(DECIMAL128_MAX_PRECISION), places)
+}
+
+fn binary_items(mut bytes: &[u8]) -> Option<Vec<Option<Vec<u8>>>> {
+    let dimensions = bytes.try_get_i32().ok()?;
+    let _flags_and_type = bytes.try_get_u64().ok()?;
+    if dimensions != 1 {
+        return (dimensions == 0).then(Vec::new);
+    }
+    let count = bytes.try_get_u32().ok().filter(|count| *count as usize <= ITEMS_MAX)?;
+    let _lower_bound = bytes.try_get_i32().ok()?;
+    let mut item = || match usize::try_from(bytes.try_get_i32().ok()?) {
+        Ok(len) => bytes.split_off(..len).map(|item| Some(item.to_vec())),
+        Err(_) => Some(None),
+    };
+    (0..count).map(|_| item()).collect()
+}
