@@ -15,6 +15,13 @@ rewritten, so its older entries need this table.
 | body, step, flow, direct | fragment plan, operator, stream, native |
 | lane, part | driver, morsel |
 | driver (on a coordinator) | query execution |
+| `exec/src/direct`; its `parts.rs`, `shortcuts.rs`, `repeats.rs` | `exec/src/native`; `morsels.rs`, `fast_paths.rs`, `memoize.rs` |
+| `examples/bodies`, `SHARES` | `examples/fragment_plans`, `ASSIGNMENTS` |
+| held side, side that gives rows alone, searched side | build side, preserved side, inner side |
+| hand over (to DataFusion's operator) | fall back |
+| everywhere (rows) | replicated |
+| turn (on a thread) | quantum |
+| `berth_detoured_pages` | `berth_proxied_pages` |
 | feed | input source |
 | sieve | runtime filter |
 | spread | distribution |

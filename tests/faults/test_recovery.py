@@ -156,7 +156,7 @@ def test_a_shuffle_is_answered_though_no_worker_can_reach_another(start_cluster)
         for setting in [*STYLES["held"], "berth.join = shuffle"]:
             db.execute(f"SET {setting}")
         assert db.execute(join).fetchall() == [(rows + 1, rows + 1)]
-    assert sum(node.metric("berth_detoured_pages_total") for node in cluster.workers) > 0
+    assert sum(node.metric("berth_proxied_pages_total") for node in cluster.workers) > 0
 
 
 def outcome(db, sql):

@@ -49,7 +49,7 @@ REFUSED = [
     ),
     ("repeat the rows of a constant", part(COUNT_OF + "shipments UNION ALL SELECT 1")),
     (
-        "every piece would repeat the rows of customers",
+        "every skew split would repeat the rows of customers",
         part(COUNT_OF + "customers LEFT JOIN shipments USING (customer_id)", split={"rows_of": "shipments"}),
     ),
     (
@@ -57,7 +57,7 @@ REFUSED = [
         part(COUNT_OF + "customers JOIN shipments USING (customer_id)", split={"by": ["shipment_id"]}),
     ),
     ("none of its partitioned inputs", part(COUNT_OF + "shipments", split={"rows_of": "claims"})),
-    ("no partitioned input to cut", part(COUNT_OF + "carriers", split={"by": ["carrier_id"]})),
+    ("no partitioned input to divide", part(COUNT_OF + "carriers", split={"by": ["carrier_id"]})),
     ('has no column "m"', part(COUNT_OF + "claims", {"hash": ["m"]})),
     ("is empty", part(COUNT_OF + "claims", {"hash": []})),
     ("carriers is replicated", part(COUNT_OF + "claims", {"buckets_of": "carriers", "by": ["n"]})),

@@ -133,7 +133,7 @@ impl Planned {
                 .map_err(Error::internal)?,
             merge: result
                 .merges_only
-                .then(|| FragmentPlan::decode(&result.program.body).map(Arc::new))
+                .then(|| FragmentPlan::decode(&result.program.plan).map(Arc::new))
                 .transpose()?,
             tables: plan
                 .tables

@@ -27,10 +27,10 @@ pub struct Buffer {
 /// Never empty, and sorted by partition if it is routed.
 pub(crate) struct Block {
     pub partitions: Option<(Partition, Partition)>,
-    pub place: Place,
+    pub location: Location,
 }
 
-pub(crate) enum Place {
+pub(crate) enum Location {
     Memory(RecordBatch),
     Disk(Extent),
 }
@@ -102,9 +102,9 @@ impl Buffer {
     }
 
     fn load(&self, block: &Block) -> Result<RecordBatch> {
-        match &block.place {
-            Place::Memory(batch) => Ok(batch.clone()),
-            Place::Disk(extent) => self.spill.as_ref().expect("a spilled block has a file").read(*extent),
+        match &block.location {
+            Location::Memory(batch) => Ok(batch.clone()),
+            Location::Disk(extent) => self.spill.as_ref().expect("a spilled block has a file").read(*extent),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use berth_types::{Partition, Result, batch_bytes};
 
-use crate::buffer::{Block, Place};
+use crate::buffer::{Block, Location};
 use crate::spill::SpillFile;
 use crate::{Budget, Buffer, rows};
 
@@ -15,7 +15,7 @@ use crate::{Budget, Buffer, rows};
 const RUN_BYTES: usize = 2 << 20;
 /// Beyond this, batches are copied as they come. The few rows of a top N each keep a whole page of text alive.
 const RUN_KEEPS_ALIVE_BYTES_MAX: usize = 4 * RUN_BYTES;
-/// A larger one is taken in parts, since a run is copied to be kept, to be spilled and to be sent.
+/// A larger batch is taken in halves, since a run is copied to be kept, to be spilled and to be sent.
 const BATCH_BYTES_MAX: usize = 2 * RUN_BYTES;
 const BLOCK_ROWS: usize = 8192;
 /// A large page of another buffer is a few of its runs. They are kept as they are, and not sorted again.
@@ -28,7 +28,7 @@ const HEAVY_ROWS_MIN: usize = 32;
 const HEAVY_PARTITIONS_MAX: usize = 32;
 
 /// Where a buffer may keep its rows.
-pub struct Room {
+pub struct Storage {
     pub budget: Box<dyn Budget>,
     pub spill_directory: Arc<Path>,
 }
@@ -37,7 +37,7 @@ pub struct Room {
 pub struct Builder {
     is_routed: bool,
     /// None if the caller has bounded the rows already.
-    room: Option<Room>,
+    storage: Option<Storage>,
     run: Vec<RecordBatch>,
     run_bytes: usize,
     run_keeps_alive_bytes: usize,
@@ -46,10 +46,10 @@ pub struct Builder {
 }
 
 impl Builder {
-    pub fn new(is_routed: bool, room: Option<Room>) -> Builder {
+    pub fn new(is_routed: bool, storage: Option<Storage>) -> Builder {
         Builder {
             is_routed,
-            room,
+            storage,
             run: Vec::new(),
             run_bytes: 0,
             run_keeps_alive_bytes: 0,
@@ -88,7 +88,7 @@ impl Builder {
         let mut heavy: Vec<_> = self.heavy.into_iter().collect();
         heavy.sort_by_key(|(_, rows)| std::cmp::Reverse(*rows));
         heavy.truncate(HEAVY_PARTITIONS_MAX);
-        Ok(Buffer { heavy, _budget: self.room.map(|room| room.budget), ..self.buffer })
+        Ok(Buffer { heavy, _budget: self.storage.map(|storage| storage.budget), ..self.buffer })
     }
 
     fn end_run(&mut self) -> Result<()> {
@@ -110,9 +110,9 @@ impl Builder {
         self.buffer.rows += run.num_rows() as u64;
         self.buffer.bytes += bytes as u64;
         let spill_to = self
-            .room
+            .storage
             .as_mut()
-            .and_then(|room| (!room.budget.try_grow(bytes)).then_some(&room.spill_directory));
+            .and_then(|storage| (!storage.budget.try_grow(bytes)).then_some(&storage.spill_directory));
         let block_rows = match spill_to.is_some() && self.is_routed {
             true => (run.num_rows() * SPILLED_BLOCK_BYTES / bytes).clamp(1, BLOCK_ROWS),
             false => BLOCK_ROWS,
@@ -123,14 +123,14 @@ impl Builder {
                 .is_routed
                 .then(|| rows::partitions(&batch))
                 .map(|partitions| (partitions[0], partitions[partitions.len() - 1]));
-            let place = match (spill_to, &mut self.buffer.spill) {
-                (None, _) => Place::Memory(batch),
-                (Some(_), Some(file)) => Place::Disk(file.append(&batch)?),
+            let location = match (spill_to, &mut self.buffer.spill) {
+                (None, _) => Location::Memory(batch),
+                (Some(_), Some(file)) => Location::Disk(file.append(&batch)?),
                 (Some(directory), none) => {
-                    Place::Disk(none.insert(SpillFile::create(directory)?).append(&batch)?)
+                    Location::Disk(none.insert(SpillFile::create(directory)?).append(&batch)?)
                 }
             };
-            self.buffer.blocks.push(Block { partitions, place });
+            self.buffer.blocks.push(Block { partitions, location });
         }
         Ok(())
     }

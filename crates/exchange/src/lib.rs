@@ -1,5 +1,20 @@
-//! Rows between fragments. An attempt's output is routed to partitions, sorted by them and kept in a
-//! [`Buffer`], in memory or on disk. Readers pull the rows of their shares from it, any number of times.
+//! Rows between fragments. An attempt's output is materialized in a [`Buffer`], in memory or on disk. Readers pull
+//! the rows of their assignments from it, any number of times.
+//!
+//! ```text
+//!  batches ─► route ─► Builder ─► Buffer ─► page(Selection, cursor) ─► encode ─► a reader's Builder
+//! ```
+//!
+//! - Rows are **routed** if their last column says which partition each goes to, as for a shuffle.
+//! - A **run** is about 2 MiB of rows, sorted by partition if they are routed.
+//! - A **block** is a slice of a run. It records its first and last partition, so that readers can skip it.
+//! - A **page** is one reader's rows from some consecutive blocks. Its **cursor** is the first block's position.
+//!
+//! A run stays in memory if the [`Budget`] grants its bytes. Otherwise its blocks are spilled to a file, each
+//! with a checksum.
+//!
+//! Invariant: a buffer never changes once it is finished. So a retry or a hedge reads the same rows, and
+//! assignments that cover the partitions exactly once read each row exactly once.
 
 mod buffer;
 mod builder;
@@ -9,7 +24,7 @@ mod spill;
 mod wire;
 
 pub use buffer::{Budget, Buffer, Page};
-pub use builder::{Builder, Room};
+pub use builder::{Builder, Storage};
 pub use rows::{route, without_partitions};
 pub use select::{Selection, keep_skew_split};
 pub use wire::{decode, encode};

@@ -7,7 +7,7 @@ use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, Schema, UInt32Type};
 use berth_types::{Error, Output, Partition, Result, hash};
 
-/// Makes a body's batch ready for its exchange.
+/// Makes a fragment plan's batch ready for its exchange.
 pub fn route(batch: &RecordBatch, output: &Output) -> Result<RecordBatch> {
     let mut columns = batch.columns().to_vec();
     let partitions: Option<UInt32Array> = match output {

@@ -1,4 +1,4 @@
-//! Which rows belong to a share.
+//! Which rows belong to an assignment.
 
 use arrow::array::RecordBatch;
 use berth_types::{Assignment, Partition, Result, SkewSplit, SplitBy, hash};

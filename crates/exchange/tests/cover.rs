@@ -1,10 +1,10 @@
-//! However rows are routed, kept and cut, shares that cover the partitions read each row exactly once.
+//! However rows are routed, kept and split, assignments that cover the partitions read each row exactly once.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray};
 use arrow::datatypes::{Int64Type, Schema};
-use berth_exchange::{Budget, Buffer, Builder, Room, Selection, decode, encode, route};
+use berth_exchange::{Budget, Buffer, Builder, Selection, Storage, decode, encode, route};
 use berth_types::{Assignment, GroupId, Output, SkewSplit, SplitBy, hash};
 use proptest::prelude::*;
 
@@ -18,8 +18,9 @@ impl Budget for Bytes {
 
 /// Row `id` has the key `id % keys`.
 fn fill(rows: i64, keys: i64, output: &Output, memory_bytes: usize) -> Arc<Buffer> {
-    let room = Room { budget: Box::new(Bytes(memory_bytes)), spill_directory: std::env::temp_dir().into() };
-    let mut builder = Builder::new(output.partitions().is_some(), Some(room));
+    let storage =
+        Storage { budget: Box::new(Bytes(memory_bytes)), spill_directory: std::env::temp_dir().into() };
+    let mut builder = Builder::new(output.partitions().is_some(), Some(storage));
     for start in (0..rows).step_by(5000) {
         let ids = start..rows.min(start + 5000);
         let keys = StringViewArray::from_iter_values(
@@ -50,7 +51,7 @@ proptest! {
         let buffer = fill(rows, keys, &Output::BucketsOf { group: GroupId(0), buckets, by: vec![1] }, memory_bytes);
         let mut seen = Vec::new();
         for reader in 0..readers {
-            // Bucket 0 is cut in two skew splits for each reader, and the others are dealt out whole.
+            // Bucket 0 is divided into two skew splits for each reader, and the others are dealt out whole.
             let skew_split = |half| SkewSplit { partition: 0, index: (2 * reader + half) as u16, of: 2 * readers as u16 };
             let whole = (1..buckets).filter(|bucket| bucket % readers == reader).collect();
             let assignment = Assignment { whole, skew_splits: vec![skew_split(0), skew_split(1)] };

@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 use crate::bounds::{expression, repetition};
 use crate::concat::ConcatExec;
 use crate::session::SESSION;
-use crate::steps::stepped;
+use crate::slicing::sliced;
 use crate::window_memory::metered;
 use crate::wrapper::{Execute, WrapperExec};
 use crate::yielding::{with_checkpoint, with_yields};
@@ -37,7 +37,7 @@ use crate::{InputExec, deep_plans};
 /// Where functions are looked up by name.
 static FUNCTIONS: LazyLock<Arc<TaskContext>> = LazyLock::new(|| SESSION.task_ctx());
 
-/// Makes a `Program.body`. Only an identical build can decode it.
+/// Makes a `Program.plan`. Only an identical build can decode it.
 pub fn encode(plan: Arc<dyn ExecutionPlan>) -> berth_types::Result<Bytes> {
     let plan = crate::concat(plan);
     let node = deep_plans::Encoder::default().execution_plan_to_proto(&plan, &Codec).map_err(|cause| {
@@ -95,12 +95,12 @@ pub(crate) fn decode_window(
 }
 
 pub(crate) fn is_concat(bytes: &[u8]) -> bool {
-    matches!(postcard::from_bytes(bytes), Ok(Operator::Concat))
+    matches!(postcard::from_bytes(bytes), Ok(OwnNode::Concat))
 }
 
 /// The index and schema of an operator of ours, if it is an input.
 pub(crate) fn decode_input(bytes: &[u8]) -> Option<(usize, SchemaRef)> {
-    let Operator::Input { index, schema } = postcard::from_bytes(bytes).ok()? else { return None };
+    let OwnNode::Input { index, schema } = postcard::from_bytes(bytes).ok()? else { return None };
     Some((index, decode_schema(&schema).ok()?))
 }
 
@@ -142,7 +142,7 @@ impl PhysicalProtoConverterExtension for Decoder {
             // Only DataFusion's leaves refuse to start its build side again.
             NestedLoopJoin(_) if matches!(self, Decoder::Mixed(_)) => plain(),
             // These put out no more batches than they read.
-            Projection(_) => Ok(stepped(decode()?)),
+            Projection(_) => Ok(sliced(decode()?)),
             Filter(_) | GlobalLimit(_) | LocalLimit(_) | Union(_) | ScalarSubquery(_) => decode(),
             Empty(_) | PlaceholderRow(_) => decode(),
             HashJoin(_) | NestedLoopJoin(_) | CrossJoin(_) | SortMergeJoin(_) | Unnest(_) => {
@@ -206,9 +206,9 @@ impl PhysicalProtoConverterExtension for Decoder {
 struct Codec;
 
 /// Schemas are in DataFusion's own encoding. Row estimates are left out: they have done their work, and
-/// without them a body stays the same bytes as its tables grow.
+/// without them a fragment plan stays the same bytes as its tables grow.
 #[derive(Serialize, Deserialize)]
-enum Operator {
+enum OwnNode {
     Input { index: usize, schema: Vec<u8> },
     Concat,
     Recursive { name: String, schema: Vec<u8>, distinct: bool },
@@ -225,15 +225,15 @@ impl PhysicalExtensionCodec for Codec {
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let operator = postcard::from_bytes(bytes).map_err(|cause| internal_datafusion_err!("{cause}"))?;
         Ok(match (operator, children) {
-            (Operator::Input { index, schema }, []) => {
+            (OwnNode::Input { index, schema }, []) => {
                 Arc::new(InputExec::new(index, decode_schema(&schema)?, None))
             }
-            (Operator::Concat, [child]) => ConcatExec::over(child.clone()),
-            (Operator::Recursive { name, schema, distinct }, [first, again]) => {
+            (OwnNode::Concat, [child]) => ConcatExec::over(child.clone()),
+            (OwnNode::Recursive { name, schema, distinct }, [first, again]) => {
                 let schema = decode_schema(&schema)?;
                 Arc::new(RecursiveQueryExec::try_new(name, schema, first.clone(), again.clone(), distinct)?)
             }
-            (Operator::WorkTable { name, schema }, []) => {
+            (OwnNode::WorkTable { name, schema }, []) => {
                 Arc::new(WorkTableExec::new(name, decode_schema(&schema)?, None)?)
             }
             _ => return internal_err!("an operator has the wrong number of inputs"),
@@ -248,13 +248,13 @@ impl PhysicalExtensionCodec for Codec {
     ) -> Result<()> {
         let schema = protobuf::Schema::try_from(node.schema().as_ref())?.encode_to_vec();
         let operator = if let Some(input) = node.downcast_ref::<InputExec>() {
-            Operator::Input { index: input.index(), schema }
+            OwnNode::Input { index: input.index(), schema }
         } else if node.is::<ConcatExec>() {
-            Operator::Concat
+            OwnNode::Concat
         } else if let Some(query) = node.downcast_ref::<RecursiveQueryExec>() {
-            Operator::Recursive { name: query.name().into(), schema, distinct: query.is_distinct() }
+            OwnNode::Recursive { name: query.name().into(), schema, distinct: query.is_distinct() }
         } else if let Some(table) = node.downcast_ref::<WorkTableExec>() {
-            Operator::WorkTable { name: table.name().into(), schema }
+            OwnNode::WorkTable { name: table.name().into(), schema }
         } else {
             return not_impl_err!("{}", node.name());
         };

@@ -1,6 +1,6 @@
 //! Reads the partitions of its child one after another.
 //!
-//! DataFusion would start a task for each arm of a union. This keeps a body in one task, so that the
+//! DataFusion would start a task for each arm of a union. This keeps a fragment plan in one task, so that the
 //! worker's share of CPU for it, and dropping it, cover all of it.
 
 use std::fmt;

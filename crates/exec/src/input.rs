@@ -1,4 +1,4 @@
-//! The leaves of a body: each stands for one of the streams that a run is given.
+//! The leaves of a fragment plan: each stands for one of the streams that a run is given.
 
 use std::cmp::Ordering;
 use std::fmt;
@@ -171,7 +171,7 @@ impl Inputs {
 
     pub(crate) fn of(context: &TaskContext) -> Result<Arc<Inputs>> {
         let inputs = context.session_config().get_extension::<Inputs>();
-        inputs.ok_or_else(|| wrap(Error::internal("an input was read outside a body")))
+        inputs.ok_or_else(|| wrap(Error::internal("an input was read outside a fragment plan")))
     }
 
     fn open_leaf(&self, index: usize) -> berth_types::Result<Batches> {
@@ -182,6 +182,6 @@ impl Inputs {
                 .error("a join without an equality needs more memory than the query may use"));
         }
         opened.extend((!self.reread.contains(&index)).then_some(index));
-        Ok((self.run.open)(Request { index, part: None, runtime_filters: Vec::new() }))
+        Ok((self.run.open)(Request { index, morsel: None, runtime_filters: Vec::new() }))
     }
 }

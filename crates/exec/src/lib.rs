@@ -3,30 +3,30 @@
 //! A planner builds a logical plan in a [`session`], with an [`InputNode`] for each leaf, makes it
 //! [`physical`] and [`encode`]s it. A worker decodes that into a [`FragmentPlan`] and runs it over streams.
 
-mod body;
 mod bounds;
 mod codec;
 mod concat;
 mod deep_plans;
-mod direct;
+mod fallback;
+mod fragment_plan;
 mod input;
 mod local;
 mod memory;
+mod native;
 mod one_partition;
-mod operators;
 mod physical;
 mod run;
 mod session;
-mod steps;
+mod slicing;
 mod task;
 mod window_memory;
 mod wrapper;
 mod yielding;
 
 pub use berth_sql::bounds::meter::on_long_poll;
-pub use body::{FragmentPlan, RunContext};
 pub use codec::encode;
 pub use concat::{concat, unordered};
+pub use fragment_plan::{FragmentPlan, RunContext};
 pub use input::{InputExec, InputNode};
 pub use local::run_locally;
 pub use memory::{Memory, QueryMemory, Reservation};

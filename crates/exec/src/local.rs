@@ -1,6 +1,7 @@
 //! Runs a plan over tables that are in this process's memory, such as the catalog's.
 //!
-//! It is encoded and decoded like any body, because decoding is what makes operators yield and keep to their bounds.
+//! It is encoded and decoded like any fragment plan, because decoding is what makes operators yield and keep to
+//! their bounds.
 
 use std::sync::Arc;
 
@@ -15,9 +16,9 @@ use datafusion::physical_plan::work_table::WorkTableExec;
 use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::body::supervised;
+use crate::fallback::reread_inputs;
+use crate::fragment_plan::supervised;
 use crate::input::execute;
-use crate::operators::reread_inputs;
 use crate::run::{Batches, Request, Run};
 use crate::yielding::yielding;
 use crate::{InputExec, RunContext, codec, encode};

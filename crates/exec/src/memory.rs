@@ -246,8 +246,8 @@ impl MemoryPool for Pool {
     }
 
     // Operators spill on this variant, and on no other.
-    fn try_grow(&self, held: &MemoryReservation, bytes: usize) -> datafusion::error::Result<()> {
-        if held.consumer().can_spill() && held.size() > self.fair_share_bytes() {
+    fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> datafusion::error::Result<()> {
+        if reservation.consumer().can_spill() && reservation.size() > self.fair_share_bytes() {
             return Err(DataFusionError::ResourcesExhausted(self.over_limit()));
         }
         self.take(bytes).map_err(DataFusionError::ResourcesExhausted)

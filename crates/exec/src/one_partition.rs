@@ -1,4 +1,4 @@
-//! Keeps a physical plan to a single stream. Parallelism comes from running a body many times.
+//! Keeps a physical plan to a single stream. Parallelism comes from running a fragment plan many times.
 
 use std::sync::Arc;
 

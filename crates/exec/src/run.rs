@@ -1,4 +1,4 @@
-//! What one run of a body is given: a way to open its inputs, and its memory.
+//! What one run of a fragment plan is given: a way to open its inputs, and its memory.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 pub struct Request {
     pub index: usize,
     /// Positions among the run's [`Partitions`], if not all of them are wanted.
-    pub part: Option<Range<usize>>,
+    pub morsel: Option<Range<usize>>,
     /// The rows that any of these rejects may be left out.
     pub runtime_filters: Vec<RuntimeFilter>,
 }
@@ -24,9 +24,9 @@ pub struct Request {
 #[derive(Debug)]
 pub struct Partitions {
     pub count: usize,
-    /// So many are surely small together.
-    pub in_first_part: usize,
-    /// For each input, whether it is divided among them.
+    /// How many partitions are surely small enough for one morsel.
+    pub in_first_morsel: usize,
+    /// For each input, whether it is partitioned. Otherwise it is read whole.
     pub partitioned: Vec<bool>,
 }
 
@@ -35,7 +35,7 @@ pub(crate) type Open = dyn Fn(Request) -> Batches + Send + Sync;
 #[derive(Clone)]
 pub(crate) struct Run {
     pub open: Arc<Open>,
-    /// `None` if the inputs cannot be read in parts.
+    /// `None` if the inputs cannot be read in morsels.
     pub partitions: Option<Arc<Partitions>>,
     pub runtime: Arc<RuntimeEnv>,
 }

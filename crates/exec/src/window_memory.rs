@@ -39,7 +39,7 @@ pub(crate) fn metered(window: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn Executio
     Ok(WrapperExec::over(window, run_window))
 }
 
-struct Held {
+struct Buffered {
     /// Rows and bytes of each batch, oldest first.
     batches: VecDeque<(usize, usize)>,
     reservation: MemoryReservation,
@@ -56,14 +56,15 @@ fn run_window(
 ) -> Result<SendableRecordBatchStream> {
     let reservation = MemoryConsumer::new("window").register(context.memory_pool());
     let calls = window.downcast_ref().map(BoundedWindowAggExec::window_expr);
-    let held = Arc::new(Mutex::new(Held {
+    let buffered = Arc::new(Mutex::new(Buffered {
         text_bytes: calls.is_some_and(|calls| calls[0].partition_by().is_empty()).then_some(0),
         batches: VecDeque::new(),
         kept_alive: reservation.new_empty(),
         reservation,
     }));
-    let context = task(context.session_config().clone().with_extension(held.clone()), context.runtime_env());
-    let output = window.execute(partition, context)?.map(move |batch| held.lock().give(batch?));
+    let context =
+        task(context.session_config().clone().with_extension(buffered.clone()), context.runtime_env());
+    let output = window.execute(partition, context)?.map(move |batch| buffered.lock().give(batch?));
     Ok(Box::pin(RecordBatchStreamAdapter::new(window.schema(), portions(output))))
 }
 
@@ -72,9 +73,10 @@ fn run_input(
     partition: usize,
     context: Arc<TaskContext>,
 ) -> Result<SendableRecordBatchStream> {
-    let held = context.session_config().get_extension::<Mutex<Held>>();
-    let held = held.ok_or_else(|| internal_datafusion_err!("a window's input was read without it"))?;
-    let batches = input.execute(partition, context)?.map(move |batch| held.lock().charge(batch?));
+    let buffered = context.session_config().get_extension::<Mutex<Buffered>>();
+    let buffered =
+        buffered.ok_or_else(|| internal_datafusion_err!("a window's input was read without it"))?;
+    let batches = input.execute(partition, context)?.map(move |batch| buffered.lock().charge(batch?));
     Ok(Box::pin(RecordBatchStreamAdapter::new(input.schema(), batches)))
 }
 
@@ -82,7 +84,7 @@ fn texts(batch: &RecordBatch) -> impl Iterator<Item = &StringViewArray> {
     batch.columns().iter().filter_map(|column| column.as_string_view_opt())
 }
 
-impl Held {
+impl Buffered {
     fn charge(&mut self, batch: RecordBatch) -> Result<RecordBatch> {
         let bytes = batch_bytes(&batch);
         self.reservation.try_grow(bytes)?;
@@ -105,12 +107,12 @@ impl Held {
     }
 
     fn release(&mut self, mut rows: usize) {
-        while let Some((held, bytes)) = self.batches.front_mut() {
-            if *held > rows {
-                *held -= rows;
+        while let Some((buffered, bytes)) = self.batches.front_mut() {
+            if *buffered > rows {
+                *buffered -= rows;
                 return;
             }
-            rows -= *held;
+            rows -= *buffered;
             self.reservation.shrink(*bytes);
             self.batches.pop_front();
         }

@@ -1,8 +1,8 @@
-//! Makes a running body give its thread back every couple of milliseconds.
+//! Makes a running fragment plan give its thread back after each *quantum*, which is a couple of milliseconds.
 //!
 //! Between operators that is easy: a stream returns `Pending`. But a join whose filter rejects every pair
 //! loops inside one call for as long as it takes, and reads nothing. So its filter gets a [`Checkpoint`],
-//! which fails with [`Pause`] once the turn is over. Both joins evaluate their filter before they change
+//! which fails with [`Pause`] once the quantum is over. Both joins evaluate their filter before they change
 //! any state, so the stream above them can swallow that error, yield, and poll again. The tests here
 //! hold DataFusion to that.
 
@@ -30,26 +30,26 @@ use futures::{Stream, StreamExt};
 use crate::bounds::repetition::test_pairs;
 use crate::wrapper::WrapperExec;
 
-/// Long enough that a dashboard's body seldom yields, and short beside anything a user would notice.
+/// Long enough that a dashboard's fragment seldom yields, and short beside anything a user would notice.
 /// Under test every checkpoint pauses.
-const TURN: Duration = if cfg!(test) { Duration::ZERO } else { Duration::from_millis(2) };
+const QUANTUM: Duration = if cfg!(test) { Duration::ZERO } else { Duration::from_millis(2) };
 
 thread_local! {
-    /// When the turn of the body that this thread is polling ends.
-    static TURN_ENDS: Cell<Option<Instant>> = const { Cell::new(None) };
+    /// When the quantum of the fragment plan that this thread is polling ends.
+    static QUANTUM_ENDS: Cell<Option<Instant>> = const { Cell::new(None) };
     /// The next checkpoint is the one that paused. It must pass, or a slow join would never get further.
     static RESUMING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// One run's turn. It lasts from the first poll after a wait, however many batches come out meanwhile.
+/// One run's quantum. It lasts from the first poll after a wait, however many batches come out meanwhile.
 #[derive(Default)]
-pub(crate) struct Turn(Option<Instant>);
+pub(crate) struct Quantum(Option<Instant>);
 
-impl Turn {
+impl Quantum {
     pub(crate) fn poll<T>(&mut self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
-        let outer = TURN_ENDS.replace(Some(*self.0.get_or_insert_with(|| Instant::now() + TURN)));
+        let outer = QUANTUM_ENDS.replace(Some(*self.0.get_or_insert_with(|| Instant::now() + QUANTUM)));
         let polled = poll();
-        TURN_ENDS.set(outer);
+        QUANTUM_ENDS.set(outer);
         if polled.is_pending() {
             self.0 = None;
         }
@@ -57,18 +57,18 @@ impl Turn {
     }
 }
 
-pub(crate) fn turn_is_over() -> bool {
-    TURN_ENDS.get().is_some_and(|end| Instant::now() >= end)
+pub(crate) fn quantum_is_over() -> bool {
+    QUANTUM_ENDS.get().is_some_and(|end| Instant::now() >= end)
 }
 
-/// Yields if the turn is over.
+/// Yields if the quantum is over.
 pub(crate) async fn pause() {
-    if turn_is_over() {
+    if quantum_is_over() {
         tokio::task::yield_now().await;
     }
 }
 
-/// Makes `operator` yield before any batch that is asked for after the turn, and at its checkpoint.
+/// Makes `operator` yield before any batch that is asked for after the quantum, and at its checkpoint.
 pub(crate) fn with_yields(operator: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
     WrapperExec::over(operator, |operator, partition, context| {
         Ok(yielding(operator.execute(partition, context)?))
@@ -116,7 +116,7 @@ pub(crate) fn yielding(batches: SendableRecordBatchStream) -> SendableRecordBatc
 
 struct Yielding {
     batches: SendableRecordBatchStream,
-    /// At most once for each batch, so that every turn gets something done.
+    /// At most once for each batch, so that every quantum gets something done.
     may_yield: bool,
     paused: bool,
 }
@@ -125,7 +125,7 @@ impl Stream for Yielding {
     type Item = Result<RecordBatch>;
 
     fn poll_next(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        if !(std::mem::take(&mut self.may_yield) && turn_is_over()) {
+        if !(std::mem::take(&mut self.may_yield) && quantum_is_over()) {
             RESUMING.set(std::mem::take(&mut self.paused));
             match ready!(self.batches.poll_next_unpin(cx)) {
                 Some(Err(DataFusionError::External(cause))) if cause.is::<Pause>() => self.paused = true,
@@ -170,7 +170,7 @@ impl PhysicalExpr for Checkpoint {
     }
 
     fn evaluate(&self, pairs: &RecordBatch) -> Result<ColumnarValue> {
-        if !RESUMING.take() && turn_is_over() {
+        if !RESUMING.take() && quantum_is_over() {
             return Err(DataFusionError::External(Box::new(Pause)));
         }
         Ok(test_pairs(self.0[0].as_ref(), pairs)?.into())
@@ -213,9 +213,9 @@ mod tests {
                     let sql = format!("SELECT * FROM {} a {kind} JOIN {} b ON {on}", side(left), side(right));
                     let logical = session().optimize(&session().create_logical_plan(&sql).await.unwrap());
                     let plan = physical(&logical.unwrap()).await.unwrap();
-                    let body = FragmentPlan::decode(&encode(plan.clone()).unwrap()).unwrap();
+                    let decoded = FragmentPlan::decode(&encode(plan.clone()).unwrap()).unwrap();
                     let paused: Vec<_> =
-                        body.run(|_| unreachable!(), None, &context).unwrap().try_collect().await.unwrap();
+                        decoded.run(|_| unreachable!(), None, &context).unwrap().try_collect().await.unwrap();
                     let straight = collect(plan, session().task_ctx()).await.unwrap();
                     assert!(paused == straight, "{sql}");
                 }

@@ -1,21 +1,37 @@
-//! How a fragment's large partition may be cut into skew splits.
+//! Split analysis: by which columns a fragment's large partition may be divided into skew splits.
 //!
-//! Bottom up, each operator offers the ways to cut its leaves such that its outputs over the skew splits add up
-//! to its output over the whole. An operator that needs rows together passes on only the ways that keep them so.
+//! A [`Candidate`] gives each leaf of the fragment a [`LeafSplitBy`]: by the hash of one column, by rows (the hash of
+//! whichever columns spread them well), or repeated whole for every skew split. Bottom up, each operator passes on
+//! those of its inputs' candidates that keep together the rows that it needs together. The one chosen at the root
+//! takes the most rows off the largest skew split.
+//!
+//! | Operator | Candidates |
+//! |---|---|
+//! | filter, projection, partial aggregate | any |
+//! | other aggregate, window | by one of its grouping or partitioning columns |
+//! | join | both sides by a pair of keys; or one side in any way, and the other repeated if it is not preserved |
+//! | union | one for every arm |
+//! | final sort or limit | none |
+//!
+//! So a bucket of `orders` under `GROUP BY customer, day` may be split by `day`, but not by `price`.
+//!
+//! Invariant: an operator's outputs over the skew splits add up to its output over the whole partition. For a
+//! partial aggregate or an early limit, that holds once the later phase has run.
 
 use berth_types::Layout;
 use datafusion::common::JoinType;
 
 use crate::tree::{Aggregate, Col, Columns, Join, Node, Op, Phase, Route, Side};
 
-/// No partition is cut into many more skew splits.
+/// No partition is split into many more skew splits.
 const SKEW_SPLITS_MAX: f64 = 64.0;
-/// A partition is mostly large because of one key, so cutting by the key that chose the partition gains little.
+/// A partition is mostly large because of one key, so splitting by the key that chose the partition gains little.
 const SKEW_SPLITS_BY_PARTITION_KEY: f64 = 1.5;
 /// Nothing is known of an exchange's hot keys but its NULLs. This is 50 times the mean of 8,192 buckets.
-const HOT_KEY_SHARE: f64 = 0.006;
-/// Each is read for every row by every skew split. A second makes up for one that hardly varies in the large partition.
-const COLUMNS_TO_DEAL_BY: usize = 2;
+const HOT_KEY_FRACTION: f64 = 0.006;
+/// A split by rows hashes this many columns, for every row in every skew split. The second makes up
+/// for one that hardly varies in the large partition.
+const ROW_SPLIT_COLUMNS: usize = 2;
 
 /// A [`berth_types::SplitBy`], before columns have positions.
 #[derive(Debug, Clone)]
@@ -36,7 +52,7 @@ impl LeafSplitBy {
 }
 
 #[derive(Debug, Clone)]
-struct Way {
+struct Candidate {
     /// For each leaf from left to right.
     by_input: Vec<LeafSplitBy>,
     /// Output columns whose hash says which skew split a row is in. They are all equal.
@@ -47,55 +63,59 @@ struct Way {
 
 /// For each scan and exchange of the fragment at `root`, from left to right.
 pub fn best(root: &Node, columns: &Columns) -> Option<Vec<LeafSplitBy>> {
-    best_of(ways(root, columns)).map(|way| way.by_input)
+    best_of(candidates(root, columns)).map(|candidate| candidate.by_input)
 }
 
 pub fn gain(root: &Node, columns: &Columns) -> f64 {
-    best_of(ways(root, columns)).map_or(0.0, |way| way.gain)
+    best_of(candidates(root, columns)).map_or(0.0, |candidate| candidate.gain)
 }
 
-fn best_of(ways: Vec<Way>) -> Option<Way> {
-    ways.into_iter().reduce(|best, way| if way.gain > best.gain { way } else { best })
+fn best_of(candidates: Vec<Candidate>) -> Option<Candidate> {
+    candidates.into_iter().reduce(|best, candidate| if candidate.gain > best.gain { candidate } else { best })
 }
 
-fn ways(node: &Node, columns: &Columns) -> Vec<Way> {
-    let mut ways = of_operator(node, columns);
-    ways.iter_mut().for_each(|way| way.follows.retain(|column| node.output.contains(column)));
-    ways
+fn candidates(node: &Node, columns: &Columns) -> Vec<Candidate> {
+    let mut candidates = of_operator(node, columns);
+    candidates
+        .iter_mut()
+        .for_each(|candidate| candidate.follows.retain(|column| node.output.contains(column)));
+    candidates
 }
 
-fn of_operator(node: &Node, columns: &Columns) -> Vec<Way> {
-    let input = || ways(&node.inputs[0], columns);
+fn of_operator(node: &Node, columns: &Columns) -> Vec<Candidate> {
+    let input = || candidates(&node.inputs[0], columns);
     let within = |keys: &[Col]| {
-        let mut ways = input();
-        ways.retain(|way| way.follows.iter().any(|column| keys.contains(column)));
-        ways
+        let mut candidates = input();
+        candidates.retain(|candidate| candidate.follows.iter().any(|column| keys.contains(column)));
+        candidates
     };
-    let untraced = || Vec::from_iter(best_of(input()).map(|way| Way { follows: vec![], ..way }));
+    let untraced =
+        || Vec::from_iter(best_of(input()).map(|candidate| Candidate { follows: vec![], ..candidate }));
     match &node.op {
         Op::Scan(scan) => match &scan.state.table.layout {
             Layout::Bucketed { key, .. } => {
                 let all: Vec<Col> = scan.columns.iter().map(|column| column.0).collect();
                 let key = scan.columns.iter().filter(|column| key.contains(&column.1)).map(|column| column.0);
-                of_leaf(node, &all, &key.collect::<Vec<_>>(), scan.largest_share())
+                of_leaf(node, &all, &key.collect::<Vec<_>>(), scan.largest_bucket_fraction())
             }
             Layout::Replicated => vec![],
         },
         Op::Exchange { route: Route::Partitions { by, .. }, .. } => {
             let nulls: f64 = by.iter().map(|column| node.estimate.column(*column).null_fraction).product();
-            of_leaf(node, &node.inputs[0].output, by, nulls.max(HOT_KEY_SHARE))
+            of_leaf(node, &node.inputs[0].output, by, nulls.max(HOT_KEY_FRACTION))
         }
         Op::Filter(_) => input(),
         Op::Compute(values) => {
-            let mut ways = input();
-            for way in &mut ways {
-                let is_copy =
-                    |value| columns.unchanged(value).is_some_and(|column| way.follows.contains(&column));
+            let mut candidates = input();
+            for candidate in &mut candidates {
+                let is_copy = |value| {
+                    columns.unchanged(value).is_some_and(|column| candidate.follows.contains(&column))
+                };
                 let copies: Vec<Col> =
                     values.iter().filter(|(_, value)| is_copy(value)).map(|value| value.0).collect();
-                way.follows.extend(copies);
+                candidate.follows.extend(copies);
             }
-            ways
+            candidates
         }
         Op::Join(join) => of_join(node, join, Side::of(join.kind), columns),
         // Several skew splits may find the same row of a semi join, if only its distinct values are wanted.
@@ -104,7 +124,7 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Way> {
                 && calls.is_empty() =>
         {
             let found = best_of(of_join(&node.inputs[0], join, Side::of(JoinType::Inner), columns));
-            Vec::from_iter(found.map(|way| Way { follows: vec![], ..way }))
+            Vec::from_iter(found.map(|candidate| Candidate { follows: vec![], ..candidate }))
         }
         Op::Aggregate(aggregate) if aggregate.phase == Phase::Partial => untraced(),
         Op::Aggregate(aggregate) if aggregate.phase == Phase::Whole && aggregate.sets.is_some() => vec![],
@@ -118,26 +138,26 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Way> {
     }
 }
 
-/// By its most varied columns, or by any one. The largest partition has `share` of its rows.
-fn of_leaf(leaf: &Node, all: &[Col], partition_key: &[Col], share: f64) -> Vec<Way> {
+/// By its most varied columns, or by any one. The largest partition has `fraction` of its rows.
+fn of_leaf(leaf: &Node, all: &[Col], partition_key: &[Col], fraction: f64) -> Vec<Candidate> {
     let skew_splits = |column: &Col| match partition_key.contains(column) {
         true => SKEW_SPLITS_BY_PARTITION_KEY,
         false => leaf.estimate.column(*column).distinct.max(2.0),
     };
-    let gain = |skew_splits: f64| share * leaf.rows() * (1.0 - 1.0 / skew_splits.min(SKEW_SPLITS_MAX));
+    let gain = |skew_splits: f64| fraction * leaf.rows() * (1.0 - 1.0 / skew_splits.min(SKEW_SPLITS_MAX));
     let mut varied = all.to_vec();
     if matches!(leaf.op, Op::Scan(_)) {
         // Wide values take longer to hash.
         let worth = |column: &Col| skew_splits(column) / leaf.estimate.column(*column).bytes;
         varied.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
-        varied.truncate(COLUMNS_TO_DEAL_BY);
+        varied.truncate(ROW_SPLIT_COLUMNS);
     }
-    let by_rows = Way {
+    let by_rows = Candidate {
         gain: gain(varied.iter().map(skew_splits).product()),
         by_input: vec![LeafSplitBy::Rows(varied)],
         follows: vec![],
     };
-    let by_one = |column: &Col| Way {
+    let by_one = |column: &Col| Candidate {
         by_input: vec![LeafSplitBy::By(*column)],
         follows: vec![*column],
         gain: gain(skew_splits(column)),
@@ -146,12 +166,12 @@ fn of_leaf(leaf: &Node, all: &[Col], partition_key: &[Col], share: f64) -> Vec<W
 }
 
 /// Both sides by a key, or one side in any way while every skew split reads all of the other.
-fn of_join(node: &Node, join: &Join, sides: [Side; 2], columns: &Columns) -> Vec<Way> {
+fn of_join(node: &Node, join: &Join, sides: [Side; 2], columns: &Columns) -> Vec<Candidate> {
     let keys = join.key_columns();
-    let offered = [0, 1].map(|side| ways(&node.inputs[side], columns));
-    let combine = |left: &Way, right: &Way| {
+    let offered = [0, 1].map(|side| candidates(&node.inputs[side], columns));
+    let combine = |left: &Candidate, right: &Candidate| {
         let traced = [left, right].into_iter().zip(sides).filter(|(_, side)| !side.null_extended);
-        let mut follows: Vec<Col> = traced.flat_map(|(way, _)| way.follows.clone()).collect();
+        let mut follows: Vec<Col> = traced.flat_map(|(candidate, _)| candidate.follows.clone()).collect();
         if sides.iter().all(|side| !side.keeps_unmatched) {
             let partners = keys.iter().flat_map(|(a, b)| [(*a, *b), (*b, *a)]);
             let equal: Vec<Col> = partners.filter(|(a, _)| follows.contains(a)).map(|(_, b)| b).collect();
@@ -160,7 +180,7 @@ fn of_join(node: &Node, join: &Join, sides: [Side; 2], columns: &Columns) -> Vec
         follows.retain(|column| node.output.contains(column));
         follows.sort_unstable();
         follows.dedup();
-        Way {
+        Candidate {
             by_input: [left.by_input.clone(), right.by_input.clone()].concat(),
             follows,
             gain: left.gain + right.gain,
@@ -169,40 +189,42 @@ fn of_join(node: &Node, join: &Join, sides: [Side; 2], columns: &Columns) -> Vec
     let mut found = Vec::new();
     for (a, b) in &keys {
         let by = |side: usize, key: &Col| {
-            best_of(offered[side].iter().filter(|way| way.follows.contains(key)).cloned().collect())
+            best_of(
+                offered[side].iter().filter(|candidate| candidate.follows.contains(key)).cloned().collect(),
+            )
         };
         found.extend(by(0, a).zip(by(1, b)).map(|(left, right)| combine(&left, &right)));
     }
-    for (cut, repeated) in [(0, 1), (1, 0)] {
+    for (split, repeated) in [(0, 1), (1, 0)] {
         if !sides[repeated].preserved && node.inputs[repeated].is_repeatable(columns) {
-            let whole = Way {
+            let whole = Candidate {
                 by_input: vec![LeafSplitBy::Repeat; leaves(&node.inputs[repeated])],
                 follows: vec![],
                 gain: 0.0,
             };
-            found.extend(
-                offered[cut]
-                    .iter()
-                    .map(|way| if cut == 0 { combine(way, &whole) } else { combine(&whole, way) }),
-            );
+            found.extend(offered[split].iter().map(|candidate| {
+                if split == 0 { combine(candidate, &whole) } else { combine(&whole, candidate) }
+            }));
         }
     }
-    // Of ways that later operators cannot tell apart, only the best is worth keeping.
+    // Of candidates that later operators cannot tell apart, only the best is worth keeping.
     found.sort_by(|a, b| a.follows.cmp(&b.follows).then(b.gain.total_cmp(&a.gain)));
     found.dedup_by(|a, b| a.follows == b.follows);
     found
 }
 
-/// Every arm must be cut, or each skew split would repeat its rows.
-fn of_union(node: &Node, columns: &Columns) -> Vec<Way> {
-    let offered: Vec<Vec<Way>> = node.inputs.iter().map(|arm| ways(arm, columns)).collect();
+/// Every arm must be split, or each skew split would repeat its rows.
+fn of_union(node: &Node, columns: &Columns) -> Vec<Candidate> {
+    let offered: Vec<Vec<Candidate>> = node.inputs.iter().map(|arm| candidates(arm, columns)).collect();
     let together = |column: Option<Col>| {
-        let start = Way { by_input: vec![], follows: Vec::from_iter(column), gain: 0.0 };
-        offered.iter().try_fold(start, |mut all, ways| {
-            let fitting = ways.iter().filter(|way| column.is_none_or(|column| way.follows.contains(&column)));
-            let way = best_of(fitting.cloned().collect())?;
-            all.by_input.extend(way.by_input);
-            Some(Way { gain: all.gain + way.gain, ..all })
+        let start = Candidate { by_input: vec![], follows: Vec::from_iter(column), gain: 0.0 };
+        offered.iter().try_fold(start, |mut all, candidates| {
+            let fitting = candidates
+                .iter()
+                .filter(|candidate| column.is_none_or(|column| candidate.follows.contains(&column)));
+            let candidate = best_of(fitting.cloned().collect())?;
+            all.by_input.extend(candidate.by_input);
+            Some(Candidate { gain: all.gain + candidate.gain, ..all })
         })
     };
     std::iter::once(None).chain(node.output.iter().copied().map(Some)).filter_map(together).collect()

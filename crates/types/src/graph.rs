@@ -73,7 +73,7 @@ pub enum BucketSet {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Program {
     /// An encoded physical plan, whose leaves name `inputs` by position. No input is named twice.
-    pub body: Bytes,
+    pub plan: Bytes,
     pub inputs: Vec<Input>,
     pub output: Output,
     /// `None` if no partition may be divided.

@@ -1,8 +1,22 @@
-//! Who gets the cores. Bodies run apart from the thread that does I/O, so that a busy worker still answers.
+//! The worker's CPU scheduler: earliest deadline first, on threads apart from the one that does I/O, so that a busy
+//! worker still answers.
 //!
-//! The query that is due first goes first, so a second stage does not queue behind younger queries. Using CPU
-//! time makes a query due later. Once it has used much, it moves to threads of a lower priority: the kernel
-//! then favours short queries, and never starves long ones.
+//! - A **job** is a future: an attempt, one of its drivers, or the serving of a page.
+//! - A **quantum** is one poll of a job. Operators yield after about 2 ms, and the job then queues again.
+//! - A job's **deadline** comes from its query, so a second stage does not queue behind younger queries. It is
+//!   postponed by 30 times the CPU time that the query has used here for each thread, so that a long query
+//!   lets short ones pass.
+//!
+//! ```text
+//!                   ┌─ foreground queue ─► threads at niceness +3
+//!  job is woken ────┤
+//!                   └─ background queue ─► threads at niceness +10
+//!                      (background queries, and those past 150 ms for each thread)
+//! ```
+//!
+//! The kernel divides the cores between the two sets of threads. It favours short queries, and never starves long ones.
+//!
+//! Invariant: a job has at most one quantum queued. A job that is dropped goes to the front, to free its memory at once.
 
 use std::panic::AssertUnwindSafe;
 use std::pin::{Pin, pin};
@@ -19,13 +33,13 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
-use crate::run_queue::{Place, RunQueue};
-use crate::slowdown::Meter;
+use crate::run_queue::{Priority, RunQueue};
+use crate::slowdown::SlowdownMeter;
 
 const FOREGROUND_US_FOR_EACH_THREAD: u64 = 150_000;
-/// However early it was due, a query gets one part in so many of the cores while others wait.
+/// Each microsecond that a query uses of every thread postpones its deadline by this many.
 const DEADLINE_LATER_BY: u64 = 30;
-/// Work that has begun holds memory. With more of it than this, finishing some comes before sharing the cores.
+/// Jobs that have begun hold memory. With more of them than this, deadlines are not postponed, so that some finish.
 const BEGUN_FOR_EACH_THREAD: usize = 8;
 /// Below the I/O thread, and below a coordinator or etcd on the same host, whose waits hold up everyone.
 const FOREGROUND_NICENESS: i32 = 3;
@@ -37,15 +51,15 @@ pub struct Cpu {
     began: Instant,
     runtime: Handle,
     last_job: AtomicU64,
-    /// Each job that has had a turn holds a reference, until it ends.
+    /// Each job that has had a quantum holds a reference, until it ends.
     begun: Arc<()>,
     foreground: OnceLock<Arc<RunQueue>>,
     background: OnceLock<Arc<RunQueue>>,
-    meter: Arc<Mutex<Meter>>,
+    meter: Arc<Mutex<SlowdownMeter>>,
 }
 
 /// One attempt's claim on the cores, and its CPU time, which counts toward its query's.
-pub struct Account {
+pub struct CpuAccount {
     deadline_us: i64,
     is_background: bool,
     own_us: AtomicU64,
@@ -70,7 +84,7 @@ impl Cpu {
             begun: Arc::default(),
             foreground: OnceLock::new(),
             background: OnceLock::new(),
-            meter: Arc::new(Mutex::new(Meter::new(threads))),
+            meter: Arc::new(Mutex::new(SlowdownMeter::new(threads))),
         })
     }
 
@@ -91,8 +105,8 @@ impl Cpu {
         self.meter.lock().slowdown()
     }
 
-    pub fn open_account(&self, urgency: Urgency, query_us: Arc<AtomicU64>) -> Arc<Account> {
-        Arc::new(Account {
+    pub fn open_account(&self, urgency: Urgency, query_us: Arc<AtomicU64>) -> Arc<CpuAccount> {
+        Arc::new(CpuAccount {
             deadline_us: self.began.elapsed().as_micros() as i64 + urgency.deadline_in_us,
             is_background: urgency.is_background,
             own_us: AtomicU64::new(0),
@@ -102,29 +116,30 @@ impl Cpu {
 
     pub fn spawn<T: Send + 'static>(
         self: &Arc<Self>,
-        account: Arc<Account>,
+        account: Arc<CpuAccount>,
         work: impl Future<Output = T> + Send + 'static,
     ) -> Job<T> {
         let number = self.last_job.fetch_add(1, Relaxed);
         let (cpu, work) = (self.clone(), self.clone().metered(account.clone(), work));
-        let (first_turn, task) = async_task::spawn(work, move |turn| cpu.enqueue(&account, number, turn));
-        first_turn.schedule();
+        let (first_quantum, task) =
+            async_task::spawn(work, move |quantum| cpu.enqueue(&account, number, quantum));
+        first_quantum.schedule();
         Job { cpu: self.clone(), number, task: Some(task) }
     }
 
-    fn enqueue(&self, account: &Account, job: u64, turn: Runnable) {
+    fn enqueue(&self, account: &CpuAccount, job: u64, quantum: Runnable) {
         let used_us = account.query_us.load(Relaxed) / self.threads as u64;
         let queue = match account.is_background || used_us > FOREGROUND_US_FOR_EACH_THREAD {
             true => self.background.get_or_init(|| self.start("background", BACKGROUND_NICENESS)),
             false => self.foreground(),
         };
-        self.meter.lock().turn_waits();
+        self.meter.lock().quantum_waits();
         let is_crowded = Arc::strong_count(&self.begun) > BEGUN_FOR_EACH_THREAD * self.threads;
         let later_us = if is_crowded { 0 } else { used_us * DEADLINE_LATER_BY };
-        queue.push(Place { deadline_us: account.deadline_us + later_us as i64, job }, turn);
+        queue.push(Priority { deadline_us: account.deadline_us + later_us as i64, job }, quantum);
     }
 
-    async fn metered<F: Future>(self: Arc<Self>, account: Arc<Account>, work: F) -> Result<F::Output> {
+    async fn metered<F: Future>(self: Arc<Self>, account: Arc<CpuAccount>, work: F) -> Result<F::Output> {
         let _begun = self.begun.clone();
         let mut work = pin!(AssertUnwindSafe(work).catch_unwind());
         let ended = std::future::poll_fn(|context| {
@@ -139,11 +154,11 @@ impl Cpu {
         ended.await.map_err(Error::from_panic)
     }
 
-    /// A stopped job is freed in its next turn, which must not wait behind work that goes on.
+    /// A stopped job is freed in its next quantum, which must not wait behind work that goes on.
     fn hasten(&self, job: u64) {
         let mut queues = [self.foreground.get(), self.background.get()].into_iter().flatten();
-        if let Some(turn) = queues.find_map(|queue| queue.remove(job)) {
-            self.foreground().push(Place { deadline_us: i64::MIN, job }, turn);
+        if let Some(quantum) = queues.find_map(|queue| queue.remove(job)) {
+            self.foreground().push(Priority { deadline_us: i64::MIN, job }, quantum);
         }
     }
 
@@ -153,11 +168,11 @@ impl Cpu {
 
     fn start(&self, name: &'static str, niceness: i32) -> Arc<RunQueue> {
         let meter = self.meter.clone();
-        RunQueue::start(name, self.threads, niceness, &self.runtime, move || meter.lock().turn_ended())
+        RunQueue::start(name, self.threads, niceness, &self.runtime, move || meter.lock().quantum_ended())
     }
 }
 
-impl Account {
+impl CpuAccount {
     pub fn used_us(&self) -> u64 {
         self.own_us.load(Relaxed)
     }
@@ -185,7 +200,7 @@ mod tests {
 
     use super::*;
 
-    fn account(cpu: &Cpu, deadline_in_s: i64, used_us: u64) -> Arc<Account> {
+    fn account(cpu: &Cpu, deadline_in_s: i64, used_us: u64) -> Arc<CpuAccount> {
         let urgency = Urgency { deadline_in_us: deadline_in_s * 1_000_000, is_background: false };
         cpu.open_account(urgency, Arc::new(AtomicU64::new(used_us)))
     }
@@ -197,7 +212,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn jobs_run_as_they_are_deadline_and_cpu_time_makes_them_deadline_later() {
+    async fn the_earliest_deadline_runs_first_and_cpu_time_postpones_a_deadline() {
         let (cpu, order) = (Cpu::new(1), Arc::new(Mutex::new(Vec::new())));
         let (release, _occupier) = occupy(&cpu);
         let claims = [("young", 600, 0), ("old but greedy", -601, 140_000), ("old", -600, 0)];
@@ -230,7 +245,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_stopped_job_is_freed_before_others_get_their_turn() {
+    async fn a_stopped_job_is_freed_before_others_run() {
         let (cpu, materialized) = (Cpu::new(1), Arc::new(()));
         let (release, _occupier) = occupy(&cpu);
         let watcher = Arc::downgrade(&materialized);
@@ -241,7 +256,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn it_is_stuck_once_every_thread_has_been_in_one_turn_for_long() {
+    async fn it_is_stuck_once_every_thread_has_been_in_one_quantum_for_long() {
         let (cpu, later) = (Cpu::new(2), || Instant::now() + std::time::Duration::from_secs(11));
         let until = async |holds: &dyn Fn() -> bool| {
             while !holds() {
@@ -259,7 +274,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn long_turns_step_aside_for_others_but_not_without_limit() {
+    async fn long_quanta_step_aside_for_others_but_not_without_limit() {
         let cpu = Cpu::new(1);
         let (mut materialized, mut answers) = (Vec::new(), Vec::new());
         while answers.last() != Some(&false) && answers.len() < 100 {

@@ -2,13 +2,13 @@
 //! It decides nothing about placement, and knows nothing of a query beyond the attempts that it is sent.
 
 mod attempt;
-mod bodies;
 mod cpu;
 mod fetch;
-mod holdings;
 mod http;
 mod listing;
 mod metrics;
+mod plan_cache;
+mod queries;
 mod resources;
 mod run_queue;
 mod slowdown;

@@ -11,7 +11,7 @@ pub struct Metrics {
     pub cpu_seconds: Counter<f64, AtomicU64>,
     pub scanned_rows: Counter,
     pub streams: Counter,
-    pub detoured_pages: Counter,
+    pub proxied_pages: Counter,
     pub expired: Counter,
 }
 
@@ -19,12 +19,16 @@ impl Metrics {
     pub fn register(&self, registry: &mut Registry) {
         registry.register("berth_instances", "Attempts started", self.instances.clone());
         registry.register("berth_instance_cpu_seconds", "CPU time of attempts", self.cpu_seconds.clone());
-        registry.register("berth_scanned_rows", "Rows that scans gave to bodies", self.scanned_rows.clone());
-        registry.register("berth_streams", "Held outputs read from workers", self.streams.clone());
         registry.register(
-            "berth_detoured_pages",
+            "berth_scanned_rows",
+            "Rows that scans gave to operators",
+            self.scanned_rows.clone(),
+        );
+        registry.register("berth_streams", "Materialized outputs read from workers", self.streams.clone());
+        registry.register(
+            "berth_proxied_pages",
             "Pages read by way of a coordinator",
-            self.detoured_pages.clone(),
+            self.proxied_pages.clone(),
         );
         registry.register(
             "berth_expired_queries",

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use berth_replication::Replicas;
 use berth_rpc::Network;
 
-use crate::bodies::Bodies;
 use crate::cpu::Cpu;
 use crate::metrics::Metrics;
+use crate::plan_cache::PlanCache;
 
 pub struct Resources {
     /// The worker's, for errors.
@@ -16,10 +16,10 @@ pub struct Resources {
     pub network: Network,
     pub replicas: Arc<Replicas>,
     pub cpu: Arc<Cpu>,
-    pub bodies: Bodies,
+    pub plan_cache: PlanCache,
     pub spill_directory: Arc<Path>,
     pub metrics: Metrics,
-    /// Drivers that wait for other queries to give memory back take turns by this.
+    /// Drivers that wait for other queries to give memory back queue on this.
     pub memory_queue: tokio::sync::Mutex<()>,
     /// Whether the process has grown well past its limits, by what the kernel says.
     pub is_overgrown: fn() -> bool,

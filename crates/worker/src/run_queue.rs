@@ -1,8 +1,8 @@
-//! Threads that take turns of work in the order in which they are due.
+//! A pool of threads that run the quanta of jobs, earliest deadline first.
 //!
-//! A turn should last milliseconds, but an expression cannot yield in the middle of a batch, which may take it
-//! minutes. Its thread then **steps aside**: it starts another in its place, goes on at a low priority, and ends
-//! with its turn.
+//! A quantum should last milliseconds, but an expression cannot yield in the middle of a batch, which may take it
+//! minutes. Its thread then **steps aside**: it starts another thread in its place, goes on at a low priority, and
+//! ends with that quantum.
 
 use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use tokio::runtime::Handle;
 
 /// Plans are trees, and DataFusion recurses over them.
 const STACK_BYTES: usize = 16 << 20;
-/// Each holds a batch that no limit counts.
+/// Each thread that has stepped aside holds a batch that no memory limit counts.
 const ASIDE_FOR_EACH_THREAD_MAX: usize = 12;
 const ASIDE_NICENESS: i32 = 12;
 /// Well beyond the longest call that cannot be interrupted.
@@ -27,26 +27,26 @@ thread_local! {
     static IS_ASIDE: Cell<bool> = const { Cell::new(false) };
 }
 
-/// A job has at most one turn waiting, so its number makes the place unique.
+/// A job has at most one quantum waiting, so its number breaks ties. The least goes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place {
+pub struct Priority {
     pub deadline_us: i64,
     pub job: u64,
 }
 
 pub struct RunQueue {
     state: Mutex<State>,
-    has_turns: Condvar,
+    has_quanta: Condvar,
     name: &'static str,
     threads: usize,
     /// Added to the process's.
     niceness: i32,
     runtime: Handle,
-    after_turn: Box<dyn Fn() + Send + Sync>,
+    after_quantum: Box<dyn Fn() + Send + Sync>,
 }
 
 struct State {
-    turns: BTreeMap<Place, Runnable>,
+    quanta: BTreeMap<Priority, Runnable>,
     idle_threads: usize,
     threads_aside: usize,
     last_taken: Instant,
@@ -59,18 +59,18 @@ impl RunQueue {
         threads: usize,
         niceness: i32,
         runtime: &Handle,
-        after_turn: impl Fn() + Send + Sync + 'static,
+        after_quantum: impl Fn() + Send + Sync + 'static,
     ) -> Arc<RunQueue> {
         let state =
-            State { turns: BTreeMap::new(), idle_threads: 0, threads_aside: 0, last_taken: Instant::now() };
+            State { quanta: BTreeMap::new(), idle_threads: 0, threads_aside: 0, last_taken: Instant::now() };
         let queue = Arc::new(RunQueue {
             state: Mutex::new(state),
-            has_turns: Condvar::new(),
+            has_quanta: Condvar::new(),
             name,
             threads,
             niceness,
             runtime: runtime.clone(),
-            after_turn: Box::new(after_turn),
+            after_quantum: Box::new(after_quantum),
         });
         for _ in 0..threads {
             queue.add_thread().expect("threads can be started");
@@ -78,17 +78,22 @@ impl RunQueue {
         queue
     }
 
-    pub fn push(&self, place: Place, turn: Runnable) {
-        let displaced = self.state.lock().turns.insert(place, turn);
-        assert!(displaced.is_none(), "job {} waits twice", place.job);
-        self.has_turns.notify_one();
+    pub fn push(&self, priority: Priority, quantum: Runnable) {
+        let displaced = self.state.lock().quanta.insert(priority, quantum);
+        assert!(displaced.is_none(), "job {} waits twice", priority.job);
+        self.has_quanta.notify_one();
     }
 
     pub fn remove(&self, job: u64) -> Option<Runnable> {
-        self.state.lock().turns.extract_if(.., |place, _| place.job == job).next().map(|(_, turn)| turn)
+        self.state
+            .lock()
+            .quanta
+            .extract_if(.., |priority, _| priority.job == job)
+            .next()
+            .map(|(_, quantum)| quantum)
     }
 
-    /// Whether all its threads have been in one turn each for long.
+    /// Whether all its threads have been in one quantum each for long.
     pub fn is_stuck(&self, now: Instant) -> bool {
         let state = self.state.lock();
         state.idle_threads == 0 && now.duration_since(state.last_taken) > STUCK_AFTER
@@ -107,7 +112,7 @@ impl RunQueue {
         berth_exec::on_long_poll(step_aside);
         while !IS_ASIDE.get() {
             self.next().run();
-            (self.after_turn)();
+            (self.after_quantum)();
         }
         self.state.lock().threads_aside -= 1;
     }
@@ -115,12 +120,12 @@ impl RunQueue {
     fn next(&self) -> Runnable {
         let mut state = self.state.lock();
         loop {
-            if let Some((_, turn)) = state.turns.pop_first() {
+            if let Some((_, quantum)) = state.quanta.pop_first() {
                 state.last_taken = Instant::now();
-                return turn;
+                return quantum;
             }
             state.idle_threads += 1;
-            self.has_turns.wait(&mut state);
+            self.has_quanta.wait(&mut state);
             state.idle_threads -= 1;
         }
     }

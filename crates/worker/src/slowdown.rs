@@ -1,4 +1,4 @@
-//! How slow this worker is: recent time with work to do, over the CPU time that was got for it.
+//! How slow this worker is: recent time with work to do, divided by the CPU time that the work received.
 
 use std::time::{Duration, Instant};
 
@@ -6,26 +6,26 @@ const HALF_LIFE: Duration = Duration::from_secs(2);
 /// A worker with little recent work is taken for a normal one, so that a slow one is tried again.
 const PRIOR_S: f64 = 0.02;
 
-pub struct Meter {
+pub struct SlowdownMeter {
     threads: usize,
-    /// The turns that wait or run. A job that waits for the network or for others has none.
+    /// The quanta that wait or run. A job that waits for the network or for others has none.
     runnable: usize,
     updated: Instant,
     busy_s: f64,
     cpu_s: f64,
 }
 
-impl Meter {
-    pub fn new(threads: usize) -> Meter {
-        Meter { threads, runnable: 0, updated: Instant::now(), busy_s: 0.0, cpu_s: 0.0 }
+impl SlowdownMeter {
+    pub fn new(threads: usize) -> SlowdownMeter {
+        SlowdownMeter { threads, runnable: 0, updated: Instant::now(), busy_s: 0.0, cpu_s: 0.0 }
     }
 
-    pub fn turn_waits(&mut self) {
+    pub fn quantum_waits(&mut self) {
         self.catch_up();
         self.runnable += 1;
     }
 
-    pub fn turn_ended(&mut self) {
+    pub fn quantum_ended(&mut self) {
         self.catch_up();
         self.runnable -= 1;
     }

@@ -16,13 +16,13 @@ use berth_types::{Code, Incarnation, Result};
 use prometheus_client::registry::Registry;
 use tokio::sync::watch;
 
-use crate::attempt::{Attempt, Finished, Kept};
-use crate::bodies::Bodies;
+use crate::attempt::{Attempt, AttemptOutput, Finished};
 use crate::cpu::Cpu;
 use crate::fetch;
-use crate::holdings::{Holdings, Materialized, Tenancy};
 use crate::listing::{Entry, Kind, Listing};
 use crate::metrics::Metrics;
+use crate::plan_cache::PlanCache;
+use crate::queries::{Materialized, Queries, Registration};
 use crate::resources::Resources;
 
 /// Admission keeps the count far below this.
@@ -48,7 +48,7 @@ pub struct Worker {
     pub(crate) resources: Arc<Resources>,
     pub(crate) listing: Arc<Listing>,
     pub(crate) registry: Registry,
-    holdings: Arc<Holdings>,
+    queries: Arc<Queries>,
     memory: Arc<Memory>,
     memory_bytes: u64,
     is_draining: AtomicBool,
@@ -121,13 +121,13 @@ impl Worker {
         });
         gauge(&mut registry, "berth_slowdown", "Busy time over CPU time", move || meter.slowdown().into());
 
-        let (bodies, spill_directory) = (Bodies::new(), spill_directory.into());
+        let (plan_cache, spill_directory) = (PlanCache::new(), spill_directory.into());
         let resources = Resources {
             name,
             network,
             replicas,
             cpu,
-            bodies,
+            plan_cache,
             spill_directory,
             metrics,
             memory_queue: Default::default(),
@@ -137,7 +137,7 @@ impl Worker {
             resources: Arc::new(resources),
             listing,
             registry,
-            holdings: Holdings::new(),
+            queries: Queries::new(),
             memory,
             memory_bytes: memory_bytes as u64,
             is_draining: AtomicBool::new(false),
@@ -151,20 +151,20 @@ impl Worker {
         router.on(move |run: Run| worker.run(run));
         let worker = self.clone();
         router.on(move |fetch: Fetch| worker.clone().fetch(fetch));
-        let holdings = self.holdings.clone();
+        let queries = self.queries.clone();
         router.on(move |Abort { query, attempt }| {
-            holdings.abort(query, attempt);
+            queries.abort(query, attempt);
             async {}
         });
-        let holdings = self.holdings.clone();
+        let queries = self.queries.clone();
         router.on(move |Release { query }| {
-            holdings.release(query);
+            queries.release(query);
             async {}
         });
         let worker = self.clone();
         router.on(move |renew: Renew| {
             let load = worker.load(renew.coordinator);
-            worker.holdings.renew(renew);
+            worker.queries.renew(renew);
             async move { load }
         });
         router
@@ -174,17 +174,17 @@ impl Worker {
     fn run(self: &Arc<Self>, run: Run) -> impl Future<Output = Report> + use<> {
         let memory_bytes_max =
             run.limits.memory_bytes_max.unwrap_or(self.memory_bytes / 2).min(self.memory_bytes);
-        let tenancy = match self.listing.len() < LISTED_MAX {
+        let registration = match self.listing.len() < LISTED_MAX {
             true => {
-                self.holdings.enter(run.query, run.attempt, || self.memory.query(memory_bytes_max as usize))
+                self.queries.enter(run.query, run.attempt, || self.memory.query(memory_bytes_max as usize))
             }
             false => None,
         };
         let worker = self.clone();
         async move {
             let coordinator = run.query.coordinator;
-            let outcome = match tenancy {
-                Some(tenancy) => worker.attempt(run, tenancy, memory_bytes_max).await,
+            let outcome = match registration {
+                Some(registration) => worker.attempt(run, registration, memory_bytes_max).await,
                 None => Err(worker.refusal("has too many instances, or the query has ended")),
             };
             Report { outcome, load: worker.load(coordinator) }
@@ -194,7 +194,7 @@ impl Worker {
     async fn attempt(
         self: &Arc<Self>,
         run: Run,
-        tenancy: Tenancy,
+        registration: Registration,
         memory_bytes_max: u64,
     ) -> Result<Done, Failure> {
         let began = Instant::now();
@@ -207,11 +207,11 @@ impl Worker {
         };
         let attempt = Arc::new(Attempt {
             worker: self.resources.clone(),
-            memory: tenancy.shared.memory.clone(),
+            memory: registration.shared.memory.clone(),
             memory_bytes_max,
-            room: tenancy.shared.room.clone(),
-            account: self.resources.cpu.open_account(run.limits.urgency, tenancy.shared.cpu_us.clone()),
-            cancel: tenancy.cancel.clone(),
+            memory_lock: registration.shared.memory_lock.clone(),
+            account: self.resources.cpu.open_account(run.limits.urgency, registration.shared.cpu_us.clone()),
+            cancel: registration.cancel.clone(),
             scanned_rows: AtomicU64::new(0),
             streams_us: AtomicU64::new(0),
             _listed: self.listing.add(entry),
@@ -225,17 +225,17 @@ impl Worker {
         self.resources.metrics.cpu_seconds.inc_by(cpu_us as f64 / 1e6);
         self.resources.metrics.scanned_rows.inc_by(scanned_rows);
 
-        // A body that saw the cancel ends in an error, which is no fault of the query's.
+        // A fragment plan that saw the cancel ends in an error, which is no fault of the query's.
         let stopped = || self.refusal("stopped the attempt: it was aborted, or its lease ran out");
         let ended = ended.filter(|_| !attempt.cancel.is_cancelled()).ok_or_else(stopped)?;
         let Finished { output_stats, output, drivers } = ended??;
         let inline = match output {
-            Kept::Inline(rows) => rows,
-            Kept::Materialized(buffer) => {
+            AttemptOutput::Inline(rows) => rows,
+            AttemptOutput::Materialized(buffer) => {
                 let kind = Kind::Buffer { rows: output_stats.rows, bytes: output_stats.bytes };
                 let _listed = self.listing.add(Entry { kind, ..entry });
                 let is_kept =
-                    tenancy.keep(Materialized { buffer, account: attempt.account.clone(), _listed });
+                    registration.keep(Materialized { buffer, account: attempt.account.clone(), _listed });
                 is_kept.then_some(None).ok_or_else(stopped)?
             }
         };
@@ -250,13 +250,13 @@ impl Worker {
     }
 
     async fn fetch(self: Arc<Self>, fetch: Fetch) -> Option<Page> {
-        let materialized = self.holdings.materialized(fetch.query, fetch.attempt)?;
+        let materialized = self.queries.materialized(fetch.query, fetch.attempt)?;
         let page = self
             .resources
             .cpu
             .spawn(materialized.account.clone(), async move { fetch::serve(&materialized.buffer, &fetch) })
             .await;
-        page.ok()?.inspect_err(|error| tracing::warn!(%error, "a held output cannot be read")).ok()
+        page.ok()?.inspect_err(|error| tracing::warn!(%error, "a materialized output cannot be read")).ok()
     }
 
     fn refusal(&self, why: &str) -> Failure {
@@ -281,7 +281,7 @@ impl Worker {
                 // This process was starved or paused, and renewals may be waiting in its sockets.
                 tokio::time::sleep(EXPIRE_EVERY).await;
             }
-            let queries = self.holdings.expire();
+            let queries = self.queries.expire();
             if queries > 0 {
                 self.resources.metrics.expired.inc_by(queries as u64);
                 tracing::warn!(queries, "freed the queries of a coordinator that has gone quiet");

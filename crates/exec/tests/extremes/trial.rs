@@ -67,7 +67,7 @@ pub fn run_all(statements: &[String]) -> Vec<Result<()>> {
 
 fn run(sql: &str, memory: &Memory) -> Result<()> {
     let planned = std::panic::catch_unwind(|| berth_sql::bounds::meter::folding(|| block_on(plan(sql))));
-    let (body, inputs) = planned.unwrap_or_else(|payload| Err(berth_types::Error::from_panic(payload)))?;
+    let (decoded, inputs) = planned.unwrap_or_else(|payload| Err(berth_types::Error::from_panic(payload)))?;
     let context = RunContext { memory: memory.query(LIMIT_BYTES), cancel: Default::default() };
     let (_running, ended) = mpsc::channel::<()>();
     let cancel = context.cancel.clone();
@@ -79,7 +79,7 @@ fn run(sql: &str, memory: &Memory) -> Result<()> {
         move |request: Request| stream::iter([Ok(TABLE.project(&inputs[request.index]).unwrap())]).boxed();
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     runtime.block_on(async {
-        let mut batches = body.run(open, None, &context)?;
+        let mut batches = decoded.run(open, None, &context)?;
         while let Some(rows) = batches.next().await {
             // Whoever gets a batch copies it.
             let bytes = berth_types::batch_bytes(&rows?);

@@ -1,4 +1,4 @@
-//! Runs a query as one body, with a scan of table `t` as each of its inputs.
+//! Runs a query as one fragment plan, with a scan of table `t` as each of its inputs.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -32,7 +32,7 @@ use tokio_util::sync::CancellationToken;
 pub const UNORDERED: &str = "-- unordered";
 
 pub struct Query {
-    pub body: FragmentPlan,
+    pub decoded: FragmentPlan,
     plan: Arc<dyn ExecutionPlan>,
     /// The columns that each input reads.
     inputs: Vec<Vec<usize>>,
@@ -83,15 +83,15 @@ impl Query {
             }
             _ => Ok(Transformed::no(node)),
         });
-        let body = FragmentPlan::decode(&encode(hidden.data().map_err(error)?)?)?;
-        Ok(Query { body, plan, inputs, tables: Vec::new(), given: Arc::default() })
+        let decoded = FragmentPlan::decode(&encode(hidden.data().map_err(error)?)?)?;
+        Ok(Query { decoded, plan, inputs, tables: Vec::new(), given: Arc::default() })
     }
 
     fn input(&self, index: usize) -> RecordBatch {
         self.tables.get(index).cloned().unwrap_or_else(table).project(&self.inputs[index]).unwrap()
     }
 
-    /// Inputs come in several batches, leave out all that they may, and may make the body wait for each.
+    /// Inputs come in several batches, leave out all that they may, and may make the fragment plan wait for each.
     pub fn start(&self, context: &RunContext, waits: bool) -> Result<Batches> {
         let inputs: Vec<_> = (0..self.inputs.len()).map(|index| self.input(index)).collect();
         let given = self.given.clone();
@@ -103,7 +103,7 @@ impl Query {
             let batches =
                 (0..=count).step_by(step).map(move |start| rows.slice(start, step.min(count - start)));
             let batches = batches.map(move |rows| {
-                let kept = runtime_filters.iter().fold(rows.clone(), sieved);
+                let kept = runtime_filters.iter().fold(rows.clone(), filtered);
                 given.fetch_sub(rows.num_rows() - kept.num_rows(), Relaxed);
                 kept
             });
@@ -115,7 +115,7 @@ impl Query {
             };
             stream::iter(batches).then(wait).boxed()
         };
-        self.body.run(open, None, context)
+        self.decoded.run(open, None, context)
     }
 
     /// Rows are joined by `; `, and their values by `,`.
@@ -143,7 +143,7 @@ impl Query {
     }
 }
 
-fn sieved(rows: RecordBatch, runtime_filter: &RuntimeFilter) -> RecordBatch {
+fn filtered(rows: RecordBatch, runtime_filter: &RuntimeFilter) -> RecordBatch {
     let keys = || {
         cast(rows.column(runtime_filter.column), &DataType::Int64)
             .unwrap()
@@ -190,7 +190,7 @@ pub fn limited(query_limit_bytes: usize) -> (RunContext, tempfile::TempDir) {
     (RunContext { memory, cancel: CancellationToken::new() }, dir)
 }
 
-/// Runs it three times, since a body must keep nothing from one run to the next.
+/// Runs it three times, since a fragment plan must keep nothing from one run to the next.
 pub async fn answer(sql: &str) -> Result<String> {
     let (context, _dir) = limited(1 << 30);
     let query = Query::plan(sql).await?;

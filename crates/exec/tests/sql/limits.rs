@@ -6,8 +6,8 @@ use berth_exec::Memory;
 use berth_types::Code;
 use futures::{StreamExt, poll, stream};
 
-use crate::direct::rows;
 use crate::harness::{Query, limited};
+use crate::native::rows;
 
 const MIB: usize = 1 << 20;
 
@@ -115,12 +115,12 @@ async fn errors_and_panics_of_inputs_end_the_run() {
     let lost = Code::Unavailable.error("bucket 7 is lost");
     let cause = lost.clone();
     let failing = move |_| stream::iter([Err(cause.clone())]).boxed();
-    let output: Vec<_> = query.body.run(failing, None, &context).unwrap().collect().await;
+    let output: Vec<_> = query.decoded.run(failing, None, &context).unwrap().collect().await;
     assert_eq!(output, [Err(lost)]);
 
     let panicking = |_| stream::once(tokio::task::yield_now()).map(|()| panic!("a bug")).boxed();
-    let output: Vec<_> = query.body.run(panicking, None, &context).unwrap().collect().await;
+    let output: Vec<_> = query.decoded.run(panicking, None, &context).unwrap().collect().await;
     assert!(matches!(&output[..], [Err(cause)] if cause.code == Code::Internal));
     let query = Query::plan("SELECT k FROM t").await.unwrap();
-    assert_eq!(query.body.run(|_| panic!("a bug"), None, &context).err().unwrap().code, Code::Internal);
+    assert_eq!(query.decoded.run(|_| panic!("a bug"), None, &context).err().unwrap().code, Code::Internal);
 }

@@ -1,8 +1,8 @@
 //! SQL through the whole engine: planned, encoded, decoded and run.
 
-mod direct;
 mod harness;
 mod limits;
 mod meaning;
+mod native;
 mod random;
 mod round_trip;

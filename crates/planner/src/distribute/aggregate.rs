@@ -5,8 +5,8 @@ use std::rc::Rc;
 use datafusion::logical_expr::expr::AggregateFunctionParams;
 use datafusion::logical_expr::{EmptyRelation, Expr, LogicalPlan};
 
-use super::apart::large_and_rest;
 use super::distinct::{distinct_values, is_distinct};
+use super::large_buckets::large_and_rest;
 use super::levels::Levels;
 use super::{Distributor, Placed, preferred};
 use crate::split;
@@ -67,7 +67,7 @@ impl Distributor<'_> {
         if let Some(counted) = self.distinct_in_place(&aggregate, &input, &by) {
             return counted;
         }
-        if input.distribution == Distribution::Everywhere {
+        if input.distribution == Distribution::Replicated {
             return self.once_if_unrepeatable(input.then(whole));
         }
         if input.distribution.as_single().is_some() || !has_phases {
@@ -138,7 +138,7 @@ impl Distributor<'_> {
                 || self.options.always_split)
     }
 
-    /// Whether finishing the groups in place would keep a large bucket from being cut well.
+    /// Whether finishing the groups in place would keep a large bucket from being split well.
     pub(super) fn blocks_skew_splitting(&self, input: &Placed, aggregated: &Node) -> bool {
         let Distribution::Partitions(partitions) = &input.distribution else { return false };
         partitions.is_large()
@@ -165,6 +165,6 @@ fn one_row() -> Placed {
     });
     Placed {
         tree: Node::new(Op::Opaque { plan, columns: vec![] }, vec![]),
-        distribution: Distribution::Everywhere,
+        distribution: Distribution::Replicated,
     }
 }

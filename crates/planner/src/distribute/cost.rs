@@ -12,16 +12,16 @@ const PROBE_ROW_NS: f64 = 8.0;
 /// A row of a replicated table, for each worker. A third of them run, and test it against the keys of their own rows.
 const REPLICATED_ROW_NS: f64 = 1.5;
 const OUTPUT_BYTE_NS: f64 = 0.4;
-/// However few the workers are, each runs a body once for each of several drivers.
+/// However few the workers are, each runs a fragment plan once for each of several drivers.
 const RUNS_MIN: f64 = 16.0;
 /// Work on one core holds up the query while the others wait.
 const SERIAL_PENALTY: f64 = 16.0;
 /// A hash stage is as wide as its bytes deserve, and this is for choosing between small ones.
 const HASH_INSTANCES: f64 = 4.0;
 
-/// Some rows, and where they are.
+/// How many rows there are, how wide, and where.
 #[derive(Debug, Clone, Copy)]
-pub struct Load<'a> {
+pub struct Volume<'a> {
     pub distribution: &'a Distribution,
     pub rows: f64,
     pub row_bytes: f64,
@@ -33,7 +33,7 @@ pub struct Costs {
 }
 
 impl Costs {
-    /// How many times a fragment's body runs.
+    /// How many times a fragment's plan runs.
     pub fn runs(&self, distribution: &Distribution) -> f64 {
         self.width(distribution, self.most_runs())
     }
@@ -42,7 +42,7 @@ impl Costs {
         self.workers.max(RUNS_MIN)
     }
 
-    /// The part of its rows that one run has. Light work keeps to a third of the workers.
+    /// The fraction of its rows that one run has. Light work keeps to a third of the workers.
     pub fn part_of_one_run(&self, distribution: &Distribution) -> f64 {
         (3.0 / self.runs(distribution)).min(1.0)
     }
@@ -53,26 +53,29 @@ impl Costs {
 
     fn width(&self, distribution: &Distribution, most: f64) -> f64 {
         match distribution {
-            Distribution::Everywhere | Distribution::Single(_) => 1.0,
+            Distribution::Replicated | Distribution::Single(_) => 1.0,
             Distribution::Partitions(partitions) if partitions.is_large() => most,
             Distribution::Partitions(partitions) => partitions.count().min(most),
             Distribution::Arms(arms) => arms.iter().map(|arm| self.width(arm, most)).sum(),
         }
     }
 
-    /// Of bringing `load` by `route`, or leaving it where it is, for an operator that runs as `reader`.
-    pub fn bring(&self, load: Load, route: Option<&Route>, reader: &Distribution) -> f64 {
-        let once = load.rows * (SEND_ROW_NS + load.row_bytes * SEND_BYTE_NS);
-        let rebuilt = (self.runs(reader) - 1.0) * load.rows * BUILD_ROW_NS;
-        let fragment = self.instances(load.distribution) * INSTANCE_NS;
+    /// The cost of bringing `volume` by `route`, or leaving it where it is, for an operator that runs as `reader`.
+    pub fn bring(&self, volume: Volume, route: Option<&Route>, reader: &Distribution) -> f64 {
+        let once = volume.rows * (SEND_ROW_NS + volume.row_bytes * SEND_BYTE_NS);
+        let rebuilt = (self.runs(reader) - 1.0) * volume.rows * BUILD_ROW_NS;
+        let fragment = self.instances(volume.distribution) * INSTANCE_NS;
         match route {
-            None if *load.distribution == Distribution::Everywhere => {
+            None if *volume.distribution == Distribution::Replicated => {
                 rebuilt * REPLICATED_ROW_NS / BUILD_ROW_NS
             }
             None => 0.0,
-            Some(Route::Gather) => fragment + once * self.runs(load.distribution).min(SERIAL_PENALTY),
+            Some(Route::Gather) => fragment + once * self.runs(volume.distribution).min(SERIAL_PENALTY),
             Some(Route::Broadcast) => {
-                fragment + once + rebuilt + self.instances(reader) * load.rows * load.row_bytes * SEND_BYTE_NS
+                fragment
+                    + once
+                    + rebuilt
+                    + self.instances(reader) * volume.rows * volume.row_bytes * SEND_BYTE_NS
             }
             Some(Route::Partitions { space: Space::Hash, .. }) => {
                 fragment + once + HASH_INSTANCES * INSTANCE_NS
@@ -81,19 +84,19 @@ impl Costs {
         }
     }
 
-    pub fn join(&self, sides: [Load; 2], output: Load) -> f64 {
+    pub fn join(&self, sides: [Volume; 2], output: Volume) -> f64 {
         let (build, probe) = (sides[0].rows.min(sides[1].rows), sides[0].rows.max(sides[1].rows));
         build * BUILD_ROW_NS
             + probe * PROBE_ROW_NS
             + output.rows * (PROBE_ROW_NS + output.row_bytes * OUTPUT_BYTE_NS)
     }
 
-    /// Of a semi join of `load` with some broadcast keys.
-    pub fn filter(&self, keys: f64, load: Load) -> f64 {
-        self.runs(load.distribution) * keys * BUILD_ROW_NS + load.rows * PROBE_ROW_NS
+    /// The cost of a semi join of `volume` with some broadcast keys.
+    pub fn filter(&self, keys: f64, volume: Volume) -> f64 {
+        self.runs(volume.distribution) * keys * BUILD_ROW_NS + volume.rows * PROBE_ROW_NS
     }
 
-    /// Of `op` taking the rows of `input`.
+    /// The cost of `op` taking the rows of `input`.
     pub fn taking(&self, op: &Op, input: &Node) -> f64 {
         input.rows()
             * match op {
@@ -104,7 +107,7 @@ impl Costs {
             }
     }
 
-    /// Of running the top fragment of `tree` once more.
+    /// The cost of running the top fragment of `tree` once more.
     pub fn again(&self, tree: &Node) -> f64 {
         match tree.op {
             Op::Scan(_) | Op::Exchange { .. } => tree.rows() * tree.row_bytes() * OUTPUT_BYTE_NS,

@@ -1,4 +1,4 @@
-//! Aggregates over an outer join whose keys have few values, as with `calendar LEFT JOIN events`.
+//! Eager aggregation below an outer join whose keys have few values, as in `calendar LEFT JOIN events`.
 //!
 //! A preserved side cannot be broadcast, so every event would be sent to one of a few runs. Instead the events
 //! are grouped by the keys where they are, and the aggregate above the join adds those groups up.
@@ -21,7 +21,7 @@ impl Distributor<'_> {
             Op::Compute(values) => (values.clone(), &input.inputs[0]),
             _ => (vec![], input),
         };
-        let (mut join, kept, events) = match &joined.op {
+        let (mut join, preserved, inner) = match &joined.op {
             Op::Join(join) if join.kind == JoinType::Left => {
                 (join.clone(), &joined.inputs[0], &joined.inputs[1])
             }
@@ -32,20 +32,20 @@ impl Distributor<'_> {
         };
         let others = || values.iter().map(|(_, value)| value).chain(&join.conditions);
         let is_apart =
-            Col::used_by(others()).iter().chain(&aggregate.groups).all(|used| !events.output.contains(used));
-        let keys: f64 = join.keys.iter().map(|(_, key)| events.estimate.value(key).distinct).product();
-        let pays = keys <= KEYS_MAX && keys * ROWS_PER_KEY_MIN <= events.rows();
+            Col::used_by(others()).iter().chain(&aggregate.groups).all(|used| !inner.output.contains(used));
+        let keys: f64 = join.keys.iter().map(|(_, key)| inner.estimate.value(key).distinct).product();
+        let pays = keys <= KEYS_MAX && keys * ROWS_PER_KEY_MIN <= inner.rows();
         if !is_apart
             || !pays && !self.options.always_split
             || others().any(Expr::is_volatile)
             || join.keys.is_empty()
-            || matches!(events.op, Op::Aggregate(_))
+            || matches!(inner.op, Op::Aggregate(_))
         {
             return None;
         }
         let mut levels = Levels::default();
         for (column, call) in &aggregate.calls {
-            self.around_join(*column, call, events, &mut levels)?;
+            self.around_join(*column, call, inner, &mut levels)?;
         }
         let mut key_values = Vec::new();
         for (_, key) in &mut join.keys {
@@ -53,20 +53,20 @@ impl Distributor<'_> {
             key_values.push((column, std::mem::replace(key, column.expr())));
         }
         let below = Aggregate::new(key_values.iter().map(|(column, _)| *column).collect(), levels.below);
-        let grouped = Node::new(Op::Aggregate(below), vec![Node::compute(events.clone(), key_values)]);
-        let joined = Node::compute(Node::new(Op::Join(join), vec![kept.clone(), grouped]), values);
+        let grouped = Node::new(Op::Aggregate(below), vec![Node::compute(inner.clone(), key_values)]);
+        let joined = Node::compute(Node::new(Op::Join(join), vec![preserved.clone(), grouped]), values);
         let above = Aggregate { calls: levels.above, ..aggregate.clone() };
         Some(Node::compute(Node::new(Op::Aggregate(above), vec![joined]), levels.results))
     }
 
     /// The call must skip the NULLs of an unmatched row, or be `count(*)`, which counts that row once.
-    fn around_join(&mut self, column: Col, call: &Expr, events: &Node, levels: &mut Levels) -> Option<()> {
+    fn around_join(&mut self, column: Col, call: &Expr, inner: &Node, levels: &mut Levels) -> Option<()> {
         let Expr::AggregateFunction(AggregateFunction { func, params }) = call else { return None };
         let [argument] = &params.args[..] else { return None };
         let counts_rows =
             func.name() == "count" && argument.as_literal().is_some_and(|value| !value.is_null());
-        let is_of_events = self.columns.unchanged(argument).is_some_and(|used| events.output.contains(&used));
-        if params.distinct || params.filter.is_some() || !counts_rows && !is_of_events {
+        let is_of_inner = self.columns.unchanged(argument).is_some_and(|used| inner.output.contains(&used));
+        if params.distinct || params.filter.is_some() || !counts_rows && !is_of_inner {
             return None;
         }
         levels.add(column, call, counts_rows.then_some(1), self.columns)

@@ -1,16 +1,33 @@
-//! Joins whose hot key is on the side that is only searched for matches, as in `customers LEFT JOIN shipments`.
+//! Skew splitting for an outer, semi, anti or mark join whose hot key is on the *inner* side: the one that is not
+//! preserved, as `shipments` in `customers LEFT JOIN shipments`.
 //!
-//! Cutting by the key leaves all its rows in one skew split. Cutting by rows repeats the preserved side, and no skew split
-//! knows whether another found a match. So for the hot buckets an earlier fragment, which any cut suits, finds
-//! out which preserved rows have one. Only the rows that are given without a partner wait for it.
+//! Splitting by the key leaves all the hot key's rows in one skew split. Splitting the inner side by rows repeats
+//! the preserved side, and no skew split knows whether another found a match. So the join becomes a union, whose
+//! large arms can be split by rows. For a left join:
+//!
+//! ```text
+//!  matched = the distinct keys of (customers SEMI JOIN shipments)    hot buckets, in a fragment of its own
+//!
+//!  customers INNER JOIN shipments                                    hot buckets
+//!  customers LEFT JOIN shipments                                     the other buckets
+//!  customers ANTI JOIN matched, extended with NULLs                  hot buckets
+//! ```
+//!
+//! Only the last arm waits for `matched`, and so is called *late*. If the preserved side comes from a shuffle,
+//! which cannot leave buckets out, the other buckets wait with it.
+//!
+//! Invariant: a preserved row counts as unmatched only after every skew split of its bucket has been heard from.
+//!
+//! Both sides are read more than once. So the plain join is kept if a side or a condition is volatile, if the sides
+//! have many operators, or if the join reads a preserved column whose equal values can differ, as 0.0 and -0.0 do.
 
 use arrow::datatypes::DataType;
 use berth_types::{BucketSet, Layout};
 use datafusion::common::JoinType;
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 
-use super::apart::only;
 use super::join::smaller_first;
+use super::large_buckets::only;
 use super::{Distributor, Placed};
 use crate::tree::distribution::{NONE, Pairing, Partitions};
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Node, Op, Scan, Side, Tree, intersect};
@@ -26,16 +43,16 @@ const FEW_ROWS: f64 = 1000.0;
 const OPERATORS_MAX: usize = 64;
 
 /// A join, turned so that its preserved side is on the left.
-struct Lopsided {
+struct SkewedJoin {
     join: Join,
     /// As they decided where rows meet. The join may since have dropped some.
     keys: Vec<(Col, Col)>,
-    kept: Placed,
-    searched: Placed,
+    preserved: Placed,
+    inner: Placed,
 }
 
 impl Distributor<'_> {
-    /// The join's rows, in the same partitions, by a plan that can be cut. None if the plain one will do.
+    /// The join's rows, in the same partitions, by a plan that can be split. None if the plain one will do.
     pub(super) fn around_hot_keys(
         &mut self,
         join: &Join,
@@ -44,33 +61,40 @@ impl Distributor<'_> {
         distribution: &Distribution,
         needed: &ColSet,
     ) -> Option<Placed> {
-        let preserved = Side::of(join.kind).map(|side| side.preserved);
-        (0..2).filter(|kept| preserved[*kept] && !self.options.for_export).find_map(|kept| {
-            let hot =
-                self.hot_buckets(sides[kept], sides[1 - kept]).filter(|_| self.may_repeat(join, sides))?;
-            let lopsided = Lopsided {
-                join: if kept == 0 { join.clone() } else { join.swapped() },
-                keys: keys.iter().map(|&(a, b)| if kept == 0 { (a, b) } else { (b, a) }).collect(),
-                kept: sides[kept].clone(),
-                searched: sides[1 - kept].clone(),
-            };
-            self.is_held_up(&lopsided).then(|| self.apart(&lopsided, &hot, distribution, needed))?
-        })
+        let is_preserved = Side::of(join.kind).map(|side| side.preserved);
+        (0..2).filter(|preserved| is_preserved[*preserved] && !self.options.for_export).find_map(
+            |preserved| {
+                let hot = self
+                    .hot_buckets(sides[preserved], sides[1 - preserved])
+                    .filter(|_| self.may_repeat(join, sides))?;
+                let skewed = SkewedJoin {
+                    join: if preserved == 0 { join.clone() } else { join.swapped() },
+                    keys: keys.iter().map(|&(a, b)| if preserved == 0 { (a, b) } else { (b, a) }).collect(),
+                    preserved: sides[preserved].clone(),
+                    inner: sides[1 - preserved].clone(),
+                };
+                self.split_is_blocked(&skewed)
+                    .then(|| self.split_hot_buckets(&skewed, &hot, distribution, needed))?
+            },
+        )
     }
 
-    /// A bucket that is large on both sides has many keys, and is better cut by those (journal/skew.md).
-    fn hot_buckets(&self, kept: &Placed, searched: &Placed) -> Option<BucketSet> {
-        let Distribution::Partitions(partitions) = &searched.distribution else { return None };
+    /// A bucket that is large on both sides has many keys, and is better split by those (journal/skew.md).
+    fn hot_buckets(&self, preserved: &Placed, inner: &Placed) -> Option<BucketSet> {
+        let Distribution::Partitions(partitions) = &inner.distribution else { return None };
         let rows = |scan: &Scan, bucket: u32| {
             scan.state.buckets.get(bucket as usize).map_or(0.0, |state| state.rows as f64)
         };
         let mean = |scan: &Scan| scan.state.rows as f64 / scan.state.buckets.len() as f64;
-        let kept_scans = scans(&kept.tree);
+        let preserved_scans = scans(&preserved.tree);
         let swelling = |bucket| {
-            kept_scans.iter().map(|scan| rows(scan, bucket) / mean(scan).max(FEW_ROWS)).fold(1.0, f64::max)
+            preserved_scans
+                .iter()
+                .map(|scan| rows(scan, bucket) / mean(scan).max(FEW_ROWS))
+                .fold(1.0, f64::max)
         };
         let mut hot = Vec::new();
-        for scan in scans(&searched.tree).into_iter().filter(|_| partitions.is_large()) {
+        for scan in scans(&inner.tree).into_iter().filter(|_| partitions.is_large()) {
             let (mean, least) = (mean(scan), HOT_ROWS_MIN / scan.fraction_read());
             let is_hot = |bucket: u32| match rows(scan, bucket) {
                 rows if self.options.always_split => rows >= mean,
@@ -97,46 +121,46 @@ impl Distributor<'_> {
             && sides.iter().all(|side| self.is_same_each_time(&side.tree))
     }
 
-    /// Whether it is the preserved side that keeps the join from being cut well. Another key would do instead.
-    fn is_held_up(&self, Lopsided { join, kept, searched, .. }: &Lopsided) -> bool {
-        let gain = |kind| split::gain(&joined(join, kind, &kept.tree, &searched.tree), self.columns);
+    /// Whether it is the preserved side that keeps the join from being split well. Another key would do instead.
+    fn split_is_blocked(&self, SkewedJoin { join, preserved, inner, .. }: &SkewedJoin) -> bool {
+        let gain = |kind| split::gain(&joined(join, kind, &preserved.tree, &inner.tree), self.columns);
         self.options.always_split || gain(join.kind) < 0.75 * gain(JoinType::Inner)
     }
 
-    fn apart(
+    fn split_hot_buckets(
         &mut self,
-        lopsided: &Lopsided,
+        skewed: &SkewedJoin,
         hot: &BucketSet,
         distribution: &Distribution,
         needed: &ColSet,
     ) -> Option<Placed> {
-        let Lopsided { join, kept, searched, .. } = lopsided;
+        let SkewedJoin { join, preserved, inner, .. } = skewed;
         let [
-            Distribution::Partitions(kept_partitions),
-            Distribution::Partitions(searched_partitions),
+            Distribution::Partitions(preserved_partitions),
+            Distribution::Partitions(inner_partitions),
             Distribution::Partitions(partitions),
-        ] = [&kept.distribution, &searched.distribution, distribution]
+        ] = [&preserved.distribution, &inner.distribution, distribution]
         else {
             return None;
         };
-        let [searched_hot, searched_rest] =
-            [only(&searched.tree, hot)?, only(&searched.tree, &searched_partitions.except(hot))?];
+        let [inner_hot, inner_rest] =
+            [only(&inner.tree, hot)?, only(&inner.tree, &inner_partitions.except(hot))?];
         // Rows that were shuffled cannot be left out, and find no match in buckets that are not theirs.
-        let kept_hot = only(&kept.tree, hot).unwrap_or_else(|| kept.tree.clone());
+        let preserved_hot = only(&preserved.tree, hot).unwrap_or_else(|| preserved.tree.clone());
         let in_hot = |partitions: &Partitions| Partitions {
             occupied: intersect(hot, &partitions.occupied),
             ..partitions.clone()
         };
         let (is_among, matched) =
-            self.matched(lopsided, &kept_hot, &searched_hot, in_hot(searched_partitions))?;
+            self.matched(skewed, &preserved_hot, &inner_hot, in_hot(inner_partitions))?;
 
-        let found = joined(&is_among, JoinType::RightSemi, &matched, &kept_hot);
+        let found = joined(&is_among, JoinType::RightSemi, &matched, &preserved_hot);
         let pairs = |kind| {
             let pairs = Placed {
-                tree: joined(join, kind, &kept_hot, &searched_hot),
+                tree: joined(join, kind, &preserved_hot, &inner_hot),
                 distribution: distribution.clone(),
             };
-            pairs.with_rows(searched_hot.rows()).tree
+            pairs.with_rows(inner_hot.rows()).tree
         };
         let (mut early, mut late) = match join.kind {
             JoinType::Left => (vec![pairs(JoinType::Inner)], vec![]),
@@ -145,18 +169,18 @@ impl Distributor<'_> {
             JoinType::LeftMark => (vec![], vec![Node::compute(found, vec![(join.mark?, lit(true))])]),
             _ => (vec![], vec![]),
         };
-        let others = |kept: &Tree| joined(&is_among, JoinType::RightAnti, &matched, kept);
+        let others = |preserved: &Tree| joined(&is_among, JoinType::RightAnti, &matched, preserved);
         let mut late_partitions = Partitions { is_late: true, ..in_hot(partitions) };
-        match only(&kept.tree, &kept_partitions.except(hot)) {
+        match only(&preserved.tree, &preserved_partitions.except(hot)) {
             _ if join.kind == JoinType::LeftSemi => {
-                early.push(smaller_first(join, &kept.tree, &searched_rest))
+                early.push(smaller_first(join, &preserved.tree, &inner_rest))
             }
-            Some(kept_rest) => {
-                early.push(smaller_first(join, &kept_rest, &searched_rest));
-                late.push(joined(join, join.kind, &others(&kept_hot), &only(&searched.tree, &NONE)?));
+            Some(preserved_rest) => {
+                early.push(smaller_first(join, &preserved_rest, &inner_rest));
+                late.push(joined(join, join.kind, &others(&preserved_hot), &only(&inner.tree, &NONE)?));
             }
             None => {
-                late.push(smaller_first(join, &others(&kept.tree), &searched_rest));
+                late.push(smaller_first(join, &others(&preserved.tree), &inner_rest));
                 late_partitions = partitions.clone();
             }
         }
@@ -171,20 +195,21 @@ impl Distributor<'_> {
         Some(Placed::union(arms.into_iter().flatten().collect()))
     }
 
-    /// What the join reads of each row of `near` that has a match, back in the row's own bucket. With it comes
+    /// What the join reads of each row of `preserved_hot` that has a match, back in the row's own bucket. With it comes
     /// the join that finds those rows again.
     fn matched(
         &mut self,
-        lopsided: &Lopsided,
-        near: &Tree,
-        searched: &Tree,
+        skewed: &SkewedJoin,
+        preserved_hot: &Tree,
+        inner: &Tree,
         hot: Partitions,
     ) -> Option<(Join, Tree)> {
-        let Lopsided { join, keys, kept, .. } = lopsided;
-        let Distribution::Partitions(partitions) = &kept.distribution else { return None };
+        let SkewedJoin { join, keys, preserved, .. } = skewed;
+        let Distribution::Partitions(partitions) = &preserved.distribution else { return None };
         let own_keys: ColSet = keys.iter().map(|key| key.0).collect();
         let read = &own_keys | &Col::used_by(&join.conditions);
-        let read: Vec<Col> = near.output.iter().copied().filter(|column| read.contains(column)).collect();
+        let read: Vec<Col> =
+            preserved_hot.output.iter().copied().filter(|column| read.contains(column)).collect();
         if !read.iter().all(|column| equal_means_same(self.columns.kind(*column))) {
             return None;
         }
@@ -203,9 +228,11 @@ impl Distributor<'_> {
         let route = pairing.route_to(1, partitions)?;
 
         let names: Vec<Col> = copies.iter().map(|(copy, _)| *copy).collect();
-        let copied =
-            Node::compute(near.clone(), copies.iter().map(|(copy, own)| (*copy, own.expr())).collect());
-        let tree = joined(join, JoinType::LeftSemi, &copied, searched).keep(&names.iter().copied().collect());
+        let copied = Node::compute(
+            preserved_hot.clone(),
+            copies.iter().map(|(copy, own)| (*copy, own.expr())).collect(),
+        );
+        let tree = joined(join, JoinType::LeftSemi, &copied, inner).keep(&names.iter().copied().collect());
         let found = Placed { tree, distribution: Distribution::Partitions(hot).within(&[]) };
         let distinct = self.partial(found, &Aggregate::new(names, vec![]));
         Some((is_among, self.send(distinct, &route).tree))
@@ -221,7 +248,7 @@ fn scans(tree: &Node) -> Vec<&Scan> {
     }
 }
 
-/// As `join` but of another kind, with `left` in memory.
+/// As `join` but of another kind, with `left` as the build side.
 fn joined(join: &Join, kind: JoinType, left: &Tree, right: &Tree) -> Tree {
     let mark = join.mark.filter(|_| kind == join.kind);
     Node::new(Op::Join(Join { kind, mark, ..join.clone() }), vec![left.clone(), right.clone()])

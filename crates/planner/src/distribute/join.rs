@@ -1,4 +1,4 @@
-//! One join: the cheapest way to make its sides meet, and which side is held in memory.
+//! One join: the cheapest way to make its sides meet, and which is the build side.
 
 use std::rc::Rc;
 
@@ -6,7 +6,7 @@ use arrow::datatypes::DataType;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
-use super::cost::Load;
+use super::cost::Volume;
 use super::{Distributor, Placed};
 use crate::JoinStrategy;
 use crate::tree::conditions::comparison;
@@ -14,14 +14,14 @@ use crate::tree::distribution::Pairing;
 use crate::tree::{Aggregate, Col, ColSet, Distribution, Join, Node, Op, Route, Side, Space, Tree};
 
 /// A table of so few rows is built in microseconds, so there is nothing to gain by trusting an estimate.
-const ALWAYS_HELD_ROWS_MAX: f64 = 2000.0;
+const ALWAYS_BUILT_ROWS_MAX: f64 = 2000.0;
 
-/// A worker takes 200 levels in one body, and an operator may need two or three.
+/// A worker takes 200 levels in one fragment plan, and an operator may need two or three.
 const HEIGHT_MAX: usize = 60;
 
-/// A way to make the sides of a join meet.
+/// The exchanges that bring the matching rows of a join's sides together.
 #[derive(Debug, Clone)]
-pub struct Meeting {
+pub struct JoinExchanges {
     /// `None` for a side that stays.
     pub routes: [Option<Route>; 2],
     pub strategy: JoinStrategy,
@@ -39,13 +39,13 @@ impl Distributor<'_> {
         let estimate =
             Node::new(Op::Join(join.clone()), inputs.iter().map(|input| input.tree.clone()).collect());
 
-        let lightened = [0, 1].map(|side| self.lightened(&join, side, inputs[side].clone()));
-        let meeting = self.meet(pairing, [lightened[0].load(), lightened[1].load()]);
-        join.strategy = Some(meeting.strategy);
-        let mut arrived = [0, 1].map(|side| match &meeting.routes[side] {
-            Some(route) => self.send(lightened[side].clone(), route),
+        let reduced = [0, 1].map(|side| self.reduced(&join, side, inputs[side].clone()));
+        let exchanges = self.choose_exchanges(pairing, [reduced[0].volume(), reduced[1].volume()]);
+        join.strategy = Some(exchanges.strategy);
+        let mut arrived = [0, 1].map(|side| match &exchanges.routes[side] {
+            Some(route) => self.send(reduced[side].clone(), route),
             None if join.keys.is_empty() && inputs[side].distribution.as_single().is_some() => {
-                Placed { distribution: inputs[side].distribution.clone(), ..lightened[side].clone() }
+                Placed { distribution: inputs[side].distribution.clone(), ..reduced[side].clone() }
             }
             None => inputs[side].clone(),
         });
@@ -59,7 +59,7 @@ impl Distributor<'_> {
                     pairing.joined([&left.distribution, &right.distribution]).expect("the sides have met");
                 let joined = self.around_hot_keys(&join, &keys, [&left, &right], &distribution, needed);
                 let joined = joined.unwrap_or_else(|| Placed {
-                    tree: self.held_first(&join, [&left, &right]),
+                    tree: self.build_side_first(&join, [&left, &right]),
                     distribution,
                 });
                 self.once_if_unrepeatable(joined).keep(needed)
@@ -78,32 +78,34 @@ impl Distributor<'_> {
         self.in_own_fragment(input, &tree)
     }
 
-    pub(super) fn meet(&self, pairing: Pairing, loads: [Load; 2]) -> Meeting {
-        let meeting = |(routes, strategy): ([Option<Route>; 2], JoinStrategy)| {
+    pub(super) fn choose_exchanges(&self, pairing: Pairing, volumes: [Volume; 2]) -> JoinExchanges {
+        let exchanges = |(routes, strategy): ([Option<Route>; 2], JoinStrategy)| {
             let arrivals = [0, 1].map(|side| routes[side].as_ref().map(Route::arrival));
             let distribution = pairing
-                .joined([0, 1].map(|side| arrivals[side].as_ref().unwrap_or(loads[side].distribution)))?;
-            let cost =
-                (0..2).map(|side| self.costs.bring(loads[side], routes[side].as_ref(), &distribution)).sum();
-            Some(Meeting { routes, strategy, distribution, cost })
+                .joined([0, 1].map(|side| arrivals[side].as_ref().unwrap_or(volumes[side].distribution)))?;
+            let cost = (0..2)
+                .map(|side| self.costs.bring(volumes[side], routes[side].as_ref(), &distribution))
+                .sum();
+            Some(JoinExchanges { routes, strategy, distribution, cost })
         };
-        let in_place = meeting(([None, None], JoinStrategy::Colocated));
+        let in_place = exchanges(([None, None], JoinStrategy::Colocated));
         if let Some(free) =
-            in_place.as_ref().filter(|meeting| meeting.cost == 0.0 && self.options.join.is_none())
+            in_place.as_ref().filter(|exchanges| exchanges.cost == 0.0 && self.options.join.is_none())
         {
             return free.clone();
         }
-        let unforced = |meeting: &Meeting| self.options.join.is_some_and(|forced| forced != meeting.strategy);
-        let all = in_place.into_iter().chain(moves(pairing, loads).into_iter().filter_map(meeting));
+        let unforced =
+            |exchanges: &JoinExchanges| self.options.join.is_some_and(|forced| forced != exchanges.strategy);
+        let all = in_place.into_iter().chain(moves(pairing, volumes).into_iter().filter_map(exchanges));
         all.min_by(|a, b| unforced(a).cmp(&unforced(b)).then(a.cost.total_cmp(&b.cost)))
             .expect("any two sides can be gathered")
     }
 
-    /// Holds the side that is smaller in one run, which has all of a replicated table, and maybe few
+    /// Builds on the side that is smaller in one run. A run has all of a replicated table, and maybe few
     /// rows of a far larger one.
-    fn held_first(&self, join: &Join, sides @ [left, right]: [&Placed; 2]) -> Tree {
+    fn build_side_first(&self, join: &Join, sides @ [left, right]: [&Placed; 2]) -> Tree {
         let is_large = |side: &&Placed| {
-            side.distribution == Distribution::Everywhere && side.tree.rows() > ALWAYS_HELD_ROWS_MAX
+            side.distribution == Distribution::Replicated && side.tree.rows() > ALWAYS_BUILT_ROWS_MAX
         };
         if join.keys.is_empty() || !sides.iter().any(is_large) {
             return smaller_first(join, &left.tree, &right.tree);
@@ -159,7 +161,7 @@ impl Distributor<'_> {
     }
 
     /// The side as it would be sent: without the rows that cannot change the join's output.
-    fn lightened(&self, join: &Join, side: usize, mut input: Placed) -> Placed {
+    fn reduced(&self, join: &Join, side: usize, mut input: Placed) -> Placed {
         let role = Side::of(join.kind)[side];
         let mut keys: Vec<Col> = join.key_columns().iter().map(|key| [key.0, key.1][side]).collect();
         keys.sort_unstable();
@@ -199,15 +201,15 @@ fn compared(condition: &mut Expr) -> Vec<&mut Expr> {
 }
 
 /// Every way of moving rows that might make the sides meet.
-fn moves(pairing: Pairing, loads: [Load; 2]) -> Vec<([Option<Route>; 2], JoinStrategy)> {
+fn moves(pairing: Pairing, volumes: [Volume; 2]) -> Vec<([Option<Route>; 2], JoinStrategy)> {
     let mut moves = Vec::new();
-    for (stays, load) in loads.iter().enumerate() {
+    for (stays, volume) in volumes.iter().enumerate() {
         let mut add = |route, strategy| {
             let mut routes = [None, None];
             routes[1 - stays] = Some(route);
             moves.push((routes, strategy));
         };
-        if let Distribution::Partitions(partitions) = load.distribution
+        if let Distribution::Partitions(partitions) = volume.distribution
             && let Some(route) = pairing.route_to(stays, partitions)
         {
             add(
@@ -219,7 +221,7 @@ fn moves(pairing: Pairing, loads: [Load; 2]) -> Vec<([Option<Route>; 2], JoinStr
                 },
             );
         }
-        if matches!(load.distribution, Distribution::Partitions(_) | Distribution::Arms(_)) {
+        if matches!(volume.distribution, Distribution::Partitions(_) | Distribution::Arms(_)) {
             add(Route::Broadcast, JoinStrategy::Broadcast);
         }
         add(Route::Gather, JoinStrategy::Broadcast);
@@ -269,8 +271,8 @@ pub(super) fn smaller_first(join: &Join, left: &Tree, right: &Tree) -> Tree {
     joined(join, left, right, weight(left) <= weight(right))
 }
 
-fn joined(join: &Join, left: &Tree, right: &Tree, holds_left: bool) -> Tree {
-    if holds_left {
+fn joined(join: &Join, left: &Tree, right: &Tree, builds_left: bool) -> Tree {
+    if builds_left {
         return Node::new(Op::Join(join.clone()), vec![left.clone(), right.clone()]);
     }
     Node::new(Op::Join(join.swapped()), vec![right.clone(), left.clone()])

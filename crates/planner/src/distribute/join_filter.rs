@@ -7,7 +7,7 @@ use std::rc::Rc;
 
 use datafusion::common::JoinType;
 
-use super::cost::Load;
+use super::cost::Volume;
 use super::{Distributor, Placed};
 use crate::JoinStrategy;
 use crate::tree::{Aggregate, Col, Distribution, Join, Node, Op, Route, Side, Tree};
@@ -16,7 +16,7 @@ use crate::tree::{Aggregate, Col, Distribution, Join, Node, Op, Route, Side, Tre
 const RETURN_MIN: f64 = 2.0;
 
 struct Filter {
-    /// The small side's keys, everywhere.
+    /// The small side's keys, replicated.
     allowed: Tree,
     /// Each of those, and the large side's column that must equal it.
     keys: Vec<(Col, Col)>,
@@ -49,10 +49,10 @@ impl Distributor<'_> {
         let names: Vec<Col> = copies.iter().map(|(copy, _)| *copy).collect();
         let mut allowed = self.compute(small.clone(), &copies).keep(&names.iter().copied().collect());
         let mut cost = 0.0;
-        if allowed.distribution != Distribution::Everywhere {
+        if allowed.distribution != Distribution::Replicated {
             let distinct = allowed.each(|arm| self.partial(arm, &Aggregate::new(names.clone(), vec![])));
             cost = self.costs.again(&small.tree)
-                + self.costs.bring(distinct.load(), Some(&Route::Broadcast), &large.distribution);
+                + self.costs.bring(distinct.volume(), Some(&Route::Broadcast), &large.distribution);
             allowed = self.send(distinct, &Route::Broadcast);
         }
         let filter = Filter { allowed: allowed.tree, keys: names.into_iter().zip(own).collect() };
@@ -64,7 +64,7 @@ impl Distributor<'_> {
         }
     }
 
-    /// The best place at or below `tree`. Once past an exchange, `fragment` is the spread of the one it is in.
+    /// The best place at or below `tree`. Once past an exchange, `fragment` is the distribution of the one it is in.
     fn below(&self, tree: &Tree, filter: &Filter, fragment: Option<&Distribution>) -> Option<Filtered> {
         let here = fragment
             .filter(|_| !tree.has_states())
@@ -85,7 +85,7 @@ impl Distributor<'_> {
         let semi = Node::new(Op::Join(join), vec![filter.allowed.clone(), tree.clone()]);
         let cost = self
             .costs
-            .filter(filter.allowed.rows(), Load { distribution, rows: tree.rows(), row_bytes: 0.0 });
+            .filter(filter.allowed.rows(), Volume { distribution, rows: tree.rows(), row_bytes: 0.0 });
         Filtered { kept: semi.rows() / tree.rows(), tree: semi, gain: -cost }
     }
 

@@ -1,9 +1,13 @@
-//! A run of joins, taken apart into its relations and conditions and put together in a better order.
+//! The join graph: adjacent joins, taken apart into relations and conditions, and put together in a better order.
+//!
+//! Inner joins are ordered by `join_order.rs`. A left, semi or anti join is *attached*: it is done either on the one
+//! relation that it reads, before the inner joins, or after them all. Full and mark joins, and joins with a volatile
+//! condition, are never moved.
 
 use datafusion::common::JoinType;
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator};
 
-use super::join_order::{Order, Problem, Shape};
+use super::join_order::{JoinTree, Order, Problem};
 use super::{Distributor, Placed};
 use crate::prune;
 use crate::tree::{Col, ColSet, Join, Node, Op, Tree};
@@ -170,9 +174,9 @@ impl Distributor<'_> {
         conditions: &[Expr],
         needed: &ColSet,
     ) -> Placed {
-        match &order.shape {
-            Shape::Relation(index) => relations[*index].clone().keep(needed),
-            Shape::Join { sides, keys, conditions: chosen } => {
+        match &order.tree {
+            JoinTree::Relation(index) => relations[*index].clone().keep(needed),
+            JoinTree::Join { sides, keys, conditions: chosen } => {
                 let keys = keys.iter().map(|(left, right)| left.expr().eq(right.expr()));
                 let all: Vec<Expr> =
                     keys.chain(chosen.iter().map(|index| conditions[*index].clone())).collect();

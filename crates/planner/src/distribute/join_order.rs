@@ -1,17 +1,33 @@
 //! The cheapest order of some inner joins, counting the exchanges that each order needs.
+//!
+//! A *relation* is one input of the joins. A *class* is a set of columns that the conditions make equal, so
+//! `a.k = b.k AND b.k = c.k` also lets `a` join `c`.
+//!
+//! The search is dynamic programming over subsets: the best tree for a set of relations is the cheapest join of the
+//! best trees of two halves, and may be bushy.
+//!
+//! ```text
+//!  best{a, b, c} = the cheapest of   best{a, b} ⋈ c,   best{a, c} ⋈ b,   best{b, c} ⋈ a
+//! ```
+//!
+//! With more than nine relations, the cheapest pairs are first joined greedily until nine trees are left. Cross
+//! joins, other than with a single row, are tried only if nothing else connects the relations.
+//!
+//! Only one tree is kept for each set, whatever its distribution. So it can miss a dearer subtree that would have
+//! saved an exchange above.
 
 use std::rc::Rc;
 
 use datafusion::common::JoinType;
 use datafusion::logical_expr::Expr;
 
-use super::cost::Load;
+use super::cost::Volume;
 use super::{Distributor, Placed};
 use crate::tree::distribution::Pairing;
 use crate::tree::estimate::{Estimate, KeyPair, Values, matches, selectivity};
 use crate::tree::{Col, Distribution};
 
-/// Trying every split of every subset takes three to this power steps. More relations are first joined greedily.
+/// Trying every division of every subset takes 3^n steps. More relations are first joined greedily.
 const SEARCHED_EXHAUSTIVELY_MAX: usize = 9;
 
 /// A set of relations, one bit each.
@@ -32,7 +48,7 @@ struct Member {
 }
 
 pub struct Order {
-    pub shape: Shape,
+    pub tree: JoinTree,
     pub rows: f64,
     set: Set,
     row_bytes: f64,
@@ -40,7 +56,7 @@ pub struct Order {
     cost: f64,
 }
 
-pub enum Shape {
+pub enum JoinTree {
     Relation(usize),
     Join { sides: [Rc<Order>; 2], keys: Vec<(Col, Col)>, conditions: Vec<usize> },
 }
@@ -105,17 +121,17 @@ impl<'a> Problem<'a> {
 }
 
 impl Order {
-    fn load(&self) -> Load<'_> {
-        Load { distribution: &self.distribution, rows: self.rows, row_bytes: self.row_bytes }
+    fn volume(&self) -> Volume<'_> {
+        Volume { distribution: &self.distribution, rows: self.rows, row_bytes: self.row_bytes }
     }
 }
 
 impl Distributor<'_> {
     pub(super) fn best_order(&self, problem: &Problem) -> Rc<Order> {
         let single = |(index, relation): (usize, &Placed)| {
-            let Load { distribution, rows, row_bytes } = relation.load();
+            let Volume { distribution, rows, row_bytes } = relation.volume();
             Rc::new(Order {
-                shape: Shape::Relation(index),
+                tree: JoinTree::Relation(index),
                 rows,
                 set: 1 << index,
                 row_bytes,
@@ -177,23 +193,25 @@ impl Distributor<'_> {
         let candidates = a.rows * b.rows * matches(&values);
         let passing: f64 = conditions.iter().map(|index| problem.conditions[*index].1).product();
         let rows = rows.unwrap_or((candidates * passing).clamp(1.0, 1e30));
-        let loads = [a.load(), b.load()];
-        let meeting = self.meet(Pairing { kind: JoinType::Inner, keys: &keys, nulls_match: false }, loads);
+        let volumes = [a.volume(), b.volume()];
+        let exchanges = self
+            .choose_exchanges(Pairing { kind: JoinType::Inner, keys: &keys, nulls_match: false }, volumes);
         // Keys that have been joined on are mostly dropped.
         let row_bytes =
             (a.row_bytes + b.row_bytes - values.iter().map(|(left, _)| left.bytes).sum::<f64>()).max(1.0);
         let tried = if conditions.is_empty() { rows } else { rows.max(candidates) };
-        let work =
-            self.costs.join(loads, Load { distribution: &meeting.distribution, rows: tried, row_bytes });
+        let work = self
+            .costs
+            .join(volumes, Volume { distribution: &exchanges.distribution, rows: tried, row_bytes });
         let repeats =
-            if meeting.distribution == Distribution::Everywhere { self.costs.most_runs() } else { 1.0 };
+            if exchanges.distribution == Distribution::Replicated { self.costs.most_runs() } else { 1.0 };
         Order {
-            shape: Shape::Join { sides: [a.clone(), b.clone()], keys, conditions },
+            tree: JoinTree::Join { sides: [a.clone(), b.clone()], keys, conditions },
             rows,
             set: a.set | b.set,
             row_bytes,
-            distribution: meeting.distribution,
-            cost: a.cost + b.cost + meeting.cost + work * repeats,
+            distribution: exchanges.distribution,
+            cost: a.cost + b.cost + exchanges.cost + work * repeats,
         }
     }
 }

@@ -1,8 +1,25 @@
 //! Puts exchanges into a tree, bottom up, wherever an operator needs rows that are not where it runs.
 //! On the way it orders joins, and drops the columns that nothing reads.
+//!
+//! To *place* an operator is to place its inputs, add the exchanges that it needs, and work out the [`Distribution`]
+//! of its output. With `orders` bucketed by `customer`:
+//!
+//! ```text
+//!  SELECT day, count(*) FROM orders GROUP BY day
+//!
+//!  gather                       single
+//!    final aggregate            partitioned by the hash of day
+//!      shuffle by day
+//!        partial aggregate      in the buckets of orders
+//!          scan orders          in its buckets, by customer
+//! ```
+//!
+//! The shuffle is left out if the groups are few, and grouping by `customer` would need only one phase.
+//!
+//! Invariant: estimates and costs only choose among plans that are all right. What is right is decided by
+//! distributions alone (`tree/distribution.rs`).
 
 mod aggregate;
-mod apart;
 mod cost;
 mod distinct;
 mod eager;
@@ -11,6 +28,7 @@ mod join;
 mod join_filter;
 mod join_graph;
 mod join_order;
+mod large_buckets;
 mod levels;
 mod ordered;
 mod scan;
@@ -23,15 +41,15 @@ use arrow::datatypes::DataType;
 use datafusion::logical_expr::{Expr, lit};
 
 pub use aggregate::needs_sorted_rows;
-use cost::{Costs, Load};
+use cost::{Costs, Volume};
 
 use crate::Options;
 use crate::tree::{Col, ColSet, Columns, Distribution, Node, Op, Route, SortKey, Space, Tree};
 
-/// Larger literal tables are not sent to every instance inside its body.
-const LITERAL_ROWS_EVERYWHERE_MAX: f64 = 1000.0;
+/// Larger literal tables are not sent to every instance inside the fragment plan.
+const LITERAL_ROWS_REPLICATED_MAX: f64 = 1000.0;
 /// A shared result of more rows than this is partitioned, instead of being read whole by every run.
-const SHARED_ROWS_EVERYWHERE_MAX: f64 = 1000.0;
+const SHARED_ROWS_REPLICATED_MAX: f64 = 1000.0;
 /// Hashing by columns with fewer values than this leaves too much to chance.
 const ENOUGH_KEYS: f64 = 100.0;
 
@@ -67,8 +85,8 @@ struct Distributor<'a> {
 }
 
 impl Placed {
-    fn load(&self) -> Load<'_> {
-        Load { distribution: &self.distribution, rows: self.tree.rows(), row_bytes: self.tree.row_bytes() }
+    fn volume(&self) -> Volume<'_> {
+        Volume { distribution: &self.distribution, rows: self.tree.rows(), row_bytes: self.tree.row_bytes() }
     }
 
     fn then(self, op: Op) -> Placed {
@@ -83,13 +101,13 @@ impl Placed {
     }
 
     fn arms(self) -> Vec<Placed> {
-        let Distribution::Arms(spreads) = self.distribution else { return vec![self] };
+        let Distribution::Arms(distributions) = self.distribution else { return vec![self] };
         let output = self.tree.output.iter().copied().collect();
         let arm = |(tree, distribution): (&Tree, Distribution)| Placed {
             tree: tree.clone().keep(&output),
             distribution,
         };
-        self.tree.inputs.iter().zip(spreads).map(arm).collect()
+        self.tree.inputs.iter().zip(distributions).map(arm).collect()
     }
 
     /// Does something that may see any part of the rows, in each fragment that has some.
@@ -135,17 +153,17 @@ impl Placed {
         let whole = |mut trees: Vec<Tree>| {
             if trees.len() == 1 { trees.remove(0) } else { Node::new(Op::Union, trees) }
         };
-        let (mut spreads, trees): (Vec<_>, Vec<_>) =
+        let (mut distributions, trees): (Vec<_>, Vec<_>) =
             parts.into_iter().map(|(distribution, trees)| (distribution, whole(trees))).unzip();
-        if spreads.len() == 1 {
-            return Placed { tree: whole(trees), distribution: spreads.remove(0) };
+        if distributions.len() == 1 {
+            return Placed { tree: whole(trees), distribution: distributions.remove(0) };
         }
         let once = |distribution| {
-            if distribution == Distribution::Everywhere { Distribution::Single(None) } else { distribution }
+            if distribution == Distribution::Replicated { Distribution::Single(None) } else { distribution }
         };
         Placed {
             tree: whole(trees),
-            distribution: Distribution::Arms(spreads.into_iter().map(once).collect()),
+            distribution: Distribution::Arms(distributions.into_iter().map(once).collect()),
         }
     }
 }
@@ -245,10 +263,10 @@ impl Distributor<'_> {
         })
     }
 
-    /// Rows are only everywhere as long as every run computes the same ones.
+    /// Rows are only replicated as long as every run computes the same ones.
     fn once_if_unrepeatable(&self, placed: Placed) -> Placed {
         match placed.distribution {
-            Distribution::Everywhere if !placed.tree.op.is_repeatable(self.columns) => {
+            Distribution::Replicated if !placed.tree.op.is_repeatable(self.columns) => {
                 Placed { distribution: Distribution::Single(None), ..placed }
             }
             _ => placed,
@@ -274,8 +292,8 @@ impl Distributor<'_> {
             self.send(placed, &Route::Gather).tree
         };
         let inputs = tree.inputs.iter().map(&mut input).collect();
-        let is_small = tree.rows() <= LITERAL_ROWS_EVERYWHERE_MAX;
-        let distribution = if is_small { Distribution::Everywhere } else { Distribution::Single(None) };
+        let is_small = tree.rows() <= LITERAL_ROWS_REPLICATED_MAX;
+        let distribution = if is_small { Distribution::Replicated } else { Distribution::Single(None) };
         self.once_if_unrepeatable(Placed { tree: Node::new(tree.op.clone(), inputs), distribution })
     }
 
@@ -297,7 +315,7 @@ impl Distributor<'_> {
         };
         let columns = ColSet::from_iter(placed.tree.output.iter().copied());
         let route = match columns.into_iter().max_by(most_varied) {
-            Some(column) if placed.tree.rows() > SHARED_ROWS_EVERYWHERE_MAX => {
+            Some(column) if placed.tree.rows() > SHARED_ROWS_REPLICATED_MAX => {
                 Route::Partitions { space: Space::Hash, by: vec![column] }
             }
             _ => Route::Broadcast,

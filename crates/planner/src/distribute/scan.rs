@@ -10,10 +10,10 @@ use crate::prune;
 use crate::tree::distribution::{KeyPart, NONE, Partitions};
 use crate::tree::{Col, ColSet, Distribution, Node, Op, Scan, Space};
 
-/// Fewer rows take one core only milliseconds, which is what cutting them up and merging would cost.
+/// Fewer rows take one core only milliseconds, which is what splitting them and merging would cost.
 const LARGE_BUCKET_ROWS: f64 = 250_000.0;
-/// A column with fewer values cannot deal a bucket evenly.
-const VALUES_TO_CUT_BY: u64 = 64;
+/// A column with fewer values cannot split a bucket evenly.
+const VALUES_TO_SPLIT_BY: u64 = 64;
 
 impl Distributor<'_> {
     /// What the scan's ranges enforce needs no filter, and its columns need not be read.
@@ -38,7 +38,7 @@ impl Distributor<'_> {
         let Layout::Bucketed { key, buckets } = &table.layout else {
             return Placed {
                 tree: Node::new(Op::Scan(scan), vec![]),
-                distribution: Distribution::Everywhere,
+                distribution: Distribution::Replicated,
             };
         };
         let part = |position: &usize| {
@@ -54,7 +54,7 @@ impl Distributor<'_> {
         };
         partitions.large = self.large_buckets(&scan);
         if partitions.is_large() {
-            scan.columns.extend(self.column_to_cut_by(&scan, key));
+            scan.columns.extend(self.column_to_split_by(&scan, key));
         }
         Placed { tree: Node::new(Op::Scan(scan), vec![]), distribution: Distribution::Partitions(partitions) }
     }
@@ -74,11 +74,11 @@ impl Distributor<'_> {
     }
 
     /// Skew splits are defined by values, so `count(*)` over a large bucket has to read some.
-    fn column_to_cut_by(&mut self, scan: &Scan, key: &[usize]) -> Option<(Col, usize)> {
+    fn column_to_split_by(&mut self, scan: &Scan, key: &[usize]) -> Option<(Col, usize)> {
         let distinct = |position: usize| scan.state.columns.get(position).map_or(0, |stats| stats.distinct);
         let is_read = |position: usize| scan.columns.iter().any(|column| column.1 == position);
         let others = (0..scan.state.table.columns.len()).filter(|position| !key.contains(position));
-        if others.clone().any(|position| is_read(position) && distinct(position) >= VALUES_TO_CUT_BY) {
+        if others.clone().any(|position| is_read(position) && distinct(position) >= VALUES_TO_SPLIT_BY) {
             return None;
         }
         let best = others.max_by_key(|position| distinct(*position)).filter(|best| !is_read(*best))?;

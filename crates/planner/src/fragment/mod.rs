@@ -26,12 +26,12 @@ pub const FRAGMENTS_MAX: usize = 1000;
 
 /// `result` is the answer's columns, with their names.
 pub fn graph(root: &Placed, result: &[(Col, String)], columns: &Columns) -> Result<Graph> {
-    let mut cutter = Cutter { columns, fragments: Vec::new(), done: Vec::new() };
-    cutter.fragment(&root.tree, &root.distribution, Destination::Client(result))?;
-    Ok(Graph { fragments: cutter.fragments })
+    let mut fragmenter = Fragmenter { columns, fragments: Vec::new(), done: Vec::new() };
+    fragmenter.fragment(&root.tree, &root.distribution, Destination::Client(result))?;
+    Ok(Graph { fragments: fragmenter.fragments })
 }
 
-/// All that is decided about a fragment before its body is made.
+/// All that is decided about a fragment before its fragment plan is made.
 pub struct Blueprint<'a> {
     pub name: String,
     pub root: &'a Node,
@@ -50,27 +50,27 @@ impl Blueprint<'_> {
         let Blueprint { name, root, named, inputs, output, split, partitioning } = self;
         let operators = operators(root);
         let mut lowering = Lowering::new(columns, &inputs, earlier);
-        let body = match named {
+        let plan = match named {
             Some(named) => lowering.answer(root, named),
             None => lowering.output(root),
         };
-        let (body, is_volatile) = (body.map_err(error)?, lowering.is_volatile);
+        let (plan, is_volatile) = (plan.map_err(error)?, lowering.is_volatile);
         let fragment = Fragment {
             name,
             partitioning,
-            schema: nullable(&body.schema()),
+            schema: nullable(&plan.schema()),
             outline: outline::of(root, &inputs, earlier, columns),
             merges_only: operators.iter().all(|node| merges_only(&node.op)),
             cost_ns_per_row: cost_ns_per_row(&operators),
             reread_ns_per_row: split.as_ref().map_or(0.0, |split| reread_ns_per_row(&leaves(root), split)),
             estimated_rows: root.rows(),
-            program: Arc::new(Program { body: encode(body)?, inputs, output, split }),
+            program: Arc::new(Program { plan: encode(plan)?, inputs, output, split }),
         };
         Ok((fragment, is_volatile))
     }
 }
 
-struct Cutter<'a> {
+struct Fragmenter<'a> {
     columns: &'a Columns,
     fragments: Vec<Fragment>,
     /// The exchanges that have their fragment already. One that is read twice is made once.
@@ -83,7 +83,7 @@ enum Destination<'a> {
     Client(&'a [(Col, String)]),
 }
 
-impl Cutter<'_> {
+impl Fragmenter<'_> {
     fn fragment(
         &mut self,
         root: &Tree,
@@ -101,7 +101,7 @@ impl Cutter<'_> {
             .then(|| split::best(root, self.columns))
             .flatten();
         let split = by_input.map(|by_input| Split {
-            by_input: by_input.iter().zip(&leaves).map(|(by, leaf)| cut(by, leaf)).collect(),
+            by_input: by_input.iter().zip(&leaves).map(|(by, leaf)| split_by(by, leaf)).collect(),
         });
         let name = format!("f{}", self.fragments.len());
         let blueprint = Blueprint { name, root, named, inputs, output, split, partitioning };
@@ -183,7 +183,7 @@ fn operators(root: &Node) -> Vec<&Node> {
 
 fn partitioning(distribution: &Distribution) -> Partitioning {
     match distribution {
-        Distribution::Everywhere | Distribution::Single(None) => Partitioning::Single,
+        Distribution::Replicated | Distribution::Single(None) => Partitioning::Single,
         Distribution::Single(Some(home)) => {
             Partitioning::Buckets { group: home.group, buckets: home.buckets.clone() }
         }
@@ -208,9 +208,9 @@ fn output(route: &Route, columns: &[Col]) -> Output {
     }
 }
 
-fn cut(cut: &LeafSplitBy, leaf: &Node) -> SplitBy {
-    let by = positions(cut.columns(), &leaf.op.columns(&leaf.inputs));
-    match cut {
+fn split_by(split_by: &LeafSplitBy, leaf: &Node) -> SplitBy {
+    let by = positions(split_by.columns(), &leaf.op.columns(&leaf.inputs));
+    match split_by {
         LeafSplitBy::Repeat => SplitBy::Repeat,
         LeafSplitBy::By(_) => SplitBy::By(by),
         LeafSplitBy::Rows(_) => SplitBy::Rows(by),
@@ -230,9 +230,9 @@ fn nullable(schema: &Schema) -> SchemaRef {
 
 /// Decodes it too, so that what no worker could run is refused here, by name.
 fn encode(plan: Arc<dyn ExecutionPlan>) -> Result<bytes::Bytes> {
-    let body = berth_exec::encode(plan)?;
-    FragmentPlan::decode(&body)?;
-    Ok(body)
+    let plan = berth_exec::encode(plan)?;
+    FragmentPlan::decode(&plan)?;
+    Ok(plan)
 }
 
 fn merges_only(op: &Op) -> bool {
@@ -273,16 +273,16 @@ fn cost_ns_per_row(operators: &[&Node]) -> f64 {
     (work_ns / if partition_rows > 0.0 { partition_rows } else { rows_in }).clamp(0.1, 1e6)
 }
 
-/// In the partition of the leaf that has the most rows in one, since that is the partition to be cut.
+/// In the partition of the leaf that has the most rows in one, since that is the partition to be split.
 fn reread_ns_per_row(leaves: &[&Node], split: &Split) -> f64 {
-    /// For a row that a scan deals in the cache, and for one that is copied and hashed. They are low, because
+    /// For a row whose skew split a scan finds in the cache, and for one that is copied and hashed. They are low, because
     /// what a skew split takes beyond them is learned as work, and too high a guess would teach that there is none.
-    const DEALT_NS: f64 = 0.7;
+    const IN_SCAN_NS: f64 = 0.7;
     const HASHED_NS: f64 = 3.0;
-    let of_leaf = |(leaf, cut): (&&Node, &SplitBy)| match (&leaf.op, cut) {
+    let of_leaf = |(leaf, split_by): (&&Node, &SplitBy)| match (&leaf.op, split_by) {
         (Op::Scan(scan), _) if scan.state.table.layout != Layout::Replicated => {
-            let each_ns = if matches!(cut, SplitBy::Rows(_)) { DEALT_NS } else { HASHED_NS };
-            Some((scan.largest_share() * scan.rows(), each_ns * scan.fraction_read()))
+            let each_ns = if matches!(split_by, SplitBy::Rows(_)) { IN_SCAN_NS } else { HASHED_NS };
+            Some((scan.largest_bucket_fraction() * scan.rows(), each_ns * scan.fraction_read()))
         }
         (Op::Exchange { route: Route::Partitions { .. }, .. }, _) => {
             Some((leaf.rows() / f64::from(HASH_PARTITIONS), HASHED_NS))

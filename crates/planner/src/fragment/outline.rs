@@ -89,7 +89,7 @@ impl Outline<'_> {
         line
     }
 
-    /// The first input is the one in memory, so "left" and "right" may be the SQL's the other way round.
+    /// The first input is the build side, so "left" and "right" may be the SQL's the other way round.
     fn join(&self, join: &Join) -> String {
         let kind = match join.kind {
             JoinType::Inner if join.keys.is_empty() && join.conditions.is_empty() => "cross",

@@ -1,7 +1,21 @@
-//! Turns a subquery that names outer columns into one that does not, and the conditions to join it on.
+//! Decorrelation: turns a subquery that names outer columns, its *arguments*, into a tree that does not, and the
+//! conditions to join that tree on. There are three methods, cheapest first:
 //!
-//! Two cheap ways cover most subqueries. The general one is from Neumann and Kemper, "Unnesting Arbitrary
-//! Queries": run the subquery for all distinct outer values at once, carrying them through each operator.
+//! | Method | Subquery | Becomes |
+//! |---|---|---|
+//! | [`pull_up`] | `SELECT .. FROM b WHERE b.k < a.k` | `b`, joined on `b.k < a.k` |
+//! | [`group_by_keys`] | `SELECT sum(v) FROM b WHERE b.k = a.k` | `b` grouped by `k`, left joined on `b.k = a.k` |
+//! | [`for_each_value`] | anything else | its rows for each value of `a.k`, joined on that value |
+//!
+//! The last is from Neumann and Kemper, "Unnesting Arbitrary Queries". The *domain* is the distinct values of the
+//! arguments (`domain.rs`). It is joined in where the subquery stops being correlated, and its columns are carried
+//! up through each operator: an aggregate also groups by them, a window also partitions by them, and a limit
+//! becomes a filter on `row_number()`.
+//!
+//! Invariant: each outer row joins exactly the rows that the subquery would give for it. So the domain is matched
+//! with IS NOT DISTINCT FROM, since an argument may be NULL, and a `count` over no rows is restored to 0.
+//!
+//! Grouping sets and recursion that depend on an argument are refused.
 
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
@@ -108,17 +122,17 @@ pub fn inline(expr: &Expr, values: &[(Col, Expr)]) -> Expr {
 
 /// The general way. `domain` has one row for each combination of the arguments, which are its columns.
 pub fn for_each_value(tree: &Tree, domain: Tree, columns: &mut Columns) -> Result<Decorrelated> {
-    let mut carrier = Carrier::new(domain, columns);
-    let carried = carrier.carry(tree)?;
-    Ok(carrier.apart(carried))
+    let mut pushdown = DomainPushdown::new(domain, columns);
+    let carried = pushdown.carry(tree)?;
+    Ok(pushdown.apart(carried))
 }
 
 /// The rows of `tree` for every row of `domain`, with the arguments as further columns.
 pub fn carry(tree: &Tree, domain: Tree, columns: &mut Columns) -> Result<Tree> {
-    Carrier::new(domain, columns).carry(tree)
+    DomainPushdown::new(domain, columns).carry(tree)
 }
 
-struct Carrier<'a> {
+struct DomainPushdown<'a> {
     /// One row for each combination of the arguments.
     values: Tree,
     arguments: Vec<Col>,
@@ -127,9 +141,9 @@ struct Carrier<'a> {
     columns: &'a mut Columns,
 }
 
-impl Carrier<'_> {
-    fn new(values: Tree, columns: &mut Columns) -> Carrier<'_> {
-        Carrier { arguments: values.output.clone(), values, shared: HashMap::new(), columns }
+impl DomainPushdown<'_> {
+    fn new(values: Tree, columns: &mut Columns) -> DomainPushdown<'_> {
+        DomainPushdown { arguments: values.output.clone(), values, shared: HashMap::new(), columns }
     }
 
     /// The rows of `tree` for every combination of the arguments, with those as further columns.

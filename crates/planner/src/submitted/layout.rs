@@ -134,23 +134,23 @@ pub fn check_instances(
     if let Some(split) = split {
         repeated(
             root,
-            &mut leaves.iter().zip(split.by_input.iter().map(|cut| *cut != SplitBy::Repeat)),
-            "piece",
+            &mut leaves.iter().zip(split.by_input.iter().map(|split_by| *split_by != SplitBy::Repeat)),
+            "skew split",
         )?;
     }
     Ok(())
 }
 
-/// What to call the rows of `node` if each `reader` has them all, and `None` if they are shared out.
-/// `leaves` says of each leaf in turn whether it is shared out.
+/// What to call the rows of `node` if each `reader` has them all, and `None` if they are divided among readers.
+/// `leaves` says of each leaf in turn whether it is divided.
 fn repeated<'a>(
     node: &Node,
     leaves: &mut dyn Iterator<Item = (&'a Leaf<'a>, bool)>,
     reader: &str,
 ) -> Result<Option<String>> {
     if matches!(node.op, Op::Scan(_) | Op::Exchange { .. }) {
-        let (leaf, is_shared_out) = leaves.next().expect("there is one for each leaf");
-        return Ok((!is_shared_out).then(|| leaf.name()));
+        let (leaf, is_divided) = leaves.next().expect("there is one for each leaf");
+        return Ok((!is_divided).then(|| leaf.name()));
     }
     let inputs =
         node.inputs.iter().map(|input| repeated(input, leaves, reader)).collect::<Result<Vec<_>>>()?;

@@ -1,4 +1,4 @@
-//! A submitted fragment's `split`, as a cut for each of its inputs.
+//! A submitted fragment's `split`, as a `SplitBy` for each of its inputs.
 
 use std::rc::Rc;
 
@@ -10,7 +10,7 @@ use super::layout::{Leaf, hash_alike, positions};
 use crate::fragment::leaves;
 use crate::tree::{Columns, Op, Scan, Tree};
 
-/// Also makes each scan read the columns that it is cut by.
+/// Also makes each scan read the columns that it is split by.
 pub fn apply(
     spec: &SplitSpec,
     root: &mut Tree,
@@ -24,7 +24,7 @@ pub fn apply(
         SplitSpec::RowsOf { rows_of } => (by_rows(rows_of, &inputs)?, SplitBy::Rows),
     };
     let mut by_input = Vec::new();
-    cut(root, &mut wanted.into_iter(), columns, &mut by_input);
+    split_leaves(root, &mut wanted.into_iter(), columns, &mut by_input);
     Ok(Split {
         by_input: by_input
             .into_iter()
@@ -47,7 +47,7 @@ fn by_columns(names: &[String], inputs: &[Leaf]) -> Result<Wanted> {
         let by = positions(
             names,
             &schema,
-            &format!("its split cuts every partitioned input, and {}", input.name()),
+            &format!("its split divides every partitioned input, and {}", input.name()),
         )?;
         let kinds: Vec<_> = by.iter().map(|column| schema.field(*column).data_type()).collect();
         let first = first.get_or_insert_with(|| kinds.iter().copied().cloned().collect());
@@ -57,7 +57,7 @@ fn by_columns(names: &[String], inputs: &[Leaf]) -> Result<Wanted> {
         }
     };
     let wanted = inputs.iter().map(of_input).collect::<Result<Wanted>>()?;
-    first.map(|_| wanted).ok_or_else(|| refusal("it has a split, but no partitioned input to cut"))
+    first.map(|_| wanted).ok_or_else(|| refusal("it has a split, but no partitioned input to divide"))
 }
 
 fn by_rows(name: &str, inputs: &[Leaf]) -> Result<Wanted> {
@@ -90,7 +90,7 @@ fn varied_columns(scan: &Scan) -> Vec<usize> {
     most_varied.into_iter().chain(second).collect()
 }
 
-fn cut(
+fn split_leaves(
     tree: &mut Tree,
     wanted: &mut impl Iterator<Item = Vec<usize>>,
     columns: &mut Columns,
@@ -101,7 +101,7 @@ fn cut(
     let by = match &mut node.op {
         Op::Scan(scan) => next().into_iter().map(|position| read(scan, position, columns)).collect(),
         Op::Exchange { .. } => next(),
-        _ => return node.inputs.iter_mut().for_each(|input| cut(input, wanted, columns, by_input)),
+        _ => return node.inputs.iter_mut().for_each(|input| split_leaves(input, wanted, columns, by_input)),
     };
     by_input.push(by);
 }

@@ -1,4 +1,18 @@
-//! Where an operator's rows are. Every rule about what may run without an exchange is here.
+//! An operator's *distribution*: which runs of its fragment have which of its rows. Every rule about what may run
+//! without an exchange is here.
+//!
+//! A join needs no exchange if [`Pairing::joined`] gives its output a distribution:
+//!
+//! | One side | The other | Right if |
+//! |---|---|---|
+//! | partitioned | partitioned | they are co-located: in the same [`Space`], by keys that the join equates |
+//! | partitioned | replicated | the replicated side is not preserved, or every run would emit its rows |
+//! | replicated | replicated | always |
+//! | any | any | one run can see all the rows of both |
+//!
+//! Invariant: a distribution may say less than is true, which costs an exchange, but never more. For example, after
+//! `a LEFT JOIN b ON a.k = b.k` rows are still partitioned by `a.k`. They are not by `b.k`, which is NULL for
+//! unmatched rows in every partition, so grouping by `b.k` needs a shuffle.
 
 use berth_types::{BucketSet, GroupId};
 use datafusion::common::JoinType;
@@ -8,12 +22,12 @@ use crate::tree::{Col, Side, intersect, unite};
 #[derive(Debug, Clone, PartialEq)]
 pub enum Distribution {
     /// Every run of the fragment has all the rows, and the same ones.
-    Everywhere,
+    Replicated,
     /// There must be exactly one run, which may have a bucket to read.
     Single(Option<Home>),
     /// Each row is in one partition, and a run has the rows of its own partitions.
     Partitions(Partitions),
-    /// A union whose arms cannot share a fragment. Each has its own spread, and none is `Everywhere`.
+    /// A union whose arms cannot share a fragment. Each has its own distribution, and none is `Replicated`.
     Arms(Vec<Distribution>),
 }
 
@@ -73,7 +87,7 @@ impl Route {
     pub fn arrival(&self) -> Distribution {
         match self {
             Route::Gather => Distribution::Single(None),
-            Route::Broadcast => Distribution::Everywhere,
+            Route::Broadcast => Distribution::Replicated,
             Route::Partitions { space, by } => {
                 let key = by.iter().map(|column| KeyPart { exact: vec![*column], or_null: vec![] }).collect();
                 Distribution::Partitions(Partitions {
@@ -96,7 +110,7 @@ impl Distribution {
 
     fn home(&self) -> Option<Option<Home>> {
         match self {
-            Distribution::Everywhere => Some(None),
+            Distribution::Replicated => Some(None),
             Distribution::Single(home) => Some(home.clone()),
             Distribution::Partitions(
                 partitions @ Partitions { space: Space::Buckets { group, count }, .. },
@@ -148,7 +162,7 @@ impl Distribution {
                 classes.for_each(|class| class.retain(|column| columns.contains(column)));
             }
             Distribution::Arms(arms) => *arms = arms.drain(..).map(|arm| arm.within(columns)).collect(),
-            Distribution::Everywhere | Distribution::Single(_) => {}
+            Distribution::Replicated | Distribution::Single(_) => {}
         }
         self
     }
@@ -156,7 +170,7 @@ impl Distribution {
     /// Of a union of the two, if they can be arms in one fragment.
     pub fn united(&self, other: &Distribution) -> Option<Distribution> {
         match (self, other) {
-            (Distribution::Everywhere, Distribution::Everywhere) => Some(Distribution::Everywhere),
+            (Distribution::Replicated, Distribution::Replicated) => Some(Distribution::Replicated),
             (Distribution::Partitions(a), Distribution::Partitions(b)) if a.is_late != b.is_late => None,
             (Distribution::Partitions(a), Distribution::Partitions(b))
                 if a.space == b.space && a.key.len() == b.key.len() =>
@@ -215,24 +229,24 @@ impl KeyPart {
 }
 
 impl Pairing<'_> {
-    /// The spread of the join's output, if it is right to run it with its inputs where they are.
+    /// The distribution of the join's output, if it is right to run it with its inputs where they are.
     pub fn joined(&self, sides: [&Distribution; 2]) -> Option<Distribution> {
         let [left, right] = Side::of(self.kind);
         let in_place = match sides {
-            [Distribution::Everywhere, Distribution::Everywhere] => Some(Distribution::Everywhere),
+            [Distribution::Replicated, Distribution::Replicated] => Some(Distribution::Replicated),
             [Distribution::Partitions(a), Distribution::Partitions(b)] if self.is_colocated(a, b) => {
                 Some(self.merged([Some(a), Some(b)]))
             }
-            [Distribution::Partitions(a), Distribution::Everywhere] if !right.preserved => {
+            [Distribution::Partitions(a), Distribution::Replicated] if !right.preserved => {
                 Some(self.merged([Some(a), None]))
             }
-            [Distribution::Everywhere, Distribution::Partitions(b)] if !left.preserved => {
+            [Distribution::Replicated, Distribution::Partitions(b)] if !left.preserved => {
                 Some(self.merged([None, Some(b)]))
             }
-            [arms @ Distribution::Arms(_), Distribution::Everywhere] if !right.preserved => {
+            [arms @ Distribution::Arms(_), Distribution::Replicated] if !right.preserved => {
                 Some(arms.clone())
             }
-            [Distribution::Everywhere, arms @ Distribution::Arms(_)] if !left.preserved => Some(arms.clone()),
+            [Distribution::Replicated, arms @ Distribution::Arms(_)] if !left.preserved => Some(arms.clone()),
             _ => None,
         };
         in_place.or_else(|| sides[0].single_with(sides[1]))
@@ -259,10 +273,10 @@ impl Pairing<'_> {
             && left.key.iter().zip(&right.key).all(linked)
     }
 
-    /// `None` is a side that is everywhere.
+    /// `None` is a side that is replicated.
     fn merged(&self, inputs: [Option<&Partitions>; 2]) -> Distribution {
         let sides = Side::of(self.kind);
-        let first = inputs[0].or(inputs[1]).expect("one side is in units");
+        let first = inputs[0].or(inputs[1]).expect("one side is partitioned");
         let part = |position: usize| {
             let mut parts = inputs.map(|partitions| {
                 partitions.map(|partitions| partitions.key[position].clone()).unwrap_or_default()

@@ -93,7 +93,7 @@ pub struct Scan {
     pub enforced: Vec<Expr>,
 }
 
-/// Once it is placed, its left input is the one that is held in memory.
+/// Once it is placed, its left input is the build side.
 #[derive(Debug, Clone)]
 pub struct Join {
     pub kind: JoinType,

@@ -1,4 +1,4 @@
-//! Plans the queries in `cases/` under random statistics and options, runs the graphs over random shares,
+//! Plans the queries in `cases/` under random statistics and options, runs the graphs over random assignments,
 //! and compares the rows with those of plain DataFusion on whole tables.
 //!
 //! Cases are parted by empty lines. `{a|b}` tries each alternative. Where DataFusion itself is wrong, a

@@ -36,24 +36,24 @@ pub async fn run(graph: &Graph, data: &Data, context: &RunContext, rng: &mut Std
             }
         };
         let inputs: Arc<[Rows]> = fragment.program.inputs.iter().map(read).collect();
-        let body = FragmentPlan::decode(&fragment.program.body)?;
+        let decoded = FragmentPlan::decode(&fragment.program.plan)?;
         let mut output = Vec::new();
         for driver in drivers(fragment, &inputs, rng) {
             let partitioned: Vec<_> = fragment.program.inputs.iter().map(Input::is_partitioned).collect();
             let partitions =
-                Partitions { count: driver.len(), in_first_part: rng.random_range(1..4), partitioned };
+                Partitions { count: driver.len(), in_first_morsel: rng.random_range(1..4), partitioned };
             let (inputs, program, seed) = (inputs.clone(), fragment.program.clone(), rng.random());
-            let open = move |Request { index, part, .. }| {
-                let part = &driver[part.unwrap_or(0..driver.len())];
+            let open = move |Request { index, morsel, .. }| {
+                let morsel = &driver[morsel.unwrap_or(0..driver.len())];
                 let batches = batches_of(
                     &inputs[index],
-                    part,
+                    morsel,
                     program.split_by(index),
                     &mut StdRng::seed_from_u64(seed),
                 );
                 stream::iter(batches).map(Ok).boxed()
             };
-            output.extend(body.run(open, Some(partitions), context)?.try_collect::<Vec<_>>().await?);
+            output.extend(decoded.run(open, Some(partitions), context)?.try_collect::<Vec<_>>().await?);
         }
         outputs.push(concat_batches(&fragment.schema, &output).unwrap());
     }
@@ -82,14 +82,16 @@ fn drivers(fragment: &Fragment, inputs: &[Rows], rng: &mut StdRng) -> Vec<Vec<Sk
 }
 
 fn batches_of(rows: &Rows, driver: &[SkewSplit], split_by: &SplitBy, rng: &mut StdRng) -> Vec<RecordBatch> {
-    let cut_by = match split_by {
+    let split_hashes = match split_by {
         SplitBy::By(columns) => Some(hashes(&rows.batch, columns)),
         SplitBy::Rows(columns) => Some(hashes(&rows.batch, columns).into_iter().map(hash::mix).collect()),
         SplitBy::Repeat => None,
     };
     let is_here = |row: &usize| {
         let in_skew_split = |skew_split: &SkewSplit| {
-            cut_by.as_ref().is_none_or(|by| hash::skew_split(by[*row], skew_split.of) == skew_split.index)
+            split_hashes
+                .as_ref()
+                .is_none_or(|by| hash::skew_split(by[*row], skew_split.of) == skew_split.index)
         };
         rows.partitions.as_ref().is_none_or(|partitions| {
             driver

@@ -76,7 +76,7 @@ fn heading(fragment: &Fragment) -> String {
         fragment.program.split.iter().flat_map(|split| &split.by_input).map(split_by).collect::<Vec<_>>();
     let split = if by_input.is_empty() { String::new() } else { format!(", split {}", by_input.join(" ")) };
     // Those cost several times as much to set up.
-    let operators = if FragmentPlan::decode(&fragment.program.body).unwrap().is_direct() {
+    let operators = if FragmentPlan::decode(&fragment.program.plan).unwrap().is_native() {
         ""
     } else {
         ", DataFusion's operators"

@@ -1,5 +1,5 @@
-//! Divides a share into drivers. The body runs once for each, so drivers give an attempt both its parallelism
-//! and a bound on its hash tables, with no operator having to know.
+//! Divides an assignment among drivers. The fragment plan runs once for each, so drivers give an attempt both its
+//! parallelism and a bound on its hash tables, with no operator having to know.
 
 use berth_types::{Assignment, Partition};
 
@@ -7,7 +7,7 @@ use berth_types::{Assignment, Partition};
 const DRIVER_COST_US_MIN: u64 = 8_000;
 
 /// What is known of an attempt when its drivers are chosen.
-pub struct Outlook {
+pub struct Estimates {
     pub cost_us: u64,
     /// Of the inputs that drivers divide among them.
     pub partitioned_bytes: u64,
@@ -17,7 +17,7 @@ pub struct Outlook {
     pub threads: usize,
 }
 
-impl Outlook {
+impl Estimates {
     fn drivers(&self) -> u64 {
         let worth_repeating = self.partitioned_bytes / (2 * self.repeated_bytes).max(1);
         let for_speed = (self.cost_us / DRIVER_COST_US_MIN).min(self.threads as u64);
@@ -29,7 +29,7 @@ impl Outlook {
 /// Each skew split is a driver, and they come first since they are the largest. There is always at least one.
 pub fn divide(
     assignment: &Assignment,
-    outlook: &Outlook,
+    estimates: &Estimates,
     weight: impl Fn(Partition) -> u64,
 ) -> Vec<Assignment> {
     let mut drivers: Vec<Assignment> = assignment
@@ -37,7 +37,7 @@ pub fn divide(
         .iter()
         .map(|skew_split| Assignment { whole: Vec::new(), skew_splits: vec![*skew_split] })
         .collect();
-    let count = outlook.drivers();
+    let count = estimates.drivers();
     if count == 1 || assignment.whole.len() <= 1 {
         drivers.extend(
             (drivers.is_empty() || !assignment.whole.is_empty())
@@ -66,7 +66,7 @@ mod tests {
 
     use super::*;
 
-    const LIGHT: Outlook = Outlook {
+    const LIGHT: Estimates = Estimates {
         cost_us: 900,
         partitioned_bytes: 1000,
         repeated_bytes: 0,
@@ -74,17 +74,17 @@ mod tests {
         threads: 4,
     };
 
-    fn sizes(assignment: &Assignment, outlook: Outlook) -> Vec<usize> {
-        divide(assignment, &outlook, |_| 9).iter().map(|driver| driver.whole.len()).collect()
+    fn sizes(assignment: &Assignment, estimates: Estimates) -> Vec<usize> {
+        divide(assignment, &estimates, |_| 9).iter().map(|driver| driver.whole.len()).collect()
     }
 
     #[test]
     fn drivers_follow_cost_and_memory() {
         let assignment = Assignment::of(0..20);
         assert_eq!(sizes(&assignment, LIGHT), [20]);
-        assert_eq!(sizes(&assignment, Outlook { cost_us: 1_000_000, ..LIGHT }), [5; 4]);
-        assert_eq!(sizes(&assignment, Outlook { driver_bytes_max: 100, ..LIGHT }), [2; 10]);
-        assert_eq!(sizes(&assignment, Outlook { cost_us: 1_000_000, repeated_bytes: 900, ..LIGHT }), [20]);
+        assert_eq!(sizes(&assignment, Estimates { cost_us: 1_000_000, ..LIGHT }), [5; 4]);
+        assert_eq!(sizes(&assignment, Estimates { driver_bytes_max: 100, ..LIGHT }), [2; 10]);
+        assert_eq!(sizes(&assignment, Estimates { cost_us: 1_000_000, repeated_bytes: 900, ..LIGHT }), [20]);
     }
 
     #[test]

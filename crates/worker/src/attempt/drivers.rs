@@ -1,4 +1,20 @@
-//! Runs the body once for each of an attempt's drivers, and again in smaller drivers if it runs out of memory.
+//! Runs an attempt's drivers. A *driver* is one run of the fragment plan over some of the attempt's assignment.
+//! As many run at once as the worker has threads, and all write to one output buffer.
+//!
+//! ```text
+//!  assignment  0 1 2 3 4 5 6 7
+//!  drivers     0 1 2 3 │ 4 5 6 7      the second runs out of memory
+//!                        4 5 │ 6 7    and is run again in halves
+//! ```
+//!
+//! Invariant: each partition's output is in the buffer exactly once. So a driver is run again only if none of its
+//! rows are there. When one runs out of memory:
+//!
+//! 1. If it has written nothing, it is halved, down to one partition or skew split.
+//! 2. If that fails too, it runs with none of the query's other drivers on this worker, and waits a while for
+//!    other queries to free memory. Then the attempt fails.
+//! 3. If it has written rows, the whole output is dropped, and all drivers start again. This time each keeps its
+//!    rows to itself until it has ended.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -14,11 +30,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 
-use super::{Attempt, Ready, input_bytes};
-use crate::bodies::Prepared;
+use super::{Attempt, LocalInput, input_bytes};
+use crate::plan_cache::Prepared;
 
-/// A body reads this much at once before it knows how many rows its scans leave out.
-const FIRST_PART_BYTES: u64 = 8 << 20;
+/// The size of the first morsel, which is chosen before it is known how many rows the scans leave out.
+const FIRST_MORSEL_BYTES: u64 = 8 << 20;
 /// How long a driver waits for other queries to give memory back, before its query is refused as busy.
 const MEMORY_WAIT_MAX: Duration = Duration::from_secs(20);
 /// The driver at the head of the queue may run for long, so the others try again this often.
@@ -29,15 +45,15 @@ const MEMORY_RETRY_PAUSE: Duration = Duration::from_millis(20);
 struct Drivers {
     attempt: Arc<Attempt>,
     prepared: Arc<Prepared>,
-    inputs: Arc<[Ready]>,
+    inputs: Arc<[LocalInput]>,
     /// Each driver keeps its rows until it has ended, so that it can be run again at any point. That costs a copy.
-    is_careful: bool,
+    buffers_output: bool,
     is_only_driver: bool,
-    partitions_in_first_part: usize,
+    partitions_in_first_morsel: usize,
     /// The fewest partitions, from two up, with which a driver has run out of memory.
     too_many_partitions: AtomicUsize,
     /// A driver ran out of memory with some of its rows in the output.
-    is_spoiled: AtomicBool,
+    has_partial_output: AtomicBool,
     output: Mutex<Option<Builder>>,
 }
 
@@ -51,30 +67,30 @@ enum Ran {
 pub(super) async fn run(
     attempt: &Arc<Attempt>,
     prepared: &Arc<Prepared>,
-    inputs: Arc<[Ready]>,
+    inputs: Arc<[LocalInput]>,
     assignments: &[Assignment],
 ) -> Result<Buffer> {
     let program = &prepared.program;
     let partitioned_bytes = input_bytes(&program.inputs, &inputs, Input::is_partitioned).max(1);
-    let partitions_in_first_part =
-        (attempt.run.assignment.whole.len() as u64 * FIRST_PART_BYTES / partitioned_bytes).max(1) as usize;
-    let drivers = |is_careful| {
+    let partitions_in_first_morsel =
+        (attempt.run.assignment.whole.len() as u64 * FIRST_MORSEL_BYTES / partitioned_bytes).max(1) as usize;
+    let drivers = |buffers_output| {
         Arc::new(Drivers {
             attempt: attempt.clone(),
             prepared: prepared.clone(),
             inputs: inputs.clone(),
-            is_careful,
+            buffers_output,
             is_only_driver: assignments.len() == 1,
-            partitions_in_first_part,
+            partitions_in_first_morsel,
             too_many_partitions: AtomicUsize::new(usize::MAX),
-            is_spoiled: AtomicBool::new(false),
+            has_partial_output: AtomicBool::new(false),
             output: Mutex::new(Some(attempt.builder(program.output.partitions().is_some()))),
         })
     };
-    let quick = drivers(false);
-    match quick.run_all(assignments).await {
-        Err(error) if error.code == Code::OutOfMemory && quick.is_spoiled.load(Relaxed) => {
-            drop(quick);
+    let streaming = drivers(false);
+    match streaming.run_all(assignments).await {
+        Err(error) if error.code == Code::OutOfMemory && streaming.has_partial_output.load(Relaxed) => {
+            drop(streaming);
             drivers(true).run_all(assignments).await
         }
         output => output,
@@ -105,7 +121,7 @@ impl Drivers {
         while let Some(mut assignment) = pending.pop() {
             let partitions = assignment.whole.len();
             if partitions < self.too_many_partitions.load(Relaxed) {
-                let beside_others = self.attempt.room.read().await;
+                let beside_others = self.attempt.memory_lock.read().await;
                 let Ran::ShortOfMemory(_) = self.run_once(&assignment, is_everything).await? else {
                     continue;
                 };
@@ -125,7 +141,7 @@ impl Drivers {
     /// Runs a driver with none of the query's others beside it. If other queries have the memory that it needs,
     /// it queues for that: drivers that all tried again at once would only take it from each other.
     async fn run_alone(self: &Arc<Self>, assignment: &Assignment, is_everything: bool) -> Result<()> {
-        let _alone = self.attempt.room.write().await;
+        let _alone = self.attempt.memory_lock.write().await;
         let (began, mut first_in_queue) = (Instant::now(), None);
         while let Ran::ShortOfMemory(error) = self.run_once(assignment, is_everything).await? {
             let error = self.attempt.memory.busy_if_crowded_out(error);
@@ -144,43 +160,45 @@ impl Drivers {
     }
 
     async fn run_once(self: &Arc<Self>, assignment: &Assignment, is_everything: bool) -> Result<Ran> {
-        let Prepared { program, body } = &*self.prepared;
+        let Prepared { program, plan } = &*self.prepared;
         let read_bytes = Arc::new(AtomicU64::new(0));
         let partitions = (assignment.skew_splits.is_empty()
-            && assignment.whole.len() > self.partitions_in_first_part)
+            && assignment.whole.len() > self.partitions_in_first_morsel)
             .then(|| Partitions {
                 count: assignment.whole.len(),
-                in_first_part: self.partitions_in_first_part,
+                in_first_morsel: self.partitions_in_first_morsel,
                 partitioned: program.inputs.iter().map(Input::is_partitioned).collect(),
             });
         let (drivers, assignment, counter) = (self.clone(), assignment.clone(), read_bytes.clone());
-        let open = move |Request { index, part, runtime_filters }| {
+        let open = move |Request { index, morsel, runtime_filters }| {
             let counter = counter.clone();
             let count = move |batch: &_| _ = counter.fetch_add(batch_bytes(batch) as u64, Relaxed);
-            let part = part.map(|part| Assignment::of(assignment.whole[part].iter().copied()));
+            let morsel = morsel.map(|morsel| Assignment::of(assignment.whole[morsel].iter().copied()));
             let rows = drivers.input(
                 index,
-                part.as_ref().unwrap_or(&assignment),
-                is_everything && part.is_none(),
+                morsel.as_ref().unwrap_or(&assignment),
+                is_everything && morsel.is_none(),
                 runtime_filters,
             );
             rows.inspect_ok(count).boxed()
         };
         let context = RunContext { memory: self.attempt.memory.clone(), cancel: self.attempt.cancel.clone() };
-        let (mut batches, mut has_output) = (body.run(open, partitions, &context)?, false);
+        let (mut batches, mut has_output) = (plan.run(open, partitions, &context)?, false);
         let mut batches = stream::poll_fn(|context| match self.attempt.outgrown(read_bytes.load(Relaxed)) {
             Some(error) => Poll::Ready(Some(Err(error))),
             None => batches.poll_next_unpin(context),
         });
-        let give =
-            |routed| self.output.lock().as_mut().expect("lanes end before the output is taken").push(routed);
-        let mut kept = self.is_careful.then(|| self.attempt.builder(program.output.partitions().is_some()));
+        let give = |routed| {
+            self.output.lock().as_mut().expect("drivers end before the output is taken").push(routed)
+        };
+        let mut kept =
+            self.buffers_output.then(|| self.attempt.builder(program.output.partitions().is_some()));
         while let Some(batch) = batches.next().await {
             let batch = match batch {
                 Err(error) if error.code == Code::OutOfMemory && !has_output => {
                     return Ok(Ran::ShortOfMemory(error));
                 }
-                batch => batch.inspect_err(|_| self.is_spoiled.store(true, Relaxed))?,
+                batch => batch.inspect_err(|_| self.has_partial_output.store(true, Relaxed))?,
             };
             let routed = berth_exchange::route(&batch, &program.output)?;
             match &mut kept {
@@ -209,7 +227,7 @@ impl Drivers {
     ) -> Batches {
         let program = &self.prepared.program;
         match (&self.inputs[index], &program.inputs[index]) {
-            (Ready::Buckets(buckets, contents), Input::Scan(scan)) => {
+            (LocalInput::Buckets(buckets, contents), Input::Scan(scan)) => {
                 let attempt = self.attempt.clone();
                 let wanted = buckets_to_read(scan, assignment, is_everything, &runtime_filters);
                 let mut scanner =
@@ -234,12 +252,14 @@ impl Drivers {
                     _ => batches.boxed(),
                 }
             }
-            (Ready::Rows(rows), input) if input.is_partitioned() => {
+            (LocalInput::Rows(rows), input) if input.is_partitioned() => {
                 let selection = (!is_everything).then(|| Selection::new(assignment, program.split_by(index)));
                 stream::iter(rows.clone().read(selection)).map_ok(berth_exchange::without_partitions).boxed()
             }
-            (Ready::Rows(rows), _) => stream::iter(rows.clone().read(None)).boxed(),
-            (Ready::Buckets(..), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
+            (LocalInput::Rows(rows), _) => stream::iter(rows.clone().read(None)).boxed(),
+            (LocalInput::Buckets(..), Input::Exchange { .. }) => {
+                unreachable!("buckets are read for scans alone")
+            }
         }
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
-use berth_exchange::{Budget, Buffer, Builder, Room};
+use berth_exchange::{Budget, Buffer, Builder, Storage};
 use berth_exec::{QueryMemory, Reservation};
 use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::Contents;
@@ -17,28 +17,28 @@ use bytes::Bytes;
 use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
 
-use self::division::Outlook;
-use crate::bodies::Prepared;
-use crate::cpu::Account;
+use self::division::Estimates;
+use crate::cpu::CpuAccount;
 use crate::fetch;
 use crate::listing::Listed;
+use crate::plan_cache::Prepared;
 use crate::resources::Resources;
 
 /// Beyond this a driver's hash table gains nothing, and misses the processor's caches more.
 const DRIVER_BYTES_MAX: u64 = 64 << 20;
 /// A guess that is only used to size drivers.
 const BYTES_FOR_EACH_VALUE: u64 = 12;
-/// A reader takes in full pages at about this rate. Whatever more it spends is the price of many small ones.
+/// A reader takes in full pages at about this rate. CPU time beyond that is put down to the number of streams.
 const COLLECTED_BYTES_A_US: u64 = 500;
 
-/// One run of a fragment over a share, from the coordinator's [`Run`] until its output is complete.
+/// One run of a fragment over an assignment, from the coordinator's [`Run`] until its output is complete.
 pub struct Attempt {
     pub worker: Arc<Resources>,
     pub run: Run,
     pub memory: QueryMemory,
     pub memory_bytes_max: u64,
-    pub room: Arc<RwLock<()>>,
-    pub account: Arc<Account>,
+    pub memory_lock: Arc<RwLock<()>>,
+    pub account: Arc<CpuAccount>,
     pub cancel: CancellationToken,
     pub scanned_rows: AtomicU64,
     pub streams_us: AtomicU64,
@@ -47,17 +47,17 @@ pub struct Attempt {
 
 pub struct Finished {
     pub output_stats: OutputStats,
-    pub output: Kept,
+    pub output: AttemptOutput,
     pub drivers: usize,
 }
 
-pub enum Kept {
+pub enum AttemptOutput {
     Inline(Option<Bytes>),
     Materialized(Buffer),
 }
 
 /// An input that is wholly on this worker.
-enum Ready {
+enum LocalInput {
     /// Ascending, and what each holds.
     Buckets(Vec<Bucket>, Arc<[Contents]>),
     Rows(Arc<Buffer>),
@@ -66,7 +66,9 @@ enum Ready {
 impl Attempt {
     pub async fn finish(self: Arc<Self>) -> Result<Finished, Failure> {
         let (buffer, received, drivers) = match &self.run.job {
-            Job::Fragment(program) => self.run_body(Arc::new(self.worker.bodies.prepare(program)?)).await?,
+            Job::Fragment(program) => {
+                self.run_plan(Arc::new(self.worker.plan_cache.prepare(program)?)).await?
+            }
             Job::Relay { partitioned } => {
                 let buffer =
                     self.collect(&self.run.input_sources[0], partitioned.then_some(&SplitBy::Repeat)).await?;
@@ -84,15 +86,15 @@ impl Attempt {
             received,
         };
         let output = match is_materialized {
-            true => Kept::Materialized(buffer),
-            false => Kept::Inline(
+            true => AttemptOutput::Materialized(buffer),
+            false => AttemptOutput::Inline(
                 buffer.page(None, 0, usize::MAX)?.rows.as_ref().map(berth_exchange::encode).transpose()?,
             ),
         };
         Ok(Finished { output_stats, output, drivers })
     }
 
-    async fn run_body(
+    async fn run_plan(
         self: &Arc<Self>,
         prepared: Arc<Prepared>,
     ) -> Result<(Buffer, Vec<u64>, usize), Failure> {
@@ -102,23 +104,25 @@ impl Attempt {
         for (index, (input, input_source)) in program.inputs.iter().zip(&self.run.input_sources).enumerate() {
             inputs.push(match (input, input_source) {
                 (Input::Scan(scan), InputSource::Heads(heads)) => self.read(scan, heads).await?,
-                _ => Ready::Rows(Arc::new(
+                _ => LocalInput::Rows(Arc::new(
                     self.collect(input_source, input.is_partitioned().then(|| program.split_by(index)))
                         .await?,
                 )),
             });
         }
-        let received =
-            inputs.iter().map(|input| if let Ready::Rows(rows) = input { rows.rows() } else { 0 }).collect();
+        let received = inputs
+            .iter()
+            .map(|input| if let LocalInput::Rows(rows) = input { rows.rows() } else { 0 })
+            .collect();
         let assignments = self.divide(&program.inputs, &inputs);
         let output = drivers::run(self, &prepared, inputs.into(), &assignments).await?;
         Ok((output, received, assignments.len()))
     }
 
-    async fn read(&self, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<Ready> {
+    async fn read(&self, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<LocalInput> {
         match self.worker.replicas.read(self.run.coordinator, scan.table, heads).await {
             Ok(contents) => {
-                Ok(Ready::Buckets(heads.iter().map(|(bucket, _)| *bucket).collect(), contents.into()))
+                Ok(LocalInput::Buckets(heads.iter().map(|(bucket, _)| *bucket).collect(), contents.into()))
             }
             Err(missing) => Err(Code::Unavailable.error(format!(
                 "{} cannot get {} buckets of {} at the query's version, such as {}",
@@ -157,12 +161,12 @@ impl Attempt {
         if !materialized.is_empty() {
             self.worker.metrics.streams.inc_by(materialized.len() as u64);
             let part = split_by.map(|split_by| (self.run.assignment.clone(), split_by.clone()));
-            let wanted = fetch::Wanted {
+            let wanted = fetch::ReadRequest {
                 query: self.run.query,
                 coordinator: self.run.coordinator,
                 part,
                 materialized,
-                turn: self.run.attempt.0 as usize,
+                first_source: self.run.attempt.0 as usize,
                 timeout: self.run.limits.timeout,
             };
             fetch::collect(&self.worker, wanted, &mut builder).await?;
@@ -171,7 +175,7 @@ impl Attempt {
     }
 
     /// Some operators hold far more than they reserve. So when the process itself has grown too large, the
-    /// drivers that have read enough to be the cause give way.
+    /// drivers that have read enough to be the cause fail as out of memory.
     fn outgrown(&self, read_bytes: u64) -> Option<Error> {
         (read_bytes > self.memory_bytes_max / 2 && (self.worker.is_overgrown)()).then(|| {
             let name = &self.worker.name;
@@ -186,12 +190,15 @@ impl Attempt {
             reservation: self.memory.reserve(),
             bytes_left: self.memory_bytes_max as usize / 8,
         });
-        Builder::new(is_routed, Some(Room { budget, spill_directory: self.worker.spill_directory.clone() }))
+        Builder::new(
+            is_routed,
+            Some(Storage { budget, spill_directory: self.worker.spill_directory.clone() }),
+        )
     }
 
-    fn divide(&self, inputs: &[Input], ready: &[Ready]) -> Vec<Assignment> {
+    fn divide(&self, inputs: &[Input], ready: &[LocalInput]) -> Vec<Assignment> {
         let cpu = &self.worker.cpu;
-        let outlook = Outlook {
+        let estimates = Estimates {
             cost_us: self.run.cost_us,
             partitioned_bytes: input_bytes(inputs, ready, Input::is_partitioned),
             repeated_bytes: input_bytes(inputs, ready, |input| !input.is_partitioned()),
@@ -203,29 +210,31 @@ impl Attempt {
         let rows = |partition| {
             partitioned().filter_map(|(_, ready)| ready.bucket(partition)).map(Contents::rows).sum()
         };
-        division::divide(&self.run.assignment, &outlook, rows)
+        division::divide(&self.run.assignment, &estimates, rows)
     }
 }
 
-fn input_bytes(inputs: &[Input], ready: &[Ready], counts: fn(&Input) -> bool) -> u64 {
+fn input_bytes(inputs: &[Input], ready: &[LocalInput], counts: fn(&Input) -> bool) -> u64 {
     let counted = inputs.iter().zip(ready).filter(|(input, _)| counts(input));
     counted.map(|(input, ready)| ready.bytes(input)).sum()
 }
 
-impl Ready {
+impl LocalInput {
     fn bytes(&self, input: &Input) -> u64 {
         match (self, input) {
-            (Ready::Buckets(_, contents), Input::Scan(scan)) => {
+            (LocalInput::Buckets(_, contents), Input::Scan(scan)) => {
                 let rows: u64 = contents.iter().map(Contents::rows).sum();
                 rows * scan.columns.len().max(1) as u64 * BYTES_FOR_EACH_VALUE
             }
-            (Ready::Rows(rows), _) => rows.bytes(),
-            (Ready::Buckets(..), Input::Exchange { .. }) => unreachable!("buckets are read for scans alone"),
+            (LocalInput::Rows(rows), _) => rows.bytes(),
+            (LocalInput::Buckets(..), Input::Exchange { .. }) => {
+                unreachable!("buckets are read for scans alone")
+            }
         }
     }
 
     fn bucket(&self, partition: Partition) -> Option<&Contents> {
-        let Ready::Buckets(buckets, contents) = self else { return None };
+        let LocalInput::Buckets(buckets, contents) = self else { return None };
         Some(&contents[buckets.binary_search(&partition).ok()?])
     }
 }

@@ -103,10 +103,10 @@ impl Exporter<'_> {
     }
 }
 
-/// The planner's split, if it cuts only tables, and all of them by columns of the same names.
+/// The planner's split, if it splits only tables, and all of them by columns of the same names.
 fn split_by(root: &Node, columns: &Columns) -> Option<SplitSpec> {
     let mut names: Vec<Vec<String>> = Vec::new();
-    for (cut, leaf) in split::best(root, columns)?.into_iter().zip(leaves(root)) {
+    for (split_by, leaf) in split::best(root, columns)?.into_iter().zip(leaves(root)) {
         match &leaf.op {
             Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => {
                 let name = |column: &Col| {
@@ -116,7 +116,7 @@ fn split_by(root: &Node, columns: &Columns) -> Option<SplitSpec> {
                             .clone(),
                     )
                 };
-                names.push(cut.columns().iter().map(name).collect::<Option<_>>()?);
+                names.push(split_by.columns().iter().map(name).collect::<Option<_>>()?);
             }
             Op::Exchange { route: Route::Partitions { .. }, .. } => return None,
             _ => {}

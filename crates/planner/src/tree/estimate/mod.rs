@@ -264,7 +264,7 @@ impl Scan {
     }
 
     /// The part of its rows that its largest bucket has.
-    pub fn largest_share(&self) -> f64 {
+    pub fn largest_bucket_fraction(&self) -> f64 {
         let largest = match &self.buckets {
             BucketSet::All => self.state.buckets.iter().map(|bucket| bucket.rows).max(),
             BucketSet::Only(buckets) => {

@@ -2,7 +2,7 @@
 SELECT status, rank() OVER (ORDER BY count(*)), (SELECT sum(amount) FROM charges WHERE customer_id = 7)
 FROM shipments WHERE customer_id = 7 GROUP BY status
 
--- One large bucket gets a merge step, and a column to be cut by.
+-- One large bucket gets a merge step, and a column to be split by.
 SELECT count(*) FROM events WHERE user_id = 1
 
 -- So does an aggregate on the bucket key, where a bucket is large.
@@ -11,7 +11,7 @@ SELECT user_id, count(*) FROM events GROUP BY user_id ORDER BY 2 DESC LIMIT 10
 -- Unless it is grouped by more.
 SELECT user_id, session_id, count(*) FROM events GROUP BY 1, 2 ORDER BY 3 DESC LIMIT 10
 
--- A join on the bucket key alone is cut on its larger side.
+-- A join on the bucket key alone is split on its larger side.
 SELECT country, count(*) FROM events JOIN users USING (user_id) GROUP BY country
 
 -- But not by repeating its preserved side: an earlier fragment finds which of the hot bucket's rows have a match.
@@ -20,7 +20,7 @@ SELECT country, count(kind) FROM users LEFT JOIN events USING (user_id) GROUP BY
 -- Which is all that an anti join needs of that bucket.
 SELECT count(*) FROM users u WHERE NOT EXISTS (SELECT 1 FROM events e WHERE e.user_id = u.user_id AND kind > country)
 
--- A bucket that is large on both sides is cut by its keys.
+-- A bucket that is large on both sides is split by its keys.
 SELECT count(kind) FROM devices LEFT JOIN events USING (user_id)
 
 -- Buckets are pruned through OR and IS NULL.

@@ -1,7 +1,20 @@
-//! Numbers the distinct keys of an aggregate, from zero.
+//! Gives each distinct key a group number, from zero. As in GROUP BY, NULLs equal each other.
 //!
-//! Keys of whole numbers, truths and text are packed into a few words for each row, so that one hash and one
-//! comparison do for all their columns. Other types are left to DataFusion.
+//! Keys of integers, dates, timestamps, booleans and text are packed into a few 64-bit words for each row, so that
+//! one hash and one comparison do for all their columns. A key with any other type is left to DataFusion.
+//!
+//! ```text
+//!  GROUP BY day (date), mode (text), stops (smallint, with NULLs)
+//!
+//!  │ mode: length and bytes, 128 bits │ day: 32 │ stops: 16 │ stops is NULL: 1 │ zeros │
+//!  └────────── words 0 and 1 ─────────┴────────────────── word 2 ──────────────────────┘
+//! ```
+//!
+//! A column's [`Layout`] starts as narrow as its type allows. When a batch brings a longer string or a first NULL,
+//! the keys so far are packed again in a wider one, and keep their numbers. A very long string is interned, and
+//! only its number is packed.
+//!
+//! Invariant: two keys are equal exactly if their words are.
 
 use std::sync::Arc;
 
@@ -16,8 +29,8 @@ use datafusion::logical_expr::EmitTo;
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
 use datafusion::physical_plan::aggregates::order::GroupOrdering;
 
+use super::compact_views;
 use super::key_table::KeyTable;
-use super::without_slack;
 
 /// A string up to this long goes into its key whole, after four bytes for its length.
 const PACKED_BYTES_MAX: u32 = 44;
@@ -31,7 +44,7 @@ pub(super) enum Groups {
 }
 
 pub(super) struct Packed {
-    shapes: Vec<Shape>,
+    layouts: Vec<Layout>,
     columns: Vec<Column>,
     table: KeyTable,
     /// The keys of one batch.
@@ -40,7 +53,7 @@ pub(super) struct Packed {
 
 /// The room that a column's values have needed so far. Keys are packed anew when one needs more.
 #[derive(Clone, Copy, PartialEq)]
-struct Shape {
+struct Layout {
     bits: usize,
     has_null_bit: bool,
 }
@@ -61,8 +74,8 @@ struct Column {
 
 impl Groups {
     pub fn new(keys: &[FieldRef]) -> Result<Groups> {
-        match keys.iter().map(|key| Shape::least(key.data_type())).collect() {
-            Some(shapes) => Ok(Groups::Packed(Packed::new(shapes))),
+        match keys.iter().map(|key| Layout::least(key.data_type())).collect() {
+            Some(layouts) => Ok(Groups::Packed(Packed::new(layouts))),
             None => any(keys).map(Groups::Any),
         }
     }
@@ -91,7 +104,7 @@ impl Groups {
         }
     }
 
-    /// There must be a group.
+    /// Each group's key, in the order of their numbers. There must be at least one group.
     pub fn into_keys(self) -> Result<Vec<ArrayRef>> {
         match self {
             Groups::Packed(packed) => packed.keys(),
@@ -128,9 +141,9 @@ fn packable(key: &ArrayRef) -> Result<ArrayRef> {
     })
 }
 
-impl Shape {
+impl Layout {
     /// `None` for a type that is not packed.
-    fn least(kind: &DataType) -> Option<Shape> {
+    fn least(kind: &DataType) -> Option<Layout> {
         let bits = match kind {
             DataType::Boolean | DataType::Int16 => 16,
             DataType::Int32 | DataType::Date32 => 32,
@@ -138,26 +151,26 @@ impl Shape {
             DataType::Utf8 | DataType::Utf8View => 128,
             _ => return None,
         };
-        Some(Shape { bits, has_null_bit: false })
+        Some(Layout { bits, has_null_bit: false })
     }
 
-    fn fitting(self, key: &ArrayRef) -> Shape {
+    fn fitting(self, key: &ArrayRef) -> Layout {
         match key.as_string_view_opt() {
-            None => Shape { has_null_bit: self.has_null_bit || key.null_count() > 0, ..self },
+            None => Layout { has_null_bit: self.has_null_bit || key.null_count() > 0, ..self },
             Some(strings) if strings.data_buffers().is_empty() => self,
             Some(strings) => {
                 let packed = |length: u32| length * u32::from(length <= PACKED_BYTES_MAX);
                 let longest = strings.lengths().map(packed).fold(0, u32::max);
-                Shape { bits: self.bits.max((4 + longest as usize).div_ceil(8) * 64), ..self }
+                Layout { bits: self.bits.max((4 + longest as usize).div_ceil(8) * 64), ..self }
             }
         }
     }
 }
 
 impl Packed {
-    fn new(shapes: Vec<Shape>) -> Packed {
+    fn new(layouts: Vec<Layout>) -> Packed {
         let mut columns: Vec<_> =
-            shapes.iter().map(|shape| Column { bits: shape.bits, ..Column::default() }).collect();
+            layouts.iter().map(|layout| Column { bits: layout.bits, ..Column::default() }).collect();
         // The widest go first, which aligns them all.
         let mut by_width: Vec<&mut Column> = columns.iter_mut().collect();
         by_width.sort_by_key(|column| std::cmp::Reverse(column.bits));
@@ -166,11 +179,11 @@ impl Packed {
             column.value_at = used;
             used += column.bits;
         }
-        for (column, _) in columns.iter_mut().zip(&shapes).filter(|(_, shape)| shape.has_null_bit) {
+        for (column, _) in columns.iter_mut().zip(&layouts).filter(|(_, layout)| layout.has_null_bit) {
             column.null_at = used;
             used += 1;
         }
-        Packed { shapes, columns, table: KeyTable::new(used.div_ceil(64)), words: Vec::new() }
+        Packed { layouts, columns, table: KeyTable::new(used.div_ceil(64)), words: Vec::new() }
     }
 
     fn keys(self) -> Result<Vec<ArrayRef>> {
@@ -181,10 +194,10 @@ impl Packed {
 
     fn number(&mut self, keys: &[ArrayRef], numbers: &mut Vec<usize>) -> Result<()> {
         let packable = keys.iter().map(packable).collect::<Result<Vec<_>>>()?;
-        let shapes: Vec<Shape> =
-            self.shapes.iter().zip(&packable).map(|(shape, key)| shape.fitting(key)).collect();
-        if shapes != self.shapes {
-            let before = std::mem::replace(self, Packed::new(shapes));
+        let layouts: Vec<Layout> =
+            self.layouts.iter().zip(&packable).map(|(layout, key)| layout.fitting(key)).collect();
+        if layouts != self.layouts {
+            let before = std::mem::replace(self, Packed::new(layouts));
             if before.table.count() > 0 {
                 self.number(&before.keys()?, numbers)?;
             }
@@ -197,7 +210,7 @@ impl Packed {
         }
         let firsts = UInt32Array::from(self.table.number(&self.words, numbers));
         for (column, key) in self.columns.iter_mut().zip(keys).filter(|_| !firsts.is_empty()) {
-            let values = without_slack(&take(key, &firsts, None)?);
+            let values = compact_views(&take(key, &firsts, None)?);
             column.firsts_bytes += values.get_array_memory_size();
             column.firsts.push(values);
         }
@@ -275,7 +288,7 @@ impl Column {
     }
 }
 
-/// There are at least eight. The last word may repeat some of the one before, so that none is read in part.
+/// `bytes` has at least eight. The last word may overlap the one before, so that every read is of a whole word.
 fn pack_bytes(bytes: &[u8], words: &mut [u64]) {
     for (word, start) in words.iter_mut().zip((0..bytes.len()).step_by(8)) {
         let eight = bytes[start.min(bytes.len() - 8)..].first_chunk().expect("eight bytes follow");

@@ -1,6 +1,17 @@
-//! Sorts a few thousand rows in one call, and hands more over to DataFusion's sort, which can spill.
+//! The native sort and top N. It sorts a small input in one call, and gives a larger one to DataFusion's sort,
+//! which can spill.
 //!
-//! A top N keeps only its best rows so far, and tells its input what a row must beat.
+//! A top N sorts whenever it has 2N rows, and keeps the best N. The first sort key of the last of those is the
+//! *cutoff*, and later rows that sort after it are dropped on arrival. If that key is an integer, date or timestamp
+//! column, the cutoff is also pushed down as a runtime filter, which tightens while the scan runs.
+//!
+//! ```text
+//!  ORDER BY x LIMIT 2     batch 7 3 9 5   keeps 3 5, and the cutoff is 5
+//!                         batch 8 5 1     drops 8
+//! ```
+//!
+//! Invariant: a row is dropped only if N others sort no later. One that ties with the cutoff stays, because its
+//! further keys may win.
 
 use std::sync::Arc;
 
@@ -21,21 +32,21 @@ use datafusion_proto::protobuf::physical_expr_node::ExprType;
 use datafusion_proto::protobuf::{PhysicalExprNode, SortExecNode};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Flow, Run, Step, column_of, compacted, decode, evaluate, hand_over, whole_number};
+use super::{BatchStream, Operator, Run, column_of, compacted, decode, evaluate, fall_back, whole_number};
 use crate::bounds::repetition::unshared;
 
 /// A few milliseconds' work, so it need not yield.
 const ROWS_MAX: usize = 32 << 10;
-/// Few rows are not small if their values are large.
+/// Even a few rows go to DataFusion's sort if their values are large.
 const BYTES_MAX: usize = 4 << 20;
 
 struct Sort {
-    input: Arc<dyn Step>,
+    input: Arc<dyn Operator>,
     keys: LexOrdering,
     fetch: Option<usize>,
 }
 
-pub(super) fn compile(node: &SortExecNode, input: Arc<dyn Step>) -> Option<Arc<dyn Step>> {
+pub(super) fn compile(node: &SortExecNode, input: Arc<dyn Operator>) -> Option<Arc<dyn Operator>> {
     let key = |key: &PhysicalExprNode| {
         let ExprType::Sort(key) = key.expr_type.as_ref()? else { return None };
         let options = SortOptions { descending: !key.asc, nulls_first: key.nulls_first };
@@ -45,7 +56,7 @@ pub(super) fn compile(node: &SortExecNode, input: Arc<dyn Step>) -> Option<Arc<d
     Some(Arc::new(Sort { input, keys, fetch: usize::try_from(node.fetch).ok() }))
 }
 
-impl Step for Sort {
+impl Operator for Sort {
     fn schema(&self) -> &SchemaRef {
         self.input.schema()
     }
@@ -54,28 +65,28 @@ impl Step for Sort {
         self.input.reads_only(inputs)
     }
 
-    fn start(self: Arc<Self>, run: &Run, _: Vec<RuntimeFilter>) -> Flow {
+    fn start(self: Arc<Self>, run: &Run, _: Vec<RuntimeFilter>) -> BatchStream {
         stream::once(self.sort(run.clone())).try_flatten().boxed()
     }
 }
 
 impl Sort {
-    async fn sort(self: Arc<Self>, run: Run) -> Result<Flow> {
+    async fn sort(self: Arc<Self>, run: Run) -> Result<BatchStream> {
         let (cutoff, first) = (Arc::new(Cutoff::default()), self.keys.first());
         let column = column_of(&first.expr, self.schema()).filter(|_| self.fetch.is_some());
         let runtime_filter =
             column.map(|column| RuntimeFilter { column, test: Test::Cutoff(cutoff.clone()) });
         let mut input = self.input.clone().start(&run, Vec::from_iter(runtime_filter));
         let reservation = MemoryConsumer::new("sort").register(&run.runtime.memory_pool);
-        let (mut held, mut count, mut to_beat) = (Vec::new(), 0, None);
+        let (mut buffered, mut count, mut to_beat) = (Vec::new(), 0, None);
         while let Some(mut rows) = input.try_next().await? {
             if let Some(last) = &to_beat {
                 rows = self.no_later_than(last, &rows)?;
             }
             count += rows.num_rows();
             if let Some(fetch @ 1..) = self.fetch.filter(|fetch| count / 2 >= *fetch) {
-                held.push(rows);
-                (rows, count) = (self.sort_few(&std::mem::take(&mut held))?, fetch);
+                buffered.push(rows);
+                (rows, count) = (self.sort_few(&std::mem::take(&mut buffered))?, fetch);
                 reservation.free();
                 to_beat = self.last_key(&rows, &cutoff)?;
             }
@@ -83,20 +94,20 @@ impl Sort {
                 continue;
             }
             let rows = compacted(self.schema(), &rows)?;
-            // They are held as they came, then in one piece, and then in order.
+            // Three copies: as they came, concatenated, and sorted.
             let fits =
                 reservation.try_grow(3 * batch_bytes(&rows)).is_ok() && reservation.size() <= 3 * BYTES_MAX;
-            held.push(rows);
+            buffered.push(rows);
             if !fits || count > ROWS_MAX {
-                let rows = stream::iter(held).map(Ok).chain(input).boxed();
+                let rows = stream::iter(buffered).map(Ok).chain(input).boxed();
                 let sort = |input| {
                     Ok(Arc::new(SortExec::new(self.keys.clone(), unshared(input)).with_fetch(self.fetch))
                         as _)
                 };
-                return hand_over(&self.input, rows, &run, sort);
+                return fall_back(&self.input, rows, &run, sort);
             }
         }
-        let sorted = (count > 0 && self.fetch != Some(0)).then(|| self.sort_few(&held));
+        let sorted = (count > 0 && self.fetch != Some(0)).then(|| self.sort_few(&buffered));
         Ok(stream::iter(sorted).boxed())
     }
 
@@ -125,8 +136,8 @@ impl Sort {
         Ok(filter_record_batch(rows, &wanted)?)
     }
 
-    fn sort_few(&self, held: &[RecordBatch]) -> Result<RecordBatch> {
-        let rows = concat_batches(self.schema(), held)?;
+    fn sort_few(&self, buffered: &[RecordBatch]) -> Result<RecordBatch> {
+        let rows = concat_batches(self.schema(), buffered)?;
         let keys =
             self.keys.iter().map(|key| key.evaluate_to_sort_column(&rows)).collect::<Result<Vec<_>>>()?;
         Ok(take_record_batch(&rows, &lexsort_to_indices(&keys, self.fetch)?)?)

@@ -1,10 +1,10 @@
-//! What one run of each freight fragment's body costs a worker, apart from scanning and sending.
+//! What one run of each freight fragment's plan costs a worker, apart from scanning and sending.
 //!
-//!     cargo run --release -p berth-planner --example bodies [QUERY]...
+//!     cargo run --release -p berth-planner --example fragment_plans [QUERY]...
 //!
-//! Each query is planned for 600 workers and run over 200 shares of scale 1, on one thread. Among 600
-//! processes a body starts with cold caches, so they are swept before each run. Times are CPU times.
-//! `SHARES=10` in the environment makes each share as large as it is at scale 20.
+//! Each query is planned for 600 workers and run over 200 assignments of scale 1, on one thread. Among 600
+//! processes a fragment plan starts with cold caches, so they are swept before each run. Times are CPU times.
+//! `ASSIGNMENTS=10` in the environment makes each assignment as large as it is at scale 20.
 
 mod data;
 
@@ -21,7 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 
-use self::data::{Loaded, SHARES};
+use self::data::{ASSIGNMENTS, Loaded};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -45,7 +45,7 @@ async fn main() {
     let loaded = data::load(&generator);
     let tables: Tables =
         loaded.iter().map(|table| (table.state.table.name.clone(), table.state.clone())).collect();
-    let memory = Memory::new(usize::MAX, std::env::temp_dir().join("berth-bodies")).unwrap();
+    let memory = Memory::new(usize::MAX, std::env::temp_dir().join("berth-fragment-plans")).unwrap();
     let context = RunContext { memory: memory.query(usize::MAX), cancel: Default::default() };
     let mut bench = Bench { context, sweep: vec![0; SWEEP_BYTES] };
 
@@ -89,17 +89,17 @@ impl Bench {
         fragment: &Fragment,
         input_sources: &[InputSource],
     ) -> ([u128; 3], RecordBatch) {
-        let bytes = &fragment.program.body;
-        let body = FragmentPlan::decode(bytes).unwrap();
+        let bytes = &fragment.program.plan;
+        let decoded = FragmentPlan::decode(bytes).unwrap();
         let nothing = vec![Vec::new(); fragment.program.inputs.len()];
         let (mut decoding, mut empty, mut running, mut output) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());
         for turn in 0..TURNS {
             let input_source = &input_sources[turn % input_sources.len()];
             decoding.push(self.cold(&nothing, async |_| drop(FragmentPlan::decode(bytes))).await.0);
-            empty.push(self.cold(&nothing, async |context| run(&body, &nothing, context).await).await.0);
+            empty.push(self.cold(&nothing, async |context| run(&decoded, &nothing, context).await).await.0);
             let (time, rows) =
-                self.cold(input_source, async |context| run(&body, input_source, context).await).await;
+                self.cold(input_source, async |context| run(&decoded, input_source, context).await).await;
             running.push(time);
             if turn < input_sources.len() {
                 output.extend(rows);
@@ -110,7 +110,7 @@ impl Bench {
             assignments.iter().flat_map(|input_source| input_source[index].clone()).collect()
         };
         let bulk: InputSource = fragment.program.inputs.iter().enumerate().map(all).collect();
-        let bulk_time = self.cold(&nothing, async |context| run(&body, &bulk, context).await).await.0;
+        let bulk_time = self.cold(&nothing, async |context| run(&decoded, &bulk, context).await).await.0;
 
         let times_us = [decoding, empty, running].map(median_us);
         let rows = |input_source: &InputSource| {
@@ -146,10 +146,10 @@ impl Bench {
     }
 }
 
-async fn run(body: &FragmentPlan, input_source: &InputSource, context: &RunContext) -> Vec<RecordBatch> {
+async fn run(decoded: &FragmentPlan, input_source: &InputSource, context: &RunContext) -> Vec<RecordBatch> {
     let input_source = input_source.clone();
     let open = move |request: Request| stream::iter(input_source[request.index].clone()).map(Ok).boxed();
-    body.run(open, None, context).unwrap().try_collect().await.unwrap()
+    decoded.run(open, None, context).unwrap().try_collect().await.unwrap()
 }
 
 /// One for each run.
@@ -157,9 +157,9 @@ fn input_sources(fragment: &Fragment, tables: &[Loaded], outputs: &[Vec<RecordBa
     let mut assignments: Vec<usize> = match &fragment.partitioning {
         Partitioning::Single => vec![0],
         Partitioning::Buckets { buckets: berth_types::BucketSet::Only(buckets), .. } => {
-            buckets.iter().map(|bucket| *bucket as usize % *SHARES).collect()
+            buckets.iter().map(|bucket| *bucket as usize % *ASSIGNMENTS).collect()
         }
-        _ => (0..*SHARES).collect(),
+        _ => (0..*ASSIGNMENTS).collect(),
     };
     assignments.sort_unstable();
     assignments.dedup();

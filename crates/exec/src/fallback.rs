@@ -1,4 +1,5 @@
-//! A body as DataFusion's operators. They hold the state of their run, so each run gets its own.
+//! A fragment plan on DataFusion's operators, for when some node has no native form. Subtrees that have one still run
+//! natively. DataFusion's operators hold the state of their run, so each run gets its own copy.
 
 use std::sync::Arc;
 
@@ -15,9 +16,9 @@ use datafusion_proto::protobuf::PhysicalPlanNode;
 use crate::input::{Inputs, execute};
 use crate::run::Run;
 use crate::wrapper::Execute;
-use crate::{InputExec, codec, direct};
+use crate::{InputExec, codec, native};
 
-pub(crate) struct Operators {
+pub(crate) struct Fallback {
     template: Template,
     /// The inputs that a recursive query reads again in every round.
     reread: Vec<usize>,
@@ -29,32 +30,32 @@ enum Template {
     Encoded(Box<PhysicalPlanNode>),
 }
 
-impl Operators {
-    pub(crate) fn new(node: &PhysicalPlanNode) -> Result<Operators> {
-        let plan = codec::decode(node, directly)?;
+impl Fallback {
+    pub(crate) fn new(node: &PhysicalPlanNode) -> Result<Fallback> {
+        let plan = codec::decode(node, natively)?;
         let reread = reread_inputs(&plan);
         let template = if can_be_reset(&plan) {
             Template::Decoded(plan)
         } else {
             Template::Encoded(node.clone().into())
         };
-        Ok(Operators { template, reread })
+        Ok(Fallback { template, reread })
     }
 
     pub(crate) fn start(&self, run: Run) -> Result<SendableRecordBatchStream> {
         let plan = match &self.template {
             Template::Decoded(plan) => reset_plan_states(plan.clone()).map_err(error)?,
-            Template::Encoded(node) => codec::decode(node, directly)?,
+            Template::Encoded(node) => codec::decode(node, natively)?,
         };
         execute(&*plan, run, self.reread.clone()).map_err(error)
     }
 }
 
-/// Our own operators in place of DataFusion's, which give the same rows and are kept for what they say about them.
-fn directly(node: &PhysicalPlanNode) -> Option<Box<Execute>> {
-    let step = direct::compile_unordered(node)?;
+/// Runs `node` natively, if it can be. DataFusion's operator stays in the plan, for its schema and properties.
+fn natively(node: &PhysicalPlanNode) -> Option<Box<Execute>> {
+    let operator = native::compile_unordered(node)?;
     Some(Box::new(move |plan, _, context| {
-        let rows = step.clone().start(&Inputs::of(&context)?.run, Vec::new());
+        let rows = operator.clone().start(&Inputs::of(&context)?.run, Vec::new());
         Ok(Box::pin(RecordBatchStreamAdapter::new(plan.schema(), rows)))
     }))
 }

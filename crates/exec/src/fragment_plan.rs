@@ -1,4 +1,4 @@
-//! A decoded fragment body, and one run of it.
+//! A decoded fragment plan, and one run of it.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -12,10 +12,10 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
 use crate::bounds::repetition::portions;
-use crate::direct::{self, Flow, Step};
-use crate::operators::Operators;
+use crate::fallback::Fallback;
+use crate::native::{self, BatchStream, Operator};
 use crate::run::{Batches, Partitions, Request, Run};
-use crate::yielding::{Turn, yielding};
+use crate::yielding::{Quantum, yielding};
 use crate::{QueryMemory, codec};
 
 #[derive(Debug, Clone)]
@@ -28,23 +28,23 @@ pub struct RunContext {
 pub struct FragmentPlan(Kind);
 
 enum Kind {
-    Direct(Arc<dyn Step>),
-    Operators(Operators),
+    Native(Arc<dyn Operator>),
+    Fallback(Fallback),
 }
 
 impl FragmentPlan {
     pub fn decode(bytes: &Bytes) -> Result<FragmentPlan> {
         let node = codec::parse(bytes)?;
-        let decode = || match direct::compile(&node) {
-            Some(step) => Ok(FragmentPlan(Kind::Direct(step))),
-            None => Ok(FragmentPlan(Kind::Operators(Operators::new(&node)?))),
+        let decode = || match native::compile(&node) {
+            Some(operator) => Ok(FragmentPlan(Kind::Native(operator))),
+            None => Ok(FragmentPlan(Kind::Fallback(Fallback::new(&node)?))),
         };
         contain(|| meter::folding(decode))
     }
 
-    /// Whether all its operators are our own.
-    pub fn is_direct(&self) -> bool {
-        matches!(self.0, Kind::Direct(..))
+    /// Whether all its operators are native.
+    pub fn is_native(&self) -> bool {
+        matches!(self.0, Kind::Native(..))
     }
 
     /// The batches that `open` gives must have the right types; names and nullability are put on here.
@@ -64,24 +64,24 @@ impl FragmentPlan {
             runtime: context.memory.runtime(),
         };
         let start = || match &self.0 {
-            Kind::Direct(step) => Ok(step.clone().start(&run, Vec::new())),
-            Kind::Operators(operators) => Ok(yielding(operators.start(run)?).boxed()),
+            Kind::Native(operator) => Ok(operator.clone().start(&run, Vec::new())),
+            Kind::Fallback(fallback) => Ok(yielding(fallback.start(run)?).boxed()),
         };
         Ok(supervised(contain(|| meter::folding(start))?, context))
     }
 }
 
-pub(crate) fn supervised(output: Flow, context: &RunContext) -> Batches {
+pub(crate) fn supervised(output: BatchStream, context: &RunContext) -> Batches {
     let mut output = Some(portions(output));
     let mut meter = Some(Meter::new(context.memory.reserve(), context.cancel.clone()));
-    let mut turn = Turn::default();
+    let mut quantum = Quantum::default();
     let mut cancel = Box::pin(context.cancel.clone().cancelled_owned());
     let batches = stream::poll_fn(move |cx| {
         let Some(running) = &mut output else { return Poll::Ready(None) };
         let polled = match cancel.poll_unpin(cx) {
             Poll::Ready(()) => Err(cancelled()),
             Poll::Pending => {
-                contain(|| Ok(meter::during(&mut meter, || turn.poll(|| running.poll_next_unpin(cx)))))
+                contain(|| Ok(meter::during(&mut meter, || quantum.poll(|| running.poll_next_unpin(cx)))))
             }
         };
         let next = match polled {

@@ -14,25 +14,25 @@ use rustc_hash::FxHashMap;
 use tokio::sync::RwLock;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::cpu::Account;
+use crate::cpu::CpuAccount;
 use crate::listing::Listed;
 
-pub struct Holdings {
+pub struct Queries {
     began: Instant,
     leases: Mutex<Leases<Query>>,
 }
 
 struct Query {
-    shared: Shared,
+    shared: QueryContext,
     attempts: FxHashMap<AttemptId, Slot>,
 }
 
 /// What a query's attempts on one worker have in common.
 #[derive(Clone)]
-pub struct Shared {
+pub struct QueryContext {
     pub memory: QueryMemory,
-    /// Drivers share this while they run. One that needs all of the memory takes it for itself.
-    pub room: Arc<RwLock<()>>,
+    /// A running driver holds this for reading. One that needs all the query's memory takes it for writing.
+    pub memory_lock: Arc<RwLock<()>>,
     pub cpu_us: Arc<AtomicU64>,
 }
 
@@ -44,23 +44,23 @@ enum Slot {
 pub struct Materialized {
     pub buffer: Buffer,
     /// Serving it is work of the query that made it, and no more urgent than the rest.
-    pub account: Arc<Account>,
+    pub account: Arc<CpuAccount>,
     pub _listed: Listed,
 }
 
 /// A running attempt's slot, which is given up on drop unless an output was put in it.
-pub struct Tenancy {
-    holdings: Arc<Holdings>,
+pub struct Registration {
+    queries: Arc<Queries>,
     query: QueryId,
     attempt: AttemptId,
-    pub shared: Shared,
+    pub shared: QueryContext,
     pub cancel: CancellationToken,
     is_kept: bool,
 }
 
-impl Holdings {
-    pub fn new() -> Arc<Holdings> {
-        Arc::new(Holdings { began: Instant::now(), leases: Mutex::default() })
+impl Queries {
+    pub fn new() -> Arc<Queries> {
+        Arc::new(Queries { began: Instant::now(), leases: Mutex::default() })
     }
 
     /// None if the query has ended.
@@ -69,17 +69,17 @@ impl Holdings {
         query: QueryId,
         attempt: AttemptId,
         memory: impl FnOnce() -> QueryMemory,
-    ) -> Option<Tenancy> {
+    ) -> Option<Registration> {
         let begin = || Query {
-            shared: Shared { memory: memory(), room: Arc::default(), cpu_us: Arc::default() },
+            shared: QueryContext { memory: memory(), memory_lock: Arc::default(), cpu_us: Arc::default() },
             attempts: FxHashMap::default(),
         };
         let mut leases = self.leases.lock();
         let entered = leases.enter(self.began.elapsed(), query, begin)?;
         let cancel = CancellationToken::new();
         entered.attempts.insert(attempt, Slot::Running { _cancel: cancel.clone().drop_guard() });
-        Some(Tenancy {
-            holdings: self.clone(),
+        Some(Registration {
+            queries: self.clone(),
             query,
             attempt,
             shared: entered.shared.clone(),
@@ -113,16 +113,16 @@ impl Holdings {
         self.leases.lock().renew(self.began.elapsed(), renew);
     }
 
-    /// How many queries lost their holdings.
+    /// How many queries were freed.
     pub fn expire(&self) -> usize {
         self.leases.lock().expire(self.began.elapsed()).len()
     }
 }
 
-impl Tenancy {
+impl Registration {
     /// False if the attempt was stopped meanwhile.
     pub fn keep(mut self, materialized: Materialized) -> bool {
-        let mut leases = self.holdings.leases.lock();
+        let mut leases = self.queries.leases.lock();
         if let Some(slot) = leases.get(self.query).and_then(|query| query.attempts.get_mut(&self.attempt)) {
             *slot = Slot::Materialized(Arc::new(materialized));
             self.is_kept = true;
@@ -131,10 +131,10 @@ impl Tenancy {
     }
 }
 
-impl Drop for Tenancy {
+impl Drop for Registration {
     fn drop(&mut self) {
         if !self.is_kept {
-            self.holdings.abort(self.query, self.attempt);
+            self.queries.abort(self.query, self.attempt);
         }
     }
 }

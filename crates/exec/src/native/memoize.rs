@@ -26,29 +26,29 @@ const QUICK_ON_TEXT: [&str; 6] = ["starts_with", "ends_with", "substr", "left", 
 
 /// What rows must have in common to give the same result. For timestamps, the finest comes first.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) enum Repeats {
+pub(super) enum MemoKey {
     Value,
     Minute,
     Hour,
     Day,
 }
 
-impl Repeats {
+impl MemoKey {
     /// `None` if nothing would be gained.
-    pub fn of(expr: &Expr, schema: &Schema) -> Option<Repeats> {
+    pub fn of(expr: &Expr, schema: &Schema) -> Option<MemoKey> {
         let mut column = None;
         if expr.is::<Column>() || !reads_one(expr, &mut column) {
             return None;
         }
         match schema.field(column?).data_type() {
             DataType::Date32 if has_part(expr, |part| part.is::<ScalarFunctionExpr>()) => {
-                Some(Repeats::Value)
+                Some(MemoKey::Value)
             }
-            DataType::Utf8View if has_part(expr, is_slow_on_text) => Some(Repeats::Value),
+            DataType::Utf8View if has_part(expr, is_slow_on_text) => Some(MemoKey::Value),
             DataType::Timestamp(TimeUnit::Microsecond, zone)
                 if zone.as_deref().is_none_or(|zone| zone == UTC) =>
             {
-                Some(period(expr)).filter(|period| *period != Repeats::Value)
+                Some(period(expr)).filter(|period| *period != MemoKey::Value)
             }
             _ => None,
         }
@@ -63,15 +63,15 @@ impl Repeats {
         let field = Arc::new(Field::new("", column.data_type().clone(), true));
         let instants = || column.as_primitive::<TimestampMicrosecondType>().values().iter();
         let numbered = match (self, column.as_primitive_opt::<Date32Type>()) {
-            (Repeats::Value, Some(days)) => number(column, days.values().iter().map(|day| i64::from(*day))),
-            (Repeats::Value, None) => {
+            (MemoKey::Value, Some(days)) => number(column, days.values().iter().map(|day| i64::from(*day))),
+            (MemoKey::Value, None) => {
                 let (mut groups, mut numbers) = (Groups::new(std::slice::from_ref(&field))?, Vec::new());
                 groups.number(std::slice::from_ref(column), &mut numbers)?;
                 Some((groups.into_keys()?.swap_remove(0), numbers.into_iter().map(|n| n as u32).collect()))
             }
-            (Repeats::Minute, _) => number(column, instants().map(|us| us.div_euclid(MINUTE_US))),
-            (Repeats::Hour, _) => number(column, instants().map(|us| us.div_euclid(60 * MINUTE_US))),
-            (Repeats::Day, _) => number(column, instants().map(|us| us.div_euclid(1440 * MINUTE_US))),
+            (MemoKey::Minute, _) => number(column, instants().map(|us| us.div_euclid(MINUTE_US))),
+            (MemoKey::Hour, _) => number(column, instants().map(|us| us.div_euclid(60 * MINUTE_US))),
+            (MemoKey::Day, _) => number(column, instants().map(|us| us.div_euclid(1440 * MINUTE_US))),
         };
         let Some((values, numbers)) = numbered else { return Ok(None) };
         // The columns before it are never read, but must be there.
@@ -125,27 +125,26 @@ fn is_slow_on_text(expr: &Expr) -> bool {
 }
 
 /// The longest period within which a function of a timestamp in UTC surely has one value.
-fn period(expr: &Expr) -> Repeats {
+fn period(expr: &Expr) -> MemoKey {
     if let Some(cast) = expr.downcast_ref::<CastExpr>()
         && cast.expr().is::<Column>()
         && *cast.cast_type() == DataType::Date32
     {
-        return Repeats::Day;
+        return MemoKey::Day;
     }
     if let Some(call) = expr.downcast_ref::<ScalarFunctionExpr>()
         && ["date_trunc", "date_part"].contains(&call.name())
-        && let [partition, instant] = call.args()
+        && let [unit, instant] = call.args()
         && instant.is::<Column>()
-        && let Some(partition) =
-            partition.downcast_ref::<Literal>().and_then(|partition| partition.value().try_as_str()?)
+        && let Some(unit) = unit.downcast_ref::<Literal>().and_then(|unit| unit.value().try_as_str()?)
     {
-        return match partition.to_ascii_lowercase().as_str() {
-            "minute" => Repeats::Minute,
-            "hour" => Repeats::Hour,
-            "day" | "dow" | "isodow" | "doy" | "week" | "month" | "quarter" | "year" => Repeats::Day,
-            _ => Repeats::Value,
+        return match unit.to_ascii_lowercase().as_str() {
+            "minute" => MemoKey::Minute,
+            "hour" => MemoKey::Hour,
+            "day" | "dow" | "isodow" | "doy" | "week" | "month" | "quarter" | "year" => MemoKey::Day,
+            _ => MemoKey::Value,
         };
     }
-    let own = if expr.is::<Column>() { Repeats::Value } else { Repeats::Day };
-    expr.children().into_iter().map(period).fold(own, Repeats::min)
+    let own = if expr.is::<Column>() { MemoKey::Value } else { MemoKey::Day };
+    expr.children().into_iter().map(period).fold(own, MemoKey::min)
 }

@@ -57,8 +57,8 @@ async fn compare(sql: &str, sizes: &[Size], memory_bytes: usize) -> Query {
     query
 }
 
-async fn compare_direct(sql: &str, sizes: &[Size]) {
-    assert!(compare(sql, sizes, 1 << 30).await.body.is_direct(), "{sql}");
+async fn compare_native(sql: &str, sizes: &[Size]) {
+    assert!(compare(sql, sizes, 1 << 30).await.decoded.is_native(), "{sql}");
 }
 
 const JOINS: [&str; 8] =
@@ -69,7 +69,7 @@ async fn joins() {
     for kind in JOINS {
         for on in ["a.k = b.k", "a.k = b.k AND a.v = b.v", "a.k = b.k AND a.s < b.s"] {
             let sql = format!("SELECT * FROM t a {kind} JOIN t b ON {on}");
-            compare_direct(&sql, &[SIZES, LARGE, &[[900, 700, 3]]].concat()).await;
+            compare_native(&sql, &[SIZES, LARGE, &[[900, 700, 3]]].concat()).await;
         }
         for on in [
             "a.v = b.v AND a.k + 1 = b.k",
@@ -82,7 +82,7 @@ async fn joins() {
             "a.k::smallint = b.k::smallint",
             "a.k::date = b.k::date",
         ] {
-            compare_direct(&format!("SELECT count(*) FROM t a {kind} JOIN t b ON {on}"), SIZES).await;
+            compare_native(&format!("SELECT count(*) FROM t a {kind} JOIN t b ON {on}"), SIZES).await;
         }
     }
 }
@@ -93,11 +93,11 @@ async fn marks_and_unions() {
         for filter in ["", "AND b.v = 0"] {
             let sql =
                 format!("SELECT * FROM t a WHERE a.v = 0 OR EXISTS (SELECT 1 FROM t b WHERE {on} {filter})");
-            compare_direct(&sql, SIZES).await;
+            compare_native(&sql, SIZES).await;
         }
     }
     let both = "SELECT k, s FROM t UNION ALL SELECT coalesce(k, 7), s FROM t WHERE v > 0";
-    compare_direct(&format!("SELECT * FROM ({both}) u JOIN t USING (k)"), SIZES).await;
+    compare_native(&format!("SELECT * FROM ({both}) u JOIN t USING (k)"), SIZES).await;
 }
 
 #[tokio::test]
@@ -113,12 +113,12 @@ async fn windows() {
             "lag(v, 1, 5) OVER w, sum(v) OVER w, ntile(3) OVER w, first_value(v) OVER w",
         ] {
             let sql = format!("SELECT k, v, s, {calls} FROM t WINDOW w AS ({over}) {UNORDERED}");
-            compare_direct(&sql, &[SIZES, &[[30_000, 0, 2], [30_000, 0, 900]]].concat()).await;
+            compare_native(&sql, &[SIZES, &[[30_000, 0, 2], [30_000, 0, 900]]].concat()).await;
         }
     }
     for over in ["", "PARTITION BY k"] {
         let calls = "sum(v) OVER w, count(*) OVER w, min(k) OVER w, avg(v) OVER w";
-        compare_direct(&format!("SELECT k, {calls} FROM t WINDOW w AS ({over}) {UNORDERED}"), SIZES).await;
+        compare_native(&format!("SELECT k, {calls} FROM t WINDOW w AS ({over}) {UNORDERED}"), SIZES).await;
     }
     let many = format!("SELECT k, rank() OVER (PARTITION BY k ORDER BY v) FROM t {UNORDERED}");
     compare(&many, &[[300_000, 0, 9000]], 8 << 20).await;
@@ -135,7 +135,7 @@ async fn a_top_n_and_a_list_spare_their_input_the_rows_that_they_cannot_use() {
     ] {
         for limit in [1, 40, 9000] {
             let sql = format!("SELECT * FROM t ORDER BY {order} LIMIT {limit}");
-            compare_direct(&sql, &[SIZES, &[[50_000, 0, 20], [50_000, 0, 90_000]]].concat()).await;
+            compare_native(&sql, &[SIZES, &[[50_000, 0, 20], [50_000, 0, 90_000]]].concat()).await;
         }
     }
     for sql in [
@@ -165,7 +165,7 @@ async fn shortcuts_give_the_same_values() {
         for from in [times, zoned] {
             // The limit keeps the two projections apart.
             let sql = format!("SELECT {value} FROM ({from} LIMIT 99999 OFFSET 1) times");
-            compare_direct(&sql, &[SIZES, &[[9000, 0, 300], [500, 0, 90_000]]].concat()).await;
+            compare_native(&sql, &[SIZES, &[[9000, 0, 300], [500, 0, 90_000]]].concat()).await;
         }
     }
 }
@@ -197,7 +197,7 @@ async fn keys_that_are_passed_down_lose_no_row() {
                     "SELECT {key} AS k, count(*) AS n FROM t b {inner} JOIN t c ON {from} GROUP BY 1"
                 );
                 let sql = format!("SELECT * FROM t a {outer} JOIN ({below}) g ON a.k = g.k");
-                compare_direct(&sql, SIZES).await;
+                compare_native(&sql, SIZES).await;
             }
         }
     }
@@ -233,7 +233,7 @@ async fn aggregates_and_sorts() {
         "SELECT k * 2 AS n, s FROM t ORDER BY n DESC NULLS LAST, s LIMIT 5 OFFSET 3",
         "SELECT s FROM t ORDER BY s NULLS FIRST",
     ] {
-        compare_direct(sql, &[SIZES, &[[100_000, 0, 5_000_000]]].concat()).await;
+        compare_native(sql, &[SIZES, &[[100_000, 0, 5_000_000]]].concat()).await;
     }
 }
 
@@ -242,7 +242,7 @@ async fn our_operators_run_below_those_of_datafusion() {
     let groups = "SELECT a.k, a.s, count(*) AS n FROM t a JOIN t b USING (k) GROUP BY 1, 2";
     let sql = format!("SELECT k, s, rank() OVER (PARTITION BY s ORDER BY n) FROM ({groups}) g ORDER BY k, s");
     let query = compare(&sql, &[[10, 10_000, 100]], 1 << 30).await;
-    assert!(!query.body.is_direct() && query.given.load(Relaxed) < 2000);
+    assert!(!query.decoded.is_native() && query.given.load(Relaxed) < 2000);
 }
 
 #[tokio::test]

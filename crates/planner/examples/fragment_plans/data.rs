@@ -15,13 +15,13 @@ use berth_types::{
 use rayon::prelude::*;
 
 pub const BUCKETS: u32 = 8192;
-pub static SHARES: LazyLock<usize> =
-    LazyLock::new(|| std::env::var("SHARES").map_or(200, |count| count.parse().unwrap()));
+pub static ASSIGNMENTS: LazyLock<usize> =
+    LazyLock::new(|| std::env::var("ASSIGNMENTS").map_or(200, |count| count.parse().unwrap()));
 const BATCH_ROWS: usize = 8192;
 
 pub struct Loaded {
     pub state: Arc<TableState>,
-    /// One for each share, or one in all if the table is replicated.
+    /// One for each assignment, or one in all if the table is replicated.
     assignments: Vec<RecordBatch>,
 }
 
@@ -99,15 +99,15 @@ impl Loaded {
     }
 }
 
-/// Each share's rows, by their partitions.
+/// Each assignment's rows, by their partitions.
 pub fn deal(rows: &RecordBatch, partitions: &[u32]) -> Vec<RecordBatch> {
     let assignment = |assignment| {
         let mine = BooleanArray::from_iter(
-            partitions.iter().map(|partition| *partition as usize % *SHARES == assignment),
+            partitions.iter().map(|partition| *partition as usize % *ASSIGNMENTS == assignment),
         );
         filter_record_batch(rows, &mine).unwrap()
     };
-    (0..*SHARES).into_par_iter().map(assignment).collect()
+    (0..*ASSIGNMENTS).into_par_iter().map(assignment).collect()
 }
 
 /// Copies, since a slice would be charged for all the memory that it points into.

@@ -1,18 +1,18 @@
 //! A hash table that numbers keys of a fixed count of words, in the order in which it first sees them.
 
 /// 2^64 over the golden ratio.
-const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
+const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const SLOTS_MIN: usize = 512;
 /// A table up to this size is kept three quarters empty and grows fourfold. A larger one spares memory.
 const SMALL_SLOTS_MAX: usize = 1 << 18;
-/// Their slots and keys are still in the nearest cache when they are looked at again.
+/// Rows are looked up this many at a time, so that a second look finds their slots and keys in the L1 cache.
 const ROWS_TOGETHER: usize = 128;
 
 pub(super) struct KeyTable {
     width: usize,
-    /// One after another, after one that stands for no key.
+    /// The keys, `width` words each. The one at position zero is a placeholder for empty slots.
     keys: Vec<u64>,
-    /// A key's position among them, or zero. A key whose slot is taken has the next free one.
+    /// A key's position in `keys`, or zero if empty. Collisions are settled by linear probing.
     slots: Vec<u32>,
     count: usize,
 }
@@ -55,12 +55,12 @@ impl KeyTable {
         let chunks = keys.chunks(ROWS_TOGETHER * width).zip(numbers.chunks_mut(ROWS_TOGETHER));
         for (start, (keys, numbers)) in (0..).step_by(ROWS_TOGETHER).zip(chunks) {
             // First those that are in their own slot. With no branch, the cache misses of many rows overlap.
-            let (slots, held, mut misses) = (&self.slots[..], &self.keys[..], 0);
+            let (slots, stored, mut misses) = (&self.slots[..], &self.keys[..], 0);
             for (row, (key, number)) in keys.chunks_exact(width).zip(&mut *numbers).enumerate() {
                 let position = slots[hash(key) & slots.len().wrapping_sub(1)] as usize;
                 *number = position.wrapping_sub(1);
                 missed[misses % ROWS_TOGETHER] = row as u8;
-                misses += usize::from((position == 0) | differ(&held[position * width..][..width], key));
+                misses += usize::from((position == 0) | differ(&stored[position * width..][..width], key));
             }
             for row in missed[..misses].iter().map(|row| usize::from(*row)) {
                 let count = self.count;
@@ -113,7 +113,7 @@ fn differ(a: &[u64], b: &[u64]) -> bool {
 #[inline(always)]
 fn hash(key: &[u64]) -> usize {
     let fold = |hash: u64, word: &u64| {
-        let product = u128::from(hash ^ word) * u128::from(SPREAD);
+        let product = u128::from(hash ^ word) * u128::from(MULTIPLIER);
         product as u64 ^ (product >> 64) as u64
     };
     key.iter().fold(0, fold) as usize

@@ -20,7 +20,7 @@ use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 
 use super::groups::{Groups, rows_by_group};
 
-/// DataFusion's `count`, but for its groups. Being a function, it also serves DataFusion's aggregate, which spills.
+/// DataFusion's `count` with another groups accumulator. As a function, it also serves the aggregate that spills.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct CountDistinct {
     count: Arc<AggregateUDF>,
@@ -28,7 +28,7 @@ struct CountDistinct {
 }
 
 struct DistinctCounts {
-    /// Of the lists that are its states.
+    /// A group's state is a list of its values, and this is that list's field.
     item: FieldRef,
     /// `None` while there is no pair.
     pairs: Option<Groups>,
@@ -97,7 +97,7 @@ impl DistinctCounts {
         table.number(&pairs, &mut Vec::new())
     }
 
-    /// How many groups it lets go of, and the group and the value of each of their pairs.
+    /// How many groups are emitted, and the group and the value of each of their pairs.
     fn finish(&mut self, emit: EmitTo) -> Result<(usize, Vec<usize>, ArrayRef)> {
         let count = if let EmitTo::First(count) = emit { count } else { self.groups };
         self.groups -= count;

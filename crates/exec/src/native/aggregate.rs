@@ -1,4 +1,23 @@
-//! An aggregate, or one phase of it.
+//! The native hash aggregate, whole or as one phase of a two-phase aggregate.
+//!
+//! | Mode | Reads | Emits |
+//! |---|---|---|
+//! | single | rows | each group's final values |
+//! | partial | rows | each group's *states*, such as a sum and a count for `avg` |
+//! | final | states | each group's final values |
+//!
+//! [`Groups`] gives each distinct key a number, and DataFusion's accumulators keep a state under each number.
+//!
+//! Invariant: the single and final modes emit a group exactly once. The partial mode may emit it many times, since
+//! the final phase merges states. So when memory runs out they differ:
+//!
+//! - A partial aggregate *flushes*: it emits its groups and starts with an empty table. It also does so when
+//!   grouping is not reducing the rows.
+//! - The others have emitted nothing yet. They drop their groups, and read their input again from the start
+//!   into DataFusion's aggregate, which can spill.
+//!
+//! Without keys there is one group, which cannot spill. [`compile`] refuses grouping sets, a limit on the groups,
+//! and calls with an ORDER BY or IGNORE NULLS.
 
 use std::sync::Arc;
 
@@ -19,30 +38,30 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::groups::Groups;
 use super::{
-    BATCH_ROWS, Expr, Flow, Run, Running, Step, batch, column_of, decode, decode_all, distinct, evaluate,
-    evaluate_all, hand_over, parts, pass_down, renamed,
+    BATCH_ROWS, BatchStream, Expr, Operator, OperatorState, Run, batch, column_of, decode, decode_all,
+    distinct, evaluate, evaluate_all, fall_back, morsels, push_down, renamed,
 };
 use crate::bounds::repetition::{admit_kept, in_portions, keepers, portions_for};
 use crate::codec;
 use crate::yielding::pause;
 
-/// A partial aggregate that has this many groups, and has merged few rows, gives them and starts afresh. It
-/// would only miss the processor's caches more.
-const FRUITLESS_GROUPS: usize = 64 << 10;
+/// A partial aggregate that has this many groups, and nine for every ten rows read, flushes them. A larger
+/// table would only miss the processor's caches more.
+const PARTIAL_FLUSH_GROUPS: usize = 64 << 10;
 
 struct Aggregate {
-    input: Arc<dyn Step>,
+    input: Arc<dyn Operator>,
     keys: Vec<Expr>,
     calls: Vec<Call>,
     mode: AggregateMode,
-    /// Of the rows that the first phase reads.
+    /// The schema of the rows that the first phase reads.
     raw: SchemaRef,
     schema: SchemaRef,
 }
 
 struct Call {
     function: Arc<AggregateFunctionExpr>,
-    /// Or in the final phase, the columns of its state.
+    /// In the final phase, these are the columns of the function's state.
     arguments: Arguments,
     filter: Option<Expr>,
 }
@@ -52,22 +71,22 @@ enum Arguments {
     States(std::ops::Range<usize>),
 }
 
-struct Grouping {
+struct AggregateState {
     aggregate: Arc<Aggregate>,
     /// These two are for reading the input again.
     run: Run,
     runtime_filters: Vec<RuntimeFilter>,
     /// `None` once it has ended.
-    input: Option<Flow>,
+    input: Option<BatchStream>,
     /// Finished groups that have yet to be given.
     ready: Option<RecordBatch>,
-    /// Given up for spilling, or it would still count among those that share the memory.
+    /// Dropped before spilling, or the pool would go on setting a fair share aside for it.
     reservation: Option<MemoryReservation>,
     /// DataFusion's aggregate, once the groups have not fitted.
-    spilling: Option<Flow>,
+    spilling: Option<BatchStream>,
 }
 
-pub(super) fn compile(node: &AggregateExecNode, input: Arc<dyn Step>) -> Option<Arc<dyn Step>> {
+pub(super) fn compile(node: &AggregateExecNode, input: Arc<dyn Operator>) -> Option<Arc<dyn Operator>> {
     if node.has_grouping_set || node.limit.is_some() {
         return None;
     }
@@ -114,7 +133,7 @@ fn calls(node: &AggregateExecNode, raw: &SchemaRef, merges: bool) -> Option<Vec<
     Some(calls)
 }
 
-impl Step for Aggregate {
+impl Operator for Aggregate {
     fn schema(&self) -> &SchemaRef {
         &self.schema
     }
@@ -123,25 +142,25 @@ impl Step for Aggregate {
         self.input.reads_only(inputs)
     }
 
-    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> Flow {
+    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
         if self.mode != AggregateMode::Partial
             && !self.keys.is_empty()
-            && let Some(parts) = parts::start(&self, run, &runtime_filters)
+            && let Some(morsels) = morsels::start(&self, run, &runtime_filters)
         {
-            return parts;
+            return morsels;
         }
         let runtime_filters =
-            pass_down(&runtime_filters, |column| column_of(self.keys.get(column)?, self.input.schema()));
+            push_down(&runtime_filters, |column| column_of(self.keys.get(column)?, self.input.schema()));
         let input = match keepers(self.calls.iter().map(|call| &call.function)) {
             0 | 1 => self.input.clone().start(run, runtime_filters.clone()),
             copies => portions_for(copies, self.input.clone().start(run, runtime_filters.clone())).boxed(),
         };
-        // Groups can give way, by ending early or to operators that spill, so they get only a fair share.
+        // Groups can be flushed or spilled, so the pool limits them to a fair share.
         let consumer = MemoryConsumer::new("aggregate").with_can_spill(!self.keys.is_empty());
         let reservation = consumer.register(&run.runtime.memory_pool);
         match self.keys.is_empty() {
-            true => stream::once(self.over_all(input, reservation)).boxed(),
-            false => Grouping {
+            true => stream::once(self.ungrouped(input, reservation)).boxed(),
+            false => AggregateState {
                 aggregate: self,
                 run: run.clone(),
                 runtime_filters,
@@ -150,22 +169,22 @@ impl Step for Aggregate {
                 reservation: Some(reservation),
                 spilling: None,
             }
-            .flow(),
+            .into_stream(),
         }
     }
 }
 
 impl Aggregate {
-    async fn over_all(
+    async fn ungrouped(
         self: Arc<Self>,
-        mut input: Flow,
+        mut input: BatchStream,
         reservation: MemoryReservation,
     ) -> Result<RecordBatch> {
         let accumulators = self.calls.iter().map(|call| call.function.create_accumulator());
         let mut accumulators = accumulators.collect::<Result<Vec<_>>>()?;
         while let Some(rows) = input.try_next().await? {
             for (call, accumulator) in self.calls.iter().zip(&mut accumulators) {
-                call.add_to_all(accumulator.as_mut(), &rows)?;
+                call.add_ungrouped(accumulator.as_mut(), &rows)?;
             }
             reservation.try_resize(accumulators.iter().map(|accumulator| accumulator.size()).sum())?;
         }
@@ -179,12 +198,12 @@ impl Aggregate {
         batch(&self.schema, columns, 1)
     }
 
-    fn spilling(&self, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> Result<Flow> {
+    fn spilling(&self, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> Result<BatchStream> {
         let names = self.schema.fields().iter().map(|field| field.name().clone());
         let keys = PhysicalGroupBy::new_single(self.keys.iter().cloned().zip(names).collect());
         let (functions, filters) =
             self.calls.iter().map(|call| (call.function.clone(), call.filter.clone())).unzip();
-        hand_over(&self.input, self.input.clone().start(run, runtime_filters), run, |input| {
+        fall_back(&self.input, self.input.clone().start(run, runtime_filters), run, |input| {
             in_portions(Arc::new(AggregateExec::try_new(
                 self.mode,
                 keys,
@@ -197,7 +216,7 @@ impl Aggregate {
     }
 }
 
-impl Running for Grouping {
+impl OperatorState for AggregateState {
     async fn next(&mut self) -> Result<Option<RecordBatch>> {
         if self.ready.is_none() {
             self.ready = self.group().await?;
@@ -215,9 +234,9 @@ impl Running for Grouping {
     }
 }
 
-impl Grouping {
-    /// The groups of the rest of the input, or if they are partial, maybe of less. If others do not fit,
-    /// it starts `spilling` instead.
+impl AggregateState {
+    /// Groups the input until it ends, or until a partial aggregate must flush. If the groups of another mode
+    /// do not fit, it sets `spilling` and returns `None`.
     async fn group(&mut self) -> Result<Option<RecordBatch>> {
         let Aggregate { keys, calls, mode, schema, .. } = &*self.aggregate;
         let is_partial = *mode == AggregateMode::Partial;
@@ -234,8 +253,9 @@ impl Grouping {
             }
             read += rows.num_rows();
             let bytes = groups.bytes() + accumulators.iter().map(|each| each.size()).sum::<usize>();
-            let fits = self.reservation.as_ref().is_some_and(|held| held.try_resize(bytes).is_ok());
-            if is_partial && (!fits || groups.count() >= FRUITLESS_GROUPS.max(read / 10 * 9)) {
+            let fits =
+                self.reservation.as_ref().is_some_and(|reservation| reservation.try_resize(bytes).is_ok());
+            if is_partial && (!fits || groups.count() >= PARTIAL_FLUSH_GROUPS.max(read / 10 * 9)) {
                 self.input = Some(input);
                 break;
             } else if !fits {
@@ -285,7 +305,7 @@ impl Call {
         }
     }
 
-    fn add_to_all(&self, accumulator: &mut dyn Accumulator, rows: &RecordBatch) -> Result<()> {
+    fn add_ungrouped(&self, accumulator: &mut dyn Accumulator, rows: &RecordBatch) -> Result<()> {
         match &self.arguments {
             Arguments::States(states) => accumulator.merge_batch(&rows.columns()[states.clone()]),
             Arguments::Values(values) => match self.wanted(rows)? {

@@ -1,4 +1,4 @@
-//! Sets a fragment's large buckets apart from the rest, so that only they pay for a plan that can be cut.
+//! Sets a fragment's large buckets apart from the rest, so that only they pay for a plan that can be split.
 
 use std::rc::Rc;
 
@@ -17,14 +17,14 @@ pub fn large_and_rest(input: &Placed) -> Option<[Placed; 2]> {
     if rest == NONE {
         return None;
     }
-    let part = |occupied: BucketSet, large| {
+    let subset = |occupied: BucketSet, large| {
         let tree = only(&input.tree, &occupied)?;
         Some(Placed {
             tree,
             distribution: Distribution::Partitions(Partitions { occupied, large, ..partitions.clone() }),
         })
     };
-    Some([part(large.clone(), large)?, part(rest, NONE)?])
+    Some([subset(large.clone(), large)?, subset(rest, NONE)?])
 }
 
 /// The tree with its scans kept to `buckets`. None if it reads a shuffle.
@@ -32,10 +32,10 @@ pub fn only(tree: &Tree, buckets: &BucketSet) -> Option<Tree> {
     narrowed(tree, buckets).map(|(tree, _)| tree)
 }
 
-/// Also gives the part of its scans' rows that is left, if it has any scans.
+/// Also gives the fraction of its scans' rows that is left, if it has any scans.
 fn narrowed(tree: &Tree, buckets: &BucketSet) -> Option<(Tree, Option<f64>)> {
     let mut node = Node::clone(tree);
-    let part = match &mut node.op {
+    let fraction = match &mut node.op {
         Op::Exchange { route: Route::Partitions { .. }, .. } => return None,
         Op::Exchange { .. } => None,
         Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => {
@@ -44,18 +44,18 @@ fn narrowed(tree: &Tree, buckets: &BucketSet) -> Option<(Tree, Option<f64>)> {
             Some(scan.rows() / before.max(1.0))
         }
         _ => {
-            // A side that is only searched may keep rows of other buckets, which match nothing.
-            let is_searched = |side| matches!(&tree.op, Op::Join(join) if !join.gives_side(side));
+            // A side that gives no columns may keep rows of other buckets, which match nothing.
+            let only_filters = |side| matches!(&tree.op, Op::Join(join) if !join.gives_side(side));
             let input = |(side, input): (usize, &Tree)| {
-                narrowed(input, buckets).or_else(|| is_searched(side).then(|| (input.clone(), None)))
+                narrowed(input, buckets).or_else(|| only_filters(side).then(|| (input.clone(), None)))
             };
             let inputs = tree.inputs.iter().enumerate().map(input).collect::<Option<Vec<_>>>()?;
-            let part = inputs.iter().filter_map(|(_, part)| *part).reduce(f64::max);
+            let fraction = inputs.iter().filter_map(|(_, fraction)| *fraction).reduce(f64::max);
             node.inputs = inputs.into_iter().map(|(input, _)| input).collect();
-            part
+            fraction
         }
     };
-    let Some(part) = part else { return Some((tree.clone(), None)) };
-    node.estimate = node.estimate.with_rows(tree.rows() * part);
-    Some((Rc::new(node), Some(part)))
+    let Some(fraction) = fraction else { return Some((tree.clone(), None)) };
+    node.estimate = node.estimate.with_rows(tree.rows() * fraction);
+    Some((Rc::new(node), Some(fraction)))
 }

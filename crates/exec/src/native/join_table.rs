@@ -1,8 +1,19 @@
-//! The hash table of a join on whole numbers and text.
+//! The hash table of a join on integers, dates, timestamps and text.
 //!
-//! Rows with the same slot are chained. A batch is probed in rounds, each of which takes every probing row one
-//! link along its chain. No step in a round depends on another or branches on the data, so the processor
-//! overlaps their cache misses and mispredicts nothing, and a round's output is no larger than the batch.
+//! Build rows with the same slot are chained. `first` has the head of each slot's chain, and `next` has each row's
+//! successor. Both hold *links*: a row's number plus one, or zero for the end.
+//!
+//! ```text
+//!  build row    0   1   2        slot     of a   of b
+//!  key          a   b   a        first     3      2         chain of a: row 2, row 0
+//!  next         0   0   1                                   chain of b: row 1
+//! ```
+//!
+//! A batch is probed in *rounds*, each of which moves every probe row one link along its chain. No step in a round
+//! depends on another or branches on the data, so the processor overlaps their cache misses, and a round finds no
+//! more pairs than the batch has rows. Rounds compare only hashes, and the pairs' keys are compared afterwards.
+//!
+//! Invariant: a row with a NULL key is in no chain and follows none, so it matches nothing.
 
 use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
@@ -14,7 +25,7 @@ use berth_types::{same_bytes, text_hashes};
 use crate::yielding::pause;
 
 /// 2^64 over the golden ratio. Being odd, it takes no two numbers to the same one.
-const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
+const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 /// Mostly empty, so that a row without a match is seldom compared with anything.
 const SLOTS_FOR_EACH_ROW: usize = 3;
 const LONG_CHAIN: usize = 32;
@@ -28,7 +39,6 @@ pub(super) struct Keys {
     nulls: Option<NullBuffer>,
 }
 
-/// A link is a row's number plus one, and zero ends a chain.
 pub(super) struct JoinTable {
     pub keys: Keys,
     first: Vec<u32>,
@@ -36,15 +46,15 @@ pub(super) struct JoinTable {
     is_dense: bool,
 }
 
-/// One batch's way through the table.
-pub(super) struct Probe {
+/// How far one probe batch has got along its chains.
+pub(super) struct ProbeCursor {
     keys: Keys,
     /// The rows that have not reached the end of their chains, and the link that each is at.
     walking: Vec<(u32, u32)>,
     rounds: usize,
 }
 
-/// The rows of the table and of the probing batch, pair by pair.
+/// Build rows and probe rows, as two lists of equal length.
 pub(super) type Pairs = [Vec<u32>; 2];
 
 impl Keys {
@@ -56,10 +66,11 @@ impl Keys {
     pub fn of(keys: &[ArrayRef]) -> Keys {
         let columns: Vec<_> = keys.iter().map(widen).collect();
         let first = columns.first().map_or(&[][..], |first| first);
-        let mut hashes: Vec<u64> = first.iter().map(|value| (*value as u64).wrapping_mul(SPREAD)).collect();
+        let mut hashes: Vec<u64> =
+            first.iter().map(|value| (*value as u64).wrapping_mul(MULTIPLIER)).collect();
         for column in columns.iter().skip(1) {
             for (hash, value) in hashes.iter_mut().zip(column.iter()) {
-                *hash = (hash.rotate_left(32) ^ *value as u64).wrapping_mul(SPREAD);
+                *hash = (hash.rotate_left(32) ^ *value as u64).wrapping_mul(MULTIPLIER);
             }
         }
         let nulls = keys.iter().fold(None, |nulls, key| NullBuffer::union(nulls.as_ref(), key.nulls()));
@@ -67,7 +78,7 @@ impl Keys {
         Keys { columns, texts, hashes, nulls }
     }
 
-    /// From the least to the greatest, if there is one column.
+    /// The greatest key less the least, if the key is one column.
     fn span(&self) -> Option<u64> {
         let [column] = &self.columns[..] else { return None };
         Some(column.iter().max()?.abs_diff(*column.iter().min()?))
@@ -134,7 +145,7 @@ impl JoinTable {
         u64::BITS - self.first.len().trailing_zeros()
     }
 
-    pub fn probe(&self, mut keys: Keys) -> Probe {
+    pub fn probe(&self, mut keys: Keys) -> ProbeCursor {
         if self.is_dense {
             keys.hash_by_low_bits(self.first.len());
         }
@@ -148,11 +159,11 @@ impl JoinTable {
         if let Some(nulls) = &keys.nulls {
             walking.retain(|(row, _)| nulls.is_valid(*row as usize));
         }
-        Probe { keys, walking, rounds: 0 }
+        ProbeCursor { keys, walking, rounds: 0 }
     }
 
     /// Some more of the pairs with equal keys, after about `steps` comparisons. There may be none.
-    pub fn advance(&self, probe: &mut Probe, steps: usize) -> Pairs {
+    pub fn advance(&self, probe: &mut ProbeCursor, steps: usize) -> Pairs {
         let (mut pairs, mut taken) = (Pairs::default(), 0);
         while !probe.is_over() && pairs[0].len() < steps / 2 && taken < 4 * steps {
             taken += probe.walking.len();
@@ -164,21 +175,21 @@ impl JoinTable {
 
     /// Like [`Self::advance`], for a join that has no more use for the rows of the table that are `done`.
     /// Down a long chain it takes one probing row at a time, and unlinks them, so that the next need not pass them.
-    pub fn advance_past(&mut self, done: &[bool], probe: &mut Probe, steps: usize) -> Pairs {
+    pub fn advance_past(&mut self, done: &[bool], probe: &mut ProbeCursor, steps: usize) -> Pairs {
         if probe.rounds < LONG_CHAIN {
             return self.advance(probe, steps);
         }
         let mut pairs = Pairs::default();
         for _ in 0..steps {
             let Some((row, link)) = probe.walking.last_mut() else { break };
-            let held = *link as usize - 1;
-            let next = self.next[held] as usize;
+            let build = *link as usize - 1;
+            let next = self.next[build] as usize;
             if next != 0 && done[next - 1] {
-                self.next[held] = self.next[next - 1];
+                self.next[build] = self.next[next - 1];
                 continue;
             }
-            if !done[held] && self.keys.hashes[held] == probe.keys.hashes[*row as usize] {
-                pairs[0].push(held as u32);
+            if !done[build] && self.keys.hashes[build] == probe.keys.hashes[*row as usize] {
+                pairs[0].push(build as u32);
                 pairs[1].push(*row);
             }
             *link = next as u32;
@@ -189,21 +200,21 @@ impl JoinTable {
         self.with_equal_keys(probe, pairs)
     }
 
-    fn with_equal_keys(&self, probe: &Probe, mut pairs: Pairs) -> Pairs {
-        // With the hashes and all other keys equal, the last one is too.
-        for (held, probing) in self.keys.columns.iter().zip(&probe.keys.columns).rev().skip(1) {
-            let (held, probing) = (&held[..], &probing[..]);
-            retain(&mut pairs, move |_, left, right| held[left as usize] == probing[right as usize]);
+    fn with_equal_keys(&self, probe: &ProbeCursor, mut pairs: Pairs) -> Pairs {
+        // The hash is one-to-one in the last column, so if hashes and all other columns are equal, it is too.
+        for (build, probing) in self.keys.columns.iter().zip(&probe.keys.columns).rev().skip(1) {
+            let (build, probing) = (&build[..], &probing[..]);
+            retain(&mut pairs, move |_, left, right| build[left as usize] == probing[right as usize]);
         }
-        for (held, probing) in self.keys.texts.iter().zip(&probe.keys.texts) {
-            retain(&mut pairs, |_, left, right| same_text(held, left as usize, probing, right as usize));
+        for (build, probing) in self.keys.texts.iter().zip(&probe.keys.texts) {
+            retain(&mut pairs, |_, left, right| same_text(build, left as usize, probing, right as usize));
         }
         pairs
     }
 
-    fn round(&self, Probe { keys, walking, .. }: &mut Probe, pairs: &mut Pairs) {
+    fn round(&self, ProbeCursor { keys, walking, .. }: &mut ProbeCursor, pairs: &mut Pairs) {
         let (mut found, mut still) = (pairs[0].len(), 0);
-        let [held, probing] = pairs.each_mut().map(|rows| {
+        let [build, probing] = pairs.each_mut().map(|rows| {
             rows.resize(found + walking.len(), 0);
             &mut rows[..]
         });
@@ -211,7 +222,7 @@ impl JoinTable {
         let hashes = (&self.keys.hashes[..], &keys.hashes[..]);
         for index in 0..walks.len() {
             let (row, candidate) = (walks[index].0, walks[index].1 - 1);
-            (held[found], probing[found]) = (candidate, row);
+            (build[found], probing[found]) = (candidate, row);
             found += usize::from(hashes.0[candidate as usize] == hashes.1[row as usize]);
             let link = next[candidate as usize];
             walks[still] = (row, link);
@@ -222,8 +233,8 @@ impl JoinTable {
     }
 }
 
-impl Probe {
-    pub fn give_up(&mut self, is_done: &[bool]) {
+impl ProbeCursor {
+    pub fn retire(&mut self, is_done: &[bool]) {
         self.walking.retain(|(row, _)| !is_done[*row as usize]);
     }
 
@@ -259,7 +270,7 @@ mod tests {
     #[tokio::test]
     async fn keys_with_the_same_hash_are_told_apart() {
         let keys = |row: [i64; 2]| Keys::of(&row.map(|key| Arc::new(Int64Array::from(vec![key])) as _));
-        let twin = [1, SPREAD.rotate_left(32) as i64];
+        let twin = [1, MULTIPLIER.rotate_left(32) as i64];
         assert_eq!(keys([0, 0]).hashes, keys(twin).hashes);
         let table = JoinTable::build(keys([0, 0])).await;
         let matches = |row| table.advance(&mut table.probe(keys(row)), 8)[0].len();
@@ -274,7 +285,7 @@ mod tests {
             ..Keys::of(&[Arc::new(Int64Array::from(vec![7; 4])) as _])
         };
         let table = JoinTable::build(colliding()).await;
-        let [held, probing] = table.advance(&mut table.probe(colliding()), 64);
-        assert_eq!((held.len(), &held), (4, &probing));
+        let [build, probing] = table.advance(&mut table.probe(colliding()), 64);
+        assert_eq!((build.len(), &build), (4, &probing));
     }
 }

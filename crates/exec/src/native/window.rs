@@ -1,7 +1,22 @@
-//! Window functions over rows that fit in memory. More are handed over to DataFusion's sort and window.
+//! Native window functions, over rows that fit in memory. Here a *partition* is that of PARTITION BY.
 //!
-//! Partitions are found by hashing, and only each one's own rows are sorted. Ranks, totals, `lag` and `lead` are then
-//! computed for all at once, where DataFusion spends microseconds on each partition.
+//! Partitions are found by hashing, and only each one's own rows are sorted. Ranks, whole-partition aggregates, `lag`
+//! and `lead` are then computed for all partitions at once, where DataFusion spends microseconds on each. Any other
+//! function is DataFusion's, called once for each partition.
+//!
+//! ```text
+//!  rank() OVER (PARTITION BY k ORDER BY v)
+//!
+//!  input (k, v)   a 5   b 2   a 3   a 5
+//!  arranged       a 3   a 5   a 5 │ b 2
+//!  rank           1     2     2   │ 1
+//! ```
+//!
+//! Invariant: a partition's rows come out together and in order. The partitions themselves are in no order.
+//!
+//! If there are too many rows or bytes, or one partition is too large, all rows go to DataFusion's sort and window
+//! instead. [`compile`] refuses calls that differ in their PARTITION BY or ORDER BY, and a function of DataFusion's
+//! whose result is not of a fixed width.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -28,8 +43,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::groups::{Groups, rows_by_group};
 use super::{
-    BATCH_ROWS, Expr, Flow, Run, Step, batch, compacted, decode_all, evaluate, evaluate_all, hand_over,
-    parts, renamed,
+    BATCH_ROWS, BatchStream, Expr, Operator, Run, batch, compacted, decode_all, evaluate, evaluate_all,
+    fall_back, morsels, renamed,
 };
 use crate::bounds::repetition::unshared;
 use crate::codec;
@@ -42,14 +57,14 @@ const PARTITION_ROWS_MAX: usize = 8 << 10;
 const BYTES_MAX: usize = 32 << 20;
 
 struct Window {
-    input: Arc<dyn Step>,
+    input: Arc<dyn Operator>,
     /// They all have the same partitions and order.
     functions: Vec<Arc<dyn WindowExpr>>,
-    ways: Vec<Way>,
+    methods: Vec<Method>,
     schema: SchemaRef,
 }
 
-enum Way {
+enum Method {
     RowNumber,
     Rank,
     DenseRank,
@@ -68,39 +83,39 @@ struct Arranged {
 }
 
 /// `input` need not be sorted, and partitions come out in no order.
-pub(super) fn compile(node: &WindowAggExecNode, input: Arc<dyn Step>) -> Option<Arc<dyn Step>> {
+pub(super) fn compile(node: &WindowAggExecNode, input: Arc<dyn Operator>) -> Option<Arc<dyn Operator>> {
     let first = node.window_expr.first()?;
-    let (mut functions, mut ways, mut fields) = (Vec::new(), Vec::new(), input.schema().fields().to_vec());
+    let (mut functions, mut methods, mut fields) = (Vec::new(), Vec::new(), input.schema().fields().to_vec());
     for call in &node.window_expr {
         let function = codec::decode_window(call, input.schema()).ok()?;
-        let (field, way) = (
+        let (field, method) = (
             function.field().ok()?,
-            Way::total(function.as_ref()).or_else(|| Way::of(call, input.schema()))?,
+            Method::total(function.as_ref()).or_else(|| Method::of(call, input.schema()))?,
         );
         // A running list or string can be far larger than its rows.
-        let may_grow = matches!(way, Way::EachPartition) && !field.data_type().is_primitive();
+        let may_grow = matches!(method, Method::EachPartition) && !field.data_type().is_primitive();
         if may_grow || (&call.partition_by, &call.order_by) != (&first.partition_by, &first.order_by) {
             return None;
         }
         functions.push(function);
-        ways.push(way);
+        methods.push(method);
         fields.push(field);
     }
-    Some(Arc::new(Window { input, functions, ways, schema: Arc::new(Schema::new(fields)) }))
+    Some(Arc::new(Window { input, functions, methods, schema: Arc::new(Schema::new(fields)) }))
 }
 
-impl Way {
-    fn total(function: &dyn WindowExpr) -> Option<Way> {
+impl Method {
+    fn total(function: &dyn WindowExpr) -> Option<Method> {
         let aggregate = function.as_any().downcast_ref::<PlainAggregateWindowExpr>()?.get_aggregate_expr();
         let frame = function.get_window_frame();
         let is_whole = frame.start_bound.is_unbounded() && frame.end_bound.is_unbounded();
         (is_whole && aggregate.field().data_type().is_primitive() && aggregate.groups_accumulator_supported())
-            .then(|| Way::Total(Arc::new(aggregate.clone())))
+            .then(|| Method::Total(Arc::new(aggregate.clone())))
     }
 
-    fn of(call: &PhysicalWindowExprNode, schema: &Schema) -> Option<Way> {
+    fn of(call: &PhysicalWindowExprNode, schema: &Schema) -> Option<Method> {
         let WindowFunction::UserDefinedWindowFunction(name) = call.window_function.as_ref()? else {
-            return Some(Way::EachPartition);
+            return Some(Method::EachPartition);
         };
         let arguments = decode_all(&call.args, schema)?;
         let distance = match arguments.get(1).map(|rows| rows.downcast_ref::<Literal>().map(Literal::value)) {
@@ -110,17 +125,17 @@ impl Way {
             _ => None,
         };
         Some(match (name.as_str(), &arguments[..], distance) {
-            ("row_number", ..) => Way::RowNumber,
-            ("rank", ..) => Way::Rank,
-            ("dense_rank", ..) => Way::DenseRank,
-            ("lead", [value] | [value, _], Some(rows)) => Way::Shift(value.clone(), rows),
-            ("lag", [value] | [value, _], Some(rows)) => Way::Shift(value.clone(), -rows),
-            _ => Way::EachPartition,
+            ("row_number", ..) => Method::RowNumber,
+            ("rank", ..) => Method::Rank,
+            ("dense_rank", ..) => Method::DenseRank,
+            ("lead", [value] | [value, _], Some(rows)) => Method::Shift(value.clone(), rows),
+            ("lag", [value] | [value, _], Some(rows)) => Method::Shift(value.clone(), -rows),
+            _ => Method::EachPartition,
         })
     }
 }
 
-impl Step for Window {
+impl Operator for Window {
     fn schema(&self) -> &SchemaRef {
         &self.schema
     }
@@ -129,45 +144,45 @@ impl Step for Window {
         self.input.reads_only(inputs)
     }
 
-    fn start(self: Arc<Self>, run: &Run, _: Vec<RuntimeFilter>) -> Flow {
+    fn start(self: Arc<Self>, run: &Run, _: Vec<RuntimeFilter>) -> BatchStream {
         let has_partitions = !self.functions[0].partition_by().is_empty();
-        let parts = has_partitions.then(|| parts::start(&self, run, &[])).flatten();
-        parts.unwrap_or_else(|| stream::once(self.compute(run.clone())).try_flatten().boxed())
+        let morsels = has_partitions.then(|| morsels::start(&self, run, &[])).flatten();
+        morsels.unwrap_or_else(|| stream::once(self.compute(run.clone())).try_flatten().boxed())
     }
 }
 
 impl Window {
-    async fn compute(self: Arc<Self>, run: Run) -> Result<Flow> {
+    async fn compute(self: Arc<Self>, run: Run) -> Result<BatchStream> {
         let (mut input, schema) = (self.input.clone().start(&run, Vec::new()), self.input.schema());
         let reservation = MemoryConsumer::new("window").register(&run.runtime.memory_pool);
-        let (mut held, mut count) = (Vec::new(), 0);
+        let (mut buffered, mut count) = (Vec::new(), 0);
         while let Some(rows) = input.try_next().await? {
             let rows = compacted(schema, &rows)?;
             count += rows.num_rows();
-            // They are held in one piece and in order, beside their keys, positions and results.
-            let bytes = 3 * batch_bytes(&rows) + rows.num_rows() * 16 * (1 + self.ways.len());
-            held.push(rows);
+            // Room for copies that are concatenated and sorted, and for keys, positions and results.
+            let bytes = 3 * batch_bytes(&rows) + rows.num_rows() * 16 * (1 + self.methods.len());
+            buffered.push(rows);
             if reservation.try_grow(bytes).is_err() || reservation.size() > 3 * BYTES_MAX || count > ROWS_MAX
             {
-                return self.spilling(stream::iter(held).map(Ok).chain(input).boxed(), &run);
+                return self.spilling(stream::iter(buffered).map(Ok).chain(input).boxed(), &run);
             }
         }
         if count == 0 {
             return Ok(stream::empty().boxed());
         }
-        let rows = concat_batches(schema, &std::mem::take(&mut held))?;
+        let rows = concat_batches(schema, &std::mem::take(&mut buffered))?;
         let Some(arranged) = self.arrange(&rows).await? else {
             return self.spilling(slices(rows).boxed(), &run);
         };
         let mut columns = take_arrays(rows.columns(), &arranged.rows, None)?;
         let rows = batch(schema, columns.clone(), count)?;
-        for (function, way) in self.functions.iter().zip(&self.ways) {
-            columns.push(match way {
-                Way::Shift(value, distance) => arranged.shift(&evaluate(value, &rows)?, *distance)?,
-                Way::EachPartition => {
+        for (function, method) in self.functions.iter().zip(&self.methods) {
+            columns.push(match method {
+                Method::Shift(value, distance) => arranged.shift(&evaluate(value, &rows)?, *distance)?,
+                Method::EachPartition => {
                     arranged.each_partition(charged(function, schema.clone())?.as_ref(), &rows).await?
                 }
-                Way::Total(aggregate) => arranged.totals(aggregate, &rows)?,
+                Method::Total(aggregate) => arranged.totals(aggregate, &rows)?,
                 rank => arranged.ranks(rank),
             });
             pause().await;
@@ -203,7 +218,7 @@ impl Window {
         Ok(Some(Arranged { rows: positions.into(), partitions, order }))
     }
 
-    fn spilling(&self, rows: Flow, run: &Run) -> Result<Flow> {
+    fn spilling(&self, rows: BatchStream, run: &Run) -> Result<BatchStream> {
         let (calls, first, schema) = (self.functions.clone(), &self.functions[0], self.schema.clone());
         let keys = first.partition_by().iter().cloned().map(PhysicalSortExpr::new_default);
         let order = LexOrdering::new(keys.chain(first.order_by().iter().cloned()));
@@ -216,20 +231,20 @@ impl Window {
                 false => Arc::new(WindowAggExec::try_new(calls, input, false)?),
             })
         };
-        Ok(hand_over(&self.input, rows, run, window)?.map(move |rows| renamed(&schema, rows?)).boxed())
+        Ok(fall_back(&self.input, rows, run, window)?.map(move |rows| renamed(&schema, rows?)).boxed())
     }
 }
 
 impl Arranged {
-    fn ranks(&self, way: &Way) -> ArrayRef {
+    fn ranks(&self, method: &Method) -> ArrayRef {
         let rows = self.rows.values();
         let is_peer = |at: usize| self.order.compare(rows[at - 1] as usize, rows[at] as usize).is_eq();
         let mut ranks = vec![1; rows.len()];
         for Range { start, end } in &self.partitions {
             for at in start + 1..*end {
-                ranks[at] = match way {
-                    Way::Rank | Way::DenseRank if is_peer(at) => ranks[at - 1],
-                    Way::DenseRank => ranks[at - 1] + 1,
+                ranks[at] = match method {
+                    Method::Rank | Method::DenseRank if is_peer(at) => ranks[at - 1],
+                    Method::DenseRank => ranks[at - 1] + 1,
                     _ => (at - start + 1) as u64,
                 };
             }

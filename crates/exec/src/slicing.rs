@@ -1,7 +1,7 @@
 //! Computes a select list or a filter for as many rows at a time as there is room for.
 //!
 //! A batch of short values can make thousands of long ones. That is no reason to refuse the query, so a batch whose
-//! results outgrow their room is tried again in halves, and the batches after it are cut to the size that fitted.
+//! results outgrow their room is tried again in halves, and the batches after it are sliced to the size that fitted.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -18,20 +18,20 @@ use futures::{Stream, StreamExt, stream};
 
 use crate::bounds::expression::room_for;
 use crate::wrapper::WrapperExec;
-use crate::yielding::turn_is_over;
+use crate::yielding::quantum_is_over;
 
-/// For the results of one step. A single row may take all the query's memory.
+/// For the results of one slice. A single row may take all the query's memory.
 const RESULTS_BYTES_MAX: usize = 24 << 20;
 
-/// What `compute` gives for each batch, or for each part of it.
-pub(crate) fn in_steps<T>(
+/// What `compute` gives for each batch, or for each slice of it.
+pub(crate) fn in_slices<T>(
     mut batches: impl Stream<Item = Result<RecordBatch>> + Unpin,
     compute: impl Fn(&RecordBatch) -> Result<T>,
 ) -> impl Stream<Item = Result<T>> {
     let (mut rest, mut rows_max, mut has_yielded) = (None::<RecordBatch>, usize::MAX, false);
     stream::poll_fn(move |context| {
         let rows = match rest.take() {
-            Some(rows) if turn_is_over() && !std::mem::replace(&mut has_yielded, true) => {
+            Some(rows) if quantum_is_over() && !std::mem::replace(&mut has_yielded, true) => {
                 rest = Some(rows);
                 context.waker().wake_by_ref();
                 return Poll::Pending;
@@ -50,12 +50,12 @@ pub(crate) fn in_steps<T>(
         has_yielded = false;
         loop {
             let count = rows.num_rows().min(rows_max);
-            let part = (count < rows.num_rows()).then(|| rows.slice(0, count));
+            let slice = (count < rows.num_rows()).then(|| rows.slice(0, count));
             let room_bytes = if count > 1 { RESULTS_BYTES_MAX } else { usize::MAX };
-            match meter::within(room_bytes, || compute(part.as_ref().unwrap_or(&rows))) {
+            match meter::within(room_bytes, || compute(slice.as_ref().unwrap_or(&rows))) {
                 Err(cause) if count > 1 && is_out_of_memory(&cause) => rows_max = count / 2,
                 result => {
-                    rest = part.map(|_| rows.slice(count, rows.num_rows() - count));
+                    rest = slice.map(|_| rows.slice(count, rows.num_rows() - count));
                     return Poll::Ready(Some(result));
                 }
             }
@@ -68,8 +68,8 @@ fn is_out_of_memory(cause: &DataFusionError) -> bool {
     cause.downcast_ref::<Error>().is_some_and(|cause| cause.code == Code::OutOfMemory)
 }
 
-/// One of DataFusion's projections, run in steps.
-pub(crate) fn stepped(operator: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+/// One of DataFusion's projections, run in slices.
+pub(crate) fn sliced(operator: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
     let columns = operator.downcast_ref().map_or(&[][..], ProjectionExec::expr);
     let computed = columns.iter().filter(|column| !column.expr.is::<Column>()).count();
     if computed == 0 {
@@ -84,7 +84,7 @@ pub(crate) fn stepped(operator: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan
             let options = RecordBatchOptions::new().with_row_count(Some(count));
             Ok(RecordBatch::try_new_with_options(schema.clone(), values.collect::<Result<_>>()?, &options)?)
         };
-        let output = in_steps(projection.input().execute(partition, context)?, compute);
+        let output = in_slices(projection.input().execute(partition, context)?, compute);
         Ok(Box::pin(RecordBatchStreamAdapter::new(operator.schema(), output)))
     })
 }

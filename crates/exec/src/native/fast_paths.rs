@@ -16,19 +16,19 @@ use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use datafusion::scalar::ScalarValue;
 
 use super::like::Words;
-use super::repeats::Repeats;
+use super::memoize::MemoKey;
 use super::{Expr, evaluate};
 
 /// Every branch of a CASE is computed for every row, so there must not be many.
 const BRANCHES_MAX: usize = 8;
 
 #[derive(Debug, PartialEq, Eq, Hash)]
-struct Shortcut([Expr; 1], Way);
+struct FastPath([Expr; 1], Method);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-enum Way {
+enum Method {
     /// Once for each value of the only column that it reads.
-    OncePerValue(Repeats),
+    OncePerValue(MemoKey),
     /// A CASE picks from whole branches, instead of taking the rows apart and putting them together again.
     Pick,
     /// An integer becomes a decimal that surely holds it.
@@ -39,21 +39,21 @@ enum Way {
     FindWords,
 }
 
-pub(super) fn with_shortcuts(expr: Expr, schema: &Schema) -> Result<Expr> {
-    let shortcut = |expr, way| Arc::new(Shortcut([expr], way)) as Expr;
-    let rewritten = expr.transform_down(|expr| match Repeats::of(&expr, schema) {
-        Some(repeats) => {
-            Ok(Transformed::new(shortcut(expr, Way::OncePerValue(repeats)), true, TreeNodeRecursion::Jump))
+pub(super) fn with_fast_paths(expr: Expr, schema: &Schema) -> Result<Expr> {
+    let fast_path = |expr, method| Arc::new(FastPath([expr], method)) as Expr;
+    let rewritten = expr.transform_down(|expr| match MemoKey::of(&expr, schema) {
+        Some(key) => {
+            Ok(Transformed::new(fast_path(expr, Method::OncePerValue(key)), true, TreeNodeRecursion::Jump))
         }
         None => Ok(Transformed::no(expr)),
     });
     let rewritten = rewritten?.data.transform_up(|expr| {
         Ok(match () {
-            _ if can_pick(&expr) => Transformed::yes(shortcut(expr, Way::Pick)),
-            _ if can_widen(&expr, schema) => Transformed::yes(shortcut(expr, Way::Widen)),
-            _ if adds_decimals(&expr, schema) => Transformed::yes(shortcut(expr, Way::AddSmall)),
+            _ if can_pick(&expr) => Transformed::yes(fast_path(expr, Method::Pick)),
+            _ if can_widen(&expr, schema) => Transformed::yes(fast_path(expr, Method::Widen)),
+            _ if adds_decimals(&expr, schema) => Transformed::yes(fast_path(expr, Method::AddSmall)),
             _ if expr.downcast_ref().and_then(Words::of).is_some_and(|words| words.would_need_regex()) => {
-                Transformed::yes(shortcut(expr, Way::FindWords))
+                Transformed::yes(fast_path(expr, Method::FindWords))
             }
             _ => Transformed::no(expr),
         })
@@ -125,7 +125,7 @@ fn widen(cast: &CastExpr, rows: &RecordBatch) -> Result<ArrayRef> {
 }
 
 fn adds_decimals(expr: &Expr, schema: &Schema) -> bool {
-    // If the shortcut gives up, the operands are computed again.
+    // If the fast path gives up, the operands are computed again.
     let is_plain = |operand: &Expr| {
         matches!(operand.data_type(schema), Ok(DataType::Decimal128(..))) && operand.children().is_empty()
     };
@@ -160,16 +160,16 @@ fn find_words(like: &LikeExpr, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
     Ok(is_known.then(|| Arc::new(truths) as _))
 }
 
-impl PhysicalExpr for Shortcut {
+impl PhysicalExpr for FastPath {
     fn evaluate(&self, rows: &RecordBatch) -> Result<ColumnarValue> {
-        let Shortcut([expr], way) = self;
-        let values = match way {
-            Way::OncePerValue(repeats) => repeats.evaluate(expr, rows)?,
+        let FastPath([expr], method) = self;
+        let values = match method {
+            Method::OncePerValue(key) => key.evaluate(expr, rows)?,
             // A branch may fail for a row that does not take it.
-            Way::Pick => expr.downcast_ref().and_then(|case| pick(case, rows).ok()),
-            Way::Widen => expr.downcast_ref().map(|cast| widen(cast, rows)).transpose()?,
-            Way::AddSmall => expr.downcast_ref().map_or(Ok(None), |sum| add(sum, rows))?,
-            Way::FindWords => expr.downcast_ref().map_or(Ok(None), |like| find_words(like, rows))?,
+            Method::Pick => expr.downcast_ref().and_then(|case| pick(case, rows).ok()),
+            Method::Widen => expr.downcast_ref().map(|cast| widen(cast, rows)).transpose()?,
+            Method::AddSmall => expr.downcast_ref().map_or(Ok(None), |sum| add(sum, rows))?,
+            Method::FindWords => expr.downcast_ref().map_or(Ok(None), |like| find_words(like, rows))?,
         };
         values.map_or_else(|| expr.evaluate(rows), |values| Ok(values.into()))
     }
@@ -183,7 +183,7 @@ impl PhysicalExpr for Shortcut {
     }
 
     fn with_new_children(self: Arc<Self>, mut children: Vec<Expr>) -> Result<Expr> {
-        Ok(Arc::new(Shortcut([children.swap_remove(0)], self.1)))
+        Ok(Arc::new(FastPath([children.swap_remove(0)], self.1)))
     }
 
     fn fmt_sql(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -191,7 +191,7 @@ impl PhysicalExpr for Shortcut {
     }
 }
 
-impl fmt::Display for Shortcut {
+impl fmt::Display for FastPath {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0[0].fmt(f)
     }

@@ -1,4 +1,4 @@
-//! The steps that hold no rows: input, filter, projection, union and limit.
+//! The operators that buffer no rows: input, filter, projection, union and limit.
 
 use std::future::ready;
 use std::sync::Arc;
@@ -16,12 +16,12 @@ use datafusion_proto::protobuf::{
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{
-    Expr, Flow, Run, Running, Step, batch, column_of, decode, decode_all, evaluate, evaluate_all, pass_down,
-    renamed, runtime_filters,
+    BatchStream, Expr, Operator, OperatorState, Run, batch, column_of, decode, decode_all, evaluate,
+    evaluate_all, push_down, renamed, runtime_filters,
 };
 use crate::bounds::repetition::portions;
 use crate::input::adopt;
-use crate::steps::in_steps;
+use crate::slicing::in_slices;
 use crate::yielding::pause;
 use crate::{Batches, Request, codec};
 
@@ -30,13 +30,13 @@ struct Input {
     schema: SchemaRef,
 }
 
-struct Reading {
+struct InputState {
     batches: Batches,
     schema: SchemaRef,
 }
 
 struct Filter {
-    input: Arc<dyn Step>,
+    input: Arc<dyn Operator>,
     condition: Expr,
     runtime_filters: Vec<RuntimeFilter>,
     kept: Vec<usize>,
@@ -44,34 +44,34 @@ struct Filter {
 }
 
 struct Projection {
-    input: Arc<dyn Step>,
+    input: Arc<dyn Operator>,
     values: Vec<Expr>,
     schema: SchemaRef,
 }
 
 struct Union {
-    arms: Vec<Arc<dyn Step>>,
+    arms: Vec<Arc<dyn Operator>>,
     schema: SchemaRef,
 }
 
 struct Limit {
-    input: Arc<dyn Step>,
+    input: Arc<dyn Operator>,
     skip: usize,
     fetch: usize,
 }
 
-struct Limiting {
-    input: Flow,
+struct LimitState {
+    input: BatchStream,
     skip: usize,
     fetch: usize,
 }
 
-pub(super) fn input(node: &PhysicalExtensionNode) -> Option<Arc<dyn Step>> {
+pub(super) fn input(node: &PhysicalExtensionNode) -> Option<Arc<dyn Operator>> {
     let (index, schema) = codec::decode_input(&node.node)?;
     Some(Arc::new(Input { index, schema }))
 }
 
-impl Step for Input {
+impl Operator for Input {
     fn schema(&self) -> &SchemaRef {
         &self.schema
     }
@@ -80,13 +80,13 @@ impl Step for Input {
         inputs[self.index]
     }
 
-    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> Flow {
-        let batches = (run.open)(Request { index: self.index, part: None, runtime_filters });
-        portions(Reading { batches, schema: self.schema.clone() }.flow()).boxed()
+    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
+        let batches = (run.open)(Request { index: self.index, morsel: None, runtime_filters });
+        portions(InputState { batches, schema: self.schema.clone() }.into_stream()).boxed()
     }
 }
 
-impl Running for Reading {
+impl OperatorState for InputState {
     async fn next(&mut self) -> Result<Option<RecordBatch>> {
         while let Some(rows) = self.batches.try_next().await.map_err(wrap)? {
             pause().await;
@@ -98,7 +98,7 @@ impl Running for Reading {
     }
 }
 
-pub(super) fn filter(node: &FilterExecNode, input: Arc<dyn Step>) -> Option<Arc<dyn Step>> {
+pub(super) fn filter(node: &FilterExecNode, input: Arc<dyn Operator>) -> Option<Arc<dyn Operator>> {
     let condition = decode(node.expr.as_ref()?, input.schema()).filter(|_| node.fetch.is_none())?;
     let kept: Vec<usize> = node.projection.iter().map(|column| *column as usize).collect();
     let schema = Arc::new(input.schema().project(&kept).ok()?);
@@ -117,7 +117,7 @@ impl Filter {
     }
 }
 
-impl Step for Filter {
+impl Operator for Filter {
     fn schema(&self) -> &SchemaRef {
         &self.schema
     }
@@ -126,16 +126,16 @@ impl Step for Filter {
         self.input.reads_only(inputs)
     }
 
-    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> Flow {
+    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
         let runtime_filters =
-            [self.runtime_filters.clone(), pass_down(&runtime_filters, |column| Some(self.kept[column]))]
+            [self.runtime_filters.clone(), push_down(&runtime_filters, |column| Some(self.kept[column]))]
                 .concat();
         let input = self.input.clone().start(run, runtime_filters);
-        in_steps(input, move |rows| self.apply(rows)).try_filter_map(|rows| ready(Ok(rows))).boxed()
+        in_slices(input, move |rows| self.apply(rows)).try_filter_map(|rows| ready(Ok(rows))).boxed()
     }
 }
 
-pub(super) fn project(node: &ProjectionExecNode, input: Arc<dyn Step>) -> Option<Arc<dyn Step>> {
+pub(super) fn project(node: &ProjectionExecNode, input: Arc<dyn Operator>) -> Option<Arc<dyn Operator>> {
     let values = decode_all(&node.expr, input.schema())?;
     let fields = values
         .iter()
@@ -145,7 +145,7 @@ pub(super) fn project(node: &ProjectionExecNode, input: Arc<dyn Step>) -> Option
     Some(Arc::new(Projection { input, values, schema }))
 }
 
-impl Step for Projection {
+impl Operator for Projection {
     fn schema(&self) -> &SchemaRef {
         &self.schema
     }
@@ -154,23 +154,23 @@ impl Step for Projection {
         self.input.reads_only(inputs)
     }
 
-    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> Flow {
+    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
         let runtime_filters =
-            pass_down(&runtime_filters, |column| column_of(&self.values[column], self.input.schema()));
+            push_down(&runtime_filters, |column| column_of(&self.values[column], self.input.schema()));
         let input = self.input.clone().start(run, runtime_filters);
         let apply =
             move |rows: &RecordBatch| batch(&self.schema, evaluate_all(&self.values, rows)?, rows.num_rows());
-        in_steps(input, apply).boxed()
+        in_slices(input, apply).boxed()
     }
 }
 
-pub(super) fn union(arms: Vec<Arc<dyn Step>>) -> Option<Arc<dyn Step>> {
+pub(super) fn union(arms: Vec<Arc<dyn Operator>>) -> Option<Arc<dyn Operator>> {
     let fields =
         arms.first()?.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
     Some(Arc::new(Union { schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())), arms }))
 }
 
-impl Step for Union {
+impl Operator for Union {
     fn schema(&self) -> &SchemaRef {
         &self.schema
     }
@@ -179,7 +179,7 @@ impl Step for Union {
         self.arms.iter().all(|arm| arm.reads_only(inputs))
     }
 
-    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> Flow {
+    fn start(self: Arc<Self>, run: &Run, runtime_filters: Vec<RuntimeFilter>) -> BatchStream {
         let run = run.clone();
         let rows =
             stream::iter(self.arms.clone()).flat_map(move |arm| arm.start(&run, runtime_filters.clone()));
@@ -187,13 +187,13 @@ impl Step for Union {
     }
 }
 
-pub(super) fn limit(node: &GlobalLimitExecNode, input: Arc<dyn Step>) -> Arc<dyn Step> {
+pub(super) fn limit(node: &GlobalLimitExecNode, input: Arc<dyn Operator>) -> Arc<dyn Operator> {
     // A negative one means all.
     let fetch = usize::try_from(node.fetch).unwrap_or(usize::MAX);
     Arc::new(Limit { input, skip: node.skip as usize, fetch })
 }
 
-impl Step for Limit {
+impl Operator for Limit {
     fn schema(&self) -> &SchemaRef {
         self.input.schema()
     }
@@ -202,13 +202,13 @@ impl Step for Limit {
         self.input.reads_only(inputs)
     }
 
-    fn start(self: Arc<Self>, run: &Run, _: Vec<RuntimeFilter>) -> Flow {
-        Limiting { input: self.input.clone().start(run, Vec::new()), skip: self.skip, fetch: self.fetch }
-            .flow()
+    fn start(self: Arc<Self>, run: &Run, _: Vec<RuntimeFilter>) -> BatchStream {
+        LimitState { input: self.input.clone().start(run, Vec::new()), skip: self.skip, fetch: self.fetch }
+            .into_stream()
     }
 }
 
-impl Running for Limiting {
+impl OperatorState for LimitState {
     async fn next(&mut self) -> Result<Option<RecordBatch>> {
         while self.fetch > 0
             && let Some(rows) = self.input.try_next().await?

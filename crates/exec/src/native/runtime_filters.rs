@@ -1,4 +1,13 @@
-//! The parts of a filter that a scan can test before it copies a row.
+//! Predicate pushdown: the conjuncts of a filter that a scan can test before it copies a row.
+//!
+//! They travel as [`RuntimeFilter`]s, like a join's build keys and a top N's cutoff. Each tests one column:
+//!
+//! | Conjunct | Test |
+//! |---|---|
+//! | `k = 1`, `k IN (1, 2)`, `k = 1 OR k = 2` | is among a set of integers, dates, timestamps or texts |
+//! | `s LIKE 'a%b'`, `s <> 'a'` | a function of the text's bytes |
+//!
+//! Invariant: a test passes every row that its conjunct does. It may pass more, since the filter still runs.
 
 use arrow::array::StringViewArray;
 use arrow::datatypes::{DataType, Schema};
@@ -11,7 +20,7 @@ use datafusion::scalar::ScalarValue;
 use super::like::Words;
 use super::{Expr, column_of, whole_number};
 
-/// `condition` has no shortcuts in it.
+/// `condition` has no fast paths in it.
 pub(super) fn of(condition: &Expr, schema: &Schema) -> Vec<RuntimeFilter> {
     let runtime_filter = |part| among(part, schema).or_else(|| on_text(part, schema));
     split_conjunction(condition).into_iter().filter_map(runtime_filter).collect()

@@ -1,0 +1,41 @@
+//! Decoded fragment plans. Decoding costs more than a small run does.
+//!
+//! A dashboard repeats its query with other dates and keys. Those end up in the ranges of its scans, which
+//! are outside the fragment plan, so the plan is the same each time.
+
+use std::sync::Arc;
+
+use berth_exec::FragmentPlan;
+use berth_types::{Error, Program, Result};
+use bytes::Bytes;
+use quick_cache::sync::Cache;
+
+const PLANS_MAX: usize = 512;
+/// Larger ones carry their data with them, as `VALUES` does, and are not seen twice.
+const PLAN_BYTES_MAX: usize = 64 << 10;
+
+pub struct Prepared {
+    pub program: Program,
+    pub plan: Arc<FragmentPlan>,
+}
+
+/// Keyed by the whole encoding, so that no collision can run the wrong plan.
+pub struct PlanCache(Cache<Bytes, Arc<FragmentPlan>>);
+
+impl PlanCache {
+    pub fn new() -> PlanCache {
+        PlanCache(Cache::new(PLANS_MAX))
+    }
+
+    pub fn prepare(&self, encoded_program: &[u8]) -> Result<Prepared> {
+        let program: Program = postcard::from_bytes(encoded_program).map_err(Error::internal)?;
+        if let Some(plan) = self.0.get(&program.plan) {
+            return Ok(Prepared { program, plan });
+        }
+        let plan = Arc::new(FragmentPlan::decode(&program.plan)?);
+        if program.plan.len() <= PLAN_BYTES_MAX {
+            self.0.insert(program.plan.clone(), plan.clone());
+        }
+        Ok(Prepared { program, plan })
+    }
+}
