@@ -21,13 +21,13 @@ ROWS, KEYS = 60_000, 6
 SLOW_JOIN = "SELECT count(*) FROM pairs a JOIN pairs b ON a.k = b.k AND (a.n + b.n) % 2 = 0"
 SLOW_JOINS = {
     "relay": (SLOW_JOIN.replace("a.k = b.k", "a.other = b.other"), "shuffle", "role = 'relay'"),
-    "piece": (SLOW_JOIN, "colocated", "skew_splits > 0 AND state = 'running'"),
+    "skew split": (SLOW_JOIN, "colocated", "skew_splits > 0 AND state = 'running'"),
 }
 
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP], ids=lambda how: how.name)
 @pytest.mark.parametrize("victim", SLOW_JOINS)
-def test_a_query_outlives_its_relay_or_the_holder_of_a_piece(start_cluster, victim, how):
+def test_a_query_outlives_its_relay_or_the_worker_of_a_skew_split(start_cluster, victim, how):
     cluster = start_cluster(workers=6, flags=["--worker-set", "threads=1"])
     cluster.sql("CREATE TABLE pairs (k BIGINT, other BIGINT, n BIGINT) WITH (buckets = 12)")
     cluster.sql(
@@ -47,7 +47,7 @@ def test_a_query_outlives_its_relay_or_the_holder_of_a_piece(start_cluster, vict
 
 
 @pytest.mark.parametrize("stage", ["f0", "f2"], ids=["finding matches", "pairing"])
-def test_an_outer_join_to_a_hot_key_outlives_the_holder_of_a_piece(start_cluster, stage):
+def test_an_outer_join_to_a_hot_key_outlives_the_worker_of_a_skew_split(start_cluster, stage):
     cluster = start_cluster(workers=6, flags=["--worker-set", "threads=1"])
     for table, rows in [("few", 10_000), ("many", 40_000)]:
         cluster.sql(f"CREATE TABLE {table} (k BIGINT, n BIGINT) WITH (buckets = 12, colocate_with = 'keys')")

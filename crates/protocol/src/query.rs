@@ -79,7 +79,7 @@ pub struct Source {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Report {
     pub outcome: Result<Done, Failure>,
-    pub load: Load,
+    pub load: WorkerLoad,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -125,7 +125,7 @@ pub enum Failure {
 
 /// How busy a worker is. It rides on every reply, and brings in what one coordinator cannot see for itself.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Load {
+pub struct WorkerLoad {
     /// The estimated cost of what other coordinators have running here.
     pub others_us: u64,
     /// Time spent with work to do, over the CPU time that it got.
@@ -185,7 +185,7 @@ pub struct Renew {
     /// Ascending.
     pub live: Vec<u64>,
 }
-call!(5, Control, Renew => Load);
+call!(5, Control, Renew => WorkerLoad);
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Failure {

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use berth_protocol::query::{Load, Renew};
+use berth_protocol::query::{Renew, WorkerLoad};
 use berth_scheduler::load::{LoadTracker, Membership};
 use berth_scheduler::placement::{Policy, ReadReplicas, Solution, Unplaceable};
 use berth_scheduler::supervisor::{Cluster, HedgeReason, PlacementRequest};
@@ -80,7 +80,7 @@ impl Fleet {
     }
 
     /// The outcome of a renewal. One that nobody waits for any more is dropped, as the RPC layer would.
-    pub fn renewed(&mut self, worker: WorkerId, load: Option<Load>, network: &Network) {
+    pub fn renewed(&mut self, worker: WorkerId, load: Option<WorkerLoad>, network: &Network) {
         let Renewal::SentAt(sent) = self.renewals[worker.index()] else { return };
         self.renewals[worker.index()] =
             Renewal::DueAt(sent + if load.is_some() { RENEW_EVERY } else { RETRY_EVERY });

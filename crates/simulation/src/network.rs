@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use berth_protocol::coordinators::InFlight;
-use berth_protocol::query::{Failure, Load, OutputStats, Renew};
+use berth_protocol::query::{Failure, OutputStats, Renew, WorkerLoad};
 use berth_scheduler::supervisor::Order;
 use berth_types::{Assignment, AttemptId, QueryId, SplitBy, WorkerId, Zone};
 use rand::prelude::*;
@@ -32,7 +32,7 @@ pub enum Message {
         attempt: AttemptId,
         outcome: Result<(OutputStats, Vec<Row>), Failure>,
         /// None if the call has failed.
-        load: Option<Load>,
+        load: Option<WorkerLoad>,
     },
     Fetch {
         read: Read,
@@ -48,7 +48,7 @@ pub enum Message {
     },
     Release(QueryId),
     Renew(Renew),
-    Renewed(WorkerId, Option<Load>),
+    Renewed(WorkerId, Option<WorkerLoad>),
     InFlight(InFlight),
     // A node sends the rest to itself.
     Tick,

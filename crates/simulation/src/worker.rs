@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use berth_protocol::query::{Failure, Load, OutputStats};
+use berth_protocol::query::{Failure, OutputStats, WorkerLoad};
 use berth_scheduler::lease::Leases;
 use berth_scheduler::supervisor::{Order, Role};
 use berth_types::{AttemptId, Code, Input, QueryId, SplitBy, WorkerId};
@@ -111,10 +111,10 @@ impl Worker {
         if network.has(self.node(), |harm| harm == FaultKind::Slow) { 10.0 } else { 1.0 }
     }
 
-    fn load(&self, asker: Node, network: &Network) -> Load {
+    fn load(&self, asker: Node, network: &Network) -> WorkerLoad {
         let running = self.leases.iter().flat_map(|(_, holdings)| holdings.running.values());
         let others = running.filter(|attempt| attempt.coordinator != asker);
-        Load {
+        WorkerLoad {
             others_us: others.map(|attempt| attempt.order.task.cost_us).sum(),
             slowdown: self.slowdown(network),
             is_draining: false,

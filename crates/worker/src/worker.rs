@@ -7,7 +7,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use berth_exec::Memory;
-use berth_protocol::query::{Abort, Done, Failure, Fetch, Load, Page, Release, Renew, Report, Run, Usage};
+use berth_protocol::query::{
+    Abort, Done, Failure, Fetch, Page, Release, Renew, Report, Run, Usage, WorkerLoad,
+};
 use berth_replication::Replicas;
 use berth_rpc::{Network, Router, Server};
 use berth_scheduler::tuning::lease::RENEW_EVERY;
@@ -263,9 +265,9 @@ impl Worker {
         Failure::Worker(Code::Unavailable.error(format!("{} {why}", self.resources.name)))
     }
 
-    fn load(&self, asker: Incarnation) -> Load {
+    fn load(&self, asker: Incarnation) -> WorkerLoad {
         let others_us = self.listing.backlog_of_others_us(asker);
-        Load {
+        WorkerLoad {
             others_us,
             slowdown: self.resources.cpu.slowdown(),
             is_draining: self.is_draining.load(Relaxed),

@@ -17,7 +17,7 @@ mod speed_factors;
 
 use std::time::Duration;
 
-use berth_protocol::query::Load;
+use berth_protocol::query::WorkerLoad;
 use berth_types::{WorkerId, Zone};
 
 use self::failure_detector::FailureDetector;
@@ -54,7 +54,7 @@ struct WorkerState {
     intended_us: u64,
     /// All that this coordinator has given the worker, fading with age.
     recent_us: f32,
-    observed: Load,
+    observed: WorkerLoad,
     /// Whether `observed` has come in since the last tick.
     is_fresh: bool,
     /// The whole backlog at the last renewal, which is all that the least-loaded baseline may know.
@@ -110,7 +110,7 @@ impl LoadTracker {
     }
 
     /// Takes the outcome of a call to the worker: the load in its reply, or None if there was no reply.
-    pub fn observe(&mut self, worker: WorkerId, load: Option<Load>) {
+    pub fn observe(&mut self, worker: WorkerId, load: Option<WorkerLoad>) {
         self.update(worker, |state| {
             state.is_unreachable = load.is_none();
             state.is_fresh = load.is_some();
@@ -118,7 +118,7 @@ impl LoadTracker {
         });
     }
 
-    pub fn observe_renewal(&mut self, now: Duration, worker: WorkerId, load: Option<Load>) {
+    pub fn observe_renewal(&mut self, now: Duration, worker: WorkerId, load: Option<WorkerLoad>) {
         self.observe(worker, load);
         let state = &mut self.workers[worker.index()];
         state.reported_us = state.intended_us + state.observed.others_us;
@@ -258,7 +258,7 @@ impl WorkerState {
             membership,
             intended_us: 0,
             recent_us: 0.0,
-            observed: Load { others_us: 0, slowdown: 1.0, is_draining: false, has_failed_disk: false },
+            observed: WorkerLoad { others_us: 0, slowdown: 1.0, is_draining: false, has_failed_disk: false },
             is_fresh: false,
             reported_us: 0,
             is_unreachable: false,
