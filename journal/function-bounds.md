@@ -19,7 +19,7 @@ Only the last was built.
 
 ## How it works
 
-[`engine/src/bounds`](../crates/exec/src/bounds/mod.rs) sorts functions into under twenty kinds, each with a formula for bytes and steps.
+[`sql/src/bounds`](../crates/sql/src/bounds/mod.rs) sorts functions into under twenty kinds, each with a formula for bytes and steps.
 The formulas are pessimistic. That is affordable because a batch that could cost too much is halved, down to one row, and only
 what a part really gave stays charged. The cancel is looked at between parts.
 
