@@ -8,18 +8,26 @@ python3 tests/audit doctor RECORD         falsifies the record in several ways, 
 """
 
 import argparse
+import resource
 import signal
 import sys
 import time
 
+import aimed
+import disks
+import hostile
 import schedule
 import verdict
 from clients import Clients, Record
 from doctoring import DOCTORED
 from host import Host
 
+SCHEDULES = [schedule.run, schedule.storm, aimed.together, aimed.catalog, hostile.hostile, hostile.hostile_alone]
+SCHEDULES = {each.__name__: each for each in [*SCHEDULES, disks.snapshots, disks.failing, disks.unreadable]}
+
 
 def host(options):
+    resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     record = Record(options.record)
     cluster = Host(options.where[0], record, options.seed)
     clients = Clients(cluster.urls, record, options.seed)
@@ -28,7 +36,10 @@ def host(options):
     if options.upgrade_to:
         time.sleep(60)
         cluster.upgrade(options.upgrade_to)
-    (schedule.storm if options.storm else schedule.run)(cluster, clients, options.rounds)
+    try:
+        SCHEDULES[options.schedule](cluster, clients, options.rounds)
+    except TimeoutError as error:
+        record.begin("mishap", what=str(error))
     time.sleep(5)
     clients.finish()
     return check(options)
@@ -72,7 +83,7 @@ parser.add_argument("record")
 parser.add_argument("where", nargs="*")
 for flag, default in [("--writers", 3), ("--readers", 6), ("--rounds", 1), ("--seed", 1)]:
     parser.add_argument(flag, type=int, default=default)
-parser.add_argument("--storm", action="store_true", help="many faults of workers, in place of one of each kind")
+parser.add_argument("--schedule", choices=SCHEDULES, default="run", help="by default, one fault of each kind")
 parser.add_argument("--upgrade-to", metavar="BINARY", help="the build that takes over the disks after a minute")
 arguments = parser.parse_args()
 sys.exit(0 if commands[arguments.command](arguments) else 1)

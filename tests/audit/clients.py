@@ -12,8 +12,10 @@ from urllib.parse import urlsplit
 
 import psycopg
 
+import zones
 from apiaries import LEASES, TABLES, rows_of
 from questions import LATE, LISTING, LONG_LISTING, STATEMENTS, late
+from refreshing import Refresher
 from remaking import Remaker
 
 TIMEOUT_S = 20
@@ -87,14 +89,19 @@ class Clients:
         self.threads = []
         self.turns = []
         self.remaker = Remaker(record, add)
+        self.refresher = Refresher(record, add)
 
     def start(self, writers, readers):
         with connect(self.urls[0]) as db:
             for table, (columns, options) in TABLES.items():
                 db.execute(f"CREATE TABLE {table} ({columns}) WITH ({options})")
             add(db, "leases", LEASES, by_copy=False)
-        self.turns = [threading.Lock() for _ in range(writers)]
-        steps = [functools.partial(self.write_in_turn, turn) for turn in self.turns] + [self.read] * readers
+            zones.create(db, add)
+            self.refresher.create(db, random.Random(self.seed))
+        writing = [self.write_in_turn] * writers + [self.refresh_in_turn] * 2
+        self.turns = [threading.Lock() for _ in writing]
+        steps = [functools.partial(step, turn) for step, turn in zip(writing, self.turns)] + [self.read] * readers
+        steps += [self.refresher.glance, self.refresher.glance, functools.partial(zones.ask, self.record)]
         steps += [self.read_late, self.read_slowly, self.remaker.change, self.remaker.read, self.read_remade_late]
         for n, step in enumerate(steps):
             draw = random.Random(f"{self.seed}/{n}")
@@ -108,17 +115,21 @@ class Clients:
                 held.enter_context(turn)
             yield
 
-    def finish(self):
-        """Stops the load, and asks every question of every coordinator once more."""
+    def halt(self):
         self.stop.set()
         deadline = time.time() + SLOW_TIMEOUT_S
         for thread in self.threads:
             thread.join(max(0, deadline - time.time()))
+
+    def finish(self):
+        """Stops the load, and asks every question of every coordinator once more."""
+        self.halt()
         for url in self.urls:
             with connect(url) as db:
                 for name in STATEMENTS:
                     self.ask(db, name, final=True)
                 self.remaker.ask(db)
+                self.refresher.glance(db)
 
     def sessions(self, step, draw):
         while not self.stop.is_set():
@@ -194,6 +205,11 @@ class Clients:
         time.sleep(draw.uniform(0, 0.1))
         with turn:
             return self.write(db, draw, rolls_back=draw.random() < 0.05)
+
+    def refresh_in_turn(self, turn, db, draw):
+        time.sleep(draw.uniform(0, 0.4))
+        with turn:
+            self.refresher.refresh(db, draw)
 
     def write(self, db, draw, rolls_back):
         batch = next(self.batches)

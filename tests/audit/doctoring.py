@@ -92,7 +92,39 @@ def look_up(**outcome):
     return lambda record: record["lookup"].append({"sql": "a lookup", "count": 4, **outcome})
 
 
+def glance(falsify_rows):
+    def falsify(record):
+        first, *_, last = (glance for glance in record["glance"] if "rows" in glance)
+        last["rows"] = falsify_rows(first["rows"], last["rows"])
+
+    return falsify
+
+
+def part_of(rows, *parts):
+    return [row for row in rows if row[0] in parts]
+
+
+def time_out_a_visible_refresh(record):
+    next(each for each in record["refresh"] if each.get("outcome") == "COMMIT").update(outcome=None, error="57014")
+
+
+def ignore_the_zone(record):
+    next(each for each in record["zoned"] if "rows" in each and each["zone"] == "UTC")["zone"] = "Europe/Oslo"
+
+
+def outlast_a_timeout(record):
+    commit = verdict.confirmed(record)[0]
+    commit["commit_sent"] = commit["ended"] - 31
+
+
 DOCTORED = [
+    (glance(lambda old, _: old), verdict.transactional_ddl),
+    (glance(lambda _, new: part_of(new, "version", "lids")), verdict.transactional_ddl),
+    (glance(lambda old, new: part_of(old, "frames", "lids") + part_of(new, "version")), verdict.transactional_ddl),
+    (time_out_a_visible_refresh, verdict.transactional_ddl),
+    (ignore_the_zone, verdict.time_zones),
+    (outlast_a_timeout, verdict.commits_obey_timeouts),
+    (lambda record: record["size"].append({"what": "a worker", "bytes": 2, "limit_bytes": 1}), verdict.bounded),
     (see(lambda dropped, _: dropped), verdict.remade_table),
     (see(lambda dropped, present: dropped + present), verdict.remade_table),
     (see(lambda *_: "absent"), verdict.remade_table),

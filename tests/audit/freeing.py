@@ -53,10 +53,11 @@ def running(url, mark, workers):
 
 
 @contextlib.contextmanager
-def left_running(record, url, workers, sql=ENDLESS):
+def left_running(record, url, workers, sql=ENDLESS, timeout_s=300):
     """Sends a query and reads nothing of the reply. Gives its id."""
     mark = f"q{uuid.uuid4().hex}"
     with contextlib.closing(connect(url)) as db:
+        db.execute(f"SET statement_timeout = '{timeout_s}s'")
         db.pgconn.send_query(sql.replace("mark", mark).encode())
         query = running(url, mark, workers)
         if query is None:

@@ -10,6 +10,7 @@ import signal
 import subprocess
 import time
 import urllib.request
+import uuid
 from pathlib import Path
 
 from clients import connect
@@ -17,10 +18,16 @@ from clients import connect
 DRAIN_S = 65
 
 
+def is_healthy(node):
+    with contextlib.suppress(OSError), urllib.request.urlopen(node["http"] + "/healthz", timeout=2):
+        return True
+    return False
+
+
 def wait_until_healthy(node):
     deadline = time.time() + 120
     while time.time() < deadline:
-        with contextlib.suppress(OSError), urllib.request.urlopen(node["http"] + "/healthz", timeout=2):
+        if is_healthy(node):
             return
         time.sleep(0.2)
     raise TimeoutError(f"{node['name']} did not come back")
@@ -133,8 +140,8 @@ class Host:
                 path.write_bytes(content)
 
     @contextlib.contextmanager
-    def timed(self, what, limit_s):
-        event = self.record.begin("timed", what=what, limit_s=limit_s)
+    def timed(self, what, limit_s, **fields):
+        event = self.record.begin("timed", what=what, limit_s=limit_s, **fields)
         yield
         self.record.end(event)
 
@@ -145,7 +152,7 @@ class Host:
         outside = ", ".join(node["host"] for node in self.nodes if node not in nodes)
         pairs = [(inside, outside), (outside, inside)] if both_ways else [(inside, outside)]
         rules = "".join(f"ip saddr {{ {source} }} ip daddr {{ {target} }} drop; " for source, target in pairs)
-        table = f"table ip audit{os.getpid()}"
+        table = f"table ip audit{uuid.uuid4().hex}"
         subprocess.run(["nft", f"{table} {{ chain in {{ type filter hook input priority 0; {rules}}}; }}"], check=True)
         try:
             yield
@@ -162,15 +169,16 @@ class Host:
         time.sleep(1)
         self.record.end(event)
 
+    def harm(self, how, nodes):
+        if how == "pause":
+            return self.paused(nodes)
+        if how.startswith("cut"):
+            return self.cut_off(nodes, both_ways=how == "cut off")
+        return self.killed(nodes, how)
+
     @contextlib.contextmanager
     def fault(self, how, nodes, **fields):
-        if how == "pause":
-            harm = self.paused(nodes)
-        elif how.startswith("cut"):
-            harm = self.cut_off(nodes, both_ways=how == "cut off")
-        else:
-            harm = self.killed(nodes, how)
-        with self.noted(how, nodes, **fields), harm:
+        with self.noted(how, nodes, **fields), self.harm(how, nodes):
             yield
 
     def hold(self, how, nodes, **fields):

@@ -14,7 +14,7 @@ from freeing import left_running, probe, stop_reading
 from host import ends_within, metric, start
 
 SETTLE_S = 150  # replace-after's minute, and the copying
-REPLICATED = ("keepers", "forecasts", "combs")  # the last only at times
+REPLICATED = ("keepers", "forecasts", "combs", "frames")  # the last two only at times
 DRAIN_TIMEOUT_S = {"worker": 20, "coordinator": 60}
 
 

@@ -8,11 +8,14 @@ from collections import Counter, defaultdict
 from clients import LONGEST_WAIT_S, TIMEOUT_S
 from questions import TOP, version_of
 from reference import Reference
+from refreshing import CONFLICTS, standing
 from remaking import ABSENT
+from zones import by_day
 
 DOCUMENTED = {"query": {"53000", "57014", "57P01", "58000", "lost"}}
 DOCUMENTED["commit"] = DOCUMENTED["query"] | {"40003"}
 DOCUMENTED |= {"look": DOCUMENTED["query"], "change": DOCUMENTED["commit"]}
+DOCUMENTED |= {"glance": DOCUMENTED["query"], "zoned": DOCUMENTED["query"], "refresh": DOCUMENTED["commit"]}
 FREED_WITHIN_S = 10
 COORDINATOR_DRAIN_S = 60
 PLANNED = {"SIGTERM", "add", "drain"}
@@ -111,6 +114,46 @@ def remade_table(record):
                 yield f"look {look['id']} saw {look['saw']}, and none of {possible[:3]}"
 
 
+def transactional_ddl(record):
+    """Refreshes keep the promises of all commits, and the tables that stand are those of the last one, whole."""
+    history = {"commit": record["refresh"], "query": record["glance"]}
+    for promise in [one_order, freshness, nothing_uncommitted]:
+        yield from promise(history)
+    at, candidates = 0, []
+    for glance, version in sorted(answers(history), key=lambda answer: answer[1].bit_count()):
+        if version != at:
+            at, candidates = version, [standing(refresh) for refresh in batches_in(version & ~at)]
+        if (tables := sorted(row for row in glance["rows"] if row[0] != "version")) in candidates:
+            candidates = [tables]
+        else:
+            yield f"glance {glance['id']} saw {tables}, and none of {candidates[:3]}"
+
+
+def time_zones(record):
+    for event in record["zoned"]:
+        if "rows" in event and event["rows"] != by_day(event["zone"]):
+            yield f"in {event['zone']}: {[row for row in event['rows'] if row not in by_day(event['zone'])][:3]}"
+
+
+def commits_obey_timeouts(record):
+    """Only a commit that is on its way to a failed catalog, or whose coordinator has failed, may take longer."""
+    for kind in ["commit", "refresh"]:
+        for event, met in faults_met(record, kind):
+            if "commit_sent" in event and all(role == "worker" for fault in met for role, _ in fault["nodes"]):
+                limit_s = FREED_WITHIN_S + (0 if event.get("ending") == "timeout" else TIMEOUT_S)
+                if event.get("ended", float("inf")) - event["commit_sent"] > limit_s:
+                    yield f"{kind} {event['id']} took over {limit_s} s"
+
+
+def bounded(record):
+    for event in record["size"]:
+        if event["bytes"] > event["limit_bytes"]:
+            yield f"{event['what']} held {event['bytes'] / 2**20:.0f} MiB during {event.get('during', 'the run')}"
+    for event in record["insult"]:
+        if event.get("error") in ("lost", "None", "XX000", "58000"):
+            yield f"{event['sql']}: {event['error']} {event['message']}"
+
+
 def statements(record):
     return [event for kind in DOCUMENTED for event in record[kind]]
 
@@ -118,9 +161,10 @@ def statements(record):
 def documented_errors(record):
     for event in statements(record):
         early = event.get("error") == "57014" and event["ended"] - event["began"] < event.get("timeout_s", TIMEOUT_S)
-        if failed(event) and (early or event["error"] not in DOCUMENTED[event["kind"]]):
+        full = event.get("error") == "53100" and any(fault["how"] == "small quota" for fault in during(record, event))
+        if failed(event) and not full and (early or event["error"] not in DOCUMENTED[event["kind"]]):
             yield f"{event['kind']} {event['id']}: {event['error']} {event['message']}"
-    for commit in record["commit"]:
+    for commit in record["commit"] + record["refresh"]:
         if "commit_sent" in commit and commit.get("outcome", "COMMIT") != "COMMIT":
             yield f"commit {commit['id']} met no error, but ended in {commit['outcome']}"
 
@@ -146,9 +190,9 @@ def freed(record):
 
 
 def within_limits(record):
-    for event in record["timed"]:
+    for event in record["timed"] + record["insult"]:
         if event.get("ended", float("inf")) - event["began"] > event["limit_s"]:
-            yield f"{event['what']} took over {event['limit_s']} s"
+            yield f"{event.get('what') or event['sql']} took over {event['limit_s']} s"
 
 
 def recovered(record):
@@ -158,14 +202,23 @@ def recovered(record):
     yield from (f"final query {query['id']}: {query.get('message')}" for query in final if "rows" not in query)
 
 
+def during(record, event):
+    ended = event.get("ended", float("inf"))
+    return [f for f in record["fault"] if f["began"] < ended and event["began"] < f.get("ended", ended)]
+
+
 def faults_met(record, kind):
     """Each statement with the faults of its time, if the record has the faults in it."""
     for event in record[kind] if record["fault"] else []:
-        ended = event.get("ended", float("inf"))
-        yield event, [f for f in record["fault"] if f["began"] < ended and event["began"] < f.get("ended", ended)]
+        yield event, during(record, event)
 
 
 def failed(event):
+    """An error that the client asked for, or the loss of a race between two refreshes, is no failure."""
+    if event["kind"] == "refresh":
+        hasty = "commit_sent" in event and event["ending"] in ("timeout", "cancel")
+        if event.get("error") in CONFLICTS or hasty and event.get("error") == "57014":
+            return False
     return "error" in event and not (event["error"] == "53200" and "memory" in event)
 
 
@@ -232,6 +285,10 @@ PROMISES = [
     freshness,
     nothing_uncommitted,
     remade_table,
+    transactional_ddl,
+    time_zones,
+    commits_obey_timeouts,
+    bounded,
     documented_errors,
     no_endless_wait,
     freed,
@@ -259,4 +316,8 @@ def figures(record):
     yield f"lookups beside a lost bucket: {dict(Counter(e.get('error', 'answered') for e in record['lookup']))}"
     yield f"versions seen: {len({version for _, version in answers(record)})}, faults: {len(record['fault'])}"
     yield from (f"freed after {e['how']}: {max(e['seconds']):.1f} s" for e in record["freeing"] if "seconds" in e)
-    yield from (f"{e['what']}: {e['ended'] - e['began']:.1f} s" for e in record["timed"] if "ended" in e)
+    timed = [(e["ended"] - e["began"], e) for e in record["timed"] if "ended" in e]
+    yield from (f"{e['what']}: {seconds:.1f} s" for seconds, e in timed if seconds > 2 or not e.get("routine"))
+    yield f"insults: {dict(Counter(e.get('error', 'answered') for e in record['insult']))}"
+    for what in sorted({e["what"] for e in record["size"]}):
+        yield f"{what} held up to {max(e['bytes'] for e in record['size'] if e['what'] == what) / 2**20:.0f} MiB"
