@@ -31,11 +31,12 @@ def host(options):
     record = Record(options.record)
     cluster = Host(options.where[0], record, options.seed)
     clients = Clients(cluster.urls, record, options.seed)
+    clients.create()
+    if options.upgrade_to:
+        clients.fill(1000)
+        cluster.upgrade(options.upgrade_to)
     clients.start(options.writers, options.readers)
     time.sleep(5)
-    if options.upgrade_to:
-        time.sleep(60)
-        cluster.upgrade(options.upgrade_to)
     try:
         SCHEDULES[options.schedule](cluster, clients, options.rounds)
     except TimeoutError as error:
@@ -48,6 +49,7 @@ def host(options):
 def record(options):
     clients = Clients(options.where, Record(options.record), options.seed)
     signal.signal(signal.SIGTERM, lambda *_: clients.stop.set())
+    clients.create()
     clients.start(options.writers, options.readers)
     while not clients.stop.is_set():
         time.sleep(0.2)
@@ -84,6 +86,6 @@ parser.add_argument("where", nargs="*")
 for flag, default in [("--writers", 3), ("--readers", 6), ("--rounds", 1), ("--seed", 1)]:
     parser.add_argument(flag, type=int, default=default)
 parser.add_argument("--schedule", choices=SCHEDULES, default="run", help="by default, one fault of each kind")
-parser.add_argument("--upgrade-to", metavar="BINARY", help="the build that takes over the disks after a minute")
+parser.add_argument("--upgrade-to", metavar="BINARY", help="the build that takes over the disks after 1,000 commits")
 arguments = parser.parse_args()
 sys.exit(0 if commands[arguments.command](arguments) else 1)

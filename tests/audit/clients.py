@@ -91,11 +91,20 @@ class Clients:
         self.remaker = Remaker(record, add)
         self.refresher = Refresher(record, add)
 
-    def start(self, writers, readers):
+    def create(self):
         with connect(self.urls[0]) as db:
             for table, (columns, options) in TABLES.items():
                 db.execute(f"CREATE TABLE {table} ({columns}) WITH ({options})")
             add(db, "leases", LEASES, by_copy=False)
+
+    def fill(self, batches):
+        """With nothing that an older build may lack."""
+        with connect(self.urls[0]) as db:
+            for batch in range(batches):
+                self.write(db, random.Random(batch), rolls_back=False)
+
+    def start(self, writers, readers):
+        with connect(self.urls[0]) as db:
             zones.create(db, add)
             self.refresher.create(db, random.Random(self.seed))
         writing = [self.write_in_turn] * writers + [self.refresh_in_turn] * 2

@@ -117,7 +117,14 @@ def outlast_a_timeout(record):
     commit["commit_sent"] = commit["ended"] - 31
 
 
+def blame_deaths_that_never_were(record):
+    query = next(query for query in record["query"] if query["name"].endswith("/late"))
+    query.update(error="58000", message="two workers died")
+    record["fault"] = [{"how": "kill", "nodes": [["worker", "another"]], "began": query["began"]}]
+
+
 DOCTORED = [
+    (blame_deaths_that_never_were, verdict.old_versions_stay_readable),
     (glance(lambda old, _: old), verdict.transactional_ddl),
     (glance(lambda _, new: part_of(new, "version", "lids")), verdict.transactional_ddl),
     (glance(lambda old, new: part_of(old, "frames", "lids") + part_of(new, "version")), verdict.transactional_ddl),

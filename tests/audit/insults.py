@@ -55,6 +55,7 @@ WINDOWS = [
     "ntile(2000000000) OVER (ORDER BY repeat(body, 300))",
 ]
 LONG = "(SELECT repeat(max(body), 900000) AS long FROM logs)"
+WIDE = "(SELECT id, repeat(body, 100) AS b FROM logs OFFSET 0) w"
 INSULTS = [
     *(f"SELECT {outputs} FROM logs" for outputs in ON_ROWS),
     *(f"SELECT max(length(CAST(w AS TEXT))) FROM (SELECT {window} AS w FROM logs) t" for window in WINDOWS),
@@ -73,6 +74,23 @@ INSULTS = [
     "WITH RECURSIVE r(n) AS (SELECT 1::bigint UNION SELECT n + 1 FROM r) SELECT count(*) FROM r",
     "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r, (VALUES (1), (2)) v) SELECT count(*) FROM r",
     "WITH RECURSIVE r(a) AS (SELECT ARRAY[1] UNION ALL SELECT a || a FROM r) SELECT max(cardinality(a)) FROM r",
+    # Small steps, of which one batch takes very many.
+    f"SELECT count(*) FROM logs GROUP BY CUBE ({each('id + {n}', 12)}) ORDER BY 1 LIMIT 1",
+    f"SELECT count(*) FROM logs GROUP BY ROLLUP ({each('body || {n}', 300)}) ORDER BY 1 LIMIT 1",
+    f"SELECT max(repeat(body, 30)) FROM logs GROUP BY id, CUBE ({each('id % ({n} + 1)', 11)}) ORDER BY 1 LIMIT 1",
+    f"SELECT {each('max(b) FILTER (WHERE id > {n})', 400)} FROM {WIDE} GROUP BY id ORDER BY 1 LIMIT 1",
+    f"SELECT {each('array_agg(b) FILTER (WHERE id > {n})', 400)} FROM {WIDE} GROUP BY id % 9 ORDER BY 1 LIMIT 1",
+    f"SELECT {each('approx_distinct(id + {n})', 100)} FROM logs GROUP BY id ORDER BY 1 LIMIT 1",
+    f"SELECT {each('approx_percentile_cont(id + {n}, 0.5, 1000)', 300)} FROM logs GROUP BY id ORDER BY 1 LIMIT 1",
+    f"SELECT {each('b AS b{n}', 1000)} FROM {WIDE} ORDER BY id OFFSET 399999",
+    f"SELECT DISTINCT {each('b AS b{n}', 1000)} FROM {WIDE} OFFSET 399999",
+    f"SELECT {each('lag(b, {n}) OVER (ORDER BY id)', 500)} FROM {WIDE} OFFSET 399999",
+    f"SELECT {each('max(b) OVER (PARTITION BY id % 9 ORDER BY id ROWS {n} PRECEDING)', 300)} FROM {WIDE} OFFSET 399999",
+    f"SELECT max(md5(b || i)) FROM (SELECT b, unnest(ARRAY[{each('{n}', 5000)}]) AS i FROM {WIDE}) u",
+    f"SELECT count(DISTINCT b) FROM {WIDE} JOIN generate_series(1, 90000) g(i) ON i % 2 = id % 2 AND b > i::text",
+    f"SELECT count(*) FROM {WIDE} WHERE {each('md5(b || {n}) = $$x$$', 2000, ' OR ')}",
+    f"SELECT array_agg(b) FROM {WIDE} GROUP BY id % 2",
+    f"SELECT max(length(b)) FROM (SELECT DISTINCT ON (id % 99999) b FROM {WIDE} ORDER BY id % 99999, b) d",
     # Planning, and the folding of constants.
     "SELECT levenshtein(repeat('a', 1000000), repeat('b', 1000000))",
     "SELECT " + each("levenshtein(repeat('a', 30000), repeat('b', 30000 - {n}))", 200, " + "),
@@ -80,7 +98,7 @@ INSULTS = [
     "SELECT 'a' ~ repeat('(a{255}){255}', 3000)",
     f"SELECT {each('(SELECT n FROM flights u WHERE u.n > o.n + {n} ORDER BY n LIMIT 1)', 50)} FROM flights o",
     f"SELECT {nested('coalesce({}, id + {n})', 'nullif(id, 1)', 40)} FROM logs LIMIT 1",
-    f"SELECT {nested('({} BETWEEN false AND id > {n})', 'id > 0', 40)} FROM logs LIMIT 1",
+    f"SELECT {nested('({} BETWEEN false AND (id > {n}))', 'id > 0', 40)} FROM logs LIMIT 1",
     f"SELECT * FROM {nested('(SELECT body || body AS body FROM {} t{n})', 'logs', 40)} t LIMIT 1",
     f"SELECT {nested('ARRAY[{}]', 'id', 400)} FROM logs LIMIT 1",
     f"SELECT {nested('struct({})', 'id', 90)} FROM logs GROUP BY 1 LIMIT 1",

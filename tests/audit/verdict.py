@@ -18,6 +18,7 @@ DOCUMENTED |= {"look": DOCUMENTED["query"], "change": DOCUMENTED["commit"]}
 DOCUMENTED |= {"glance": DOCUMENTED["query"], "zoned": DOCUMENTED["query"], "refresh": DOCUMENTED["commit"]}
 FREED_WITHIN_S = 10
 COORDINATOR_DRAIN_S = 60
+DEATHS = {"kill", "SIGINT", "empty disk", "old disk", "damage", "lost for good"}
 PLANNED = {"SIGTERM", "add", "drain"}
 
 
@@ -234,7 +235,7 @@ def under_single_faults(record, kind):
 def availability(record):
     """One in a thousand may fail, of those that met a failed worker."""
     for kind in [*DOCUMENTED, "login"]:
-        events = list(under_single_faults(record, kind))
+        events = [(e, roles) for e, roles in under_single_faults(record, kind) if not met_two_deaths(record, e)]
         allowed = sum("worker" in roles for _, roles in events) / 1000
         failures = [(e, roles) for e, roles in events if failed(e) and (e["error"], roles) != ("40003", {"catalog"})]
         for event, roles in failures:
@@ -246,8 +247,16 @@ def old_versions_stay_readable(record):
     """Slow queries are too few to count among the thousands, so none may fail under single faults."""
     for kind in ["query", "look"]:
         for event, _ in under_single_faults(record, kind):
-            if "timeout_s" in event and failed(event) and not lost_its_rest(event):
+            if "timeout_s" in event and failed(event) and not (lost_its_rest(event) or met_two_deaths(record, event)):
                 yield f"{kind} {event['id']}: {event['error']} {event['message']}"
+
+
+def met_two_deaths(record, event):
+    """Such a query is given up, in case it is what kills them. The record must show both deaths."""
+    if event.get("error") != "58000" or "two workers died" not in event["message"]:
+        return False
+    met = during(record, event)
+    return sum(fault["nodes"][0][0] == "worker" and fault["how"] in DEATHS for fault in met) >= 2
 
 
 def lost_its_rest(event):
