@@ -22,7 +22,8 @@ from clients import Clients, Record
 from doctoring import DOCTORED
 from host import Host
 
-SCHEDULES = [schedule.run, schedule.storm, aimed.together, aimed.catalog, hostile.hostile, hostile.hostile_alone]
+SCHEDULES = [schedule.run, schedule.storm, aimed.together, aimed.damaged_member, aimed.catalog]
+SCHEDULES += [hostile.hostile, hostile.hostile_alone]
 SCHEDULES = {each.__name__: each for each in [*SCHEDULES, disks.snapshots, disks.failing, disks.unreadable]}
 
 

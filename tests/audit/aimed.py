@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from freeing import left_running
-from host import metric
+from host import ends_within, metric, start
 from schedule import addresses, caught_up
 
 OUTAGES = ["kill", "kill", "pause", "cut off", "cut one way", "SIGTERM"]
@@ -39,6 +39,21 @@ def together(host, _clients, rounds):
             list(pool.map(lambda arguments: strike(*arguments), strikes))
         time.sleep(2)
     host.hold("kill", host.nodes)
+
+
+def damaged_member(host, _clients, rounds):
+    """All members start together, so none has a quorum to compare with, and one has a damaged database."""
+    members = host.all("catalog")
+    for _ in range(12 * rounds):
+        [damaged] = host.pick("catalog")
+        with host.noted("all members start, one damaged", host.nodes):
+            with host.killed(members + host.draw.choice([[], host.all("coordinator")]), "kill"):
+                host.damage(damaged, one_in_bytes=host.draw.choice([20_000, 100_000, 400_000]))
+            time.sleep(8)
+            if ends_within(damaged, 0):
+                host.record.begin("stopped", what=damaged["name"])
+                start(damaged)
+        host.hold("kill", [damaged])
 
 
 def set_quota(host, quota):

@@ -115,7 +115,7 @@ class Host:
     @contextlib.contextmanager
     def killed(self, nodes, how):
         for node in nodes:
-            self.end(node, signal.Signals[how if how.startswith("SIG") else "SIGKILL"])
+            self.end(node, signal.Signals[how.partition(",")[0] if how.startswith("SIG") else "SIGKILL"])
         for node in nodes:
             if not ends_within(node, DRAIN_S):
                 raise TimeoutError(f"{node['name']} did not end")
@@ -131,11 +131,11 @@ class Host:
                 self.damage(node)
             start(node)
 
-    def damage(self, node):
+    def damage(self, node, one_in_bytes=50_000):
         """Flips bits in every file of a worker, or in an etcd member's database. With a bad log, etcd may stop."""
         for path in Path(node["data_dir"]).rglob("db" if node["role"] == "catalog" else "*"):
             if path.is_file() and (content := bytearray(path.read_bytes())):
-                for _ in range(1 + len(content) // 50_000):
+                for _ in range(1 + len(content) // one_in_bytes):
                     content[self.draw.randrange(len(content))] ^= 1 << self.draw.randrange(8)
                 path.write_bytes(content)
 

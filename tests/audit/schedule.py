@@ -103,10 +103,10 @@ def caught_up(host):
 
 
 def wipe_in_turn(host):
-    """Every worker loses its disk, as soon as the documents allow it."""
+    """Every worker loses its disk, as soon as the documents allow it. A stop is no death, so no query may give up."""
     for node in host.all("worker"):
         caught_up(host)
-        with host.fault("empty disk", [node]):
+        with host.fault("SIGTERM, then an empty disk", [node]):
             pass
 
 
