@@ -20,6 +20,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Cutting plans](cutting-plans.md): why the planner has a tree of its own beside DataFusion's.
 - [Subqueries](subqueries.md): which ones are hidden from DataFusion, and joined by us.
 - [Names](names.md): scopes that DataFusion lacks, and how a refusal knows whose fault it is.
+- [The dialect](dialect.md): one crate for PostgreSQL's SQL, and a test that tells when a workaround can go.
 - [Planner processes](planner-processes.md): why statements are planned where they can be killed.
 - [Join filters](join-filters.md): a broadcast set of keys, rather than a Bloom filter.
 - [Exporting plans](exporting-plans.md): why `EXPLAIN (FORMAT plan)` writes each fragment as SQL.

@@ -1,4 +1,4 @@
-//! Questions about a bound plan.
+//! Helpers that search and rewrite a logical plan.
 
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::DFSchema;

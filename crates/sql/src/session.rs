@@ -71,7 +71,7 @@ pub fn builder() -> SessionStateBuilder {
         .with_config(CONFIG.clone())
         .with_runtime_env(Arc::new(runtime(DiskManagerMode::Disabled).expect("it needs no resources")))
         .with_type_planner(type_planner())
-        .with_relation_planners(vec![Arc::new(dependencies::Forget)])
+        .with_relation_planners(vec![Arc::new(dependencies::DropDependencies)])
         .with_expr_planners(planners)
         .with_scalar_functions(functions::scalar_functions())
         .with_aggregate_functions(functions::aggregate_functions())

@@ -94,7 +94,7 @@ async fn plan(sql: &str) -> Result<(FragmentPlan, Vec<Vec<usize>>)> {
     let session = session();
     let mut statement = session.sql_to_statement(sql, &Dialect::PostgreSQL).map_err(error)?;
     if let Statement::Statement(statement) = &mut statement {
-        berth_sql::desugar::respell(statement);
+        berth_sql::desugar::desugar(statement);
     }
     let plan = session
         .statement_to_plan(statement)

@@ -60,7 +60,7 @@ impl Query {
         let session = session();
         let mut statement = session.sql_to_statement(sql, &Dialect::PostgreSQL).map_err(error)?;
         if let Statement::Statement(statement) = &mut statement {
-            berth_sql::desugar::respell(statement);
+            berth_sql::desugar::desugar(statement);
         }
         let plan = session
             .statement_to_plan(statement)

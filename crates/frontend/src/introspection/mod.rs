@@ -2,10 +2,8 @@
 //! able to look at a cluster that is overloaded. What they may see is gathered here, and DataFusion runs them in a
 //! planner process, where a cancel or a budget can stop them.
 
-mod emptiness;
 mod facts;
 mod functions;
-mod rewrite;
 mod run;
 mod tables;
 

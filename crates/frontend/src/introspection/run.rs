@@ -11,6 +11,7 @@ use berth_coordinator::Introspector;
 use berth_exec::{Memory, RunContext};
 use berth_planner::Description;
 use berth_sql::error;
+use berth_sql::pg_catalog;
 use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use datafusion::execution::SessionState;
@@ -22,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use tokio::runtime::Runtime;
 
 use super::facts::{Facts, Relation};
-use super::{rewrite, tables};
+use super::tables;
 use crate::settings::Settings;
 use crate::users::Login;
 
@@ -100,7 +101,7 @@ fn with_plan<T>(
     drop(input);
     let work = async |mut statement| {
         let state = tables::state(&facts).map_err(Error::internal)?;
-        rewrite::rewrite(&mut statement, &state)?;
+        pg_catalog::rewrite(&mut statement, &state, tables::CONTENTS)?;
         for table in state.resolve_table_references(&statement).map_err(error)? {
             tables::provide(&state, &table, &facts).await?;
         }
@@ -111,14 +112,14 @@ fn with_plan<T>(
         only_queries.verify_plan(&plan).map_err(error)?;
         then(state, plan).await
     };
-    berth_sql::parse::with_statement(&rewrite::with_plain_operators(sql), |statement| {
+    berth_sql::parse::with_statement(&pg_catalog::with_plain_operators(sql), |statement| {
         runtime.block_on(work(statement))
     })
 }
 
 fn with_plain_names(schema: &Schema) -> SchemaRef {
     let plain = |field: &Arc<Field>| {
-        Field::new(field.name().trim_end_matches(rewrite::REPEATED), field.data_type().clone(), true)
+        Field::new(field.name().trim_end_matches(pg_catalog::REPEATED), field.data_type().clone(), true)
     };
     Arc::new(Schema::new(schema.fields().iter().map(plain).collect::<Vec<_>>()))
 }

@@ -10,6 +10,7 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, SchemaRef};
 use berth_sql::parse::skim;
+use berth_sql::pg_catalog::Contents;
 use berth_types::{Error, Result};
 use datafusion::catalog::view::ViewTable;
 use datafusion::catalog::{
@@ -37,6 +38,9 @@ static VIEWS: LazyLock<HashMap<(&str, &str), &str>> = LazyLock::new(|| {
         .map(|statement| view(statement).expect("it is a view"))
         .collect()
 });
+
+pub const CONTENTS: Contents =
+    Contents { has_table: in_pg_catalog, is_always_empty, has_function: functions::exists };
 
 pub fn in_pg_catalog(name: &str) -> bool {
     VIEWS.contains_key(&("pg_catalog", name)) || PG_CATALOG_TABLES.contains(&name)

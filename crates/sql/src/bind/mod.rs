@@ -1,4 +1,8 @@
-//! From SQL text to DataFusion's optimised logical plan.
+//! Takes a syntax tree through every later stage, to an optimised logical plan. The crate's header draws them.
+//!
+//! To *bind* is to look up a statement's tables and functions, and give each expression a type. *The binder* is
+//! DataFusion's `SqlToRel`. A plan is *reusable* if planning computed nothing that the next run must compute again:
+//! `WHERE day = DATE '2024-01-01'` is, and `WHERE day = current_date` is not.
 
 mod parameters;
 mod provider;

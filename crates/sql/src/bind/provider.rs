@@ -1,4 +1,4 @@
-//! What DataFusion's SQL binder looks up: the catalog's tables, and the engine's functions.
+//! What DataFusion's binder looks up: the catalog's tables, and the session's functions.
 
 use std::cell::{Cell, RefCell};
 use std::sync::Arc;

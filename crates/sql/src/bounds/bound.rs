@@ -17,7 +17,7 @@ const SLOT: f64 = SLOT_BYTES as f64;
 const PATTERN_BYTES_MAX: usize = 1 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) enum Bound {
+pub(super) enum CostBound {
     /// It takes and gives only values of a fixed width, in a fixed time.
     Fixed,
     /// It reads each argument once or twice, and gives about as much.
@@ -71,64 +71,66 @@ pub(super) struct Arguments<'a> {
     pub rows: usize,
 }
 
-impl Bound {
+impl CostBound {
     pub fn cost(self, call: &Arguments) -> Result<Cost> {
         let (rows, width) = (call.rows as f64, call.values.len() as f64);
         let given =
             (0..call.values.len()).map(|at| call.total(at)).sum::<f64>() + rows * SLOT * (width + 1.0);
         let (bytes, steps) = match self {
-            Bound::Fixed | Bound::Linear => (0.0, 0.0),
-            Bound::Expands => (given * 48.0, given * 64.0),
-            Bound::Sorts => (given * 8.0, given * 64.0),
-            Bound::EachArgument => (call.total(0) * width * 2.0, given * width),
-            Bound::Searches => (call.total(1) * 16.0, call.total(0) * call.widest(1)),
-            Bound::Aligns => (given * 12.0, call.total(0) * call.widest(1) * 4.0),
-            Bound::ComparesItems => (given * 8.0, call.total(0) * call.widest(1) / 32.0),
-            Bound::RepeatsText | Bound::RepeatsItem => {
-                let slots = if self == Bound::RepeatsItem { rows * SLOT } else { 0.0 };
+            CostBound::Fixed | CostBound::Linear => (0.0, 0.0),
+            CostBound::Expands => (given * 48.0, given * 64.0),
+            CostBound::Sorts => (given * 8.0, given * 64.0),
+            CostBound::EachArgument => (call.total(0) * width * 2.0, given * width),
+            CostBound::Searches => (call.total(1) * 16.0, call.total(0) * call.widest(1)),
+            CostBound::Aligns => (given * 12.0, call.total(0) * call.widest(1) * 4.0),
+            CostBound::ComparesItems => (given * 8.0, call.total(0) * call.widest(1) / 32.0),
+            CostBound::RepeatsText | CostBound::RepeatsItem => {
+                let slots = if self == CostBound::RepeatsItem { rows * SLOT } else { 0.0 };
                 let made = (call.total(0) + slots) * call.largest(1)?;
                 (made * 3.0, made * 8.0)
             }
-            Bound::Pads => {
+            CostBound::Pads => {
                 let made = rows * call.largest(1)?;
                 (made * 12.0 + given * 8.0, made * 16.0)
             }
-            Bound::Series => {
+            CostBound::Series => {
                 let items = call.series_items()?;
                 (items * SLOT * 2.0, items * 200.0)
             }
-            Bound::Replaces => {
+            CostBound::Replaces => {
                 let made = (call.total(0) / call.constant(1).max(1.0) + rows) * call.widest(2);
                 (made * 3.0, made * 2.0 + call.total(0) * call.widest(1))
             }
-            Bound::EachItem => {
+            CostBound::EachItem => {
                 let others = (1..call.values.len()).map(|at| call.widest(at)).sum::<f64>();
                 let made = call.items(0) * (others + SLOT);
                 (made * 3.0, made * 8.0)
             }
-            Bound::Like | Bound::Matches | Bound::Captures | Bound::MatchesAll | Bound::ReplacesMatches => {
-                self.with_pattern(call)?
-            }
+            CostBound::Like
+            | CostBound::Matches
+            | CostBound::Captures
+            | CostBound::MatchesAll
+            | CostBound::ReplacesMatches => self.with_pattern(call)?,
         };
         Ok(Cost { bytes: bytes + given * 4.0, steps: steps + given * 24.0 })
     }
 
     fn with_pattern(self, call: &Arguments) -> Result<(f64, f64)> {
         let (rows, text) = (call.rows as f64, call.total(0) + call.rows as f64);
-        let pattern = if self == Bound::Like { Pattern::of_like(call.widest(1)) } else { call.regex(1)? };
+        let pattern = if self == CostBound::Like { Pattern::of_like(call.widest(1)) } else { call.regex(1)? };
         let patterns = if matches!(call.values[1], ColumnarValue::Scalar(_)) { 1.0 } else { rows };
         let (mut bytes, mut steps) = (patterns * pattern.compile_bytes, patterns * pattern.compile_steps);
-        let groups = if matches!(self, Bound::Like | Bound::Matches) { 0.0 } else { pattern.groups };
+        let groups = if matches!(self, CostBound::Like | CostBound::Matches) { 0.0 } else { pattern.groups };
         // Each state of the search has its own copy of where the groups are.
         bytes += pattern.atoms.min(1e6) * groups * SLOT * 8.0;
         steps += text * pattern.atoms * (16.0 + groups);
-        if matches!(self, Bound::MatchesAll | Bound::ReplacesMatches) {
+        if matches!(self, CostBound::MatchesAll | CostBound::ReplacesMatches) {
             steps += text * 100.0;
         }
         let made = match self {
-            Bound::Captures => (text + rows * SLOT) * (groups + 1.0),
-            Bound::MatchesAll => text * SLOT * 2.0 * (groups + 1.0),
-            Bound::ReplacesMatches => text * call.widest(2),
+            CostBound::Captures => (text + rows * SLOT) * (groups + 1.0),
+            CostBound::MatchesAll => text * SLOT * 2.0 * (groups + 1.0),
+            CostBound::ReplacesMatches => text * call.widest(2),
             _ => 0.0,
         };
         Ok((bytes + made * 3.0, steps + made * 4.0))

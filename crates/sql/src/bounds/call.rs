@@ -24,7 +24,7 @@ use datafusion::logical_expr::{
 };
 use datafusion::scalar::ScalarValue;
 
-use super::bound::{Arguments, Bound, Cost};
+use super::bound::{Arguments, Cost, CostBound};
 use super::declared;
 use super::meter::{self, CALL_STEPS_MAX, UNRESERVED_BYTES};
 use super::pattern::PLAIN_BYTES_MAX;
@@ -40,7 +40,7 @@ pub const RESULT_BYTES_MAX: usize = 256 << 20;
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Bounded {
     function: Arc<ScalarUDF>,
-    bound: Bound,
+    bound: CostBound,
 }
 
 /// Stands in for a function that has no bound.
@@ -55,14 +55,14 @@ pub(crate) fn scalar(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
     }
 }
 
-/// For a function from outside the engine whose time and result are at most a few dozen times its arguments.
+/// For a function from outside this crate whose time and result are at most a few dozen times its arguments.
 pub fn linear(function: ScalarUDF) -> ScalarUDF {
-    Bounded { function: Arc::new(function), bound: Bound::Expands }.into()
+    Bounded { function: Arc::new(function), bound: CostBound::Expands }.into()
 }
 
 /// `None` if it needs none, has it already, or is not declared.
 pub(super) fn with_bound(function: &Arc<ScalarUDF>) -> Option<Arc<ScalarUDF>> {
-    let bound = declared::bound(function.name()).filter(|bound| *bound != Bound::Fixed)?;
+    let bound = declared::bound(function.name()).filter(|bound| *bound != CostBound::Fixed)?;
     (!function.inner().is::<Bounded>())
         .then(|| Arc::new(Bounded { function: function.clone(), bound }.into()))
 }
@@ -217,7 +217,7 @@ impl ScalarUDFImpl for Bounded {
         let is_long = |argument: &Expr| {
             argument.as_literal().is_some_and(|text| sizes::scalar_bytes(text) > PLAIN_BYTES_MAX)
         };
-        if self.bound == Bound::Searches && arguments.iter().any(is_long) {
+        if self.bound == CostBound::Searches && arguments.iter().any(is_long) {
             return Ok(ExprSimplifyResult::Original(arguments));
         }
         let bounded = |part| match part {

@@ -1,16 +1,16 @@
 //! Every function that can be called, with its bound. Any other is refused with `0A000`.
 //!
-//! To add a function, put its name under the [`Bound`] that holds for it, and run `tests/extremes`.
+//! To add a function, put its name under the [`CostBound`] that holds for it, and run `tests/extremes`.
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
-use super::bound::Bound;
+use super::bound::CostBound;
 
 /// Without their aliases.
-const SCALARS: &[(Bound, &str)] = &[
+const SCALARS: &[(CostBound, &str)] = &[
     (
-        Bound::Fixed,
+        CostBound::Fixed,
         "+ - * / % negate abs ceil floor round round_as_numeric round_to_even float_to_numeric trunc signum div gcd lcm
          factorial power sqrt cbrt exp ln log log2 log10 pi random degrees radians isnan iszero nanvl
          sin cos tan cot asin acos atan atan2 sinh cosh tanh asinh acosh atanh
@@ -18,7 +18,7 @@ const SCALARS: &[(Bound, &str)] = &[
          age date_pli duration_in_days interval_div interval_mul interval_span interval_larger interval_smaller",
     ),
     (
-        Bound::Linear,
+        CostBound::Linear,
         "coalesce nullif nvl nvl2 only_row arrow_typeof version uuid struct named_struct get_field
          || concat ascii chr bit_length octet_length character_length left right substr overlay reverse ends_with
          lower upper initcap to_hex encode decode digest md5 sha224 sha256 sha384 sha512 like_escape read_as
@@ -30,36 +30,36 @@ const SCALARS: &[(Bound, &str)] = &[
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
          array_elements shift_left shift_right exclusive_or bytea_length text_to_bytea",
     ),
-    (Bound::Expands, "as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
+    (CostBound::Expands, "as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
          quote_literal quote_nullable"),
     (
-        Bound::Sorts,
+        CostBound::Sorts,
         "array_sort array_distinct array_union array_intersect array_except array_mode array_percentile_cont
          array_percentile_disc map arraycontains arrayoverlap",
     ),
     (
-        Bound::EachArgument,
+        CostBound::EachArgument,
         "concat_ws greatest least to_date to_time to_timestamp to_timestamp_seconds to_timestamp_millis
          to_timestamp_micros to_timestamp_nanos to_unixtime",
     ),
-    (Bound::Searches, "strpos contains starts_with split_part substr_index find_in_set btrim ltrim rtrim"),
-    (Bound::Aligns, "levenshtein translate"),
-    (Bound::ComparesItems, "array_has_all array_has_any"),
-    (Bound::RepeatsText, "repeat"),
-    (Bound::RepeatsItem, "array_repeat"),
-    (Bound::Pads, "lpad rpad"),
-    (Bound::Series, "range generate_series"),
-    (Bound::Replaces, "replace"),
+    (CostBound::Searches, "strpos contains starts_with split_part substr_index find_in_set btrim ltrim rtrim"),
+    (CostBound::Aligns, "levenshtein translate"),
+    (CostBound::ComparesItems, "array_has_all array_has_any"),
+    (CostBound::RepeatsText, "repeat"),
+    (CostBound::RepeatsItem, "array_repeat"),
+    (CostBound::Pads, "lpad rpad"),
+    (CostBound::Series, "range generate_series"),
+    (CostBound::Replaces, "replace"),
     (
-        Bound::EachItem,
+        CostBound::EachItem,
         "array_to_string array_has array_position array_positions array_remove array_remove_n array_remove_all
          array_replace array_replace_n array_replace_all map_extract",
     ),
-    (Bound::Like, "textlike texticlike"),
-    (Bound::Matches, "regexp_like"),
-    (Bound::Captures, "regexp_match substring_of"),
-    (Bound::MatchesAll, "regexp_count regexp_instr regexp_substr regexp_matches_to_array regexp_split_to_array"),
-    (Bound::ReplacesMatches, "regexp_replace"),
+    (CostBound::Like, "textlike texticlike"),
+    (CostBound::Matches, "regexp_like"),
+    (CostBound::Captures, "regexp_match substring_of"),
+    (CostBound::MatchesAll, "regexp_count regexp_instr regexp_substr regexp_matches_to_array regexp_split_to_array"),
+    (CostBound::ReplacesMatches, "regexp_replace"),
 ];
 
 /// Aggregates and window functions. Each holds a fixed state, or no more than the values that it has read, and
@@ -70,10 +70,11 @@ const OVER_ROWS: &str = "count sum avg min max any_value first_value last_value 
     approx_distinct approx_median approx_percentile_cont approx_percentile_cont_with_weight
     row_number rank dense_rank percent_rank cume_dist ntile lag lead";
 
-pub(super) fn bound(scalar_function: &str) -> Option<Bound> {
-    static BY_NAME: LazyLock<HashMap<&str, Bound>> = LazyLock::new(|| {
-        let each =
-            |(bound, names): &(Bound, &'static str)| names.split_whitespace().zip(std::iter::repeat(*bound));
+pub(super) fn bound(scalar_function: &str) -> Option<CostBound> {
+    static BY_NAME: LazyLock<HashMap<&str, CostBound>> = LazyLock::new(|| {
+        let each = |(bound, names): &(CostBound, &'static str)| {
+            names.split_whitespace().zip(std::iter::repeat(*bound))
+        };
         SCALARS.iter().flat_map(each).collect()
     });
     BY_NAME.get(scalar_function).copied()

@@ -1,8 +1,8 @@
-//! Tells code deep inside DataFusion whose memory it uses, and whether to go on.
+//! Tells a function, deep inside DataFusion, whose memory it uses and whether its query has been cancelled.
 //!
-//! DataFusion gives a function nothing of its query, so a [`Meter`] is put on the thread for each poll of a body.
-//! A result is charged from before it is made until it is dropped or the poll ends. By then an operator that keeps
-//! it has reserved it, and otherwise it is on its way.
+//! DataFusion passes a function nothing about its query. So the executor puts a [`Meter`] in a thread-local for each
+//! poll of a fragment, and the planner puts one there while it folds constants. A result is charged from before it is
+//! made until it is dropped or the poll ends. By then an operator that keeps the result has reserved memory for it.
 
 use std::cell::{Cell, RefCell};
 use std::sync::{Arc, Weak};
@@ -71,7 +71,7 @@ enum Length {
     Long,
 }
 
-/// Has `give_way` called on this thread whenever one poll of a body goes on for long. If it cannot, the body
+/// Has `give_way` called on this thread whenever one poll of a fragment goes on for long. If it cannot, the query
 /// fails as busy.
 pub fn on_long_poll(give_way: fn() -> bool) {
     ON_LONG_POLL.set(Some(give_way));

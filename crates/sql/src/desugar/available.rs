@@ -1,4 +1,7 @@
-//! Refuses what the binder lacks, by name. Its own errors would blame the client, or print its syntax tree.
+//! Refuses functions, operators and clauses that Berth lacks, by name. The binder's own error would blame the client,
+//! or print a syntax tree.
+//!
+//! Upstream bug: the binder ignores some clauses, such as TABLESAMPLE.
 
 use std::ops::ControlFlow;
 
@@ -12,7 +15,7 @@ use crate::ast::{folded, has_part, has_subquery, is_name};
 use crate::reference::{is_operator, missing_call};
 use crate::suffix::NAME_SUFFIX;
 
-/// Call it after [`respell`](crate::desugar), which writes some functions in terms of others.
+/// Call it after [`desugar`](super::desugar), which writes some functions in terms of others.
 pub fn check_available(statement: &Statement, session: &SessionState) -> Result<()> {
     statement.visit(&mut Available(session)).break_value().map_or(Ok(()), Err)
 }

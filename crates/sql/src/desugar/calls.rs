@@ -1,4 +1,8 @@
 //! Functions that DataFusion lacks, or has under another name or with another meaning.
+//!
+//! Upstream difference: `unnest` of an array of two dimensions gives arrays.
+//!
+//! Upstream gap: `lag` and `lead` take only a constant for their default.
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
@@ -28,7 +32,7 @@ const SYNONYMS: [(&str, &str); 6] = [
     ("variance", "var_samp"),
 ];
 
-/// The functions that [`respelt_call`] writes in other terms. The arguments of the rest are not copied.
+/// The functions that [`desugared_call`] writes in other terms. The arguments of the rest are not copied.
 const REWRITTEN: &[&str] = &[
     "age",
     "array_agg",
@@ -57,7 +61,7 @@ const REWRITTEN: &[&str] = &[
     "unnest",
 ];
 
-pub(super) fn respelt_call(mut function: Function) -> Expr {
+pub(super) fn desugared_call(mut function: Function) -> Expr {
     let [ObjectNamePart::Identifier(name)] = &function.name.0[..] else { return Expr::Function(function) };
     let name = folded(name);
     if let Some((_, known)) = SYNONYMS.iter().find(|(synonym, _)| *synonym == name) {

@@ -1,5 +1,6 @@
-//! Numbers and intervals, which DataFusion's binder reads itself. They are read here, and written again in a
-//! form that it cannot mistake.
+//! Reads number and interval literals by PostgreSQL's rules, and writes them in a form that the binder cannot mistake.
+//!
+//! Upstream bug: `-INTERVAL '1 month 1 day'` negates only the month.
 
 use datafusion::sql::sqlparser::ast::{
     self, BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArguments,
@@ -15,14 +16,14 @@ use crate::literals::{Decimal, Interval, Qualifier, Unit, exact_decimal, interva
 /// That of a plain `numeric`.
 const PLAIN_SCALE: i8 = 10;
 
-/// Its operands have been respelt.
-pub(super) fn respelt(expr: Expr) -> Expr {
+/// Its operands have been desugared.
+pub(super) fn desugared(expr: Expr) -> Expr {
     match expr {
         Expr::Value(ValueWithSpan { value: Value::Number(number, long), span }) => match in_full(&number) {
             Some(plain) => Expr::Value(Value::Number(plain, long).with_span(span)),
             None => call(WIDE_NUMBER.name, [text(number)]),
         },
-        Expr::Interval(written) => respelt_interval(written),
+        Expr::Interval(written) => desugared_interval(written),
         Expr::UnaryOp { op: UnaryOperator::Minus, expr } => match wide_number(&expr) {
             Some(digits) if !digits.starts_with('-') => call(WIDE_NUMBER.name, [text(format!("-{digits}"))]),
             // DataFusion would put the minus before the text, where it only negates the first amount.
@@ -37,7 +38,7 @@ pub(super) fn respelt(expr: Expr) -> Expr {
                 DataType::Timestamp(Some(_), _) | DataType::Numeric(_) | DataType::Decimal(_)
             ) =>
         {
-            respelt(cast(Expr::Value(typed.value), typed.data_type))
+            desugared(cast(Expr::Value(typed.value), typed.data_type))
         }
         Expr::Cast { expr: ref value, ref data_type, .. } => constant_cast(value, data_type).unwrap_or(expr),
         other => other,
@@ -143,7 +144,7 @@ fn qualifier(first: &str, last: &str, digits: Option<u64>) -> Option<Qualifier> 
     Some(Qualifier { first: unit(first)?, last: unit(last)?, digits: digits.unwrap_or(6).min(6) as u32 })
 }
 
-fn respelt_interval(written: ast::Interval) -> Expr {
+fn desugared_interval(written: ast::Interval) -> Expr {
     let qualifier = match &written.leading_field {
         None => Some(Qualifier::NONE),
         Some(first) => {

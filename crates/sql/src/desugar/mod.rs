@@ -1,4 +1,9 @@
-//! Rewrites what DataFusion lacks, or would misread, in terms of what it has, before a statement is planned.
+//! Rewrites expressions that DataFusion lacks, or would misread, in terms of those that it has.
+//!
+//! It works on the syntax tree, from the leaves up, and so knows no types: `(a, b) = (1, 2)` becomes `a = 1 AND b = 2`.
+//! What cannot be rewritten is refused as unsupported (`refusals`, `available`), and never left to give another answer.
+//!
+//! Upstream gap: forms such as `substring(text FROM pattern)`.
 
 mod available;
 mod calls;
@@ -21,17 +26,17 @@ use crate::functions::text::regex::{SUBSTRING, TO_REGEX};
 pub use available::check_available;
 
 /// Call this on every statement before planning it.
-pub fn respell(statement: &mut Statement) {
+pub fn desugar(statement: &mut Statement) {
     let is_insert = matches!(statement, Statement::Insert(_));
-    let _ = VisitMut::visit(statement, &mut Respeller { rows_are_inserted: is_insert });
+    let _ = VisitMut::visit(statement, &mut Desugarer { rows_are_inserted: is_insert });
 }
 
-struct Respeller {
+struct Desugarer {
     /// The next query gives the rows of an INSERT, whose table decides their types.
     rows_are_inserted: bool,
 }
 
-impl VisitorMut for Respeller {
+impl VisitorMut for Desugarer {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
@@ -73,12 +78,12 @@ impl VisitorMut for Respeller {
     }
 
     fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
-        *expr = respelt(literals::respelt(std::mem::replace(expr, Expr::value(Value::Null))));
+        *expr = desugared(literals::desugared(std::mem::replace(expr, Expr::value(Value::Null))));
         ControlFlow::Continue(())
     }
 }
 
-fn respelt(expr: Expr) -> Expr {
+fn desugared(expr: Expr) -> Expr {
     match expr {
         Expr::AtTimeZone { timestamp, time_zone } => call("timezone", [*time_zone, *timestamp]),
         Expr::Extract { field, expr, .. } => call("date_part", [text(field.to_string()), *expr]),
@@ -98,7 +103,7 @@ fn respelt(expr: Expr) -> Expr {
                 [substring_from, substring_for].map(|place| place.map(widened));
             Expr::Substring { expr, substring_from, substring_for, special, shorthand }
         }
-        Expr::Cast { .. } => respelt_cast(expr),
+        Expr::Cast { .. } => desugared_cast(expr),
         Expr::Collate { expr, collation } if ["\"C\"", "\"POSIX\""].contains(&&*collation.to_string()) => {
             *expr
         }
@@ -113,12 +118,12 @@ fn respelt(expr: Expr) -> Expr {
         Expr::BinaryOp { left, op: BinaryOperator::PGStartsWith, right } => {
             call("starts_with", [*left, *right])
         }
-        Expr::Function(function) => calls::respelt_call(function),
+        Expr::Function(function) => calls::desugared_call(function),
         other => rows::field_by_field(&other).unwrap_or(other),
     }
 }
 
-fn respelt_cast(expr: Expr) -> Expr {
+fn desugared_cast(expr: Expr) -> Expr {
     let Expr::Cast { data_type, .. } = &expr else { return expr };
     match *data_type {
         DataType::Varchar(Some(CharacterLength::IntegerLength { length, .. }))

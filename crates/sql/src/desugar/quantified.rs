@@ -1,4 +1,6 @@
-//! `ANY` and `ALL` over an array, and `LIKE`. DataFusion's `ANY` passes over an array's NULLs.
+//! `ANY` and `ALL` over an array, and `LIKE`.
+//!
+//! Upstream bug: `ANY` ignores an array's NULLs, so `1 = ANY (ARRAY[2, NULL])` is false and not NULL.
 
 use datafusion::sql::sqlparser::ast::BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
 use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, UnaryOperator, Value};

@@ -1,5 +1,6 @@
-//! Refusals that are written into the syntax tree, as operators that no statement can spell, and that the
-//! binder then raises. Only it knows which columns the input has.
+//! Refusals that wait for the binder, since only the binder knows which columns an expression's input has.
+//!
+//! Each is written into the syntax tree as an operator that no statement can spell, and raised when that is bound.
 
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;

@@ -1,5 +1,6 @@
-//! Comparisons of rows, such as `(a, b) <> (1, 2)`. DataFusion compares them as structs, in which NULL is a
-//! value like any other.
+//! Comparisons of rows, field by field: `(a, b) <> (1, 2)` becomes `a <> 1 OR b <> 2`.
+//!
+//! Upstream bug: rows are compared as structs, in which NULL equals NULL.
 
 use datafusion::sql::sqlparser::ast::BinaryOperator::{self, And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
 use datafusion::sql::sqlparser::ast::{

@@ -1,10 +1,12 @@
-//! The errors that DataFusion and Arrow tell apart only in words. Whatever can be is raised with its code instead.
+//! Finds the SQLSTATE of an error from its message, for the errors that DataFusion and Arrow tell apart in no other
+//! way. Our own code raises errors with their codes, and never comes here.
 
 use berth_types::{Code, Error};
 
 use crate::reference::{category, is_operator, missing_overload};
 
-/// What the binder and the analyser say of a statement that PostgreSQL would refuse too. The first phrase found decides.
+/// What the binder and the analyser say of a statement that PostgreSQL would refuse too. The first phrase found
+/// decides.
 const MISTAKES: &[(&str, Code)] = &[
     // These are valid, though they are worded as mistakes.
     ("WITH query name", Code::Unsupported),

@@ -1,5 +1,7 @@
-//! Functions of arrays. DataFusion's change only the first match, give NULL for a NULL to look for, find that an
-//! array contains a NULL, and take an array of two dimensions for one of arrays.
+//! Functions of arrays.
+//!
+//! Upstream difference: they change only the first match, give NULL for a NULL to look for, find that an array
+//! contains a NULL, and take an array of two dimensions for one of arrays.
 
 use std::collections::HashSet;
 use std::sync::Arc;

@@ -1,4 +1,6 @@
 //! DataFusion's scalar functions, with a check before or after the call.
+//!
+//! Upstream difference: they take arguments that PostgreSQL refuses, such as the year 0.
 
 use std::sync::{Arc, LazyLock};
 

@@ -1,4 +1,6 @@
 //! `coalesce`, which also takes a quoted constant beside a date, an array or the like.
+//!
+//! Upstream difference: the constant is text, which has no common type with an array.
 
 use std::sync::Arc;
 

@@ -1,4 +1,10 @@
-//! PostgreSQL's functions.
+//! The functions that a statement can call, and those that operators and casts are turned into.
+//!
+//! DataFusion's own are kept where they give PostgreSQL's answer, wrapped where they need a check (`checked`), and
+//! otherwise replaced under the same name. A worker finds a function by its name alone, so a call carries all that it
+//! depends on in its arguments, the session's time zone included.
+//!
+//! To add one, write it as a `scalar::Scalar`, list it below, and give it a cost in `bounds::declared`.
 
 pub(crate) mod aggregate;
 pub(crate) mod arrays;
@@ -28,8 +34,8 @@ pub use number::arithmetic::decimal::add_small;
 pub use number::floats::with_one_nan;
 pub use only_row::only_row;
 
-/// The casts make values of any Arrow type, of any size, and `array_dims` is not PostgreSQL's. The rest have
-/// other names too, which ours must not get.
+/// DataFusion's functions that are not installed. The casts make values of any Arrow type, of any size, and
+/// `array_dims` is not PostgreSQL's. The rest have other names too, which ours must not get.
 const LEFT_OUT: [&str; 6] =
     ["arrow_cast", "arrow_try_cast", "array_dims", "array_remove", "array_replace", "to_char"];
 const OWN_SCALARS: &[scalar::Scalar] = &[

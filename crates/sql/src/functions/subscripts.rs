@@ -1,4 +1,6 @@
-//! A negative subscript lies before an array's start. DataFusion would count it from the end.
+//! Subscripts of arrays. A negative one lies before the array's start, and gives NULL.
+//!
+//! Upstream difference: it counts from the end.
 
 use std::sync::Arc;
 

@@ -1,5 +1,7 @@
-//! `generate_series` of timestamps. DataFusion's counts nanoseconds, knows no zone but the label's, and takes
-//! a step such as `1 month -1 day` for one that goes back.
+//! `generate_series` of timestamps.
+//!
+//! Upstream difference: it counts nanoseconds, and so ends in 2262. It knows only the zone of its argument's type,
+//! and takes a step such as `1 month -1 day` for one that goes back.
 
 use std::sync::Arc;
 
@@ -24,7 +26,7 @@ pub(crate) fn function() -> Arc<ScalarUDF> {
     Arc::new(Series(checked::checked(gen_series_udf())).into())
 }
 
-/// Holds DataFusion's, for integers.
+/// Wraps DataFusion's `generate_series`, which is used for integers.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct Series(Arc<ScalarUDF>);
 

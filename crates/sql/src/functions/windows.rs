@@ -1,5 +1,6 @@
-//! Window functions, kept clear of three things that datafusion-proto drops without a word: FILTER,
-//! IGNORE NULLS, and that a function has been reversed.
+//! Window functions, in forms that survive encoding.
+//!
+//! Upstream bug: datafusion-proto silently drops FILTER, IGNORE NULLS, and that a function has been reversed.
 
 use std::sync::Arc;
 

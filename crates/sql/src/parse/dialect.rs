@@ -1,4 +1,11 @@
-//! sqlparser's dialect for PostgreSQL, mended where it reads valid SQL wrongly or not at all.
+//! sqlparser's dialect for PostgreSQL, with PostgreSQL's precedence and a limit on backtracking.
+//!
+//! Upstream bug: sqlparser reads `a = b ~ c` as `(a = b) ~ c`, lets IS DISTINCT FROM take a following AND, and
+//! refuses `IN ((SELECT 2), 1)`.
+//!
+//! Upstream difference: it reads `-x ^ 2` as `-(x ^ 2)`.
+//!
+//! Upstream gap: DataFusion has no `~x`.
 
 use std::any::TypeId;
 use std::cell::Cell;

@@ -1,4 +1,8 @@
-//! Parsing.
+//! From text to sqlparser's syntax tree.
+//!
+//! `nesting` is the way in: it refuses a statement that is too deep, and gives the rest enough stack. `tokens` and
+//! `dialect` correct sqlparser, before and while it parses. If it still fails, `grammar` decides whether the client or
+//! Berth is at fault. [`skim`] is for callers that cannot afford to parse.
 
 mod dialect;
 mod grammar;

@@ -1,4 +1,6 @@
-//! Repairs to the tokens, where the parser would refuse or misread valid SQL and a dialect has no say.
+//! Rewrites tokens, for the valid SQL that sqlparser would refuse or misread and that a dialect cannot correct.
+//!
+//! Upstream gap: sqlparser lacks forms such as `trim(BOTH FROM x)`.
 
 use datafusion::sql::sqlparser::ast::DollarQuotedString;
 use datafusion::sql::sqlparser::keywords::Keyword;

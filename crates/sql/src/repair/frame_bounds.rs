@@ -1,4 +1,6 @@
-//! The offsets of window frames, which DataFusion takes only as literals. Any other constant is computed first.
+//! Computes the offsets of window frames: `ROWS 1 + 1 PRECEDING` becomes `ROWS 2 PRECEDING`.
+//!
+//! Upstream gap: an offset must be a literal.
 
 use std::ops::ControlFlow;
 

@@ -1,4 +1,8 @@
 //! The keys of GROUP BY and DISTINCT ON, in the forms that DataFusion reads rightly.
+//!
+//! Upstream difference: the `1` of `DISTINCT ON (1)` or `ROLLUP (1)` is a constant, and not a position.
+//!
+//! Upstream gap: a ROLLUP or CUBE with a part of several keys.
 
 use std::collections::{BTreeSet, HashSet};
 

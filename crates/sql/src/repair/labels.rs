@@ -6,7 +6,9 @@
 //!
 //! Each expression gets two digests. The *printed* one covers no more than DataFusion prints, and the *exact* one
 //! also covers shape and subqueries. Expressions of one SELECT that agree in the first but not in the second are
-//! namesakes, and each is labelled with its exact digest. Two copies of one expression always get the same labels.
+//! collisions, and each is labelled with its exact digest. Two copies of one expression always get the same labels.
+//!
+//! Upstream bug: `sum((w + 1) * 2)` and `sum(w + 1 * 2)` have one name, and so cannot be in one SELECT.
 
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -64,11 +66,11 @@ fn in_body(body: &mut SetExpr, order: &mut Option<ast::OrderBy>) {
 /// Nothing in FROM and WHERE is found by its name.
 fn in_select(select: &mut Select, order: &mut Option<ast::OrderBy>) {
     let unnamed = (take(&mut select.from), select.selection.take());
-    let mut namesakes = Namesakes::default();
-    let _ = (select.visit(&mut namesakes), order.visit(&mut namesakes));
-    if namesakes.exact_by_printed.values().any(Option::is_none) {
-        namesakes.is_labelling = true;
-        let _ = (select.visit(&mut namesakes), order.visit(&mut namesakes));
+    let mut collisions = Namesakes::default();
+    let _ = (select.visit(&mut collisions), order.visit(&mut collisions));
+    if collisions.exact_by_printed.values().any(Option::is_none) {
+        collisions.is_labelling = true;
+        let _ = (select.visit(&mut collisions), order.visit(&mut collisions));
     }
     (select.from, select.selection) = unnamed;
 }
@@ -79,7 +81,7 @@ struct Digests {
     exact: u64,
 }
 
-/// Goes over a SELECT once to find the namesakes, and again to label them.
+/// Goes over a SELECT once to find the collisions, and again to label them.
 #[derive(Default)]
 struct Namesakes {
     /// `None` where there are several.

@@ -1,4 +1,9 @@
-//! Repairs to the syntax tree, where the parser or DataFusion's binder would read it unlike PostgreSQL.
+//! Rewrites the clauses of a syntax tree that DataFusion's binder would misread or refuse, as `FETCH FIRST 3 ROWS ONLY`
+//! to `LIMIT 3`. Names are resolved by now. Single expressions are left to `desugar`, which this calls last.
+//!
+//! Upstream bug: `count(t.*)` counts the rows in which an outer join found no `t`.
+//!
+//! Upstream gap: FETCH FIRST.
 
 pub(crate) mod frame_bounds;
 mod grouping;
@@ -16,7 +21,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use crate::ast::{cast, folded, has_part, plain_arguments};
-use crate::desugar::respell;
+use crate::desugar::desugar;
 
 /// Returns the names of its WITH queries, which a bound plan no longer tells from other aliases.
 pub fn repair(statement: &mut Statement) -> Result<Vec<String>> {
@@ -24,7 +29,7 @@ pub fn repair(statement: &mut Statement) -> Result<Vec<String>> {
     if let ControlFlow::Break(feature) = statement.visit(&mut repairs) {
         return not_impl_err!("{feature}");
     }
-    respell(statement);
+    desugar(statement);
     Ok(repairs.with_names)
 }
 

@@ -1,4 +1,6 @@
-//! Windows that build on a named one, as in `OVER (w ORDER BY x)`. DataFusion passes over the name.
+//! Writes out the windows that build on a named one, as in `OVER (w ORDER BY x)`.
+//!
+//! Upstream bug: the name is ignored, and with it the PARTITION BY of `w`.
 
 use std::ops::ControlFlow;
 

@@ -1,6 +1,6 @@
 //! `generate_series`, `unnest`, `ARRAY(SELECT ...)` and `VALUES`, in the places where PostgreSQL has them.
 //!
-//! DataFusion's `generate_series` gives rows only in FROM and for constants. Elsewhere it gives an array.
+//! Upstream gap: `generate_series` gives rows only in FROM and for constants. Elsewhere it gives an array.
 
 use std::mem::replace;
 
@@ -130,7 +130,7 @@ pub fn analysed(name: &str, arguments: Vec<Bound>, config: &ConfigOptions) -> Re
 }
 
 /// The rows of a series of timestamps that DataFusion's table function would get wrong: one that steps by days
-/// or months, or leaves the years that nanoseconds can count. The engine makes it as an array.
+/// or months, or leaves the years that nanoseconds can count. `functions::time_series` makes it as an array.
 pub fn by_the_calendar(name: &str, arguments: &[Bound]) -> Result<Option<LogicalPlan>> {
     let (SERIES, [start, stop, Bound::Literal(ScalarValue::IntervalMonthDayNano(step), _), ..]) =
         (name, arguments)

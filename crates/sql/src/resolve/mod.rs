@@ -15,6 +15,12 @@
 //! resolved:  SELECT -t.w AS "w·0" FROM t
 //!            WHERE EXISTS (SELECT "t·1".v FROM u AS "t·1" WHERE "t·1".v < "·".t.w) ORDER BY t.w + 0
 //! ```
+//!
+//! Upstream bug: the column of `FULL JOIN ... USING` is the left side's, even where that is NULL.
+//!
+//! Upstream difference: an expression in ORDER BY sees an output's alias before an input's column.
+//!
+//! Upstream gap: two outputs cannot have one name.
 
 mod expression;
 mod from;

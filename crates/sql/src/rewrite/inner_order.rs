@@ -2,6 +2,8 @@
 //!
 //! SQL promises nothing for it, but PostgreSQL keeps it, and its users rely on that: BI tools put a LIMIT around
 //! a query, and `array_agg` over a sorted subquery is in its manual. So a sort stays wherever its order can show.
+//!
+//! Upstream difference: a subquery's ORDER BY is dropped unless it has a LIMIT.
 
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};

@@ -1,4 +1,6 @@
 //! A join with a LATERAL subquery, as one operator over the join's left side.
+//!
+//! Upstream gap: a LATERAL subquery that correlates by an inequality and has a LIMIT, among others.
 
 use std::cmp::Ordering;
 use std::collections::HashSet;

@@ -2,10 +2,13 @@
 //!
 //! Without a match it is NULL, not false, if the subquery holds a NULL, or if `x` is NULL and the subquery
 //! holds anything. Those are facts about the whole subquery, which no one bucket knows. Asked as `EXISTS`,
-//! they reach every instance and piece like any broadcast, and what is left is a plain semi or anti join.
+//! they reach every instance like any broadcast, and what is left is a plain semi or anti join.
 //!
 //! That reads the subquery three times, and one inside it nine times. So a subquery with much inside it is read
 //! once, by an aggregate that compares `x` with each of its rows.
+//!
+//! Upstream bug: NOT IN under an OR ignores the subquery's NULLs, and a scalar subquery of a NOT NULL column is taken
+//! never to be NULL, though it may have no row.
 
 use std::sync::Arc;
 

@@ -1,4 +1,14 @@
-//! Rewrites.
+//! Rewrites of a bound plan's operators, before DataFusion's analyser and optimiser see them.
+//!
+//! Some put plain operators in place of one that DataFusion would plan wrongly. Others hide something from the
+//! optimiser, and so leave a node of ours in the plan, which the planner must know:
+//!
+//! | Node | Stands for |
+//! |---|---|
+//! | [`SubqueryCall`] | a subquery that is still to be decorrelated |
+//! | [`Lateral`] | a join with a LATERAL subquery |
+//! | [`SharedRef`] | one use of a WITH query that is evaluated once |
+//! | [`Fence`] | its input, unchanged |
 
 mod distinct_on;
 pub(crate) mod fence;

@@ -1,4 +1,6 @@
-//! `INTERSECT` and `EXCEPT`, which DataFusion plans as semi and anti joins.
+//! `INTERSECT` and `EXCEPT`: their common types, and the counting of copies for ALL.
+//!
+//! Upstream bug: they are planned as semi and anti joins, so one row on the right of EXCEPT ALL removes every copy.
 
 use std::sync::Arc;
 

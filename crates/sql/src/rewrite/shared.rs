@@ -1,7 +1,9 @@
 //! WITH queries that must be evaluated once.
 //!
-//! DataFusion copies a WITH query to each use, which lets filters into it. But if two evaluations could
-//! differ, by `random()`, a LIMIT, ties in a window or the order of a float sum, all uses must share one.
+//! A copy for each use lets filters into a WITH query. But if two evaluations could differ, by `random()`, a LIMIT,
+//! ties in a window or the order of a float sum, all uses must share one.
+//!
+//! Upstream bug: every use gets a copy.
 
 use std::cmp::Ordering;
 use std::collections::HashMap;

@@ -1,6 +1,6 @@
-//! A subquery in ORDER BY may refer to columns that are not selected.
+//! Lets a subquery in ORDER BY refer to columns that are not selected, by passing them on to the sort.
 //!
-//! DataFusion passes such columns on to a sort, but only those that its keys name themselves.
+//! Upstream gap: a correlated subquery in ORDER BY.
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Column, Result};

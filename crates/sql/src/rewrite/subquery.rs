@@ -1,8 +1,13 @@
 //! Keeps subqueries from DataFusion's optimiser, except the simple ones that it turns into joins well.
 //!
-//! It refuses many of the others, and loses the columns of some. So each becomes a call of a function whose
-//! arguments are the outer values that it uses, and is optimised by itself with placeholders for them.
-//! `import::subquery` then makes a join of the call.
+//! Each of the others becomes a call of a function whose arguments are the outer values that it uses, and is optimised
+//! by itself with placeholders for them. The planner's `import::subquery` then makes a join of the call:
+//!
+//! ```text
+//! (SELECT v FROM t WHERE t.k = u.k LIMIT 1)     call(u.k), which holds SELECT v FROM t WHERE t.k = $1 LIMIT 1
+//! ```
+//!
+//! Upstream gap: many correlated subqueries are refused, such as one with a LIMIT, and some lose their columns.
 
 use std::cell::Cell;
 use std::sync::Arc;

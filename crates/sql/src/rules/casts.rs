@@ -1,4 +1,7 @@
-//! Casts that Arrow would do otherwise: it truncates to an integer, and reads and prints text in its own way.
+//! Casts with PostgreSQL's meaning.
+//!
+//! Upstream difference: Arrow truncates to an integer where PostgreSQL rounds, and reads and prints text in its own
+//! way.
 
 use arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::{DFSchema, not_impl_err};

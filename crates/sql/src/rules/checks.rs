@@ -1,4 +1,9 @@
-//! Swaps expressions for others of the same type that mean what PostgreSQL means.
+//! The analyser rule that replaces an operator, cast or call by one that has PostgreSQL's meaning.
+//!
+//! The invariant: a replacement has the type of what it replaces. So `a + b` of integers becomes a call that fails on
+//! overflow, and intervals are compared and sorted by their lengths.
+//!
+//! Upstream difference: a RANGE frame's offset is added in the key's own type, so a date drops its hours.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use berth_types::ColumnType;
@@ -17,7 +22,7 @@ use datafusion::optimizer::AnalyzerRule;
 use datafusion::scalar::ScalarValue;
 
 use super::interval_groups::regroup;
-use super::{casts, guards};
+use super::{casts, short_circuit};
 use crate::functions::aggregate::{SQL_SUM, SUM};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, by_spans, has_fields};
 use crate::functions::number::arithmetic::{Arithmetic, decimal};
@@ -71,7 +76,7 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             merge_zeros(compared.into_iter(), schema)?;
             Expr::Case(case)
         }
-        Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => guards::guarded(binary, schema)?,
+        Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => short_circuit::guarded(binary, schema)?,
         Expr::BinaryExpr(binary) => checked(binary, schema)?,
         Expr::Negative(operand) => match operand.get_type(schema)? {
             kind if kind.is_signed_integer() || kind.is_floating() => Arithmetic::Negate.call(vec![*operand]),
@@ -87,7 +92,7 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
         }
         Expr::InList(mut list) => {
             merge_zeros(list.list.iter_mut().chain([list.expr.as_mut()]), schema)?;
-            without_choices(list)
+            without_case_items(list)
         }
         Expr::AggregateFunction(call) => aggregate(call, schema)?,
         Expr::WindowFunction(call) => window(*call, schema)?,
@@ -125,8 +130,9 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
     Ok(Expr::ScalarFunction(call))
 }
 
-/// DataFusion takes an item for a constant if it gives one value for no rows, as a CASE can.
-fn without_choices(mut test: InList) -> Expr {
+/// Moves a CASE out of an IN list. DataFusion evaluates each item on an empty batch, and takes the item for a constant
+/// if that gives one value, as a CASE can.
+fn without_case_items(mut test: InList) -> Expr {
     let is_choice = |item: &mut Expr| item.exists(|part| Ok(part.short_circuits())).unwrap_or(true);
     let choices: Vec<Expr> = test.list.extract_if(.., is_choice).collect();
     if choices.is_empty() {

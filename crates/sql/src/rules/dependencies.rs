@@ -1,8 +1,10 @@
-//! Makes DataFusion forget which columns it believes to determine others.
+//! Removes functional dependencies from a plan's schemas, before each rule that would act on them.
 //!
-//! Our tables have no unique keys, so it learns that only from GROUP BY, and learns it wrong: a key of a
-//! grouped subquery is taken to determine all the columns of any later aggregate, whatever was joined in
-//! between, and to stay unique under an outer join. On that word it adds and drops keys of groups and sorts.
+//! A *functional dependency* says that some columns determine others, so that `ORDER BY k, w` may become `ORDER BY k`.
+//! Berth's tables have no unique keys, so DataFusion derives dependencies only from GROUP BY, and little is lost.
+//!
+//! Upstream bug: a key of a grouped subquery is taken to determine all the columns of any later aggregate, whatever
+//! was joined in between, and to stay unique under an outer join. Keys of sorts and groups are then dropped or added.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -19,19 +21,19 @@ use datafusion::sql::sqlparser::ast::TableFactor;
 
 use crate::search::any_operator;
 
-/// The optimiser's rules that act on dependencies. Other rules rebuild them, so [`Forget`] goes before each.
-pub(crate) const BELIEVERS: [&str; 4] =
+/// The optimiser's rules that act on dependencies. Other rules rebuild them, so [`DropDependencies`] goes before each.
+pub(crate) const RULES_USING_DEPENDENCIES: [&str; 4] =
     ["replace_distinct_aggregate", "eliminate_join", "eliminate_duplicated_expr", "optimize_projections"];
 
 #[derive(Debug)]
-pub(crate) struct Forget;
+pub(crate) struct DropDependencies;
 
 thread_local! {
-    /// Set for the moment between asking the binder for a relation and its asking us in turn.
+    /// `binder.plan` calls `plan_relation` again for the same relation. This is set to let that call through.
     static IS_OWN_CALL: Cell<bool> = const { Cell::new(false) };
 }
 
-impl RelationPlanner for Forget {
+impl RelationPlanner for DropDependencies {
     fn plan_relation(
         &self,
         relation: TableFactor,
@@ -43,34 +45,34 @@ impl RelationPlanner for Forget {
         }
         IS_OWN_CALL.set(true);
         let mut plan = binder.plan(relation)?;
-        if believes(&plan) && own_schema(&mut plan).is_none() {
+        if has_dependencies(&plan) && own_schema(&mut plan).is_none() {
             let schema = plan.schema().clone();
             plan = LogicalPlan::Projection(Projection::new_from_schema(Arc::new(plan), schema));
         }
-        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(forget(plan)?.data, None))))
+        Ok(RelationPlanning::Planned(Box::new(PlannedRelation::new(drop_dependencies(plan)?.data, None))))
     }
 }
 
-impl OptimizerRule for Forget {
+impl OptimizerRule for DropDependencies {
     fn name(&self) -> &str {
-        "forget_dependencies"
+        "drop_dependencies"
     }
 
     fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-        if !any_operator(&plan, |node| Ok(believes(node)))? {
+        if !any_operator(&plan, |node| Ok(has_dependencies(node)))? {
             return Ok(Transformed::no(plan));
         }
         // It is no reason for another round of all the rules.
-        Ok(Transformed::no(plan.transform_up_with_subqueries(forget)?.data))
+        Ok(Transformed::no(plan.transform_up_with_subqueries(drop_dependencies)?.data))
     }
 }
 
-fn believes(plan: &LogicalPlan) -> bool {
+fn has_dependencies(plan: &LogicalPlan) -> bool {
     !plan.schema().functional_dependencies().is_empty()
 }
 
-fn forget(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
-    if believes(&plan)
+fn drop_dependencies(mut plan: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
+    if has_dependencies(&plan)
         && let Some(schema) = own_schema(&mut plan)
     {
         *schema =

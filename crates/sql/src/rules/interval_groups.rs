@@ -1,4 +1,6 @@
 //! GROUP BY and DISTINCT over intervals, which are equal if their lengths are.
+//!
+//! Upstream difference: `1 day` and `24 hours` are two groups.
 
 use std::sync::Arc;
 

@@ -1,12 +1,16 @@
-//! Rules.
+//! Our rules for DataFusion's analyser and optimiser. `session` puts them in order.
+//!
+//! The *analyser* runs once and settles what a plan means. Its rules here run after type coercion, and never change a
+//! type: `session_zone`, then `checks` (with `casts`, `short_circuit` and `interval_groups`), then `bounding`. The
+//! *optimiser* must keep that meaning, and `optimiser` and `dependencies` stop its rules where they would not.
 
 pub(crate) mod bounding;
 mod casts;
 pub(crate) mod checks;
 pub(crate) mod dependencies;
-mod guards;
 mod interval_groups;
 pub(crate) mod optimiser;
 pub(crate) mod session_zone;
+mod short_circuit;
 
 pub use session_zone::set_time_zone;

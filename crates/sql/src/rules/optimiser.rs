@@ -1,4 +1,8 @@
 //! DataFusion's optimiser, with its rules kept from the plans on which they would change an answer.
+//!
+//! Such a rule is wrapped in a [`Guard`], which gets each node first, and may skip the rule or correct its result.
+//!
+//! Upstream bug: each guard below says what its rule gets wrong.
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -11,8 +15,8 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Projection, binary_expr, cast};
 use datafusion::optimizer::{ApplyOrder, Optimizer, OptimizerConfig, OptimizerRule};
 
-use super::dependencies::{BELIEVERS, Forget};
-use super::guards;
+use super::dependencies::{DropDependencies, RULES_USING_DEPENDENCIES};
+use super::short_circuit;
 use crate::functions::datetime::time::CompareAsDates;
 use crate::search::{any_expression, any_operator, rewrite_node};
 
@@ -24,8 +28,8 @@ type Guard = fn(LogicalPlan, Rewrite) -> Result<Transformed<LogicalPlan>>;
 pub(crate) fn rules() -> Vec<Rule> {
     let mut rules: Vec<Rule> = Vec::new();
     for rule in Optimizer::new().rules {
-        if BELIEVERS.contains(&rule.name()) {
-            rules.push(Arc::new(Forget));
+        if RULES_USING_DEPENDENCIES.contains(&rule.name()) {
+            rules.push(Arc::new(DropDependencies));
         }
         let guard: Guard = match rule.name() {
             "simplify_expressions" => keep_lists_apart,
@@ -36,7 +40,7 @@ pub(crate) fn rules() -> Vec<Rule> {
             "eliminate_join" => keep_marks_named,
             "push_down_filter" => {
                 rules.push(Arc::new(CompareAsDates));
-                |plan, rewrite| stay_above_totals(guards::across_filters(plan)?, rewrite)
+                |plan, rewrite| stay_above_totals(short_circuit::across_filters(plan)?, rewrite)
             }
             _ => {
                 rules.push(rule);
@@ -100,8 +104,8 @@ fn keep_wide_keys(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<Log
     if any_operator(&plan, has_wide_key)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
 }
 
-/// A mark takes its table's name from the columns of the side that is asked about, and the rule may take the
-/// last of them away with an outer join. It is given the whole plan.
+/// The boolean column of a mark join takes its table name from the columns of the join's right side. The rule may
+/// remove an outer join there, and the last such column with it. The rule is given the whole plan.
 fn keep_marks_named(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
     let is_outer =
         |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Join(join) if join.join_type.is_outer()));
@@ -112,8 +116,8 @@ fn keep_marks_named(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<L
     if any_operator(&plan, marks_outer_join)? { Ok(Transformed::no(plan)) } else { rewrite(plan) }
 }
 
-/// A constant timestamp is held equal to the same one with a zone, so the rule would compute `f(a)` and give it
-/// for `f(b)` too. It is given the whole plan.
+/// DataFusion finds a `timestamp` constant `a` equal to a `timestamptz` constant `b` with the same number, so the rule
+/// would compute `f(a)` and use it for `f(b)` too. The rule is given the whole plan.
 fn keep_zones_apart(plan: LogicalPlan, rewrite: Rewrite) -> Result<Transformed<LogicalPlan>> {
     let has_twins = |node: &LogicalPlan| {
         let has_zone = RefCell::new(HashMap::new());
@@ -194,6 +198,9 @@ mod tests {
     fn every_guard_finds_its_rule() {
         let rules: Vec<String> = rules().iter().map(|rule| format!("{rule:?}")).collect();
         assert_eq!(rules.iter().filter(|rule| rule.starts_with("Guarded")).count(), 7);
-        assert_eq!(rules.iter().filter(|rule| *rule == "Forget").count(), BELIEVERS.len());
+        assert_eq!(
+            rules.iter().filter(|rule| *rule == "DropDependencies").count(),
+            RULES_USING_DEPENDENCIES.len()
+        );
     }
 }

@@ -1,8 +1,9 @@
 //! The common type of values that are compared, or chosen between.
 //!
-//! DataFusion would turn a float beside a decimal into a decimal, and a date or a string beside a
-//! timestamp into nanoseconds. Both overflow on good values. It would find no duration longer than a day
-//! that is written as an interval.
+//! Upstream bug: the default of `lag` and `lead` is cast to the type of their value, whatever it loses.
+//!
+//! Upstream difference: a float beside a decimal becomes a decimal, and a date or a string beside a timestamp becomes
+//! nanoseconds. Both overflow on good values. No duration is longer than a day that is written as an interval.
 
 use std::sync::Arc;
 

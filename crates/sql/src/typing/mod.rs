@@ -1,4 +1,12 @@
-//! Types.
+//! The type that PostgreSQL gives each expression, where DataFusion would give another.
+//!
+//! The binder computes an operator's schema as it builds it, so a type is corrected as early as it can be known:
+//!
+//! | When | What | Example |
+//! |---|---|---|
+//! | while binding | `names`, `operators`, `merged` | `rank()` is a bigint, and not unsigned |
+//! | on the bound plan | `numbers`, which must see where a value came from | `extract(...) / 2` divides numerics |
+//! | before DataFusion's coercion | `common_type`, `quoted` | a float beside a decimal is compared as a float |
 
 pub(crate) mod common_type;
 pub(crate) mod merged;

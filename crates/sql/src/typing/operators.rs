@@ -1,4 +1,6 @@
 //! Operators and aggregates whose result has another type in PostgreSQL.
+//!
+//! Upstream difference: ranks, for example, are unsigned, and cannot be negated.
 
 use arrow::datatypes::DataType;
 use berth_types::ColumnType;

@@ -1,7 +1,7 @@
 //! A quoted constant has no type of its own, and takes that of the values beside it.
 //!
-//! To DataFusion it is text. That makes a CASE or a UNION text too, and beside a decimal it is cast to that one's
-//! precision and scale, so that `price > '19.985'` would compare with 19.99.
+//! Upstream difference: it is text. That makes a CASE or a UNION text too, and beside a decimal it is cast to that
+//! one's precision and scale, so that `price > '19.985'` compares with 19.99.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::common::tree_node::{Transformed, TreeNode};

@@ -1,5 +1,6 @@
-//! Histograms and ranks. Percentiles and `mode` are respelt as these functions of an `array_agg`. DataFusion has
-//! only `percentile_cont`, and interpolates to six places.
+//! Histograms and ranks. Percentiles and `mode` are desugared to these functions of an `array_agg`.
+//!
+//! Upstream gap: there is only `percentile_cont`, which interpolates to six places.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -2,6 +2,8 @@
 //!
 //! An average of decimals is rounded like any quotient, and not cut off. A float that two infinities have made
 //! a NaN becomes the one NaN, which is larger than any number.
+//!
+//! Upstream difference: an average of decimals is cut off, four digits after its input's.
 
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
 //! Aggregates over a window's moving frame that never subtract.
 //!
-//! DataFusion takes the rows that leave the frame out of a running total. With floats that keeps their rounding
+//! Upstream bug: rows that leave the frame are subtracted from a running total. With floats that keeps their rounding
 //! errors for good: after one NaN every sum is NaN, and after 1e20 small values are lost.
 
 use std::collections::VecDeque;

@@ -1,4 +1,6 @@
-//! DataFusion's own aggregates, with other result types, overflow checked, NaN largest and frames that lose nothing.
+//! DataFusion's aggregates, wrapped to have PostgreSQL's result types, fail on overflow and take NaN for largest.
+//!
+//! Upstream bug: a sum of integers wraps around.
 
 pub(crate) mod distributions;
 mod finishing;
@@ -40,7 +42,7 @@ pub(crate) static MIN: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Aggregate:
 
 static OWN_COERCION: LazyLock<Signature> = LazyLock::new(|| Signature::user_defined(Volatility::Immutable));
 
-/// Ours, in place of DataFusion's.
+/// Our version of one of DataFusion's aggregates.
 pub(crate) fn checked(builtin: Arc<AggregateUDF>) -> Arc<AggregateUDF> {
     if let Some(statistic) = statistics::in_place_of(&builtin) {
         return Aggregate::of(Kind::Recomputed, statistic);

@@ -1,5 +1,9 @@
-//! `extract` and `date_part`. DataFusion's lacks many parts, has a year 0, drops the fraction of a second, and
-//! gives a whole duration in the unit that is asked for, where PostgreSQL gives that one field.
+//! `extract` and `date_part`.
+//!
+//! Upstream difference: it has a year 0, drops the fraction of a second, and gives a whole duration in the unit that
+//! is asked for, where PostgreSQL gives that one field.
+//!
+//! Upstream gap: many parts, such as `century`.
 
 use std::sync::Arc;
 
@@ -34,7 +38,7 @@ pub(crate) fn function() -> Arc<ScalarUDF> {
     Arc::new(DatePart(date_part(), Signature::user_defined(Volatility::Immutable)).into())
 }
 
-/// Holds DataFusion's, which can turn a comparison of years into a range.
+/// Wraps DataFusion's `date_part`, which can turn a comparison of years into a range.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct DatePart(Arc<ScalarUDF>, Signature);
 

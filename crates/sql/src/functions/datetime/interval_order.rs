@@ -1,4 +1,6 @@
 //! Intervals are ordered, and are equal, by their lengths: 1 day is 24 hours, and less than 25.
+//!
+//! Upstream difference: Arrow compares months, then days, then nanoseconds.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,5 +1,7 @@
 //! Intervals. One that is written out is Arrow's months, days and nanoseconds, which Arrow compares field by
 //! field. The difference of two timestamps is a duration, which can be sorted and averaged as a number.
+//!
+//! Upstream gap: arithmetic such as an interval times a fraction.
 
 use std::sync::Arc;
 

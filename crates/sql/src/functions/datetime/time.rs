@@ -1,4 +1,6 @@
 //! Timestamps are in microseconds, and a date plus an interval is a timestamp.
+//!
+//! Upstream difference: timestamps are in nanoseconds, and a date plus an interval is a date.
 
 use std::sync::Arc;
 

@@ -1,5 +1,6 @@
-//! `date_trunc`. DataFusion's counts nanoseconds, and so fails on dates such as 9999-12-31. It also lacks
-//! most spellings of the units, and a zone as the third argument.
+//! `date_trunc`, with all the spellings of its units, and a zone as the third argument.
+//!
+//! Upstream difference: it counts nanoseconds, and so fails on dates such as 9999-12-31.
 
 use std::sync::Arc;
 
@@ -25,7 +26,7 @@ pub(crate) fn function() -> Arc<ScalarUDF> {
     Arc::new(DateTrunc(date_trunc(), Signature::user_defined(Volatility::Immutable)).into())
 }
 
-/// Holds DataFusion's, for times of day.
+/// Wraps DataFusion's `date_trunc`, which is used for times of day.
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct DateTrunc(Arc<ScalarUDF>, Signature);
 

@@ -1,7 +1,9 @@
-//! Functions that take a time zone. DataFusion's `AT TIME ZONE` only relabels the instant.
+//! Functions that take a time zone.
 //!
-//! A `timestamptz` is always labelled UTC. So whatever depends on another zone names it in an argument, and a
-//! worker needs to know nothing of the session.
+//! The Arrow type of a `timestamptz` always says UTC. So whatever depends on another zone names it in an argument,
+//! and a worker needs to know nothing of the session.
+//!
+//! Upstream difference: `AT TIME ZONE` of an instant gives the same instant, and not a local time.
 
 use std::sync::Arc;
 

@@ -1,4 +1,6 @@
-//! Shifts and `#`. DataFusion shifts in the wider of its operands' types, and simplifies `x # x` to 0 for a NULL.
+//! Shifts and `#`. A shift is made in its left operand's type, and not in the wider of the two.
+//!
+//! Upstream bug: `x # x` is simplified to 0, even for a NULL.
 
 use std::sync::Arc;
 

@@ -1,6 +1,8 @@
 //! A float as a numeric: the decimal digits that it is sure of, and not its exact binary value.
 //!
 //! The float nearest to 1.005 is a little less, but as a numeric it rounds to 1.01.
+//!
+//! Upstream difference: Arrow rounds it to 1.00.
 
 use std::sync::Arc;
 

@@ -1,7 +1,7 @@
 //! Floats: no infinity or NaN out of finite operands, and only one NaN.
 //!
-//! Arrow orders floats by their bits, so a NaN with its sign set, which is what x86 makes, would sort
-//! first and not equal the others.
+//! Upstream difference: Arrow orders floats by their bits, so a NaN with its sign set, which is what x86 makes, sorts
+//! first and does not equal the others.
 
 use std::sync::Arc;
 

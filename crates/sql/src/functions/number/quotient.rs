@@ -1,4 +1,6 @@
 //! `div`. Truncating an ordinary quotient would not do, since that has been rounded.
+//!
+//! Upstream gap: there is no `div`.
 
 use std::sync::Arc;
 

@@ -1,5 +1,6 @@
-//! Bytes as text, and text as bytes. To Arrow and DataFusion the two are the same UTF-8, where PostgreSQL has
-//! hex digits and escapes.
+//! Bytes as text, and text as bytes, in PostgreSQL's hex digits and escapes.
+//!
+//! Upstream difference: the two are the same UTF-8.
 
 use std::sync::Arc;
 

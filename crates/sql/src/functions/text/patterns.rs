@@ -1,4 +1,6 @@
 //! Patterns and templates of text, written as DataFusion reads them.
+//!
+//! Upstream gap: LIKE has no escape character but the backslash.
 
 use std::sync::Arc;
 

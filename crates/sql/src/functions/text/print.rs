@@ -1,4 +1,6 @@
 //! Values as PostgreSQL prints them, for clients and for casts to text.
+//!
+//! Upstream difference: Arrow prints a timestamp, for example, with a `T`.
 
 use std::fmt::{Display, LowerExp};
 use std::io::Write;

@@ -1,4 +1,6 @@
 //! Text as it is written in SQL, for tools that build statements.
+//!
+//! Upstream gap: there is no `quote_ident` or the like.
 
 use std::sync::Arc;
 

@@ -1,4 +1,6 @@
-//! Casts from text. Arrow's parsers take other spellings than PostgreSQL's, and give some another meaning.
+//! Casts from text, by the rules in `literals`.
+//!
+//! Upstream difference: Arrow's parsers take other spellings than PostgreSQL's, and give some another meaning.
 
 use std::sync::Arc;
 

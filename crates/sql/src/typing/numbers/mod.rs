@@ -1,8 +1,11 @@
-//! Which kind of number PostgreSQL has for each value, where that decides an answer.
+//! Infers which kind of number PostgreSQL has for each value: an integer of some width, a numeric or a float.
 //!
-//! Some of ours are of a cheaper kind: `extract` is an integer and the average of integers a float, where it has
-//! numerics. A small constant is a bigint, and until coercion a CASE or a UNION has the type of its first arm.
-//! So its kinds are followed through the bound plan, and the few operations that tell them apart are changed.
+//! Berth computes some values in a cheaper type. `extract` gives an integer and the average of integers a float,
+//! where PostgreSQL has numerics. A small constant is a bigint, and until coercion a CASE or a UNION has the type of
+//! its first arm. So PostgreSQL's kind is tracked through the bound plan, and the few operations whose answer depends
+//! on it are changed: `extract(year FROM d) / 10` must keep its fraction, which a division of integers would drop.
+//!
+//! Upstream difference: every integer constant is a bigint, so `to_hex(-1)` has 16 digits.
 
 mod early_types;
 mod places;

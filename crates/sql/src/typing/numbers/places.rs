@@ -1,5 +1,6 @@
-//! `round` and `trunc` to a constant number of places. PostgreSQL's numeric then shows just that many, where
-//! DataFusion's result keeps its argument's type: a float, an integer, or a decimal with fewer places.
+//! `round` and `trunc` to a constant number of places, which give a numeric with just that many.
+//!
+//! Upstream difference: the result keeps its argument's type: a float, an integer, or a decimal with fewer places.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
 use datafusion::logical_expr::expr::ScalarFunction;

@@ -1,8 +1,8 @@
-//! Variances, covariances and regressions.
+//! Variances, covariances and regressions. They are exact where PostgreSQL's are, for the variance of integers and
+//! decimals, and follow its formulas for the rest.
 //!
-//! DataFusion's keep a running mean in a float, so the variance of values that are large and close, such as
-//! timestamps, is wrong from the fifth digit or from the first. Ours are exact where PostgreSQL's are, for the
-//! variance of integers and decimals, and follow its formulas for the rest.
+//! Upstream difference: the running mean is a float, so the variance of values that are large and close, such as
+//! timestamps, is wrong from the fifth digit or from the first.
 
 mod sums;
 

@@ -1,4 +1,6 @@
 //! Decimal arithmetic in 38 digits. A result is exact, or rounded far behind the point, or an error.
+//!
+//! Upstream difference: a quotient is cut off, four digits after its dividend's.
 
 use std::sync::Arc;
 

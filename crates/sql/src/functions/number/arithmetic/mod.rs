@@ -1,4 +1,6 @@
-//! Arithmetic that fails where DataFusion's operators would wrap, or give an infinity.
+//! Arithmetic that fails on overflow.
+//!
+//! Upstream bug: integers wrap around, and floats become infinite.
 
 pub(crate) mod decimal;
 

@@ -1,5 +1,7 @@
-//! PostgreSQL's regular expressions, in place of DataFusion's, which are Rust's: they have another syntax
-//! (`syntax`) and choose another match (`pattern`).
+//! PostgreSQL's regular expressions.
+//!
+//! Upstream difference: DataFusion's are Rust's, which have another syntax (`syntax`) and choose another match
+//! (`pattern`).
 
 mod automaton;
 mod pattern;

@@ -1,4 +1,6 @@
-//! The patterns of `SIMILAR TO`, which DataFusion would take for regular expressions as they stand.
+//! Translates the patterns of `SIMILAR TO` to regular expressions.
+//!
+//! Upstream bug: they are taken for regular expressions as they stand, so `%` is no wildcard.
 
 use std::sync::Arc;
 

@@ -1,5 +1,6 @@
-//! `to_char` and `to_timestamp`, with PostgreSQL's templates. DataFusion's take `strftime` formats, and would
-//! print 'YYYY-MM' as it stands.
+//! `to_char` and `to_timestamp`, with PostgreSQL's templates.
+//!
+//! Upstream difference: they take `strftime` formats, and print 'YYYY-MM' as it stands.
 
 mod number;
 mod time;

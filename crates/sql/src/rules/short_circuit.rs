@@ -1,7 +1,9 @@
-//! `n <> 0 AND total / n > 1`, and `code ~ '^[0-9]+$' AND code::int > 1`.
+//! Makes the left side of AND or OR protect the right, as in `n <> 0 AND total / n > 1`.
 //!
-//! SQL promises no order, but such conditions work in PostgreSQL and are common. A batch is given to both sides,
-//! so the operand that could fail is made NULL wherever the first side has decided the answer.
+//! SQL promises no order of evaluation, but such conditions work in PostgreSQL and are common. So the operand that
+//! could fail, here the divisor, is made NULL in the rows where the left side has decided the answer.
+//!
+//! Upstream difference: both sides are evaluated for the whole batch.
 
 use std::collections::HashSet;
 

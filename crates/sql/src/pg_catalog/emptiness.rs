@@ -3,20 +3,23 @@
 
 use std::ops::ControlFlow;
 
-use berth_sql::ast::folded;
 use datafusion::execution::SessionState;
 use datafusion::sql::sqlparser::ast::{
     Expr, GroupByExpr, JoinOperator, ObjectName, Query, Select, SetExpr, SetOperator, TableFactor,
     TableWithJoins, Value, Visit, Visitor,
 };
 
-use super::tables::is_always_empty;
+use super::Contents;
+use crate::ast::folded;
 
 pub fn last_name(name: &ObjectName) -> String {
     name.0.last().and_then(|part| part.as_ident()).map(folded).unwrap_or_default()
 }
 
-pub struct Emptiness<'a>(pub &'a SessionState);
+pub struct Emptiness<'a> {
+    pub state: &'a SessionState,
+    pub contents: Contents,
+}
 
 impl Emptiness<'_> {
     pub fn of_query(&self, query: &Query) -> bool {
@@ -53,7 +56,7 @@ impl Emptiness<'_> {
 
     /// Those of a subquery do not count.
     fn aggregates(&self, select: &Select) -> bool {
-        select.projection.visit(&mut FindAggregate { state: self.0, subquery_depth: 0 }).is_break()
+        select.projection.visit(&mut FindAggregate { state: self.state, subquery_depth: 0 }).is_break()
     }
 
     fn of_join(&self, joined: &TableWithJoins) -> bool {
@@ -68,7 +71,7 @@ impl Emptiness<'_> {
 
     fn of_table(&self, table: &TableFactor) -> bool {
         match table {
-            TableFactor::Table { name, args: None, .. } => is_always_empty(&last_name(name)),
+            TableFactor::Table { name, args: None, .. } => (self.contents.is_always_empty)(&last_name(name)),
             TableFactor::Derived { subquery, .. } => self.of_query(subquery),
             TableFactor::NestedJoin { table_with_joins, .. } => self.of_join(table_with_joins),
             _ => false,

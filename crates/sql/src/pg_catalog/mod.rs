@@ -1,26 +1,42 @@
 //! Turns the SQL that clients write for PostgreSQL's catalog into SQL that DataFusion plans.
+//!
+//! Such a query runs over a few tables in memory, without the planner, which alone could decorrelate its subqueries.
+//! So the parts that read only empty tables are removed (`emptiness`), and `'t'::regclass` becomes `to_regclass('t')`.
+
+mod emptiness;
 
 use std::collections::HashSet;
 use std::ops::ControlFlow;
 
-use berth_sql::ast::{call, folded, is_name};
-use berth_sql::desugar::respell;
-use berth_sql::parse::skim::{self, Lexeme};
 use datafusion::execution::SessionState;
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::*;
 
-use super::emptiness::{Emptiness, last_name};
-use super::tables::in_pg_catalog;
+use crate::ast::{call, folded, is_name};
+use crate::desugar::desugar;
+use crate::parse::skim::{self, Lexeme};
+use emptiness::{Emptiness, last_name};
 
 /// Ends a column's name once for each earlier column of that name, since DataFusion wants them unique.
 pub const REPEATED: char = '\u{1}';
 
-pub fn rewrite(statement: &mut Statement, state: &SessionState) -> berth_types::Result<()> {
+/// What the caller's `pg_catalog` holds, by name.
+#[derive(Clone, Copy)]
+pub struct Contents {
+    pub has_table: fn(&str) -> bool,
+    pub is_always_empty: fn(&str) -> bool,
+    pub has_function: fn(&str) -> bool,
+}
+
+pub fn rewrite(
+    statement: &mut Statement,
+    state: &SessionState,
+    contents: Contents,
+) -> berth_types::Result<()> {
     let Statement::Statement(statement) = statement else { return Ok(()) };
-    respell(statement);
-    let _ = VisitMut::visit(statement, &mut Rewriter { empty: Emptiness(state) });
-    berth_sql::desugar::check_available(statement, state)
+    desugar(statement);
+    let _ = VisitMut::visit(statement, &mut Rewriter { contents, empty: Emptiness { state, contents } });
+    crate::desugar::check_available(statement, state)
 }
 
 /// `OPERATOR(pg_catalog.~)` becomes `~`.
@@ -44,6 +60,7 @@ pub fn with_plain_operators(sql: &str) -> String {
 }
 
 struct Rewriter<'a> {
+    contents: Contents,
     empty: Emptiness<'a>,
 }
 
@@ -98,7 +115,7 @@ impl Rewriter<'_> {
                 call(&folded(&name), [])
             }
             Expr::Function(Function { name, args: FunctionArguments::None, .. })
-                if super::functions::exists(&last_name(&name)) =>
+                if (self.contents.has_function)(&last_name(&name)) =>
             {
                 call(&last_name(&name), [])
             }
@@ -141,7 +158,7 @@ impl Rewriter<'_> {
     /// if it aggregates.
     fn aggregate_lookup(&self, query: &mut Query) {
         let SetExpr::Select(select) = &mut *query.body else { return };
-        if looks_up_by_oid(select)
+        if looks_up_by_oid(select, self.contents)
             && query.order_by.is_none()
             && !self.empty.is_one_group(select)
             && let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] =
@@ -153,7 +170,7 @@ impl Rewriter<'_> {
 }
 
 /// `SELECT ... FROM one_catalog_table WHERE oid = column`.
-fn looks_up_by_oid(select: &Select) -> bool {
+fn looks_up_by_oid(select: &Select, contents: Contents) -> bool {
     let [TableWithJoins { relation: TableFactor::Table { name, .. }, joins }] = &select.from[..] else {
         return false;
     };
@@ -162,7 +179,7 @@ fn looks_up_by_oid(select: &Select) -> bool {
     };
     let is_oid = |side| default_name(side).is_some_and(|name| folded(&name) == "oid");
     joins.is_empty()
-        && in_pg_catalog(&last_name(name))
+        && (contents.has_table)(&last_name(name))
         && (is_name(left) && is_name(right))
         && (is_oid(left) || is_oid(right))
 }
