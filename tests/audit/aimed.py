@@ -15,6 +15,17 @@ LOST_DISKS = ["empty disk", "old disk", "old disk in place", "damage"]
 CATALOG_MAX_BYTES = 500e6
 
 
+def revive(host, members):
+    """A member that ends by itself is a breach. It is started again, so that the run can go on."""
+    for _ in range(10):
+        time.sleep(2)
+        if not (ended := [member for member in members if ends_within(member, 0)]):
+            return
+        for member in ended:
+            host.record.begin("mishap", what=f"{member['name']} ended by itself")
+            start(member)
+
+
 def together(host, _clients, rounds):
     """Two to four faults overlap. No more than one worker and one etcd member lose their disks in each bout."""
 
@@ -37,6 +48,7 @@ def together(host, _clients, rounds):
         what = ", ".join(f"{node['name']}: {how}" for node, how, *_ in strikes)
         with host.noted(what, [node for node, *_ in strikes]), ThreadPoolExecutor(len(strikes)) as pool:
             list(pool.map(lambda arguments: strike(*arguments), strikes))
+            revive(host, host.all("catalog"))
         time.sleep(2)
     host.hold("kill", host.nodes)
 
@@ -49,10 +61,8 @@ def damaged_member(host, _clients, rounds):
         with host.noted("all members start, one damaged", host.nodes):
             with host.killed(members + host.draw.choice([[], host.all("coordinator")]), "kill"):
                 host.damage(damaged, one_in_bytes=host.draw.choice([20_000, 100_000, 400_000]))
-            time.sleep(8)
-            if ends_within(damaged, 0):
-                host.record.begin("stopped", what=damaged["name"])
-                start(damaged)
+            time.sleep(6)
+            revive(host, members)
         host.hold("kill", [damaged])
 
 
