@@ -1,13 +1,12 @@
 """The freight data, which does not change during a run, and DuckDB's answers to its queries."""
 
 import json
-import re
 import tempfile
 from pathlib import Path
 
 import duckdb
 
-from cluster import ROOT, bench
+from cluster import bench
 
 VARIANTS = 24
 
@@ -19,17 +18,15 @@ def load(cluster, scale, seed, buckets):
 
 def reference(scale, seed):
     """For each query its `weight`, and its `variants`, each with its `sql` and `rows`."""
-    text = (ROOT / "crates/freight/queries.sql").read_text()
-    weights = dict(re.findall(r"-- name: (\w+).*?-- weight: (\d+)", text, re.S))
     with tempfile.TemporaryDirectory() as folder, duckdb.connect(config={"threads": 2}) as db:
         bench("generate", "--scale", scale, "--seed", seed, "--dir", folder)
         workload = json.loads((Path(folder) / "workload.json").read_text())
         for name in (table["name"] for table in workload["tables"]):
             db.execute(f"CREATE TABLE {name} AS FROM read_parquet(?)", [f"{folder}/{name}/*.parquet"])
         return {
-            name: {
-                "weight": int(weights[name]),
-                "variants": [{"sql": sql, "rows": db.execute(sql).fetchall()} for sql in texts[:VARIANTS]],
+            query["name"]: {
+                "weight": query["weight"],
+                "variants": [{"sql": sql, "rows": db.execute(sql).fetchall()} for sql in query["variants"][:VARIANTS]],
             }
-            for name, texts in workload["queries"].items()
+            for query in workload["queries"]
         }
