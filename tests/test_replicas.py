@@ -161,6 +161,19 @@ def after_a_wait(steps):
     return {"fragments": [dict(zip(["id", "sql", "output"], fragment)) for fragment in fragments]}
 
 
+def vanish(worker, cluster):
+    """Dies as a machine does, without closing its connections, and stays away until its attempts are given up."""
+
+    def is_given_up():
+        [(state,)] = cluster.sql(f"SELECT state FROM system.workers WHERE name = '{worker.name}'")
+        running = cluster.sql("SELECT worker FROM system.instances WHERE state = 'running'")
+        return state == "down" and (worker.name,) not in running
+
+    with worker.cut_off():
+        worker.kill()
+        wait_until(is_given_up, f"{worker.name} to be given up")
+
+
 def test_a_query_outlives_the_disks_of_all_holders_lost_in_turn(trickle):
     def merges(worker):
         return worker.metric("berth_segment_merges_total")
@@ -172,7 +185,11 @@ def test_a_query_outlives_the_disks_of_all_holders_lost_in_turn(trickle):
         for worker, before in [(worker, merges(worker)) for worker in cluster.workers]:
             wait_until(lambda: merges(worker) > before + BUCKETS, "compaction")
         for worker in cluster.workers:
-            worker.kill()
+            # Only one process may be seen to die under the query, since a second death fails it by design.
+            if worker is cluster.workers[0]:
+                worker.kill()
+            else:
+                vanish(worker, cluster)
             worker.wipe()
             worker.start()
             wait_until(lambda: not any(w.metric("berth_replicas_lagging") for w in cluster.workers), "the repair")
