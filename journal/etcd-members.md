@@ -42,8 +42,16 @@ Two things are easy to miss:
 **The price** is that a member cannot restart while another is down. Nobody could do better: with B restarted and A down, the case
 above looks to B and C exactly like a harmless one. The other price is that we read and write etcd's log files, which we had avoided. That is about 250 lines, for etcd 3.4.
 
-The database has no checksums, so a member that kept its own runs etcd once as a child, and compares hashes with the others, if they have a quorum. Its log is complete by then.
-We do not copy the database at every start, because one rotten copy would then spread to all. A member that needs a copy does take the donor's unchecked.
+The database has no checksums, so a member runs etcd once as a child, on *trial*, and compares hashes with the others. Its log is complete by then.
+We do not copy the database at every start, because one rotten copy would then spread to all.
+
+At first we skipped the trial if the others had no quorum, and took that for a rare cold start. It is also every restart of the leader, which is back before the election.
+Two tests failed now and then: in one a member served a rotten value, and in the other etcd crashed on a shortened file. Now no start but a cluster's first skips it. Members on trial
+vote, and tell each other the port on which they can be compared, so three that start together judge each other. That costs a cold start a second election.
+
+A copy is tried too, and if it is damaged the next comes from the other member. A majority of hashes would be the wrong judge here: a rotten donor and its copy outvote
+the one good member. So when hashes differ, a member whose values fail the catalog's own checksums is not believed. If the rot is in a key, which they do not cover, and a second
+member has lost its disk at the same time, nothing tells which is right. A member keeps the files that it replaced, in `member.replaced`.
 
 On a busy host, under 100 commits a second, a member was healthy again 0.8 s after a restart and 0.6 s after a wipe. The first design took 0.7 s and 6.5 s (two tries each).
 

@@ -35,5 +35,5 @@ pub use log::CasOutcome;
 pub use pins::VersionGuard;
 pub use sessions::{Presence, SessionId, SessionList};
 pub use snapshot::{Group, Member, MemberState, Registration, Snapshot};
-pub use store::{EtcdConfig, Tls};
+pub use store::{EtcdConfig, Tls, has_intact_values};
 pub use summary::ColumnSummary;

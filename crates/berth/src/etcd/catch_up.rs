@@ -7,6 +7,7 @@
 //!    donor's snapshot, database and log instead.
 //! 4. Either way it records the highest term seen, with a vote for itself, so that it cannot vote twice in that term.
 
+use std::cmp::Reverse;
 use std::fs::File;
 use std::io::Write;
 
@@ -31,15 +32,27 @@ pub struct Survey<'a> {
     own: Option<Summary>,
     others: Vec<(&'a Member, Summary)>,
     /// Nobody has any data, and the operator has said that the cluster is new.
-    is_founding: bool,
-    pub others_have_quorum: bool,
+    pub is_founding: bool,
 }
 
-/// Whose database the member has after catching up.
-#[derive(Debug, Clone, Copy, PartialEq)]
-pub enum Database {
-    Own,
-    Fresh,
+/// The databases that a member has had since it started.
+#[derive(Default)]
+pub struct Databases {
+    /// The donor of the one on its disk. None if that is its own.
+    donor: Option<String>,
+    is_unfit: bool,
+    /// Donors whose databases proved damaged.
+    pub bad_donors: Vec<String>,
+    /// Each goes to another donor than the last.
+    copies_begun: usize,
+}
+
+impl Databases {
+    /// Has the next catch-up replace the one on the disk.
+    pub fn reject(&mut self, is_damaged: bool) {
+        self.is_unfit = true;
+        self.bad_donors.extend(self.donor.clone().filter(|_| is_damaged));
+    }
 }
 
 impl<'a> Survey<'a> {
@@ -47,13 +60,10 @@ impl<'a> Survey<'a> {
     pub async fn take(members: &'a Members, disk: &'a Disk) -> Result<Survey<'a>> {
         let vouch = disk.vouched()?;
         let reports = join_all(members.others().iter().map(|member| ask_for_report(members, member))).await;
-        let (mut others, mut others_have_quorum) = (Vec::new(), false);
+        let mut others = Vec::new();
         for (member, report) in members.others().iter().zip(reports) {
             match report {
-                Ok(Report { log, has_quorum }) => {
-                    others.extend(log.map(|log| (member, log)));
-                    others_have_quorum |= has_quorum;
-                }
+                Ok(Report { log }) => others.extend(log.map(|log| (member, log))),
                 Err(_) if vouch == Some(Vouch::Present) => {}
                 Err(error) => bail!(
                     "this disk may be old or empty, so the member waits to hear from {} ({error:#}). If that one is \
@@ -80,16 +90,13 @@ impl<'a> Survey<'a> {
             "most members have lost their disks, and with them perhaps some commits. If the disks are gone for good, \
              see {OVERRIDE}"
         );
-        Ok(Survey { members, disk, own, others, is_founding, others_have_quorum })
+        Ok(Survey { members, disk, own, others, is_founding })
     }
 
     /// Afterwards the member's log is as new as any that was seen, and it has used its vote in every term seen.
-    pub async fn catch_up(&self, wanted: Database) -> Result<Database> {
-        if self.is_founding {
-            return Ok(Database::Fresh);
-        }
+    pub async fn catch_up(&self, databases: &mut Databases) -> Result<()> {
         let newest = self.others.iter().max_by_key(|(_, log)| log.last);
-        if let Some(own) = self.own.filter(|_| wanted == Database::Own) {
+        if let Some(own) = self.own.filter(|_| !databases.is_unfit) {
             let fetched = match newest.filter(|(_, log)| log.last > own.last) {
                 Some((donor, _)) => {
                     let mut wire = self.members.ask(donor, &Request::EntriesAfter(own.commit)).await?;
@@ -103,18 +110,24 @@ impl<'a> Survey<'a> {
                 let log = Summary { commit: log.commit.max(own.commit), ..log };
                 wal.append(&entries, self.hard_state(own.identity, log))?;
                 tracing::info!(from = ?own.last, to = ?log.last, "the log has caught up");
-                return Ok(Database::Own);
+                return Ok(());
             }
         }
-        let (donor, _) = newest.context("no other member has a log to copy")?;
-        self.copy_everything(donor)
+        let mut donors = self.others.clone();
+        donors.retain(|(member, _)| !databases.bad_donors.contains(&member.name));
+        donors.sort_by_key(|(_, log)| Reverse(log.last));
+        ensure!(!donors.is_empty(), "no other member has a log and a sound database to copy");
+        let (donor, _) = donors[databases.copies_begun % donors.len()];
+        databases.copies_begun += 1;
+        self.copy_everything(donor, databases.donor.is_some())
             .await
             .with_context(|| format!("cannot copy the data of {}", donor.name))?;
         tracing::info!(donor = donor.name, "copied another member's data");
-        Ok(Database::Fresh)
+        (databases.donor, databases.is_unfit) = (Some(donor.name.clone()), false);
+        Ok(())
     }
 
-    async fn copy_everything(&self, donor: &Member) -> Result<()> {
+    async fn copy_everything(&self, donor: &Member, replaces_a_copy: bool) -> Result<()> {
         let copy = self.disk.begin_copy()?;
         let mut wire = self.members.ask(donor, &Request::Everything).await?;
         let snapshot: Option<SnapshotFile> = wire.receive().await?;
@@ -132,7 +145,7 @@ impl<'a> Survey<'a> {
             .with_context(|| format!("its cluster has no member at {own_url}: check --members"))?;
         let identity = Identity { member, ..log.identity };
         Wal::create(&copy.wal(), identity, base)?.append(&entries, self.hard_state(identity, log))?;
-        self.disk.install(copy)
+        self.disk.install(copy, replaces_a_copy)
     }
 
     /// None if the donor's log does not reach back to `after`.

@@ -92,7 +92,8 @@ impl Disk {
     }
 
     /// In one step: a member that seemed to have no log for a moment could mislead another that is starting.
-    pub fn install(&self, copy: Files) -> Result<()> {
+    /// The old files are kept, unless they are an earlier copy.
+    pub fn install(&self, copy: Files, replaces_a_copy: bool) -> Result<()> {
         let (own, replaced) = (self.files().0, self.0.join("member.replaced"));
         for folder in [&copy.wal(), &copy.snapshots(), &copy.0] {
             File::open(folder)?.sync_all()?;
@@ -100,8 +101,12 @@ impl Disk {
         if own.try_exists()? {
             renameat_with(CWD, &copy.0, CWD, &own, RenameFlags::EXCHANGE)?;
             File::open(&self.0)?.sync_all()?;
-            unless_absent(fs::remove_dir_all(&replaced))?;
-            fs::rename(copy.0, replaced)?;
+            if replaces_a_copy {
+                fs::remove_dir_all(copy.0)?;
+            } else {
+                unless_absent(fs::remove_dir_all(&replaced))?;
+                fs::rename(copy.0, replaced)?;
+            }
         } else {
             fs::rename(copy.0, own)?;
         }

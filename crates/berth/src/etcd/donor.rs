@@ -10,18 +10,27 @@ use anyhow::{Context, Result, ensure};
 use berth_rpc::{Pending, Unauthenticated};
 use bytes::Bytes;
 use etcd_client::Client;
+use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
 use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 use tokio::task::spawn_blocking;
 
 use super::RETRY;
 use super::disk::Disk;
-use super::members::{Members, in_time};
+use super::members::{Members, in_time, with_quorum};
 use super::wal::Wal;
 use super::wire::{Report, Request, Wire};
 use crate::http;
 
 const CHUNK_BYTES: usize = 1 << 20;
+
+/// Why the wrapper has not become etcd yet.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Waiting {
+    pub reason: String,
+    pub trial_port: Option<u16>,
+}
 
 pub struct Donor {
     pub members: Arc<Members>,
@@ -29,6 +38,7 @@ pub struct Donor {
     /// Where this member's etcd listens for the others, and serves its metrics.
     pub etcd_peers: SocketAddr,
     pub etcd_metrics: SocketAddr,
+    pub waiting: watch::Receiver<Option<Waiting>>,
 }
 
 impl Donor {
@@ -57,18 +67,26 @@ impl Donor {
             Request::Everything => self.send_everything(&mut wire).await.inspect_err(|error| {
                 tracing::warn!(error = format!("{error:#}"), "could not give a copy to another member");
             }),
+            Request::TrialPort => wire.send(&self.trial_port()).await,
         }
+    }
+
+    fn trial_port(&self) -> Option<u16> {
+        self.waiting.borrow().as_ref()?.trial_port
+    }
+
+    async fn etcd(&self) -> Result<Client> {
+        self.members.connect_to_port(self.members.own(), self.trial_port()).await
     }
 
     /// A leader sends entries before it writes them, so it may hold the asker's acknowledgement of one that is
     /// not on its disk yet. Once it has committed a later entry, or has stopped leading, they are all there.
     async fn report(&self) -> Result<Report> {
-        let has_quorum = self.is_etcd_running().await && self.is_leader().await?;
-        if has_quorum {
-            self.members.in_quorum(self.members.own()).await.context("it leads, but cannot commit")?;
+        if self.is_etcd_running().await && self.is_leader().await? {
+            with_quorum(self.etcd().await?).await.context("it leads, but cannot commit")?;
         }
         let log = self.read_log(u64::MAX).await?.map(|wal| wal.summary());
-        Ok(Report { log, has_quorum })
+        Ok(Report { log })
     }
 
     async fn is_etcd_running(&self) -> bool {
@@ -104,7 +122,7 @@ impl Donor {
         let snapshot = self.disk.files().snapshot(commit)?;
         wire.send(&snapshot).await?;
         let position = snapshot.map(|file| file.position).unwrap_or_default();
-        let mut etcd = self.members.connect(self.members.own()).await?;
+        let mut etcd = self.etcd().await?;
         match in_time(etcd.status()).await {
             Ok(_) => send_live_database(wire, etcd).await?,
             Err(_) => send_idle_database(wire, &self.disk.files().database_since(position)).await?,

@@ -113,11 +113,8 @@ impl Members {
         Ok(SocketAddr::new(member.context("no such member")?.host.parse()?, self.peer_port))
     }
 
-    /// A client of `member` that has just put an empty change through the log.
     pub async fn in_quorum(&self, member: &Member) -> Result<Client> {
-        let mut client = self.connect(member).await?;
-        in_time(client.delete("berth-absent", None)).await?;
-        Ok(client)
+        with_quorum(self.connect(member).await?).await
     }
 
     /// Sends `request` to the member's donor.
@@ -143,12 +140,20 @@ impl Members {
     }
 
     pub async fn connect(&self, member: &Member) -> Result<Client> {
-        self.connect_to_port(member, self.client_port).await
+        self.connect_to_port(member, None).await
     }
 
-    pub async fn connect_to_port(&self, member: &Member, port: u16) -> Result<Client> {
+    /// To the usual port, unless the member has a `trial_port`.
+    pub async fn connect_to_port(&self, member: &Member, trial_port: Option<u16>) -> Result<Client> {
+        let port = trial_port.unwrap_or(self.client_port);
         Ok(self.dialling.client(&self.url(member, port)).await?)
     }
+}
+
+/// Gives `client` back once its member has put an empty change through the log.
+pub async fn with_quorum(mut client: Client) -> Result<Client> {
+    in_time(client.delete("berth-absent", None)).await?;
+    Ok(client)
 }
 
 pub async fn in_time<T>(call: impl Future<Output = Result<T, etcd_client::Error>>) -> Result<T> {

@@ -16,7 +16,7 @@
 //! A vote that could count went to a candidate, which had saved its term before it asked.
 //!
 //! Members keep their ids for good, so there is no change of membership for a second fault to interrupt. A crash
-//! while catching up leaves the disk no worse than before. A database that was kept also has to pass a [`trial`].
+//! while catching up leaves the disk no worse than before. The database, kept or copied, also has to pass a [`trial`].
 
 mod catch_up;
 pub mod disk;
@@ -39,7 +39,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 
-use self::catch_up::{Database, Survey};
+use self::catch_up::{Databases, Survey};
 use self::disk::{Disk, Vouch};
 pub use self::members::RELAYED_HOST;
 use self::members::{Member, Members};
@@ -131,7 +131,6 @@ pub async fn run(args: Args) -> Result<()> {
         Ok(etcd)
     };
     prepare(&args, &members, &disk, &probe, &etcd).await?;
-    disk.forget_vouch()?;
     let error = etcd(args.port)?.exec();
     bail!("cannot run {}: {error}", binary.display())
 }
@@ -161,28 +160,39 @@ async fn prepare(
     etcd: impl Fn(u16) -> Result<Command>,
 ) -> Result<()> {
     let began = Instant::now();
-    let (mut verdict, mut reminder) = (None, began + FIRST_REMINDER);
-    while verdict != Some(Verdict::Sound) {
+    let (mut databases, mut reminder) = (Databases::default(), began + FIRST_REMINDER);
+    loop {
         let needs_trial = async {
             let survey = Survey::take(members, disk).await?;
-            let wanted = match verdict {
-                Some(Verdict::Damaged) => Database::Fresh,
-                Some(Verdict::Unproven) if survey.others_have_quorum => Database::Fresh,
-                _ => Database::Own,
-            };
-            anyhow::Ok(survey.catch_up(wanted).await? == Database::Own && survey.others_have_quorum)
+            if !survey.is_founding {
+                survey.catch_up(&mut databases).await?;
+            }
+            // Before the trial, in which the member votes: an override must not outlive the start that used it.
+            disk.forget_vouch()?;
+            anyhow::Ok(!survey.is_founding)
         };
         match needs_trial.await {
-            Ok(false) => break,
+            Ok(false) => return Ok(()),
             Ok(true) => {
-                probe.explain("the member is comparing its database with the others'")?;
                 let port = TcpListener::bind((args.node.listen, 0))?.local_addr()?.port();
-                verdict = Some(trial::run(etcd(port)?, port, members).await?);
+                probe.explain(
+                    "the member waits for a quorum, to compare its database with the others'",
+                    Some(port),
+                )?;
+                let verdict = trial::run(etcd(port)?, port, members).await?;
                 tracing::info!(?verdict, "tried the database");
+                if verdict == Verdict::Sound {
+                    return Ok(());
+                }
+                databases.reject(verdict == Verdict::Damaged);
+                ensure!(
+                    databases.bad_donors.len() < members.others().len(),
+                    "no member's database is sound, or etcd cannot run here: see its lines in the log"
+                );
             }
             Err(reason) => {
                 let reason = format!("{reason:#}");
-                probe.explain(&reason)?;
+                probe.explain(&reason, None)?;
                 if Instant::now() >= reminder {
                     reminder = Instant::now() + REMINDER;
                     tracing::warn!(reason, "the member cannot start yet");
@@ -192,7 +202,6 @@ async fn prepare(
             }
         }
     }
-    Ok(())
 }
 
 fn command(binary: &Path, args: &Args, members: &Members, client_port: u16) -> Result<Command> {

@@ -14,7 +14,7 @@ use axum::routing::get;
 use tokio::sync::watch;
 
 use super::disk::Disk;
-use super::donor::Donor;
+use super::donor::{Donor, Waiting};
 use super::members::Members;
 use super::{Args, relay, space};
 use crate::http;
@@ -45,8 +45,9 @@ impl Probe {
     }
 
     /// Has `/healthz` say why etcd is not running yet.
-    pub fn explain(&self, reason: &str) -> Result<()> {
-        writeln!(&self.reasons, "{reason}").context("the member's probe has ended")
+    pub fn explain(&self, reason: &str, trial_port: Option<u16>) -> Result<()> {
+        let line = serde_json::to_string(&Waiting { reason: reason.into(), trial_port })?;
+        writeln!(&self.reasons, "{line}").context("the member's probe has ended")
     }
 }
 
@@ -63,20 +64,21 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
         tokio::spawn(relay::serve(listener.try_into()?, args.node.listen, members.clone()));
     }
     let etcd_metrics = SocketAddr::new(args.node.listen, args.metrics_port);
+    let waiting = follow_reasons()?;
     let donor = Donor {
         members: members.clone(),
         disk: Disk(args.node.data_dir.clone()),
         etcd_peers: SocketAddr::new(args.node.listen, args.node_port),
         etcd_metrics,
+        waiting: waiting.clone(),
     };
     tokio::spawn(donor.serve(args.node.bind(args.catch_up_port, "--catch-up-port")?));
     let (all_members, quota_bytes) = (members.clone(), args.quota.as_u64());
     tokio::spawn(async move { space::keep_room(&all_members, quota_bytes).await });
 
-    let waiting = follow_reasons()?;
     let unavailable = |error: anyhow::Error| (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}\n"));
     let health = async move || {
-        let reason = waiting.borrow().clone();
+        let reason = waiting.borrow().clone().map(|waiting| waiting.reason);
         reason.map_or(Ok(()), |reason| Err(unavailable(anyhow!(reason))))?;
         let voting = members.in_quorum(members.own()).await.context("not a member of a quorum");
         voting.map(|_| "ok\n").map_err(unavailable)
@@ -87,11 +89,13 @@ async fn serve(args: &Args, members: Arc<Members>) -> Result<()> {
 }
 
 /// The wrapper's last reason for waiting, until it becomes etcd.
-fn follow_reasons() -> Result<watch::Receiver<Option<String>>> {
+fn follow_reasons() -> Result<watch::Receiver<Option<Waiting>>> {
     let reasons = BufReader::new(PipeReader::from(std::io::stdout().as_fd().try_clone_to_owned()?));
-    let (last, waiting) = watch::channel(Some("the member is catching up".into()));
+    let first = Waiting { reason: "the member is catching up".into(), trial_port: None };
+    let (last, waiting) = watch::channel(Some(first));
     std::thread::spawn(move || {
-        for reason in reasons.lines().map_while(Result::ok).map(Some).chain([None]) {
+        let reasons = reasons.lines().map_while(|line| serde_json::from_str(&line.ok()?).ok());
+        for reason in reasons.map(Some).chain([None]) {
             last.send_replace(reason);
         }
     });

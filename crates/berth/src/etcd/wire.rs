@@ -13,7 +13,7 @@ use super::raft::Summary;
 
 /// Sent in the handshake instead of the build's version, so that members can be upgraded one at a time. Change it with
 /// any message.
-pub const PROTOCOL: &str = "etcd catch-up 1";
+pub const PROTOCOL: &str = "etcd catch-up 2";
 const SILENCE_MAX: Duration = Duration::from_secs(10);
 const MESSAGE_BYTES_MAX: usize = 16 << 20;
 
@@ -26,14 +26,14 @@ pub enum Request {
     /// For an `Option<SnapshotFile>`, the database in `Bytes` of which the last is empty, and then the entries
     /// after the snapshot, as above.
     Everything,
+    /// For an `Option<u16>`: where its etcd listens for clients, if that is on [trial](super::trial).
+    TrialPort,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub struct Report {
     /// None if the member has no log that can be read.
     pub log: Option<Summary>,
-    /// It leads, and has just committed an entry.
-    pub has_quorum: bool,
 }
 
 pub struct Wire(BufStream<Box<dyn Stream>>);

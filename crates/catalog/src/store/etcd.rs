@@ -22,6 +22,8 @@ use tonic::transport::{Certificate, ClientTlsConfig, Endpoint, Identity};
 use super::{Reply, Store, Transaction, Write, seal, unseal};
 
 const PREFIX: &str = "/berth/";
+/// The first key after all that begin with `PREFIX`.
+const PREFIX_END: &str = "/berth0";
 /// Long enough for an election with etcd's default timing.
 const WAIT_MAX: Duration = Duration::from_secs(4);
 /// A full etcd often makes room within this.
@@ -192,6 +194,23 @@ impl Store for Etcd {
 
 async fn connect(endpoint: &str, config: &EtcdConfig) -> Result<KvClient, etcd_client::Error> {
     Ok(config.client(endpoint).await?.kv_client().max_decoding_message_size(REPLY_BYTES_MAX))
+}
+
+/// Whether every value of the catalog, as this one member holds it, passes its checksum.
+pub async fn has_intact_values(member: &Client) -> Result<bool, etcd_client::Error> {
+    // etcd takes no value above 1.5 MiB, so a page fits in a reply.
+    const PAGE_KEYS: i64 = 128;
+    let mut member = member.kv_client().max_decoding_message_size(REPLY_BYTES_MAX);
+    let mut from = PREFIX.as_bytes().to_vec();
+    let page = GetOptions::new().with_range(PREFIX_END).with_limit(PAGE_KEYS).with_serializable();
+    loop {
+        let pairs = member.get(from, Some(page.clone())).await?.take_kvs();
+        let Some(last) = pairs.last() else { return Ok(true) };
+        from = [last.key(), b"\0"].concat();
+        if unseal(vec![pairs.into_iter().map(|pair| pair.into_key_value().1).collect()]).is_none() {
+            return Ok(false);
+        }
+    }
 }
 
 impl EtcdConfig {
