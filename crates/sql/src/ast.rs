@@ -32,6 +32,21 @@ pub fn has_subquery(tree: &impl Visit) -> bool {
     has_part(tree, |part| matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. }))
 }
 
+/// Whether it is only a VALUES list, perhaps in parentheses, with no query inside. As the source of an INSERT, such
+/// a list takes the table's types cell by cell.
+pub fn is_plain_values(query: &Query) -> bool {
+    let is_bare = query.with.is_none()
+        && query.order_by.is_none()
+        && query.limit_clause.is_none()
+        && query.fetch.is_none();
+    is_bare
+        && match &*query.body {
+            SetExpr::Values(rows) => !has_subquery(rows),
+            SetExpr::Query(inner) => is_plain_values(inner),
+            _ => false,
+        }
+}
+
 /// `None` for a `*`.
 pub fn item_value(item: &SelectItem) -> Option<&Expr> {
     match item {

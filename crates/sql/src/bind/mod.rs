@@ -4,6 +4,7 @@
 //! DataFusion's `SqlToRel`. A plan is *reusable* if planning computed nothing that the next run must compute again:
 //! `WHERE day = DATE '2024-01-01'` is, and `WHERE day = current_date` is not.
 
+mod insert;
 mod parameters;
 mod provider;
 
@@ -23,6 +24,7 @@ use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast;
 
+use self::insert::InsertedQuery;
 use crate::repair::{frame_bounds, labels, repair};
 use crate::resolve::{column_name, resolve_names};
 use crate::rewrite::subquery::Hider;
@@ -104,13 +106,21 @@ fn resolve(
         offset.and_then(|offset| Ok(provider.computed(offset)?.as_literal().cloned())).transpose()
     })?;
     labels::add(&mut statement);
-    let context = &mut PlannerContext::new().with_prepare_param_data_types(parameters::fields(parameters));
-    let plan = binder.sql_statement_to_plan_with_context(*statement, context)?;
-    crate::parse::check_size(&plan)?;
-    match plan {
+    let bind = |statement| {
+        let context =
+            &mut PlannerContext::new().with_prepare_param_data_types(parameters::fields(parameters));
+        let plan = binder.sql_statement_to_plan_with_context(statement, context)?;
+        crate::parse::check_size(&plan).map(|()| plan)
+    };
+    let inserted = InsertedQuery::take(&mut statement, bind)?;
+    match bind(*statement)? {
         LogicalPlan::Dml(dml) => match (&dml.op, dml.target.downcast_ref::<Source>()) {
             (WriteOp::Insert(InsertOp::Append), Some(Source(state))) => {
-                Ok((with_nullable_values(Arc::unwrap_or_clone(dml.input))?, Some(state.table.clone())))
+                let rows = match inserted {
+                    Some(query) => query.into_rows_of(&state.table)?,
+                    None => with_nullable_values(Arc::unwrap_or_clone(dml.input))?,
+                };
+                Ok((rows, Some(state.table.clone())))
             }
             (op, _) => not_impl_err!("{op}"),
         },

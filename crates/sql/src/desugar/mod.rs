@@ -15,11 +15,12 @@ mod rows;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CharacterLength, DataType, Expr, Function, NamedWindowDefinition, NamedWindowExpr, Query,
-    Select, SetExpr, Statement, TableFactor, Value, ValueWithSpan, VisitMut, VisitorMut, WindowType,
+    BinaryOperator, CharacterLength, DataType, Expr, Function, Insert, NamedWindowDefinition,
+    NamedWindowExpr, Query, Select, SetExpr, Statement, TableFactor, Value, ValueWithSpan, VisitMut,
+    VisitorMut, WindowType,
 };
 
-use crate::ast::{call, cast, has_part, is_name, text, whole};
+use crate::ast::{call, cast, has_part, is_name, is_plain_values, text, whole};
 use crate::functions::datetime::time::ROUND;
 use crate::functions::text::regex::{SUBSTRING, TO_REGEX};
 
@@ -27,12 +28,13 @@ pub use available::check_available;
 
 /// Call this on every statement before planning it.
 pub fn desugar(statement: &mut Statement) {
-    let is_insert = matches!(statement, Statement::Insert(_));
-    let _ = VisitMut::visit(statement, &mut Desugarer { rows_are_inserted: is_insert });
+    let rows_are_inserted =
+        matches!(statement, Statement::Insert(Insert { source: Some(rows), .. }) if is_plain_values(rows));
+    let _ = VisitMut::visit(statement, &mut Desugarer { rows_are_inserted });
 }
 
 struct Desugarer {
-    /// The next query gives the rows of an INSERT, whose table decides their types.
+    /// The statement's only query is the VALUES list of an INSERT, whose table decides its types.
     rows_are_inserted: bool,
 }
 
@@ -40,9 +42,7 @@ impl VisitorMut for Desugarer {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
-        if let (false, SetExpr::Values(rows)) =
-            (std::mem::take(&mut self.rows_are_inserted), query.body.as_mut())
-        {
+        if let (false, SetExpr::Values(rows)) = (self.rows_are_inserted, query.body.as_mut()) {
             literals::type_quoted_cells(rows);
         }
         ControlFlow::Continue(())
