@@ -57,10 +57,11 @@ threads. Of the 31,832 answers given with one fault, 4 took over 3 s.
 
 ## The whole scheduler
 
-Until the policy became one crate, the simulation had a load model of its own, granted three hedges in ten at random, and never ran the pacer. It read from the
+Until the policy became one crate, the simulation had a load model of its own, and never ran the pacer. It read from the
 scenario whether a lease had lapsed, which a real coordinator can only guess. Now it runs the real load tracker, failure detector, hedge budget, read replicas and
 admission queue, and models only the renewals, probes and reports that feed them. We expected the guess at lapsed leases to fail some seeds. It failed none
-of the first 10,000, and of 31,834 answers given with one fault, 6 took over 3 s.
+of the first 10,000, and of 31,825 answers given with one fault, 6 took over 3 s. Our first version also dropped the model's
+random refusal of seven hedges in ten, which a second reader saw was a weaker test. It is back, on top of the real budget.
 
 ## Can it fail?
 

@@ -128,7 +128,9 @@ impl Cluster for Workers<'_> {
         Ok(solution)
     }
 
+    /// Other queries may empty the budget at any time, so nothing may depend on a yes.
     fn may_hedge(&mut self, why: HedgeReason, cost_us: u64) -> bool {
-        self.fleet.tracker.try_hedge(why, cost_us)
+        (why == HedgeReason::Forced || self.network.random.random_bool(0.3))
+            && self.fleet.tracker.try_hedge(why, cost_us)
     }
 }

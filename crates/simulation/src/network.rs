@@ -143,7 +143,7 @@ impl Network {
                 .filter(|fault| fault.harm == FaultKind::Pause)
                 .map(|fault| fault.until)
                 .max();
-            match (message, self.by_input(*from, *to).map(|fault| fault.until).max()) {
+            match (message, self.cuts(*from, *to).map(|fault| fault.until).max()) {
                 (Message::FaultKind(_), _) => return envelope,
                 (Message::Tick | Message::Arrive(_) | Message::Cancel(_), _) if self.has(*to, is_dead) => {
                     let back =
@@ -179,11 +179,8 @@ impl Network {
         let stopped = self
             .faults(peer)
             .filter(|fault| matches!(fault.harm, FaultKind::Kill | FaultKind::PowerLoss | FaultKind::Pause));
-        let since = stopped
-            .chain(self.by_input(node, peer))
-            .chain(self.by_input(peer, node))
-            .map(|fault| fault.from)
-            .min();
+        let since =
+            stopped.chain(self.cuts(node, peer)).chain(self.cuts(peer, node)).map(|fault| fault.from).min();
         since.map_or(Duration::ZERO, |since| self.now - since)
     }
 
@@ -197,7 +194,7 @@ impl Network {
                 FaultKind::Kill => fault.node == peer,
                 FaultKind::PowerLoss => fault.node == peer && (lasted >= timeout || fault.until <= self.now),
                 FaultKind::Pause => fault.node == peer && lasted >= timeout,
-                _ => (fault.by_input(node, peer) || fault.by_input(peer, node)) && lasted >= timeout,
+                _ => (fault.cuts(node, peer) || fault.cuts(peer, node)) && lasted >= timeout,
             }
         })
     }
@@ -209,8 +206,8 @@ impl Network {
         was_killed.then(|| self.scenario.members[worker.index()].zone)
     }
 
-    fn by_input(&self, from: Node, to: Node) -> impl Iterator<Item = &Fault> {
-        self.faults(from).chain(self.faults(to)).filter(move |fault| fault.by_input(from, to))
+    fn cuts(&self, from: Node, to: Node) -> impl Iterator<Item = &Fault> {
+        self.faults(from).chain(self.faults(to)).filter(move |fault| fault.cuts(from, to))
     }
 
     /// A message is lost only with its connection, so a caller that waits for it gets an error.
@@ -252,7 +249,7 @@ impl Network {
 }
 
 impl Fault {
-    fn by_input(&self, from: Node, to: Node) -> bool {
+    fn cuts(&self, from: Node, to: Node) -> bool {
         let is_between_workers = matches!((from, to), (Node::Worker(_), Node::Worker(_)));
         from != to
             && match self.harm {

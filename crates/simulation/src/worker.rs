@@ -183,8 +183,8 @@ impl Worker {
     /// A read replica needs a voter to copy from.
     fn can_read(&self, bucket: u32, network: &Network) -> bool {
         let is_fresh = |worker: WorkerId| !network.has(Node::Worker(worker), |harm| harm == FaultKind::Stale);
-        let serves = |producer: &WorkerId| {
-            is_fresh(*producer) && network.silence(self.node(), Node::Worker(*producer)).is_zero()
+        let serves = |voter: &WorkerId| {
+            is_fresh(*voter) && network.silence(self.node(), Node::Worker(*voter)).is_zero()
         };
         is_fresh(self.id) && network.scenario.data.map.voters(bucket).iter().any(serves)
     }
