@@ -42,6 +42,17 @@ A check-in makes a worker that was given up an active member again, so a failed 
 ever. It cannot just stop checking in: a failed sync is mended by upkeep, which runs on assignments. The check-in now says that
 the disk has failed, and gets an assignment without joining.
 
+## Before the disk counts as failed
+
+A worker with a hung disk cannot take commits, so an attempt there waited 10 s for the version that it needs. With two of six disks frozen, a check from outside
+saw queries time out although a sound replica existed. We first blamed the limit on hedges for suspected workers, but that is half of all workers. The two were simply not suspected yet.
+
+Refusing the read early was not built: if every disk stalls for a moment, all replicas could refuse, and the query would fail where it now waits. Instead a worker says in its load
+that a write has been stuck for a second. It is then *suspect*: avoided, and its attempts hedged, but still a last resort.
+
+Twelve readers under commits, with two of six disks frozen for 35 s, on a busy host: before, 19 and 20 queries took over 1.5 s, and the longest 10 s. After, none of 7,000 in each of two runs.
+Two other runs of the new code are left out, because all queries of both clusters stood still at the same moment, and one cluster's etcd was out of reach. We take that for a stall of the host's own disk.
+
 ## Limits
 
 - A disk that syncs the probe's block and hangs only on others is not noticed.

@@ -84,7 +84,17 @@ def test_a_damaged_member_is_mended_at_a_cold_start(cluster):
         for member in cluster.catalogs:
             member.kill()
         harm(cluster.catalogs[turn % 3])
-        start_together(cluster)
+        start_together(cluster.catalogs)
+    assert total(cluster) == expected
+
+
+def test_a_damaged_member_that_starts_with_another_does_not_keep_it_waiting(cluster):
+    expected = total(cluster)
+    for harm in rot_a_key, shorten_the_database:
+        for member in cluster.catalogs[1:]:
+            member.kill()
+        harm(cluster.catalogs[2])
+        start_together(cluster.catalogs[1:])
     assert total(cluster) == expected
 
 
@@ -97,13 +107,13 @@ def test_an_empty_member_does_not_keep_a_damaged_copy(cluster, harm):
             member.kill()
         cluster.catalogs[empty].wipe()
         harm(cluster.catalogs[damaged])
-        start_together(cluster)
+        start_together(cluster.catalogs)
     assert total(cluster) == expected
 
 
-def start_together(cluster):
-    for member in cluster.catalogs:
+def start_together(members):
+    for member in members:
         member.start(wait=False)
-    for member in cluster.catalogs:
+    for member in members:
         member.wait_healthy()
         assert_sound(member)

@@ -76,6 +76,23 @@ def test_neither_a_full_disk_nor_a_slow_one_has_failed(tmp_path):
     assert not [worker.name for worker in cluster.workers if "the disk has failed" in worker.log.read_text()]
 
 
+def test_queries_leave_hung_disks_before_they_count_as_failed(tmp_path):
+    """Their workers still answer, but cannot take the commits that queries need."""
+    disks = [tmp_path / f"cluster/data/w{index}" for index in range(2)]
+    with (
+        machines.flaky_disk(disks[0]),
+        machines.flaky_disk(disks[1]),
+        Cluster(tmp_path / "cluster", workers=6) as cluster,
+    ):
+        batches, hung = Batches(cluster), cluster.workers[:2]
+        with batches.running(), machines.hung_disk(disks[0]), machines.hung_disk(disks[1]):
+            wait_until(lambda: "up" not in {states(cluster)[each.name] for each in hung}, "suspicion", PROMISED_S)
+            assert [each.metric("berth_disk_failed") for each in hung] == [0, 0]
+            batches.check_everywhere()
+        wait_until(lambda: set(states(cluster).values()) == {"up"}, "their return")
+        batches.check_everywhere()
+
+
 def test_an_outage_of_every_disk_under_load_loses_no_confirmed_commit(tmp_path):
     """Meanwhile the workers go on compacting and rewriting, into pages that the kernel then drops."""
     disks = [tmp_path / f"cluster/data/w{index}" for index in range(3)]

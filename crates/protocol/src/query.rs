@@ -132,6 +132,8 @@ pub struct WorkerLoad {
     pub slowdown: f32,
     pub is_draining: bool,
     pub has_failed_disk: bool,
+    /// A write is stuck, so attempts that need newer commits would wait. The disk need not have failed.
+    pub has_stalled_disk: bool,
 }
 
 /// Reads one page of a materialized output. The reader pulls, so a slow one costs the producer nothing.

@@ -6,7 +6,7 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use berth_protocol::data::{CatchUp, Link, Linked, Stage};
 use berth_rpc::Router;
@@ -23,12 +23,17 @@ const PARENT_WAIT: Duration = Duration::from_secs(1);
 /// What was fetched by then is kept, and the caller asks again.
 const CATCH_UP_WAIT: Duration = Duration::from_secs(2);
 
+/// One write, which does not sync, takes milliseconds.
+const WRITE_STALLED_AFTER: Duration = Duration::from_secs(1);
+
 /// Applies writes in the order of their arrival, so that a link never overtakes its segments or its parent.
 pub(crate) struct LogWriter {
     queue: mpsc::SyncSender<Box<dyn FnOnce() + Send>>,
     room: Arc<Semaphore>,
     /// Callers queue here for a sync, so that they do not take a thread each.
     syncing: Mutex<()>,
+    /// When the write that is in progress began.
+    writing_since: parking_lot::Mutex<Option<Instant>>,
 }
 
 impl LogWriter {
@@ -40,6 +45,7 @@ impl LogWriter {
             queue,
             room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX as usize)),
             syncing: Mutex::default(),
+            writing_since: parking_lot::Mutex::default(),
         })
     }
 }
@@ -76,6 +82,11 @@ impl Replicas {
         router.on(move |catch_up: CatchUp| this.clone().catch_up(catch_up));
     }
 
+    /// Known long before the disk counts as failed, so that queries can go elsewhere meanwhile.
+    pub fn is_disk_stalled(&self) -> bool {
+        self.log_writer.writing_since.lock().is_some_and(|since| since.elapsed() > WRITE_STALLED_AFTER)
+    }
+
     /// Queues `work` at once, whether or not the future is polled.
     pub(crate) fn write<T, W>(
         self: &Arc<Self>,
@@ -89,7 +100,9 @@ impl Replicas {
         let (reply, outcome) = oneshot::channel();
         let this = self.clone();
         let job = move || {
+            *this.log_writer.writing_since.lock() = Some(Instant::now());
             let outcome = catch_unwind(AssertUnwindSafe(|| work(&this.store)));
+            *this.log_writer.writing_since.lock() = None;
             let _ = reply.send(outcome.unwrap_or_else(|_| Err(Error::internal("a write panicked"))));
             this.pulls.progress.notify_waiters();
         };

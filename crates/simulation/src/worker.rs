@@ -119,6 +119,7 @@ impl Worker {
             slowdown: self.slowdown(network),
             is_draining: false,
             has_failed_disk: false,
+            has_stalled_disk: false,
         }
     }
 

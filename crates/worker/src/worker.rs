@@ -272,6 +272,7 @@ impl Worker {
             slowdown: self.resources.cpu.slowdown(),
             is_draining: self.is_draining.load(Relaxed),
             has_failed_disk: self.resources.replicas.check_disk().is_err(),
+            has_stalled_disk: self.resources.replicas.is_disk_stalled(),
         }
     }
 

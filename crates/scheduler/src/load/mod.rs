@@ -73,6 +73,7 @@ struct WorkerState {
 pub enum Status {
     Up,
     Stopping,
+    /// It does not answer probes, or its disk has stalled.
     Unresponsive,
     DiskFailed,
     Unreachable,
@@ -187,7 +188,10 @@ impl LoadTracker {
     /// Whether the worker's running attempts should be hedged.
     pub fn is_suspected(&self, worker: WorkerId) -> bool {
         let state = &self.workers[worker.index()];
-        state.is_unresponsive || state.is_unreachable || state.observed.has_failed_disk
+        state.is_unresponsive
+            || state.is_unreachable
+            || state.observed.has_failed_disk
+            || state.observed.has_stalled_disk
     }
 
     /// None if the worker has said that it is stopping, or had long stopped answering: then its end is not counted
@@ -258,7 +262,13 @@ impl WorkerState {
             membership,
             intended_us: 0,
             recent_us: 0.0,
-            observed: WorkerLoad { others_us: 0, slowdown: 1.0, is_draining: false, has_failed_disk: false },
+            observed: WorkerLoad {
+                others_us: 0,
+                slowdown: 1.0,
+                is_draining: false,
+                has_failed_disk: false,
+                has_stalled_disk: false,
+            },
             is_fresh: false,
             reported_us: 0,
             is_unreachable: false,
@@ -273,7 +283,7 @@ impl WorkerState {
             _ if self.membership.is_removed => Status::Removed,
             _ if self.is_unreachable => Status::Unreachable,
             _ if self.observed.has_failed_disk => Status::DiskFailed,
-            _ if self.is_unresponsive => Status::Unresponsive,
+            _ if self.is_unresponsive || self.observed.has_stalled_disk => Status::Unresponsive,
             _ if self.observed.is_draining => Status::Stopping,
             _ => Status::Up,
         }
