@@ -236,3 +236,14 @@ def test_planners_end_with_their_coordinator(cluster):
     assert orphans
     wait_until(lambda: not any(map(is_running, orphans)), "its planners to end", FREED_WITHIN_S)
     node.start()
+
+
+def test_a_coordinator_counts_its_planners_cpu_time(cluster):
+    node = cluster.coordinators[0]
+    own_s = lambda: sum(map(int, Path(f"/proc/{node.pid}/stat").read_text().rpartition(") ")[2].split()[11:13])) / 100
+    planners_s = lambda: node.metric("berth_process_cpu_seconds") - own_s()
+    before_s = planners_s()
+    with cluster.connect() as db:
+        for n in range(200):
+            db.execute("SELECT " + ", ".join(f"{n} + {term}" for term in range(200)))
+    assert planners_s() - before_s > 0.1

@@ -1,6 +1,7 @@
 //! The metrics that every node has: its process's CPU time and memory, and what it has sent.
 
 use std::fmt;
+use std::fs::{read_dir, read_to_string};
 use std::time::Duration;
 
 use berth_rpc::Traffic;
@@ -17,8 +18,8 @@ pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; cha
 pub fn registry() -> Registry {
     let mut registry = Registry::default();
     let mut add = |name, help, read: fn() -> f64| gauge(&mut registry, name, help, read);
-    add("berth_process_cpu_seconds", "CPU time since the process began", || {
-        cpu_time(ClockId::ProcessCPUTime).as_secs_f64()
+    add("berth_process_cpu_seconds", "CPU time since the process began, its planners' included", || {
+        cpu_time(ClockId::ProcessCPUTime).as_secs_f64() + children_cpu_seconds()
     });
     add("berth_process_resident_bytes", "Resident memory", || status_bytes("VmRSS:"));
     add("berth_process_peak_resident_bytes", "The most resident memory so far", || status_bytes("VmHWM:"));
@@ -52,8 +53,25 @@ fn cpu_time(clock: ClockId) -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+/// Of those that have ended, and those that still run.
+fn children_cpu_seconds() -> f64 {
+    // In `/proc/PID/stat`, after the name: user and system time, and then those of the children waited for.
+    const OWN: usize = 11;
+    const WAITED_FOR: usize = 13;
+    let ticks = |pid: &str, first: usize| -> u64 {
+        let stat = read_to_string(format!("/proc/{pid}/stat")).unwrap_or_default();
+        let fields = stat.rsplit_once(") ").unwrap_or_default().1.split(' ');
+        fields.skip(first).take(2).filter_map(|ticks| ticks.parse::<u64>().ok()).sum()
+    };
+    let threads = read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let children: String =
+        threads.filter_map(|thread| read_to_string(thread.path().join("children")).ok()).collect();
+    let running: u64 = children.split_whitespace().map(|pid| ticks(pid, OWN)).sum();
+    (running + ticks("self", WAITED_FOR)) as f64 / rustix::param::clock_ticks_per_second() as f64
+}
+
 fn status_bytes(field: &str) -> f64 {
-    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let status = read_to_string("/proc/self/status").unwrap_or_default();
     let kibibytes =
         status.lines().find_map(|line| line.strip_prefix(field)?.split_whitespace().next()?.parse().ok());
     kibibytes.unwrap_or(0.0) * 1024.0
