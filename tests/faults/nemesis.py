@@ -48,7 +48,7 @@ class Nemesis:
 
     def _inflict(self, fault, node):
         time.sleep(fault.after_s)
-        aim = {"kill_relay": "role = 'relay'", "kill_piece_holder": "skew_splits > 0"}.get(fault.kind)
+        aim = {"kill_relay": "role = 'relay'", "kill_skew_split": "skew_splits > 0"}.get(fault.kind)
         aimed = aim and self._busy_with(aim, node)
         node, began = aimed or node, now()
         kind = "kill" if aim else fault.kind

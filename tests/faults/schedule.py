@@ -19,14 +19,14 @@ KINDS = {
         *STOPS,
         *LOSSES,
         *["flip_bytes", "full_disk", "cut_from_workers", "mute_to_workers", "cut_from_a_coordinator"],
-        *["kill_relay", "kill_piece_holder", "replace", "add", "drain"],
+        *["kill_relay", "kill_skew_split", "replace", "add", "drain"],
     ],
     "coordinator": [*STOPS, *LOSSES, "full_disk", "cut_from_workers", "cut_from_catalog"],
     "catalog": [*STOPS, *LOSSES, "flip_bytes", "full_disk", "cut_from_catalog"],
 }
 DESTRUCTIVE = {*LOSSES, "flip_bytes"}
 # These choose their victim, or change who the members are, so a round has one at most.
-SINGULAR = {"kill_relay", "kill_piece_holder", "replace", "add", "drain"}
+SINGULAR = {"kill_relay", "kill_skew_split", "replace", "add", "drain"}
 
 
 @dataclass

@@ -379,13 +379,13 @@ fn a_watermark_that_stays_leaves_every_head_readable_and_the_newest_in_few_segme
         1
     );
     assert!(values(&world.store, 0, *newest).as_ref() == Some(rows));
-    assert!(world.store.usage().segments < 40, "a guest keeps {:?}", world.store.usage());
+    assert!(world.store.usage().segments < 40, "a read replica keeps {:?}", world.store.usage());
 
     let empty = tempfile::tempdir().unwrap();
     world.store = Store::open(empty.path(), 0).unwrap();
     world.pull(0, Depth::Watermark);
     for (head, rows, _) in &world.history[0] {
-        assert!(values(&world.store, 0, *head).as_ref() == Some(rows), "a refilled holder lacks {head}");
+        assert!(values(&world.store, 0, *head).as_ref() == Some(rows), "a refilled voter lacks {head}");
     }
 }
 
