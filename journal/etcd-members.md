@@ -53,6 +53,9 @@ A copy is tried too, and if it is damaged the next comes from the other member. 
 the one good member. So when hashes differ, a member whose values fail the catalog's own checksums is not believed. If the rot is in a key, which they do not cover, and a second
 member has lost its disk at the same time, nothing tells which is right. A member keeps the files that it replaced, in `member.replaced`.
 
+A script that is not kept killed one, two or all three members under commits, and removed, shortened or garbled the files of one at random. In 370 rounds all came back by themselves,
+in 5 s at most, and no confirmed commit was missing.
+
 On a busy host, under 100 commits a second, a member was healthy again 0.8 s after a restart and 0.6 s after a wipe. The first design took 0.7 s and 6.5 s (two tries each).
 
 A script that is not kept killed members at random under commits, gave one an old or empty disk, and killed some again while they started. In 278 rounds no confirmed commit was
