@@ -121,6 +121,22 @@ def test_of_two_that_race_for_a_name_the_second_commits_nothing(db, other):
     assert {table: values(db, table) for table in tables(db)} == {"log": [3], "spared": [], "t": [3]}
 
 
+def test_of_two_that_race_under_if_not_exists_the_second_fails_only_if_it_has_rows_for_the_table(db, other):
+    db.execute("BEGIN; CREATE TABLE IF NOT EXISTS u (n INT); CREATE TABLE IF NOT EXISTS v (n INT)")
+    db.execute("INSERT INTO t VALUES (2)")
+    other.execute("CREATE TABLE IF NOT EXISTS u AS SELECT 3 AS n")
+    db.execute("COMMIT")
+    assert {table: values(db, table) for table in tables(db)} == {"t": [1, 2], "u": [3], "v": []}
+
+    db.execute("BEGIN; DROP TABLE u; CREATE TABLE IF NOT EXISTS u (n INT); COMMIT")
+    assert values(other, "u") == []
+
+    db.execute("BEGIN; CREATE TABLE IF NOT EXISTS w (n INT); INSERT INTO w VALUES (4)")
+    other.execute("CREATE TABLE w (n INT)")
+    with pytest.raises(errors.DuplicateTable, match="nothing was committed"):
+        db.execute("COMMIT")
+
+
 def test_a_colocation_group_is_made_and_remade_with_its_tables(db, other):
     def create(table, buckets):
         return f"CREATE TABLE {table} (n INT) WITH (colocate_with = 'g', buckets = {buckets});"

@@ -44,6 +44,21 @@ impl Snapshot {
         Ok(view)
     }
 
+    /// Leaves out of `edits` the publication of each `optional` draft whose name would not be free.
+    pub fn without_taken_names(&self, edits: &[Edit], optional: &BTreeSet<TableId>) -> Vec<Edit> {
+        let is_taken = |draft: &TableId, earlier: &[Edit]| {
+            let owner = self.drafts.get(draft).and_then(|draft| self.tables.get(&draft.state.table.name));
+            owner.is_some_and(|owner| !earlier.contains(&Edit::Drop(owner.table.id)))
+        };
+        let mut kept = Vec::new();
+        for edit in edits {
+            if !matches!(edit, Edit::Publish(draft) if optional.contains(draft) && is_taken(draft, &kept)) {
+                kept.push(edit.clone());
+            }
+        }
+        kept
+    }
+
     pub(crate) fn edit(&mut self, edit: &Edit) -> Result<()> {
         match *edit {
             Edit::Publish(id) => {

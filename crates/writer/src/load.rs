@@ -1,10 +1,11 @@
 //! A bulk load: a transaction too large to keep in memory. It fills one buffer while earlier ones are encoded and
 //! staged.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use berth_catalog::{Edit, VersionGuard};
-use berth_types::{Error, Result, Version};
+use berth_types::{Error, Result, TableId, Version};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
@@ -77,6 +78,7 @@ impl BulkLoad {
     pub async fn commit(
         mut self,
         edits: Vec<Edit>,
+        optional_drafts: BTreeSet<TableId>,
         interrupt: impl Future<Output = Error>,
     ) -> Result<Version> {
         let (context, mut _guard) = (self.context.clone(), None);
@@ -88,7 +90,13 @@ impl BulkLoad {
             let (open, guard) = self.take_open().await?;
             _guard = Some(guard);
             let staged = std::mem::take(&mut self.staged.lock().await.additions);
-            Ok(Contents { open: Some(open), staged, rest: std::mem::take(&mut self.buffer), edits })
+            Ok(Contents {
+                open: Some(open),
+                staged,
+                rest: std::mem::take(&mut self.buffer),
+                edits,
+                optional_drafts,
+            })
         };
         runner::commit(&context, contents, interrupt).await
     }

@@ -1,9 +1,10 @@
 //! Runs a commit's state machine on real clocks, sockets and the catalog.
 
+use std::collections::BTreeSet;
 use std::pin::{Pin, pin};
 
 use berth_catalog::Edit;
-use berth_types::{Error, Result, Version};
+use berth_types::{Error, Result, TableId, Version};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -24,6 +25,8 @@ pub(crate) struct Contents {
     /// Small enough to travel with the links.
     pub rest: Rows,
     pub edits: Vec<Edit>,
+    /// Those that `edits` publish only if their names are free.
+    pub optional_drafts: BTreeSet<TableId>,
 }
 
 /// Gives up with the error of `interrupt`, unless the compare-and-swap has won by then. One in flight is awaited.
@@ -33,7 +36,7 @@ pub(crate) async fn commit(
     interrupt: impl Future<Output = Error>,
 ) -> Result<Version> {
     let prepare = async {
-        let Contents { open, mut staged, rest, edits } = contents.await?;
+        let Contents { open, mut staged, rest, edits, optional_drafts } = contents.await?;
         let open = match open {
             Some(open) => open,
             None => context.ids.open().await?,
@@ -44,7 +47,8 @@ pub(crate) async fn commit(
         let pinned = context.catalog.pin().await?;
         staged.omit_known(&pinned);
         let proposal = staged.propose(open.id, open.fence_after(), unstaged, edits);
-        Ok::<_, Error>((CommitMachine::new(proposal, pinned.snapshot().clone()), open, pinned))
+        let machine = CommitMachine::new(proposal, pinned.snapshot().clone()).with_optional(optional_drafts);
+        Ok::<_, Error>((machine, open, pinned))
     };
     let mut interrupt = pin!(interrupt);
     let (machine, _open, _pinned) = tokio::select! {

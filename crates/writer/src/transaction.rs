@@ -3,7 +3,7 @@
 //! A new table is put in the catalog at once, as a draft that only this transaction can name. The edits that publish
 //! drafts and drop tables wait here, and reach the catalog in the same change as the rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
 use std::sync::Arc;
 
@@ -22,6 +22,8 @@ use crate::{TableSpec, Writer, group_commit, witnesses};
 pub struct Transaction {
     writer: Writer,
     edits: Vec<Edit>,
+    /// The drafts that were made with IF NOT EXISTS.
+    optional_drafts: BTreeSet<TableId>,
     /// Its drafts last for as long as this is open.
     owner: Option<OpenCommit>,
     /// The first appends, up to [`SMALL_BYTES_MAX`] together. They are kept after a bulk load has taken over, so that
@@ -55,6 +57,7 @@ impl Transaction {
         Transaction {
             writer,
             edits: Vec::new(),
+            optional_drafts: BTreeSet::new(),
             owner: None,
             first_rows: Vec::new(),
             state: State::Small { bytes: 0 },
@@ -98,6 +101,12 @@ impl Transaction {
         let (table, notices) = created.expect("a change was decided on");
         self.edits.push(Edit::Publish(table.id));
         Ok((table, notices))
+    }
+
+    /// If another transaction takes this new table's name first, the commit goes on without the table, unless this
+    /// transaction has added rows to it.
+    pub fn make_optional(&mut self, id: TableId) {
+        self.optional_drafts.insert(id);
     }
 
     pub fn drop_table(&mut self, id: TableId) {
@@ -181,7 +190,8 @@ impl Transaction {
 
     /// Fails with the error of `interrupt` if that comes before the commit has reached the catalog. After any error
     /// but [`Code::OutcomeUnknown`], nothing was committed. If the future is dropped, the commit may go on.
-    pub async fn commit(self, interrupt: impl Future<Output = Error>) -> Result<Version> {
+    pub async fn commit(mut self, interrupt: impl Future<Output = Error>) -> Result<Version> {
+        self.optional_drafts.retain(|id| !self.written.contains_key(id));
         let context = &self.writer.context;
         match self.state {
             State::Small { bytes: 0 } if self.edits.is_empty() => Ok(context.catalog.cached().version),
@@ -190,10 +200,15 @@ impl Transaction {
             }
             // By itself, since an edit that is refused would fail a whole group.
             State::Small { .. } => {
-                let contents = Contents { rest: self.small_rows(), edits: self.edits, ..Contents::default() };
+                let contents = Contents {
+                    rest: self.small_rows(),
+                    edits: self.edits,
+                    optional_drafts: self.optional_drafts,
+                    ..Contents::default()
+                };
                 runner::commit(context, ready(Ok(contents)), interrupt).await
             }
-            State::Large(load) => load.commit(self.edits, interrupt).await,
+            State::Large(load) => load.commit(self.edits, self.optional_drafts, interrupt).await,
             State::Failed(error) => Err(error),
         }
     }

@@ -41,6 +41,9 @@ impl Session {
         match self.writes().create_table(spec).await {
             Ok((table, notices)) => {
                 self.notices.extend(notices);
+                if if_not_exists {
+                    self.writes().make_optional(table.id);
+                }
                 Ok(Some(table))
             }
             Err(error) if error.code == Code::DuplicateTable && if_not_exists => {

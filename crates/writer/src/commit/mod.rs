@@ -22,13 +22,14 @@ mod quorums;
 #[cfg(test)]
 mod simulation;
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use berth_catalog::{CasOutcome, Change, Commit, LockWaiter, Snapshot};
 use berth_protocol::data::{Link, Linked, StagedSegment};
-use berth_types::{Code, Error, ReplicaKey, Result, Version, WorkerId};
+use berth_types::{Code, Error, ReplicaKey, Result, TableId, Version, WorkerId};
 
 use crate::ids::nothing_committed;
 pub(crate) use quorums::CallId;
@@ -85,6 +86,7 @@ enum Awaiting {
 
 pub(crate) struct CommitMachine {
     commit: Arc<Commit>,
+    optional_drafts: BTreeSet<TableId>,
     snapshot: Arc<Snapshot>,
     /// Whether the quorums are yet to be brought up to `snapshot`.
     is_new_snapshot: bool,
@@ -109,6 +111,7 @@ impl CommitMachine {
                 commit.tables.iter().map(|delta| delta.table).collect(),
             ),
             commit,
+            optional_drafts: BTreeSet::new(),
             snapshot,
             is_new_snapshot: true,
             awaiting: None,
@@ -118,6 +121,11 @@ impl CommitMachine {
             round: Duration::ZERO,
             stuck_since: None,
         }
+    }
+
+    /// These drafts are published only if their names are free in the version that the commit follows.
+    pub fn with_optional(self, optional_drafts: BTreeSet<TableId>) -> CommitMachine {
+        CommitMachine { optional_drafts, ..self }
     }
 
     /// None while the catalog's answer, which comes in bounded time, is all that matters.
@@ -186,11 +194,19 @@ impl CommitMachine {
             actions.push(self.append(Awaiting::Queueing, self.waiter.request(self.round)));
         } else if is_reached {
             self.quorums.assert_reached_at(&self.snapshot);
-            actions.push(self.append(Awaiting::Cas, Change::Commit(self.commit.clone())));
+            actions.push(self.append(Awaiting::Cas, self.change()));
         } else {
             actions.extend(self.refresh_if_due(now));
         }
         Ok(actions)
+    }
+
+    fn change(&self) -> Change {
+        if self.optional_drafts.is_empty() {
+            return Change::Commit(self.commit.clone());
+        }
+        let edits = self.snapshot.without_taken_names(&self.commit.edits, &self.optional_drafts);
+        Change::Commit(Arc::new(Commit { edits, ..Commit::clone(&self.commit) }))
     }
 
     fn link(&mut self, now: Duration) -> Result<Vec<Action>> {
