@@ -148,3 +148,11 @@ def test_the_command_line(cluster, reference):
     assert cluster.submit(plan, "--format", "csv").stdout.splitlines()[1:] == ["3000"]
     refused = cluster.submit({"fragments": part(COUNT_OF + "fragment.absent")}, check=False)
     assert refused.returncode != 0 and 'fragment "part"' in refused.stderr
+
+
+def test_a_plan_is_read_in_the_sessions_time_zone(db):
+    db.execute("CREATE TABLE arrivals AS SELECT timestamptz '2026-03-28 23:30:00+00' AS at")
+    db.execute("SET TIME ZONE 'Europe/Oslo'")
+    query = "SELECT at::date::text AS day, extract(hour FROM at + interval '1 day') AS hour FROM arrivals"
+    query += " WHERE at > '2026-03-29 00:15'"
+    assert submit(db, [fragment("part", query, "gather"), result("SELECT * FROM fragment.part")]) == [("2026-03-29", 0)]

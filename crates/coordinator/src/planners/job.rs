@@ -21,7 +21,7 @@ pub enum Job {
     /// Gives a [`berth_planner::Plan`].
     Plan { sql: String, parameters: Vec<Bytes>, options: Options },
     /// Gives a [`berth_planner::Plan`] too.
-    Submitted { json: String },
+    Submitted { json: String, options: Options },
     /// Gives the JSON of a plan.
     Export { sql: String, options: Options },
     /// Gives what [`described`] reads.
@@ -61,7 +61,7 @@ impl Job {
             Source::Sql { text, parameters } => {
                 Job::Plan { sql: text.clone(), parameters: encode(parameters)?, options: options.clone() }
             }
-            Source::Plan(json) => Job::Submitted { json: json.clone() },
+            Source::Plan(json) => Job::Submitted { json: json.clone(), options: options.clone() },
         })
     }
 
@@ -73,7 +73,7 @@ impl Job {
         match self {
             Job::Plan { sql, .. } | Job::Export { sql, .. } | Job::Describe { sql } => sql,
             Job::Introspect { sql, .. } | Job::DescribeIntrospection { sql, .. } => sql,
-            Job::Submitted { json } => json,
+            Job::Submitted { json, .. } => json,
         }
     }
 
@@ -112,7 +112,9 @@ impl Job {
             Job::Plan { sql, parameters, options } => {
                 message(&runtime.block_on(berth_planner::plan(&sql, &decode(parameters)?, tables, &options)))
             }
-            Job::Submitted { json } => message(&runtime.block_on(submitted::plan(&json, tables))),
+            Job::Submitted { json, options } => {
+                message(&runtime.block_on(submitted::plan(&json, tables, &options)))
+            }
             Job::Export { sql, options } => {
                 message(&runtime.block_on(submitted::export(&sql, tables, &options)))
             }

@@ -17,11 +17,12 @@ use super::{split, substrait};
 use crate::fragment::{self, Blueprint};
 use crate::import::{Relation, import};
 use crate::tree::Columns;
-use crate::{Tables, distribute};
+use crate::{Options, Tables, distribute};
 
 pub struct Context<'a> {
     pub specs: &'a [Spec],
     pub tables: &'a Tables,
+    pub options: &'a Options,
     /// Those built so far, each after its inputs.
     pub fragments: Vec<Fragment>,
     /// One for each of `fragments`.
@@ -52,7 +53,8 @@ pub fn build(position: usize, context: &Context) -> Result<(Fragment, Built), St
             context.id_of(spec).ok_or_else(|| DataFusionError::Plan(format!("{id} is not built yet")))?;
         Ok(Arc::new(Received { from, schema: context.fragments[from.index()].schema.clone() }) as _)
     };
-    let provider = Provider::new(context.tables).with_fragments(&received);
+    let provider =
+        Provider::new(context.tables).in_zone(&context.options.time_zone).with_fragments(&received);
     let spec = &context.specs[position];
     let finish = |bound: Bound| {
         let (fragment, target) = assemble(spec, &bound, context)?;

@@ -18,11 +18,12 @@ use berth_types::{FragmentId, Graph, Input, Result};
 use self::body::{Built, Context, Stop};
 use self::document::{Spec, blame, refusal};
 pub use self::export::export;
-use crate::{Plan, Tables};
+use crate::{Options, Plan, Tables};
 
-pub async fn plan(json: &str, tables: &Tables) -> Result<Plan> {
+/// Of the options, only the time zone applies.
+pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan> {
     let specs = document::parse(json)?;
-    let mut context = Context { specs: &specs, tables, fragments: Vec::new(), built: Vec::new() };
+    let mut context = Context { specs: &specs, tables, options, fragments: Vec::new(), built: Vec::new() };
     for position in 0..specs.len() {
         build_with_inputs(position, &mut context)?;
     }
