@@ -1,7 +1,9 @@
 """No statement costs a coordinator more than its budget to plan, or keeps another client's from being planned."""
 
+import base64
 import concurrent.futures
 import contextlib
+import json
 import os
 import signal
 import time
@@ -9,6 +11,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
+import substrait.dataframe as sub
 
 from cluster import Cluster, is_running, wait_until
 
@@ -168,11 +171,32 @@ def test_planning_stops_with_its_statement(cluster, way):
     assert cpu_s(node) - before < 4, "it ran on until its budget was used up"
 
 
-@pytest.mark.parametrize(
-    "statement",
-    [GROWING, f"EXPLAIN {GROWING}", f"SELECT {DOUBLING} FROM (SELECT oid::int AS k FROM pg_class) c", ENDLESS],
-    ids=["growing", "explain", "catalog", "endless"],
-)
+def submitted(**body):
+    answer = {"id": "answer", "sql": "SELECT * FROM fragment.part", "output": "result"}
+    return f"SUBMIT '{json.dumps({'fragments': [{'id': 'part', 'output': 'gather', **body}, answer]})}'"
+
+
+def growing_substrait():
+    """DataFusion writes out the first argument of a `coalesce` twice."""
+    value = sub.col("k")
+    for _ in range(24):
+        value = sub.coalesce(value, sub.col("k"))
+    plan = sub.read_named_table("b", {"k": sub.i32}).select(value.alias("n")).to_plan()
+    return base64.b64encode(plan.SerializeToString()).decode()
+
+
+OVER_BUDGET = {
+    "growing": GROWING,
+    "explain": f"EXPLAIN {GROWING}",
+    "catalog": f"SELECT {DOUBLING} FROM (SELECT oid::int AS k FROM pg_class) c",
+    "endless": ENDLESS,
+    "growing_plan": submitted(sql=GROWING),
+    "endless_plan": submitted(sql=ENDLESS),
+    "substrait": submitted(substrait=growing_substrait()),
+}
+
+
+@pytest.mark.parametrize("statement", OVER_BUDGET.values(), ids=OVER_BUDGET)
 def test_what_outgrows_the_budget_is_refused(cluster, db, statement):
     peak_mib = 0
     with concurrent.futures.ThreadPoolExecutor() as pool:
@@ -194,6 +218,34 @@ def test_what_outgrows_the_budget_is_refused(cluster, db, statement):
 )
 def test_the_parser_does_not_backtrack_for_ever(db, statement):
     assert sqlstate(db, statement) in ("42601", "54001")
+
+
+@pytest.mark.parametrize(
+    "start, filler, end",
+    [
+        ("SHOW", " ", "all"),
+        ("DROP TABLE a", ",a       ", "       "),
+        ("SET x = 1", ".1", ""),
+        ("CREATE TABLE c AS SELECT", " ", "absent"),
+        ("SELECT version, absent", " ", "FROM b"),
+    ],
+    ids=["spaces", "names", "numbers", "create", "catalog_word"],
+)
+def test_many_huge_statements_stay_within_the_coordinators_memory(cluster, db, start, filler, end):
+    statement = start + filler * (8_000_000 // len(filler)) + end
+
+    def refusal():
+        with cluster.connect() as own:
+            return sqlstate(own, statement)
+
+    peak_mib, node = 0, cluster.coordinators[0]
+    with concurrent.futures.ThreadPoolExecutor(12) as pool:
+        refusals = [pool.submit(refusal) for _ in range(12)]
+        while not all(refused.done() for refused in refusals):
+            peak_mib = max(peak_mib, resident_mib(node))
+    assert peak_mib < MEMORY_MIB
+    assert "54001" in [refused.result() for refused in refusals]
+    assert db.execute("SELECT count(*) FROM b").fetchall() == [(2,)]
 
 
 def test_slow_statements_leave_room_for_others(cluster, db):

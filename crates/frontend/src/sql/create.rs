@@ -26,9 +26,9 @@ pub fn table(reader: &mut Reader) -> Result<Statement> {
     let mut rows_from = None;
     if spec.columns.is_empty() {
         reader.expect("as")?;
-        let rows = reader.rest();
-        let words: Vec<_> = skim::lexemes(rows).map(|(lexeme, _)| lexeme).collect();
-        if matches!(&words[..], [.., with, data] if data.is_word("data") && (with.is_word("with") || with.is_word("no")))
+        let rows = reader.rest()?;
+        let last_two = skim::lexemes(rows).fold([None; 2], |[_, last], (lexeme, _)| [last, Some(lexeme)]);
+        if matches!(last_two, [Some(with), Some(data)] if data.is_word("data") && (with.is_word("with") || with.is_word("no")))
         {
             return Err(unsupported("CREATE TABLE AS ... WITH [NO] DATA"));
         }
@@ -141,5 +141,6 @@ fn columns(list: &str, declared: &[Column]) -> Result<Vec<String>> {
     }
     let mut reader = Reader::new(list)?;
     let names = reader.list(Reader::name)?;
+    reader.check_length()?;
     if reader.at_end() { Ok(names) } else { Err(reader.expected("column names apart by commas")) }
 }

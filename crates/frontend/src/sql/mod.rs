@@ -11,12 +11,15 @@ use berth_coordinator::Mode;
 use berth_sql::parse::skim;
 use berth_types::{Code, Error, Result};
 use berth_writer::TableSpec;
+use tokio::sync::Semaphore;
 
 use crate::copy::Format;
 use parse::parse;
 
 /// A statement that is longer takes too long to parse on an I/O thread.
 const SHORT_BYTES_MAX: usize = 16 << 10;
+/// For the longer ones. Each takes a few tens of MiB to parse, which no quota is charged for.
+static LONG_PARSES: Semaphore = Semaphore::const_new(2);
 
 #[derive(Debug, Clone)]
 pub enum Statement {
@@ -117,8 +120,13 @@ pub async fn parse_off_thread(sql: &str) -> Result<Statement> {
     if sql.len() <= SHORT_BYTES_MAX {
         return parse(sql);
     }
+    let permit = LONG_PARSES.acquire().await.map_err(Error::internal)?;
     let sql = sql.to_owned();
-    tokio::task::spawn_blocking(move || parse(&sql)).await.map_err(Error::internal)?
+    let parse = move || {
+        let _permit = permit;
+        parse(&sql)
+    };
+    tokio::task::spawn_blocking(parse).await.map_err(Error::internal)?
 }
 
 /// None if the text is empty.

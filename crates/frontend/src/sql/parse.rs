@@ -31,7 +31,8 @@ pub fn parse(sql: &str) -> Result<Statement> {
 
 fn whole_statement(sql: &str) -> Result<Statement> {
     let mut reader = Reader::new(sql)?;
-    let statement = statement(&mut reader)?;
+    let statement = statement(&mut reader);
+    let statement = reader.check_length().and(statement)?;
     if reader.at_end() { Ok(statement) } else { Err(reader.expected("the end of the statement")) }
 }
 
@@ -135,7 +136,7 @@ fn explain(reader: &mut Reader) -> Result<Query> {
     let mut analyze = reader.eat_any(&["analyze", "analyse"]);
     let mut export = false;
     reader.eat("verbose");
-    let ahead = reader.rest();
+    let ahead = reader.rest()?;
     let has_options = ahead.strip_prefix('(').is_some_and(|inside| !starts_query(inside));
     *reader = Reader::new(ahead)?;
     if has_options {
@@ -163,9 +164,9 @@ fn explain(reader: &mut Reader) -> Result<Query> {
         if analyze {
             return Err(Code::Unsupported.error("EXPLAIN ANALYZE INSERT is not supported: analyze its query"));
         }
-        return Ok(Query { text: reader.rest().to_owned(), reads: Reads::Tables, mode });
+        return Ok(Query { text: reader.rest()?.to_owned(), reads: Reads::Tables, mode });
     }
-    match query(reader.rest())? {
+    match query(reader.rest()?)? {
         Query { reads: Reads::SystemTables, .. } => Err(unsupported("EXPLAIN of a query on system tables")),
         query => Ok(Query { mode, ..query }),
     }
@@ -223,7 +224,7 @@ fn declare(reader: &mut Reader) -> Result<Statement> {
     reader.expect("cursor")?;
     reader.eat("without hold");
     reader.expect("for")?;
-    Ok(Statement::Declare { cursor, query: query(reader.rest())? })
+    Ok(Statement::Declare { cursor, query: query(reader.rest()?)? })
 }
 
 fn cursor_and_count(reader: &mut Reader) -> Result<(String, u64)> {

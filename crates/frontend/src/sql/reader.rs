@@ -1,4 +1,8 @@
 //! The pieces that our own statements are read with, over sqlparser's tokens.
+//!
+//! Only the start of a long statement is tokenised. What follows must be a query, which is passed on as text.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 
 use berth_sql::ast::folded;
 use berth_sql::parse::skim::{self, Lexeme};
@@ -6,11 +10,37 @@ use berth_types::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::DataType;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::Token;
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+
+
+/// Each takes about 100 bytes, and every space is one. A table of 1,600 columns needs about 40,000.
+const TOKENS_MAX: usize = 100_000;
 
 pub struct Reader<'a> {
     sql: &'a str,
     parser: Parser<'static>,
+    /// Whether text follows the last token, and has not been taken by [`Reader::rest`].
+    is_truncated: bool,
+}
+
+/// What the tokeniser unwinds with, since it has no other way to stop early.
+struct OutOfTokens;
+
+/// Also says whether any text is left.
+fn first_tokens(sql: &str) -> Result<(Vec<TokenWithSpan>, bool)> {
+    let (mut tokens, mut count) = (Vec::new(), 0);
+    let counted = |token| {
+        count += 1;
+        if count > TOKENS_MAX { resume_unwind(Box::new(OutOfTokens)) } else { token }
+    };
+    let mut tokeniser = Tokenizer::new(&PostgreSqlDialect {}, sql);
+    match catch_unwind(AssertUnwindSafe(|| {
+        tokeniser.tokenize_with_location_into_buf_with_mapper(&mut tokens, counted)
+    })) {
+        Ok(outcome) => outcome.map(|()| (tokens, false)).map_err(|error| syntax(error.into())),
+        Err(cause) if cause.is::<OutOfTokens>() => Ok((tokens, true)),
+        Err(panic) => resume_unwind(panic),
+    }
 }
 
 fn syntax(error: ParserError) -> Error {
@@ -28,7 +58,12 @@ pub fn unsupported(what: impl std::fmt::Display) -> Error {
 
 impl<'a> Reader<'a> {
     pub fn new(sql: &'a str) -> Result<Self> {
-        Ok(Reader { sql, parser: Parser::new(&PostgreSqlDialect {}).try_with_sql(sql).map_err(syntax)? })
+        let (tokens, is_truncated) = first_tokens(sql)?;
+        Ok(Reader {
+            sql,
+            parser: Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokens),
+            is_truncated,
+        })
     }
 
     /// Whether these words, in lower case and apart by spaces, come next.
@@ -66,6 +101,16 @@ impl<'a> Reader<'a> {
 
     pub fn at_end(&self) -> bool {
         *self.peek() == Token::EOF
+    }
+
+    /// Fails if reading has come to the last token of a statement that goes on.
+    pub fn check_length(&self) -> Result<()> {
+        if self.is_truncated && self.at_end() {
+            return Err(Code::TooComplex.error(format!(
+                "the statement is too long: outside a query, it may have {TOKENS_MAX} words, symbols and spaces"
+            )));
+        }
+        Ok(())
     }
 
     pub fn expected(&self, what: &str) -> Error {
@@ -151,12 +196,14 @@ impl<'a> Reader<'a> {
     }
 
     /// Takes the rest of the statement, unread.
-    pub fn rest(&mut self) -> &'a str {
+    pub fn rest(&mut self) -> Result<&'a str> {
+        self.check_length()?;
+        self.is_truncated = false;
         let rest = &self.sql[self.offset()..];
         while !self.at_end() {
             self.parser.advance_token();
         }
-        rest
+        Ok(rest)
     }
 
     /// Takes the text inside the parentheses that open here, unread.

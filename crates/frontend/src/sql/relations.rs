@@ -14,13 +14,21 @@ use crate::introspection;
 
 /// Parsing takes hundreds of bytes for each word or symbol, and here no budget watches it.
 const PARSED_LEXEMES_MAX: usize = 20_000;
+/// Each space is a token too.
+const PARSED_BYTES_MAX: usize = 128 << 10;
+/// More than a query may read.
+const GUESSED_TABLES_MAX: usize = 10_000;
+
+fn is_long(sql: &str) -> bool {
+    sql.len() > PARSED_BYTES_MAX || skim::lexemes(sql).nth(PARSED_LEXEMES_MAX).is_some()
+}
 
 pub fn reads(sql: &str) -> Result<Reads> {
     let suspect = |(lexeme, _)| matches!(lexeme, Lexeme::Word(word) | Lexeme::Quoted(word) if introspection::knows_word(word));
     if !skim::lexemes(sql).any(suspect) {
         return Ok(Reads::Tables);
     }
-    let is_long = skim::lexemes(sql).nth(PARSED_LEXEMES_MAX).is_some();
+    let is_long = is_long(sql);
     let tables = if is_long { first_after_from(sql) } else { read_by(sql)? };
     let tables = tables.into_iter().filter(|table| !introspection::is_table_function(table));
     let (system, users): (Vec<_>, Vec<_>) = tables.partition(introspection::has_table);
@@ -34,7 +42,7 @@ pub fn reads(sql: &str) -> Result<Reads> {
     }
 }
 
-/// One of `tables` that the query or the INSERT reads.
+/// One of `tables` that the query or the INSERT reads. A long one is taken to read whatever it names.
 pub fn any_read(sql: &str, tables: &BTreeSet<String>) -> Result<Option<String>> {
     let inserts = skim::starts_with(sql, "insert");
     let selects =
@@ -42,6 +50,14 @@ pub fn any_read(sql: &str, tables: &BTreeSet<String>) -> Result<Option<String>> 
     let named = |(lexeme, _): (Lexeme, _)| lexeme.name().is_some_and(|name| tables.contains(&*name));
     if (inserts && !skim::lexemes(sql).any(selects)) || !skim::lexemes(sql).any(named) {
         return Ok(None);
+    }
+    if is_long(sql) {
+        let mut lexemes = skim::lexemes(sql).map(|(lexeme, _)| lexeme);
+        // An INSERT's own table and columns come before its query.
+        let starts_rows =
+            |lexeme: Lexeme| ["select", "with", "values", "table"].iter().any(|word| lexeme.is_word(word));
+        lexemes.any(starts_rows);
+        return Ok(lexemes.filter_map(Lexeme::name).find(|name| tables.contains(&**name)).map(String::from));
     }
     let mut read = read_by(sql)?.into_iter().map(|table| table.table().to_owned());
     Ok(read.find(|table| tables.contains(table)))
@@ -52,7 +68,9 @@ pub fn any_read(sql: &str, tables: &BTreeSet<String>) -> Result<Option<String>> 
 fn first_after_from(sql: &str) -> Vec<TableReference> {
     let mut lexemes = skim::lexemes(sql).map(|(lexeme, _)| lexeme).peekable();
     let mut tables = Vec::new();
-    while lexemes.any(|lexeme| lexeme.is_word("from") || lexeme.is_word("join")) {
+    while tables.len() < GUESSED_TABLES_MAX
+        && lexemes.any(|lexeme| lexeme.is_word("from") || lexeme.is_word("join"))
+    {
         let Some(first) = lexemes.next().and_then(|lexeme| lexeme.name()) else { continue };
         let second = lexemes.next_if_eq(&Lexeme::Symbol(b'.')).and_then(|_| lexemes.next()?.name());
         tables.push(match second {
@@ -87,6 +105,16 @@ mod tests {
             Ok(Reads::SystemTables)
         );
         assert_eq!(reads("SELECT * FROM system.workers, builds").unwrap_err().code, Code::Unsupported);
+    }
+
+    #[test]
+    fn a_long_insert_reads_the_tables_that_its_query_names() {
+        let (written, spaces) = (BTreeSet::from(["t".to_owned()]), " ".repeat(PARSED_BYTES_MAX));
+        assert_eq!(any_read(&format!("INSERT INTO t{spaces}SELECT * FROM u"), &written), Ok(None));
+        assert_eq!(
+            any_read(&format!("INSERT INTO t{spaces}SELECT * FROM u, t"), &written),
+            Ok(Some("t".into()))
+        );
     }
 
     #[test]

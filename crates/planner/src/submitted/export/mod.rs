@@ -37,7 +37,7 @@ pub async fn export(sql: &str, tables: &Tables, options: &Options) -> Result<Str
 
     // The planner prunes across fragments, which a body by itself may not repeat.
     let again =
-        super::plan(&json, tables).await.map_err(|cause| unsupported(&format!("this query ({cause})")))?;
+        super::plan(&json, tables, options).await.map_err(|cause| unsupported(&format!("this query ({cause})")))?;
     for fragment in again.graph.fragments.iter().filter(|fragment| once.contains(&fragment.name)) {
         match &fragment.partitioning {
             Partitioning::Single => {}
