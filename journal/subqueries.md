@@ -40,5 +40,11 @@ We had guessed that fifty *nested* ones would follow. None of seven shapes was a
 | We decorrelated from the inside out, so each level rewrote all those in it, and added its arguments to them | The outer rows are decorrelated first, and then their subquery's domain is not correlated |
 | A fragment may have 200 levels | A chain of joins goes on in a new fragment after 60 operators |
 
-All seven then planned in 0.05 to 0.55 s on the same host, and gave PostgreSQL's rows. One price: three or four levels down, a
-subquery above a correlated LIMIT is also computed for the rows that the limit drops, and could raise an error for one of them.
+All seven then planned in 0.05 to 0.55 s on the same host, and gave PostgreSQL's rows. Part of the gain came from a shortcut: four
+levels down, a subquery above a correlated LIMIT was also computed for the rows that the limit drops. That raised a division
+by zero where PostgreSQL answers. So the shortcut is now taken only if nothing in the subquery can fail.
+
+Without it, fifty levels of that shape ran into the 5 s budget, and twenty took 0.56 s. We guessed that the plan doubled, but
+it did not: each operator walked all those below it to learn whether they are correlated. With that answer kept, twenty take 0.12 s
+and fifty 1.6 s, against 0.14 s with the shortcut. These are from a build at opt-level 1 on a busy host. The plan
+still grows faster than the statement there: 922 lines of `EXPLAIN` at twenty levels, and 3,854 at fifty.

@@ -36,7 +36,7 @@ type Values = Vec<(Col, Expr)>;
 pub fn is_correlated(tree: &Node) -> bool {
     let (mut pending, mut seen) = (vec![tree], HashSet::new());
     while let Some(node) = pending.pop() {
-        if !uses(&node.op).is_subset(&provided(&node.inputs)) {
+        if uses_outer_column(node) {
             return true;
         }
         if !matches!(node.op, Op::Shared(_)) || seen.insert(Rc::as_ptr(&node.inputs[0])) {
@@ -52,6 +52,9 @@ pub fn pull_up(tree: &Tree) -> Option<Decorrelated> {
         if !is_correlated(tree) {
             return Some(tree.clone());
         }
+        if !matches!(tree.op, Op::Filter(_) | Op::Compute(_) | Op::Join(Join { kind: JoinType::Inner, .. })) {
+            return None;
+        }
         let inputs = tree.inputs.iter().map(|input| without(input, pulled)).collect::<Option<Vec<_>>>()?;
         let own = provided(&inputs);
         let mut keep_own = |mut conditions: Vec<Expr>| {
@@ -64,7 +67,7 @@ pub fn pull_up(tree: &Tree) -> Option<Decorrelated> {
                 kept if kept.is_empty() => return Some(inputs[0].clone()),
                 kept => Op::Filter(kept),
             },
-            Op::Join(join) if join.kind == JoinType::Inner => {
+            Op::Join(join) => {
                 Op::Join(Join::new(join.kind, None, keep_own(join.all_conditions()), &inputs[0], &inputs[1]))
             }
             Op::Compute(_) if uses(&tree.op).is_subset(&own) => tree.op.clone(),
@@ -138,17 +141,35 @@ struct DomainPushdown<'a> {
     arguments: Vec<Col>,
     /// What each shared tree has become, so that it stays shared.
     shared: HashMap<*const Node, Tree>,
+    /// With each tree, so that its address is not used again.
+    correlated: HashMap<*const Node, (bool, Tree)>,
     columns: &'a mut Columns,
 }
 
 impl DomainPushdown<'_> {
     fn new(values: Tree, columns: &mut Columns) -> DomainPushdown<'_> {
-        DomainPushdown { arguments: values.output.clone(), values, shared: HashMap::new(), columns }
+        DomainPushdown {
+            arguments: values.output.clone(),
+            values,
+            shared: HashMap::new(),
+            correlated: HashMap::new(),
+            columns,
+        }
+    }
+
+    /// Every operator is asked about in turn, so the answers are kept.
+    fn is_correlated(&mut self, tree: &Tree) -> bool {
+        if let Some((known, _)) = self.correlated.get(&Rc::as_ptr(tree)) {
+            return *known;
+        }
+        let found = uses_outer_column(tree) || tree.inputs.iter().any(|input| self.is_correlated(input));
+        self.correlated.insert(Rc::as_ptr(tree), (found, tree.clone()));
+        found
     }
 
     /// The rows of `tree` for every combination of the arguments, with those as further columns.
     fn carry(&mut self, tree: &Tree) -> Result<Tree> {
-        if !is_correlated(tree) {
+        if !self.is_correlated(tree) {
             return Ok(joined(JoinType::Inner, None, vec![], tree.clone(), self.values.clone()));
         }
         let carried = match &tree.op {
@@ -215,14 +236,14 @@ impl DomainPushdown<'_> {
     fn join(&mut self, join: &Join, inputs: &[Tree]) -> Result<Tree> {
         let is_mirrored = match join.kind {
             JoinType::Right | JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => true,
-            JoinType::Inner => !is_correlated(&inputs[0]) && is_correlated(&inputs[1]),
+            JoinType::Inner => !self.is_correlated(&inputs[0]) && self.is_correlated(&inputs[1]),
             JoinType::Full => return self.full_join(join, inputs),
             _ => false,
         };
         let (kind, main, other) = if is_mirrored { (join.kind.swap(), 1, 0) } else { (join.kind, 0, 1) };
         let main = self.carry(&inputs[main])?;
         let mut other = Decorrelated { tree: inputs[other].clone(), conditions: vec![] };
-        if is_correlated(&other.tree) {
+        if self.is_correlated(&other.tree) {
             let carried = self.carry(&other.tree)?;
             other = self.apart(carried);
         }
@@ -291,6 +312,10 @@ fn with_defaults(calls: &[(Col, Expr)], columns: &mut Columns) -> Result<(Values
         }
     }
     Ok((renamed, defaults))
+}
+
+fn uses_outer_column(node: &Node) -> bool {
+    uses(&node.op).iter().any(|used| !node.inputs.iter().any(|input| input.output.contains(used)))
 }
 
 fn provided(inputs: &[Tree]) -> ColSet {

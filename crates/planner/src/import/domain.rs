@@ -8,10 +8,14 @@
 //!   from the outside in, so that no domain is correlated (Neumann, "Improving Unnesting of Complex Queries").
 //!
 //! Invariant: a domain has every value that the outer rows have, in the evaluation that the subquery is joined to.
+//! It has further values only if the subquery cannot raise an error for them.
 
 use std::rc::Rc;
 
+use berth_sql::rewrite::SubqueryCall;
+use berth_sql::search::{any_expression, any_operator};
 use datafusion::common::{JoinType, Result};
+use datafusion::logical_expr::{Expr, LogicalPlan, Operator};
 
 use super::decorrelate::{carry, is_correlated};
 use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, Tree};
@@ -25,12 +29,14 @@ pub struct Outer {
     pub rows: Tree,
     /// The columns of `rows` that the subquery's placeholders stand for.
     pub arguments: Vec<Col>,
+    /// What [`may_fail`] says of the outermost subquery that this one is in.
+    pub may_fail: bool,
     domain: Option<Tree>,
 }
 
 impl Outer {
-    pub fn new(rows: Tree, arguments: Vec<Col>) -> Outer {
-        Outer { rows, arguments, domain: None }
+    pub fn new(rows: Tree, arguments: Vec<Col>, may_fail: bool) -> Outer {
+        Outer { rows, arguments, may_fail, domain: None }
     }
 
     /// One row for each combination of the arguments. `further_out` is for the subqueries that `rows` is in,
@@ -68,6 +74,29 @@ impl Outer {
         }
         Ok(self.domain.insert(domain).clone())
     }
+}
+
+/// False only if no row can make the subquery, or one inside it, raise an error.
+pub fn may_fail(subquery: &LogicalPlan) -> bool {
+    use Operator::*;
+    let is_safe = |part: &Expr| match part {
+        _ if let Some((call, _)) = SubqueryCall::of(part) => {
+            (call.is_exists || call.plan.max_rows().is_some_and(|rows| rows <= 1)) && !may_fail(&call.plan)
+        }
+        Expr::Alias(_) | Expr::Column(_) | Expr::Literal(..) | Expr::Placeholder(_) => true,
+        Expr::Case(_) | Expr::InList(_) | Expr::IsNotNull(_) | Expr::IsNull(_) | Expr::Not(_) => true,
+        Expr::BinaryExpr(test) => {
+            matches!(
+                test.op,
+                And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq | IsDistinctFrom | IsNotDistinctFrom
+            )
+        }
+        Expr::AggregateFunction(call) => {
+            ["bool_and", "bool_or", "count", "max", "min"].contains(&call.func.name())
+        }
+        _ => false,
+    };
+    any_operator(subquery, |operator| any_expression(operator, |part| !is_safe(part))).unwrap_or(true)
 }
 
 pub fn is_large(tree: &Node) -> bool {

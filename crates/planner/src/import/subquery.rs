@@ -9,7 +9,7 @@ use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
 use super::decorrelate::{self, Decorrelated};
-use super::domain::{Outer, is_large};
+use super::domain::{Outer, is_large, may_fail};
 use super::{Importer, Relation, Scope};
 use crate::tree::{Aggregate, Col, Join, Node, Op, Tree};
 
@@ -151,7 +151,8 @@ impl Importer<'_> {
                 }
             });
         }
-        self.outer.push(Outer::new(scope.tree.clone(), columns));
+        let may_fail = self.outer.first().map_or_else(|| may_fail(plan), |outermost| outermost.may_fail);
+        self.outer.push(Outer::new(scope.tree.clone(), columns, may_fail));
         let relation = self.relation(plan);
         let outer = self.outer.pop().expect("it was pushed above");
         scope.tree = outer.rows.clone();
@@ -164,7 +165,7 @@ impl Importer<'_> {
     }
 
     fn for_each_value(&mut self, tree: &Tree, mut outer: Outer, scope: &mut Scope) -> Result<Decorrelated> {
-        let domain = outer.domain(&mut self.outer, is_large(tree), self.columns)?;
+        let domain = outer.domain(&mut self.outer, is_large(tree) && !outer.may_fail, self.columns)?;
         scope.tree = outer.rows;
         decorrelate::for_each_value(tree, domain, self.columns)
     }
