@@ -103,7 +103,7 @@ impl Coordinator {
     }
 
     pub async fn describe_plan(&self, user: &str, json: &str, edits: &[Edit]) -> Result<Description> {
-        let (source, options) = (Source::Plan(json.to_owned()), Settings::default().planner);
+        let (source, options) = (Source::Plan(json.into()), Settings::default().planner);
         let planned = self
             .with_fresh_names(edits, |snapshot| self.plans.get(user, &source, &options, snapshot))
             .await?;

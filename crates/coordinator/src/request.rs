@@ -25,11 +25,11 @@ pub struct Request {
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub enum Source {
     Sql {
-        text: String,
+        text: Arc<str>,
         parameters: Vec<ScalarValue>,
     },
     /// A fragmented plan, as JSON.
-    Plan(String),
+    Plan(Arc<str>),
 }
 
 impl Source {

@@ -19,11 +19,11 @@ use crate::Source;
 #[derive(Serialize, Deserialize)]
 pub enum Job {
     /// Gives a [`berth_planner::Plan`].
-    Plan { sql: String, parameters: Vec<Bytes>, options: Options },
+    Plan { sql: Arc<str>, parameters: Vec<Bytes>, options: Options },
     /// Gives a [`berth_planner::Plan`] too.
-    Submitted { json: String, options: Options },
+    Submitted { json: Arc<str>, options: Options },
     /// Gives the JSON of a plan.
-    Export { sql: String, options: Options },
+    Export { sql: Arc<str>, options: Options },
     /// Gives what [`described`] reads.
     Describe { sql: String },
     /// Gives the bytes of [`Introspector::query`].
@@ -71,8 +71,10 @@ impl Job {
 
     pub fn text(&self) -> &str {
         match self {
-            Job::Plan { sql, .. } | Job::Export { sql, .. } | Job::Describe { sql } => sql,
-            Job::Introspect { sql, .. } | Job::DescribeIntrospection { sql, .. } => sql,
+            Job::Plan { sql, .. } | Job::Export { sql, .. } => sql,
+            Job::Describe { sql } | Job::Introspect { sql, .. } | Job::DescribeIntrospection { sql, .. } => {
+                sql
+            }
             Job::Submitted { json, .. } => json,
         }
     }

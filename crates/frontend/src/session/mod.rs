@@ -248,8 +248,8 @@ impl Session {
     ) -> Result<Answer> {
         self.check_reads_nothing_uncommitted(query)?;
         let source = match query.reads {
-            Reads::Plan => Source::Plan(query.text.clone()),
-            _ => Source::Sql { text: query.text.clone(), parameters: parameters.to_vec() },
+            Reads::Plan => Source::Plan(query.text.as_str().into()),
+            _ => Source::Sql { text: query.text.as_str().into(), parameters: parameters.to_vec() },
         };
         let (user, settings) = (self.login.name.to_string(), self.settings.query.clone());
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
