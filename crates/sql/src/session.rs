@@ -14,9 +14,9 @@ use datafusion::optimizer::Analyzer;
 use datafusion::prelude::SessionConfig;
 
 use crate::desugar::refusals;
-use crate::functions::{self, arrays, subscripts};
+use crate::functions::{self, subscripts};
 use crate::rules::{bounding, checks, dependencies, optimiser, session_zone};
-use crate::typing::{common_type, merged, operators, type_planner};
+use crate::typing::{array_operators, common_type, merged, operators, type_planner};
 
 /// The session in which every statement is bound and optimised.
 pub static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
@@ -52,7 +52,7 @@ pub fn builder() -> SessionStateBuilder {
         ..0,
         [
             Arc::new(refusals::Refusals) as _,
-            Arc::new(arrays::ArrayOperators) as _,
+            Arc::new(array_operators::ArrayOperators) as _,
             Arc::new(subscripts::Subscripts) as _,
         ],
     );

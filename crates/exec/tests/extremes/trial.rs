@@ -28,7 +28,7 @@ const CANCEL_AFTER: Duration = Duration::from_millis(150);
 const FREED_WITHIN: Duration = Duration::from_secs(10);
 const THREADS: usize = 8;
 
-/// Fails if any of them takes too much. Gives how each ended.
+/// Fails if any of them takes too much, or ends in an internal error. Gives how each ended.
 pub fn run_all(statements: &[String]) -> Vec<Result<()>> {
     let (next, breaches, outcomes) =
         (AtomicUsize::new(0), Mutex::new(Vec::new()), Mutex::new(vec![Ok(()); statements.len()]));
@@ -51,6 +51,11 @@ pub fn run_all(statements: &[String]) -> Vec<Result<()>> {
                     .lock()
                     .unwrap()
                     .push(format!("{} MiB and {used:.1?} in {sql:.300}", peak_bytes >> 20));
+            }
+            if let Err(cause) = &outcome
+                && cause.code == Code::Internal
+            {
+                breaches.lock().unwrap().push(format!("{:.200} in {sql:.300}", cause.message));
             }
             outcomes.lock().unwrap()[at] = outcome;
         }
@@ -95,6 +100,7 @@ async fn plan(sql: &str) -> Result<(FragmentPlan, Vec<Vec<usize>>)> {
     let mut statement = session.sql_to_statement(sql, &Dialect::PostgreSQL).map_err(error)?;
     if let Statement::Statement(statement) = &mut statement {
         berth_sql::desugar::desugar(statement);
+        berth_sql::desugar::check_available(statement, &session)?;
     }
     let plan = session
         .statement_to_plan(statement)

@@ -61,6 +61,7 @@ impl Query {
         let mut statement = session.sql_to_statement(sql, &Dialect::PostgreSQL).map_err(error)?;
         if let Statement::Statement(statement) = &mut statement {
             berth_sql::desugar::desugar(statement);
+            berth_sql::desugar::check_available(statement, &session)?;
         }
         let plan = session
             .statement_to_plan(statement)

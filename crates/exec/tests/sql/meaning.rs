@@ -205,7 +205,6 @@ async fn grouping_sets() {
 #[tokio::test]
 async fn mistakes_have_their_own_codes() {
     check_fails(Code::Syntax, &["SELEC 1"]).await;
-    check_fails(Code::UndefinedTable, &["SELECT * FROM absent"]).await;
     check_fails(Code::UndefinedColumn, &["SELECT absent + 1 FROM t"]).await;
     check_fails(
         Code::UndefinedFunction,

@@ -112,9 +112,7 @@ fn with_plan<T>(
         only_queries.verify_plan(&plan).map_err(error)?;
         then(state, plan).await
     };
-    berth_sql::parse::with_statement(&pg_catalog::with_plain_operators(sql), |statement| {
-        runtime.block_on(work(statement))
-    })
+    berth_sql::parse::with_statement(sql, |statement| runtime.block_on(work(statement)))
 }
 
 fn with_plain_names(schema: &Schema) -> SchemaRef {

@@ -28,7 +28,7 @@ const SCALARS: &[(CostBound, &str)] = &[
          array_pop_front array_any_value array_compact array_reverse flatten cardinality array_length array_ndims
          empty array_min array_max array_sum array_avg array_product array_add array_subtract array_scale
          array_normalize array_distance cosine_distance inner_product map_keys map_values map_entries
-         array_elements shift_left shift_right exclusive_or bytea_length text_to_bytea",
+         array_elements array_merge_zeros shift_left shift_right exclusive_or bytea_length text_to_bytea",
     ),
     (CostBound::Expands, "as_text items_as_text to_char parse_timestamp similar_to_escape string_to_array quote_ident
          quote_literal quote_nullable"),

@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use crate::ast::{folded, has_part, has_subquery, is_name};
-use crate::reference::{is_operator, missing_call};
+use crate::reference::{is_operator, missing_call, missing_overload};
 use crate::suffix::NAME_SUFFIX;
 
 /// Call it after [`desugar`](super::desugar), which writes some functions in terms of others.
@@ -80,9 +80,15 @@ impl Available<'_> {
             || self.0.higher_order_functions().contains_key(&name);
         let is_aggregate = self.0.aggregate_functions().contains_key(&name);
         let is_window = self.0.window_functions().contains_key(&name);
-        let has_arguments = matches!(&call.args, FunctionArguments::List(list) if !list.args.is_empty());
+        let arguments = if let FunctionArguments::List(list) = &call.args { list.args.len() } else { 0 };
         Some(match &*name {
-            "current_time" if has_arguments => unsupported(&format!("a precision for {name}")),
+            "current_time" if arguments > 0 => unsupported(&format!("a precision for {name}")),
+            // DataFusion has one signature for the three, with up to two arguments.
+            "first_value" | "last_value" | "nth_value"
+                if arguments != 1 + usize::from(name == "nth_value") =>
+            {
+                missing_overload(&name, &vec!["Null"; arguments])
+            }
             _ if is_aggregate && call.over.is_none() && reads_only_outer_columns(call) => {
                 unsupported("an aggregate of only an outer query's columns; compute it in that query")
             }

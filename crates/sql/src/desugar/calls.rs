@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::ast::{
     TimezoneInfo, Value,
 };
 
-use super::refusals;
+use super::{literals, refusals};
 use crate::ast::{
     binary, call, cast, folded, function, has_part, has_subquery, interval, is_name, joined, nested,
     plain_arguments, quoted, text, whole,
@@ -67,6 +67,9 @@ pub(super) fn desugared_call(mut function: Function) -> Expr {
     if let Some((_, known)) = SYNONYMS.iter().find(|(synonym, _)| *synonym == name) {
         function.name = Ident::new(*known).into();
     }
+    if let FunctionArguments::List(list) = &mut function.args {
+        literals::unquote_numbers(&name, &mut list.args);
+    }
     if let ("make_interval", FunctionArguments::List(list)) = (&*name, &function.args)
         && let Some(interval) = made_interval(&list.args)
     {
@@ -89,8 +92,15 @@ fn rewritten(name: &str, arguments: Vec<Expr>, function: Function) -> Expr {
     let timestamptz = DataType::Timestamp(None, TimezoneInfo::Tz);
     let today = || cast(call("now", []), DataType::Date);
     match (name, &arguments[..], &function.within_group[..]) {
-        ("array_agg" | "string_agg", _, []) => {
-            sorted_set(&function, &arguments).unwrap_or(Expr::Function(function))
+        ("array_agg" | "string_agg", _, []) if let Some(sorted) = sorted_set(&function, &arguments) => sorted,
+        ("string_agg", [value, separator], []) => {
+            let mut function = function;
+            if let FunctionArguments::List(list) = &mut function.args {
+                list.args = [text_to_join(value), separator.clone()]
+                    .map(|each| FunctionArg::Unnamed(each.into()))
+                    .into();
+            }
+            Expr::Function(function)
         }
         ("format", [template, values @ ..], []) => {
             quoted(template).and_then(|template| patterns::formatted(template, values)).unwrap_or_else(|| {
@@ -183,6 +193,11 @@ fn with_own_default(window: Function, [value, offset, default]: [Expr; 3]) -> Ex
     }
 }
 
+/// DataFusion would join the hex digits of bytes.
+fn text_to_join(value: &Expr) -> Expr {
+    refusals::unless_bytea(value.clone(), "string_agg of a bytea")
+}
+
 /// `string_agg` or `array_agg` of DISTINCT values, which PostgreSQL gives in order. They are sorted last, so
 /// that each run can send its own set, and not all its rows.
 fn sorted_set(aggregate: &Function, arguments: &[Expr]) -> Option<Expr> {
@@ -204,7 +219,7 @@ fn sorted_set(aggregate: &Function, arguments: &[Expr]) -> Option<Expr> {
         own.duplicate_treatment = list.duplicate_treatment;
     }
     if !separator.is_empty() {
-        let present = Expr::IsNotNull(Box::new(Expr::Nested(Box::new(value.clone()))));
+        let present = Expr::IsNotNull(nested(text_to_join(value)));
         set.filter = joined(
             set.filter.map(|filter| *filter).into_iter().chain([present]).collect(),
             &BinaryOperator::And,

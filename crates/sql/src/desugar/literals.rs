@@ -3,8 +3,9 @@
 //! Upstream bug: `-INTERVAL '1 month 1 day'` negates only the month.
 
 use datafusion::sql::sqlparser::ast::{
-    self, BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArguments,
-    TimezoneInfo, TypedString, UnaryOperator, Value, ValueWithSpan, Values, WindowFrameBound, WindowSpec,
+    self, BinaryOperator, DataType, DateTimeField, ExactNumberInfo, Expr, Function, FunctionArg,
+    FunctionArgExpr, FunctionArguments, TimezoneInfo, TypedString, UnaryOperator, Value, ValueWithSpan,
+    Values, WindowFrameBound, WindowSpec,
 };
 
 use super::refusals::refusal;
@@ -58,7 +59,7 @@ fn in_full(number: &str) -> Option<String> {
 }
 
 /// The binder would round the quoted one in `VALUES (1.5), ('2.254')`, by a cast like any that was written, and
-/// refuse one below a timestamp.
+/// refuse one below a timestamp or a boolean.
 pub(super) fn type_quoted_cells(values: &mut Values) {
     fn is_numeric(cell: &Expr) -> bool {
         use BinaryOperator::{Divide, Minus, Multiply, Plus};
@@ -78,14 +79,56 @@ pub(super) fn type_quoted_cells(values: &mut Values) {
         let cells = || values.rows.iter().filter_map(|row| row.get(column));
         let has_numeric = cells().any(is_numeric);
         let timestamp = cells().filter_map(timestamp_zone).max_by_key(|zone| *zone == TimezoneInfo::Tz);
+        let kind =
+            timestamp.map(|zone| DataType::Timestamp(None, zone)).or_else(|| cells().find_map(evident_type));
         for cell in values.rows.iter_mut().filter_map(|row| row.get_mut(column)) {
-            *cell = match (quoted(cell), timestamp) {
-                (Some(value), Some(zone)) => cast(text(value), DataType::Timestamp(None, zone)),
+            *cell = match (quoted(cell), &kind) {
+                (Some(value), Some(kind)) => cast(text(value), kind.clone()),
                 (Some(value), None) if has_numeric && exact_decimal(value).is_ok() => {
                     Expr::value(Value::Number(value.trim().into(), false))
                 }
                 _ => continue,
             };
+        }
+    }
+}
+
+/// The type of a cell that shows it, if DataFusion would not give that type to a quoted constant below it.
+fn evident_type(cell: &Expr) -> Option<DataType> {
+    match cell {
+        Expr::Value(ValueWithSpan { value: Value::Boolean(_), .. }) => Some(DataType::Boolean),
+        Expr::Interval(_) => Some(DataType::Interval { fields: None, precision: None }),
+        Expr::Cast { data_type, .. } | Expr::TypedString(TypedString { data_type, .. }) => {
+            use DataType::{Bool, Boolean, Bytea, Date, Interval, Time};
+            matches!(
+                data_type,
+                Bool | Boolean | Bytea | Date | Time(None, _) | Interval { fields: None, precision: None }
+            )
+            .then(|| data_type.clone())
+        }
+        _ => None,
+    }
+}
+
+/// A quoted constant is a number where a function takes nothing else.
+pub(super) fn unquote_numbers(function: &str, arguments: &mut [FunctionArg]) {
+    let count = arguments.len();
+    for (position, argument) in arguments.iter_mut().enumerate() {
+        let FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) = argument else { continue };
+        let Some(digits) = quoted(argument).map(str::trim) else { continue };
+        let is_number = match (function, position) {
+            ("round" | "trunc", 0) => count == 2 && exact_decimal(digits).is_ok(),
+            ("chr" | "ntile", 0)
+            | (
+                "lag" | "lead" | "left" | "lpad" | "nth_value" | "repeat" | "right" | "round" | "rpad"
+                | "trunc",
+                1,
+            )
+            | ("split_part", 2) => digits.parse::<i32>().is_ok(),
+            _ => false,
+        };
+        if is_number {
+            *argument = desugared(Expr::value(Value::Number(digits.into(), false)));
         }
     }
 }

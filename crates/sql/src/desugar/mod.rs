@@ -16,11 +16,11 @@ use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CharacterLength, DataType, Expr, Function, Insert, NamedWindowDefinition,
-    NamedWindowExpr, Query, Select, SetExpr, Statement, TableFactor, Value, ValueWithSpan, VisitMut,
-    VisitorMut, WindowType,
+    NamedWindowExpr, Query, Select, SetExpr, Statement, TableFactor, UnaryOperator, Value, ValueWithSpan,
+    VisitMut, VisitorMut, WindowType,
 };
 
-use crate::ast::{call, cast, has_part, is_name, is_plain_values, text, whole};
+use crate::ast::{binary, call, cast, has_part, is_name, is_plain_values, quoted, text, whole};
 use crate::functions::datetime::time::ROUND;
 use crate::functions::text::regex::{SUBSTRING, TO_REGEX};
 
@@ -102,6 +102,12 @@ fn desugared(expr: Expr) -> Expr {
             let [substring_from, substring_for] =
                 [substring_from, substring_for].map(|place| place.map(widened));
             Expr::Substring { expr, substring_from, substring_for, special, shorthand }
+        }
+        // A quoted constant takes a type from each bound in turn.
+        Expr::Between { expr, negated, low, high } if quoted(&expr).is_some() => {
+            let from_low = binary(expr.as_ref().clone(), BinaryOperator::GtEq, *low);
+            let inside = binary(from_low, BinaryOperator::And, binary(*expr, BinaryOperator::LtEq, *high));
+            if negated { Expr::UnaryOp { op: UnaryOperator::Not, expr: Box::new(inside) } } else { inside }
         }
         Expr::Cast { .. } => desugared_cast(expr),
         Expr::Collate { expr, collation } if ["\"C\"", "\"POSIX\""].contains(&&*collation.to_string()) => {

@@ -4,6 +4,7 @@
 
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
+use datafusion::logical_expr::ExprSchemable;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Distinct, Expr, OrderBy, OrderByKind, Query, SelectItem, SetExpr, Value,
@@ -13,9 +14,15 @@ use crate::ast::{folded, has_part, is_name, item_value, text, whole};
 
 const ALWAYS: &str = "refused";
 const IF_INPUT_HAS: &str = "refused if the input has";
+const IF_BYTEA: &str = "refused if it is a bytea";
 
 pub(crate) fn refusal(feature: &str) -> Expr {
     marked(Expr::value(Value::Null), ALWAYS, feature)
+}
+
+/// `value`, unless it turns out to be a bytea.
+pub(super) fn unless_bytea(value: Expr, feature: &str) -> Expr {
+    marked(value, IF_BYTEA, feature)
 }
 
 fn marked(expr: Expr, operator: &str, detail: &str) -> Expr {
@@ -76,7 +83,10 @@ impl ExprPlanner for Refusals {
             (IF_INPUT_HAS, name) if schema.has_column_with_unqualified_name(&name) => not_impl_err!(
                 "\"{name}\" inside an expression in ORDER BY, where it is both a column and an alias; choose another alias"
             ),
-            (IF_INPUT_HAS, _) => Ok(PlannerResult::Planned(raw.left)),
+            (IF_BYTEA, feature) if raw.left.get_type(schema).is_ok_and(|kind| kind.is_binary()) => {
+                not_impl_err!("{feature}")
+            }
+            (IF_INPUT_HAS | IF_BYTEA, _) => Ok(PlannerResult::Planned(raw.left)),
             _ => Ok(PlannerResult::Original(raw)),
         }
     }

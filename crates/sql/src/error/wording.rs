@@ -41,6 +41,7 @@ const MISTAKES: &[(&str, Code)] = &[
     ("Cannot find column with position", Code::InvalidStatement),
     ("For SELECT DISTINCT", Code::InvalidStatement),
     ("Invalid window frame", Code::InvalidStatement),
+    ("Nth value indices are 1 based", Code::InvalidStatement),
     ("must be >=", Code::InvalidStatement),
     ("must match initial ORDER BY", Code::InvalidStatement),
     ("Order by ", Code::InvalidStatement),
@@ -56,6 +57,8 @@ const VALUES: &[(&str, Code)] = &[
     ("ivision by zero", Code::DivisionByZero),
     ("square root of a negative", Code::InvalidPower),
     ("zero raised to a negative", Code::InvalidPower),
+    ("Overflow happened on FACTORIAL", Code::Unsupported),
+    ("but finds NULL", Code::Unsupported),
     ("verflow", Code::OutOfRange),
     ("out of range", Code::OutOfRange),
     ("too large to store", Code::OutOfRange),
@@ -79,7 +82,9 @@ const LACKS: &[&str] = &[
 
 /// An error in the types or the form of a statement, if the words show which.
 pub fn of_statement(text: &str) -> Option<Error> {
-    of_call(text)
+    of_untyped_constant(text)
+        .or_else(|| of_empty_frame(text))
+        .or_else(|| of_call(text))
         .or_else(|| first_of(MISTAKES, text).map(|code| code.error(text)))
         .or_else(|| of_operator(text))
 }
@@ -108,6 +113,29 @@ fn says(text: &str, phrase: &str) -> bool {
         }
         _ => text.contains(phrase),
     }
+}
+
+/// A quoted constant fits any type, so it is not at fault where DataFusion finds no common one.
+fn of_untyped_constant(text: &str) -> Option<Error> {
+    const PLACES: [&str; 6] = [
+        "Incompatible inputs for Union",
+        "across values list",
+        "Failed to coerce then",
+        "'make_array(",
+        "'greatest(",
+        "'least(",
+    ];
+    let has_constant = text.split(|letter: char| !letter.is_ascii_alphanumeric()).any(|word| word == "Utf8");
+    (has_constant && PLACES.iter().any(|place| text.contains(place))).then(|| {
+        Code::Unsupported.error("not supported: a quoted constant beside values of this type; cast it")
+    })
+}
+
+/// `start bound (2 FOLLOWING) cannot be larger than end bound (1 FOLLOWING)`
+fn of_empty_frame(text: &str) -> Option<Error> {
+    let (start, end) = text.split_once(") cannot be larger than end bound (")?;
+    let is_valid = ["PRECEDING", "FOLLOWING"].iter().any(|side| start.ends_with(side) && end.contains(side));
+    is_valid.then(|| Code::Unsupported.error("not supported: a window frame that ends before it starts"))
 }
 
 /// `... and argument types 'avg(Interval(MonthDayNano))'. ...`

@@ -11,17 +11,12 @@ use arrow::buffer::OffsetBuffer;
 use arrow::compute::kernels::cmp::not_distinct;
 use arrow::compute::kernels::zip::zip;
 use arrow::compute::{filter, not, take};
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::{DataType, Field, Float32Type, Float64Type};
 use arrow::row::{RowConverter, SortField};
-use datafusion::common::DFSchema;
 use datafusion::error::Result;
-use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::logical_expr::type_coercion::binary::comparison_coercion;
-use datafusion::logical_expr::{Expr, ExprSchemable, cast};
-use datafusion::scalar::ScalarValue;
-use datafusion::sql::sqlparser::ast::BinaryOperator;
 
-use super::scalar::{Scalar, is_untyped};
+use super::scalar::Scalar;
 
 pub(crate) const REMOVE: Scalar = Scalar {
     name: "array_remove",
@@ -91,6 +86,39 @@ pub(crate) const OVERLAPS: Scalar = Scalar {
     ..CONTAINS
 };
 
+/// An array whose floats compare as in PostgreSQL, where Arrow tells -0 from 0.
+pub(crate) const MERGE_ZEROS: Scalar = Scalar {
+    name: "array_merge_zeros",
+    takes: |kinds| matches!(kinds, [DataType::List(_)]).then(|| kinds.to_vec()),
+    gives: |kinds| kinds[0].clone(),
+    compute: |arguments| Ok(with_one_zero(&arguments[0])),
+};
+
+pub(crate) fn has_floats(kind: &DataType) -> bool {
+    matches!(kind, DataType::List(item) if item.data_type().is_floating() || has_floats(item.data_type()))
+}
+
+fn with_one_zero(values: &ArrayRef) -> ArrayRef {
+    match values.data_type() {
+        DataType::Float32 => {
+            Arc::new(values.as_primitive::<Float32Type>().unary::<_, Float32Type>(|x| x + 0.0))
+        }
+        DataType::Float64 => {
+            Arc::new(values.as_primitive::<Float64Type>().unary::<_, Float64Type>(|x| x + 0.0))
+        }
+        kind @ DataType::List(item) if has_floats(kind) => {
+            let items = Items::of(values);
+            Arc::new(ListArray::new(
+                item.clone(),
+                items.offsets,
+                with_one_zero(&items.values),
+                values.nulls().cloned(),
+            ))
+        }
+        _ => values.clone(),
+    }
+}
+
 fn two_arrays(kinds: &[DataType]) -> Option<Vec<DataType>> {
     let [DataType::List(one), DataType::List(other)] = kinds else { return None };
     Some(vec![DataType::new_list(comparison_coercion(one.data_type(), other.data_type())?, true); 2])
@@ -98,7 +126,7 @@ fn two_arrays(kinds: &[DataType]) -> Option<Vec<DataType>> {
 
 /// Looks for the items of each second array in the first. `judge` gets how many were found, and of how many.
 fn look_up(arguments: &[ArrayRef], judge: fn(usize, usize) -> bool) -> Result<ArrayRef> {
-    let [whole, part] = [0, 1].map(|at| Items::of(&arguments[at]));
+    let [whole, part] = [0, 1].map(|at| Items::of(&with_one_zero(&arguments[at])));
     let converter = RowConverter::new(vec![SortField::new(whole.values.data_type().clone())])?;
     let (held, sought) = (
         converter.convert_columns(&[whole.values])?,
@@ -115,41 +143,6 @@ fn look_up(arguments: &[ArrayRef], judge: fn(usize, usize) -> bool) -> Result<Ar
         arguments.iter().all(|arrays| arrays.is_valid(row)).then_some(answer)
     });
     Ok(Arc::new(answers.collect::<BooleanArray>()))
-}
-
-/// `@>`, `<@`, `&&`, and `||` with a bare NULL, which is an array where DataFusion takes it for an item.
-#[derive(Debug)]
-pub(crate) struct ArrayOperators;
-
-impl ExprPlanner for ArrayOperators {
-    fn plan_binary_op(&self, raw: RawBinaryExpr, schema: &DFSchema) -> Result<PlannerResult<RawBinaryExpr>> {
-        let is_null = |operand: &Expr| matches!(operand, Expr::Literal(ScalarValue::Null, _));
-        let is_array = |operand: &Expr| operand.get_type(schema).is_ok_and(|kind| kind.is_list());
-        let (test, whole, part) = match raw.op {
-            BinaryOperator::StringConcat if is_null(&raw.right) && is_array(&raw.left) => {
-                return Ok(PlannerResult::Planned(raw.left));
-            }
-            BinaryOperator::StringConcat if is_null(&raw.left) && is_array(&raw.right) => {
-                return Ok(PlannerResult::Planned(raw.right));
-            }
-            BinaryOperator::AtArrow => (CONTAINS, &raw.left, &raw.right),
-            BinaryOperator::ArrowAt => (CONTAINS, &raw.right, &raw.left),
-            BinaryOperator::PGOverlap => (OVERLAPS, &raw.left, &raw.right),
-            _ => return Ok(PlannerResult::Original(raw)),
-        };
-        let kinds = [whole.get_type(schema)?, part.get_type(schema)?];
-        let Some(array) = kinds.iter().find(|kind| kind.is_list()) else {
-            return Ok(PlannerResult::Original(raw));
-        };
-        let elements = |operand: &Expr, kind| {
-            ELEMENTS.call(vec![if is_untyped(kind) {
-                cast(operand.clone(), array.clone())
-            } else {
-                operand.clone()
-            }])
-        };
-        Ok(PlannerResult::Planned(test.call(vec![elements(whole, &kinds[0]), elements(part, &kinds[1])])))
-    }
 }
 
 /// For an array, and values like its items. Quoted constants take the items' type.
@@ -180,7 +173,7 @@ impl Items {
     }
 
     fn matching(&self, wanted: &ArrayRef) -> Result<BooleanArray> {
-        Ok(not_distinct(&self.values, &self.beside(wanted)?)?)
+        Ok(not_distinct(&with_one_zero(&self.values), &self.beside(&with_one_zero(wanted))?)?)
     }
 }
 

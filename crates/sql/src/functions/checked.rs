@@ -7,8 +7,8 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType, FieldRef, Int32Type, Int64Type, TimeUnit};
 use berth_types::Code;
-use datafusion::common::{plan_datafusion_err, plan_err};
-use datafusion::error::Result;
+use datafusion::common::{not_impl_err, plan_datafusion_err, plan_err};
+use datafusion::error::{DataFusionError, Result};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility,
 };
@@ -31,6 +31,8 @@ enum Check {
     Carries,
     /// The first argument is a year, of which -1 comes just before 1.
     Dates,
+    /// It reports as an internal error some arguments that its signature lets through, such as nested arrays.
+    Lax,
 }
 
 /// Leaves out the function's own simplifications, such as `log(x, 1) = 0`, which ignore its domain.
@@ -44,6 +46,10 @@ pub(crate) fn checked(function: Arc<ScalarUDF>) -> Arc<ScalarUDF> {
         "ceil" | "floor" => Check::Carries,
         "make_date" => Check::Dates,
         "range" | "generate_series" => Check::Counts,
+        "array_add" | "array_avg" | "array_normalize" | "array_product" | "array_scale" | "array_slice" => {
+            Check::Lax
+        }
+        "array_subtract" | "array_sum" | "cosine_distance" | "inner_product" => Check::Lax,
         _ => return function,
     };
     Arc::new(Checked(function, check).into())
@@ -108,7 +114,12 @@ impl ScalarUDFImpl for Checked {
             let result = self.0.invoke_with_args(call)?.into_array(rows)?;
             return Ok(ColumnarValue::Array(floats::check(result, &operands, self.name(), false)?));
         }
-        self.0.invoke_with_args(call)
+        match self.0.invoke_with_args(call) {
+            Err(DataFusionError::Internal(_)) if self.1 == Check::Lax => {
+                not_impl_err!("{} of these arguments", self.name())
+            }
+            outcome => outcome,
+        }
     }
 }
 

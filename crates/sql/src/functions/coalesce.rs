@@ -35,9 +35,9 @@ impl ScalarUDFImpl for Coalesce {
     fn coerce_types(&self, kinds: &[DataType]) -> Result<Vec<DataType>> {
         let typed = kinds.iter().find_map(|kind| match kind {
             DataType::Duration(_) => Some(&INTERVAL),
-            _ => {
-                Some(kind).filter(|kind| kind.is_temporal() || kind.is_list() || **kind == DataType::Boolean)
-            }
+            _ => Some(kind).filter(|kind| {
+                kind.is_temporal() || kind.is_list() || kind.is_binary() || **kind == DataType::Boolean
+            }),
         });
         let read_as = |kind: &DataType| typed.filter(|_| kind.is_string()).unwrap_or(kind).clone();
         self.0.coerce_types(&kinds.iter().map(read_as).collect::<Vec<_>>())

@@ -41,6 +41,7 @@ const LEFT_OUT: [&str; 6] =
 const OWN_SCALARS: &[scalar::Scalar] = &[
     arrays::CONTAINS,
     arrays::ELEMENTS,
+    arrays::MERGE_ZEROS,
     arrays::OVERLAPS,
     arrays::REMOVE,
     arrays::REPLACE,

@@ -17,7 +17,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
-use super::tokens::is_word;
+use super::tokens::{QUALIFIED_OPERATOR, is_word};
 use crate::ast::{binary, call, cast, whole};
 use crate::reference::has_type;
 
@@ -109,6 +109,7 @@ impl Dialect for Postgres {
         use Token::*;
         let level = match &parser.peek_token_ref().token {
             word if is_word(word, "isnull") => Precedence::Is,
+            marker if *marker == QUALIFIED_OPERATOR => Precedence::PgOther,
             // sqlparser binds these no tighter than `=`, and so reads `a = b ~ c` as `(a = b) ~ c`.
             Tilde
             | TildeAsterisk
@@ -144,6 +145,20 @@ impl Dialect for Postgres {
             Token::PGSquareRoot => Some(prefixed(parser).map(|value| call("sqrt", [value]))),
             Token::PGCubeRoot => Some(prefixed(parser).map(|value| call("cbrt", [value]))),
             Token::Tilde => Some(prefixed(parser).map(complement)),
+            // It takes the precision of `interval(2) '1.234'` for the value, and the value for an alias.
+            word if is_word(word, "interval")
+                && parser.peek_nth_token_ref(1).token == Token::LParen
+                && matches!(
+                    parser.peek_nth_token_ref(4).token,
+                    Token::SingleQuotedString(_) | Token::EscapedStringLiteral(_)
+                ) =>
+            {
+                Some(
+                    parser
+                        .parse_data_type()
+                        .and_then(|kind| Ok(cast(Expr::Value(parser.parse_value()?), kind))),
+                )
+            }
             // It takes `inet '1.2.3.4'` for a column and its alias, if it does not know the type.
             Token::Word(word)
                 if matches!(parser.peek_nth_token_ref(1).token, Token::SingleQuotedString(_))
@@ -155,9 +170,12 @@ impl Dialect for Postgres {
         }
     }
 
-    fn parse_infix(&self, parser: &mut Parser, left: &Expr, _: u8) -> Option<Parsed> {
+    fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Option<Parsed> {
         use Keyword::{ASYMMETRIC, BETWEEN, DISTINCT, FROM, IN, IS, NOT, SYMMETRIC};
         let left = || Box::new(left.clone());
+        if parser.consume_token(&QUALIFIED_OPERATOR) {
+            return Some(parser.parse_infix(*left(), precedence));
+        }
         // sqlparser takes it for an alias.
         if is_word(&parser.peek_token_ref().token, "isnull") {
             parser.advance_token();

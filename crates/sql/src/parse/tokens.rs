@@ -6,6 +6,11 @@ use datafusion::sql::sqlparser::ast::DollarQuotedString;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan, Word};
 
+use crate::reference::is_operator;
+
+/// Stands before the `*` of `OPERATOR(pg_catalog.*)`, in place of all the rest.
+pub const QUALIFIED_OPERATOR: Token = Token::Char('\0');
+
 /// Also drops the white space.
 pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let mut rest = tokens.into_iter().filter(|each| !matches!(each.token, Token::Whitespace(_))).peekable();
@@ -18,6 +23,9 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
         }
         let tokens = match &token {
             Token::CustomBinaryOperator(symbols) if let Some(parts) = without_signs(symbols) => parts,
+            Token::RParen if let Some(operator) = done.take_qualified_operator() => {
+                vec![QUALIFIED_OPERATOR, operator]
+            }
             // The parser wants `trim(BOTH FROM x)` to say what it trims.
             word if is_word(word, "from") && done.ends_with(&["trim", "(", "both|leading|trailing"]) => {
                 vec![Token::SingleQuotedString(" ".into()), token]
@@ -79,6 +87,7 @@ impl Done {
                 Token::LParen => choice == "(",
                 Token::RParen => choice == ")",
                 Token::Comma => choice == ",",
+                Token::Period => choice == ".",
                 other => is_word(other, choice),
             })
         })
@@ -95,6 +104,15 @@ impl Done {
             _ if is_word(word, "interval") => last != Some(&Token::DoubleColon) && !self.ends_with(&["as"]),
             _ => ["cube", "exists", "rollup", "struct", "top", "trim"].iter().any(|name| is_word(word, name)),
         }
+    }
+
+    /// Removes `OPERATOR(pg_catalog.*` or `OPERATOR(*` from the end, and gives its operator.
+    fn take_qualified_operator(&mut self) -> Option<Token> {
+        let forms: [&[&str]; 2] = [&["operator", "(", "pg_catalog", "."], &["operator", "("]];
+        let form = forms.into_iter().find(|form| self.has_before(1, form))?;
+        let operator = self.0.pop_if(|last| is_operator(&last.token.to_string()))?;
+        self.0.truncate(self.0.len() - form.len());
+        Some(operator.token)
     }
 
     fn expects_query(&self) -> bool {

@@ -14,7 +14,6 @@ use datafusion::sql::sqlparser::ast::*;
 
 use crate::ast::{call, folded, is_name};
 use crate::desugar::desugar;
-use crate::parse::skim::{self, Lexeme};
 use emptiness::{Emptiness, last_name};
 
 /// Ends a column's name once for each earlier column of that name, since DataFusion wants them unique.
@@ -37,26 +36,6 @@ pub fn rewrite(
     desugar(statement);
     let _ = VisitMut::visit(statement, &mut Rewriter { contents, empty: Emptiness { state, contents } });
     crate::desugar::check_available(statement, state)
-}
-
-/// `OPERATOR(pg_catalog.~)` becomes `~`.
-pub fn with_plain_operators(sql: &str) -> String {
-    let lexemes: Vec<_> = skim::lexemes(sql).collect();
-    let (mut out, mut copied) = (String::new(), 0);
-    for (index, window) in lexemes.windows(4).enumerate() {
-        if let [(operator, start), (Lexeme::Symbol(b'('), _), (schema, _), (Lexeme::Symbol(b'.'), dot)] =
-            window
-            && operator.is_word("operator")
-            && schema.is_word("pg_catalog")
-            && start.start >= copied
-            && let Some((_, end)) =
-                lexemes[index + 4..].iter().take(6).find(|(lexeme, _)| *lexeme == Lexeme::Symbol(b')'))
-        {
-            out += &format!("{} {} ", &sql[copied..start.start], &sql[dot.end..end.start]);
-            copied = end.end;
-        }
-    }
-    out + &sql[copied..]
 }
 
 struct Rewriter<'a> {

@@ -9,7 +9,7 @@ use datafusion::common::{Result, ScalarValue, not_impl_err};
 use datafusion::error::DataFusionError;
 use datafusion::sql::sqlparser::ast::{
     Expr, Function, Interval, NamedWindowExpr, Select, Statement, Value, VisitMut, VisitorMut,
-    WindowFrameBound, WindowSpec, WindowType,
+    WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType,
 };
 
 use crate::ast::text;
@@ -62,6 +62,15 @@ impl<F: Fn(Expr) -> Option<Result<ScalarValue>>> Frames<F> {
                     Ok(literal) => **offset = literal,
                     Err(error) => return ControlFlow::Break(error),
                 }
+            }
+            if let WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) =
+                bound
+                && frame.units != WindowFrameUnits::Range
+                && matches!(&**offset, Expr::Value(number) if number.value.to_string().contains('.'))
+            {
+                return ControlFlow::Break(DataFusionError::NotImplemented(
+                    "a fraction of a row in a window frame".into(),
+                ));
             }
         }
         ControlFlow::Continue(())

@@ -24,6 +24,7 @@ use datafusion::scalar::ScalarValue;
 use super::interval_groups::regroup;
 use super::{casts, short_circuit};
 use crate::functions::aggregate::{SQL_SUM, SUM};
+use crate::functions::arrays::{MERGE_ZEROS, has_floats};
 use crate::functions::datetime::interval_order::{LONGEST, SHORTEST, by_spans, has_fields};
 use crate::functions::number::arithmetic::{Arithmetic, decimal};
 use crate::functions::text::concatenation::CONCATENATE;
@@ -31,6 +32,8 @@ use crate::functions::text::print::ITEMS_AS_TEXT;
 use crate::functions::text::{reading, regex};
 use crate::functions::windows;
 use crate::search::rewrite_node;
+
+const ORDERED_AGGREGATES: [&str; 5] = ["array_agg", "first_value", "last_value", "nth_value", "string_agg"];
 
 /// Runs after coercion, when operands have their final types.
 #[derive(Debug)]
@@ -77,6 +80,10 @@ fn rewrite(expr: Expr, schema: &DFSchema) -> Result<Expr> {
             Expr::Case(case)
         }
         Expr::BinaryExpr(binary) if binary.op.is_logic_operator() => short_circuit::guarded(binary, schema)?,
+        Expr::BinaryExpr(mut test) if has_floats(&test.left.get_type(schema)?) => {
+            merge_zeros([test.left.as_mut(), test.right.as_mut()].into_iter(), schema)?;
+            Expr::BinaryExpr(test)
+        }
         Expr::BinaryExpr(binary) => checked(binary, schema)?,
         Expr::Negative(operand) => match operand.get_type(schema)? {
             kind if kind.is_signed_integer() || kind.is_floating() => Arithmetic::Negate.call(vec![*operand]),
@@ -124,7 +131,9 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
             by_spans([&mut value, &mut other], schema);
             return when(value.eq(other).is_not_true(), call.args[0].clone()).end();
         }
-        "nullif" => merge_zeros(call.args.iter_mut(), schema)?,
+        "nullif" | "array_has" | "array_position" | "array_positions" => {
+            merge_zeros(call.args.iter_mut(), schema)?
+        }
         _ => {}
     }
     Ok(Expr::ScalarFunction(call))
@@ -150,6 +159,11 @@ fn aggregate(mut call: AggregateFunction, schema: &DFSchema) -> Result<Expr> {
         call.func = SUM.clone();
         widen(&mut call.params.args[0], schema)?;
     }
+    // DataFusion would pass the keys as further arguments, which the rest do not expect.
+    if !ORDERED_AGGREGATES.contains(&call.func.name()) && !call.func.supports_within_group_clause() {
+        call.params.order_by.clear();
+    }
+    check_comparable(call.func.name(), &call.params.args, schema)?;
     if call.params.distinct {
         distinct_spans(call.func.name(), &mut call.params.args, schema)?;
     }
@@ -166,6 +180,7 @@ fn window(mut call: WindowFunction, schema: &DFSchema) -> Result<Expr> {
         call.fun = WindowFunctionDefinition::AggregateUDF(SUM.clone());
         widen(&mut call.params.args[0], schema)?;
     }
+    check_comparable(call.fun.name(), &call.params.args, schema)?;
     if call.params.distinct {
         distinct_spans(call.fun.name(), &mut call.params.args, schema)?;
     }
@@ -250,6 +265,16 @@ fn keys(order: &mut [SortExpr]) -> impl Iterator<Item = &mut Expr> {
     order.iter_mut().map(|key| &mut key.expr)
 }
 
+/// DataFusion compares only one level of a nested value.
+fn check_comparable(function: &str, arguments: &[Expr], schema: &DFSchema) -> Result<()> {
+    let ("min" | "max", [value]) = (function, arguments) else { return Ok(()) };
+    match value.get_type(schema)? {
+        DataType::List(item) if item.data_type().is_nested() => not_impl_err!("{function} of nested arrays"),
+        DataType::Map(..) => not_impl_err!("{function} of maps"),
+        _ => Ok(()),
+    }
+}
+
 /// For the arguments of a call with DISTINCT.
 fn distinct_spans(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
     if function == "regr_count" {
@@ -264,13 +289,15 @@ fn distinct_spans(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> 
 }
 
 /// Comparisons, joins and groups take -0 for 0, but sorts, windows, DISTINCT aggregates, IN lists, `nullif`
-/// and `CASE x WHEN` do not. Adding 0 makes it so.
+/// and `CASE x WHEN` do not, nor does anything inside an array. Adding 0 makes it so.
 fn merge_zeros<'a>(keys: impl Iterator<Item = &'a mut Expr>, schema: &DFSchema) -> Result<()> {
     for key in keys {
         let kind = key.get_type(schema)?;
         if kind.is_floating() {
             let zero = Expr::Literal(ScalarValue::new_zero(&kind)?, None);
             *key = Arithmetic::Add.call(vec![std::mem::take(key), zero]);
+        } else if has_floats(&kind) {
+            *key = MERGE_ZEROS.call(vec![std::mem::take(key)]);
         }
     }
     Ok(())

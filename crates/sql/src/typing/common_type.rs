@@ -15,7 +15,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::simplify::SimplifyContext;
 use datafusion::logical_expr::type_coercion::binary::binary_numeric_coercion;
 use datafusion::logical_expr::{
-    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, case, cast, lit,
+    BinaryExpr, Expr, ExprSchemable, LogicalPlan, Operator, Projection, Union, case, cast, lit, when,
 };
 use datafusion::optimizer::AnalyzerRule;
 use datafusion::optimizer::simplify_expressions::ExprSimplifier;
@@ -110,6 +110,17 @@ fn rewrite(mut expr: Expr, schema: &DFSchema) -> Result<Transformed<Expr>> {
             let changed = abbreviate_truths(&mut call.args, schema)?;
             Ok(Transformed::new_transformed(expr, changed))
         }
+        // Its result has the type of its first argument, and not the common one.
+        Expr::ScalarFunction(call)
+            if let ("nullif", [value, other]) = (call.name(), &call.args[..])
+                && let (own, DataType::Timestamp(_, zone)) =
+                    (value.get_type(schema)?, other.get_type(schema)?)
+                && (own == DataType::Date32
+                    || matches!(own, DataType::Timestamp(_, None)) && zone.is_some()) =>
+        {
+            let is_equal = with_common_type(value.clone().eq(other.clone()), schema)?.data;
+            when(is_equal.is_not_true(), value.clone()).end().map(Transformed::yes)
+        }
         _ => with_common_type(expr, schema),
     }
 }
@@ -181,7 +192,7 @@ fn abbreviate_truths(arguments: &mut [Expr], schema: &DFSchema) -> Result<bool> 
 
 /// The scale of `round(x, 2)` depends on whether the 2 is a literal. Coercion would hide it in a cast, and
 /// the optimiser bring it back, and so change the type under operators that have relied on it.
-fn fold_digits(digits: &mut Expr, schema: &DFSchema) -> Result<bool> {
+pub(super) fn fold_digits(digits: &mut Expr, schema: &DFSchema) -> Result<bool> {
     if digits.any_column_refs() || !digits.get_type(schema)?.is_integer() {
         return Ok(false);
     }

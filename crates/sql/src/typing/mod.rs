@@ -8,6 +8,7 @@
 //! | on the bound plan | `numbers`, which must see where a value came from | `extract(...) / 2` divides numerics |
 //! | before DataFusion's coercion | `common_type`, `quoted` | a float beside a decimal is compared as a float |
 
+pub(crate) mod array_operators;
 pub(crate) mod common_type;
 pub(crate) mod merged;
 mod names;

@@ -175,9 +175,7 @@ fn operand(expr: Expr, kind: DataType, other: &DataType, operation: Arithmetic) 
         {
             other.clone()
         }
-        (Expr::Placeholder(_), DataType::Null, DataType::Timestamp(..)) if operation == Arithmetic::Add => {
-            INTERVAL
-        }
+        (_, DataType::Null, DataType::Timestamp(..)) if operation == Arithmetic::Add => INTERVAL,
         // PostgreSQL has no unsigned numbers, whose differences could not be negative.
         (_, DataType::UInt64, _) => DataType::Int64,
         (_, DataType::Date32, DataType::Interval(_) | DataType::Duration(_)) => ColumnType::Timestamp.arrow(),

@@ -10,7 +10,7 @@ use datafusion::error::Result;
 use datafusion::logical_expr::expr::WindowFunctionParams;
 use datafusion::logical_expr::{
     Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Projection, SubqueryAlias, Union, WindowFrameBound,
-    cast, lit,
+    WindowFrameUnits, cast, lit,
 };
 use datafusion::scalar::ScalarValue;
 
@@ -51,7 +51,7 @@ pub(crate) fn numeric(text: &str) -> Result<ScalarValue> {
 }
 
 /// `'{1.5,2.25}'`, in the smallest type that holds all its items. `None` if it is no array.
-fn numerics(text: &str) -> Result<Option<Expr>> {
+pub(super) fn numerics(text: &str) -> Result<Option<Expr>> {
     let Some(items) = array_text::items(text) else { return Ok(None) };
     let (mut whole, mut places) = (1, 0);
     for item in items.iter().flatten() {
@@ -145,18 +145,35 @@ fn among(
     Ok(true)
 }
 
-/// `RANGE '90' PRECEDING` over times is 90 seconds. Arrow would read it as months.
+/// `RANGE '90' PRECEDING` over times is 90 seconds. Arrow would read it as months. Over decimals, an offset would be
+/// rounded to the key's scale.
 fn in_frame(window: &mut WindowFunctionParams, schema: &DFSchema) -> Result<bool> {
-    let is_timed = matches!(&window.order_by[..], [key] if key.expr.get_type(schema).is_ok_and(|kind| kind.is_temporal()));
+    let [key] = &mut window.order_by[..] else { return Ok(false) };
+    if window.window_frame.units != WindowFrameUnits::Range {
+        return Ok(false);
+    }
     let mut changed = false;
     for bound in [&mut window.window_frame.start_bound, &mut window.window_frame.end_bound] {
-        if let (true, WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset)) =
-            (is_timed, bound)
-            && let ScalarValue::Utf8(Some(text)) = offset
-        {
-            let Interval { months, days, us } = interval(text, Qualifier::NONE).map_err(wrap)?;
-            (*offset, changed) = (ScalarValue::new_interval_mdn(months, days, us * 1000), true);
+        let (WindowFrameBound::Preceding(offset) | WindowFrameBound::Following(offset)) = bound else {
+            continue;
+        };
+        let ScalarValue::Utf8(Some(text)) = offset else { continue };
+        match key.expr.get_type(schema) {
+            Ok(kind) if kind.is_temporal() => {
+                let Interval { months, days, us } = interval(text, Qualifier::NONE).map_err(wrap)?;
+                *offset = ScalarValue::new_interval_mdn(months, days, us * 1000);
+            }
+            Ok(DataType::Decimal128(digits, places)) => {
+                let Decimal { precision, scale, .. } = exact_decimal(text).map_err(wrap)?;
+                if scale <= places && precision as i8 - scale <= digits as i8 - places {
+                    continue;
+                }
+                let wider = DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale.max(places));
+                key.expr = cast(std::mem::take(&mut key.expr), wider);
+            }
+            _ => continue,
         }
+        changed = true;
     }
     Ok(changed)
 }

@@ -36,8 +36,9 @@ pub async fn export(sql: &str, tables: &Tables, options: &Options) -> Result<Str
     let json = serde_json::to_string_pretty(&Document::of(specs)).map_err(Error::internal)?;
 
     // The planner prunes across fragments, which a body by itself may not repeat.
-    let again =
-        super::plan(&json, tables, options).await.map_err(|cause| unsupported(&format!("this query ({cause})")))?;
+    let again = super::plan(&json, tables, options)
+        .await
+        .map_err(|cause| unsupported(&format!("this query ({cause})")))?;
     for fragment in again.graph.fragments.iter().filter(|fragment| once.contains(&fragment.name)) {
         match &fragment.partitioning {
             Partitioning::Single => {}

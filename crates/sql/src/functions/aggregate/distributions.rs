@@ -9,6 +9,7 @@ use arrow::array::{Array, ArrayRef, AsArray, Float64Array, Int32Array, new_empty
 use arrow::compute::{SortOptions, cast, concat, partition, sort_to_indices, take};
 use arrow::datatypes::{DataType, Decimal128Type, DurationMicrosecondType, Float64Type, Int32Type, i256};
 use berth_types::Code;
+use datafusion::common::not_impl_err;
 use datafusion::error::Result;
 
 use crate::error::wrap;
@@ -86,9 +87,11 @@ pub(crate) const WIDTH_BUCKET: Scalar = Scalar {
 
 fn fraction(arguments: &[ArrayRef], row: usize) -> Result<f64> {
     let fractions = arguments[2].as_primitive::<Float64Type>();
-    let given = fractions.is_valid(row).then(|| fractions.value(row));
+    if fractions.is_null(row) {
+        return not_impl_err!("NULL as a percentile");
+    }
     let invalid = || wrap(Code::OutOfRange.error("a percentile must be between 0 and 1"));
-    given.filter(|fraction| (0.0..=1.0).contains(fraction)).ok_or_else(invalid)
+    Some(fractions.value(row)).filter(|fraction| (0.0..=1.0).contains(fraction)).ok_or_else(invalid)
 }
 
 fn interpolate(arguments: &[ArrayRef]) -> Result<ArrayRef> {

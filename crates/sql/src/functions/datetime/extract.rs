@@ -74,7 +74,9 @@ impl Part {
     }
 
     fn of(constant: &ScalarValue) -> Result<Part> {
-        let name = constant.try_as_str().flatten().unwrap_or_default();
+        let Some(name) = constant.try_as_str().flatten() else {
+            return not_impl_err!("NULL as the part of a date");
+        };
         let unknown = || Code::InvalidSetting.error(format!("unit \"{}\" not recognized", excerpt(name)));
         Part::named(name).ok_or_else(|| wrap(unknown()))
     }

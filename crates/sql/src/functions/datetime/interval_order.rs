@@ -20,7 +20,8 @@ use crate::functions::scalar::{Scalar, is_untyped};
 pub(crate) const LONGEST: Scalar = Scalar {
     name: "interval_larger",
     takes: |kinds| {
-        kinds.iter().all(|kind| is_interval(kind) || is_untyped(kind)).then(|| vec![INTERVAL; kinds.len()])
+        (!kinds.is_empty() && kinds.iter().all(|kind| is_interval(kind) || is_untyped(kind)))
+            .then(|| vec![INTERVAL; kinds.len()])
     },
     gives: |_| INTERVAL,
     compute: |arguments| Ok(in_each_row(arguments, |all| all.max_by_key(length_ns))),

@@ -310,7 +310,7 @@ fn rewrite(mut expr: Expr, parts: &[Number], schema: &DFSchema) -> Result<Transf
             Expr::ScalarFunction(call),
             [Number::Integer | Number::Bigint | Number::Whole | Number::Numeric, _],
         ) if ["round", "trunc"].contains(&call.name())
-            && let Some(decimal) = places::with_all_places(call, &call.args[0].get_type(schema)?) =>
+            && let Some(decimal) = places::with_all_places(call, schema)? =>
         {
             expr = decimal;
         }

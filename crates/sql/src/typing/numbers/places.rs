@@ -1,31 +1,46 @@
 //! `round` and `trunc` to a constant number of places, which give a numeric with just that many.
+//! A column has one scale, so places that vary by row are refused.
 //!
 //! Upstream difference: the result keeps its argument's type: a float, an integer, or a decimal with fewer places.
 
 use arrow::datatypes::{DECIMAL128_MAX_PRECISION, DataType};
+use datafusion::common::{DFSchema, not_impl_err};
+use datafusion::error::Result;
 use datafusion::logical_expr::expr::ScalarFunction;
-use datafusion::logical_expr::{Expr, cast};
+use datafusion::logical_expr::{Expr, ExprSchemable, cast};
 use datafusion::scalar::ScalarValue;
 
 use crate::functions::number::arithmetic::decimal::QUOTIENT_SCALE;
 use crate::functions::number::digits::ROUND_AS_NUMERIC;
+use crate::typing::common_type::fold_digits;
 
 /// More would leave a decimal too few digits before its point for a bigint.
 const PLACES_MAX: i8 = 19;
 
-/// The call as a decimal with its places, unless it is one already. `kind` is our type of a first argument that is
-/// no float in PostgreSQL.
-pub(super) fn with_all_places(call: &ScalarFunction, kind: &DataType) -> Option<Expr> {
-    let [value, places] = &call.args[..] else { return None };
-    let given = places.as_literal().filter(|places| places.data_type().is_integer())?;
-    let Ok(ScalarValue::Int8(Some(count @ ..=PLACES_MAX))) = given.cast_to(&DataType::Int8) else {
-        return None;
+/// The call as a decimal with its places, unless it is one already. Its first argument is no float in PostgreSQL.
+pub(super) fn with_all_places(call: &ScalarFunction, schema: &DFSchema) -> Result<Option<Expr>> {
+    let [value, places] = &call.args[..] else { return Ok(None) };
+    let (kind, mut places) = (&value.get_type(schema)?, places.clone());
+    fold_digits(&mut places, schema)?;
+    let Some(given) = places.as_literal() else {
+        return not_impl_err!("{} of a numeric to a number of places that is not a constant", call.name());
     };
+    let ScalarValue::Int32(Some(count)) = *given else { return Ok(None) };
+    let places_max = match kind {
+        DataType::Decimal128(precision, scale) => {
+            PLACES_MAX.max((DECIMAL128_MAX_PRECISION - precision) as i8 + scale)
+        }
+        _ => PLACES_MAX,
+    };
+    if count > places_max.into() {
+        return not_impl_err!("{} to {count} places, which may need over 38 digits", call.name());
+    }
+    let Ok(count) = i8::try_from(count) else { return Ok(None) };
     let decimal = |scale: i8| DataType::Decimal128(DECIMAL128_MAX_PRECISION, scale.max(0));
     let rounded = match kind {
         DataType::Decimal128(_, scale) if *scale < count => value.clone(),
         _ if kind.is_integer() && count > 0 => value.clone(),
-        _ if !kind.is_floating() => return None,
+        _ if !kind.is_floating() => return Ok(None),
         _ if call.name() == "trunc" => {
             call.func.call(vec![cast(value.clone(), decimal(QUOTIENT_SCALE)), places.clone()])
         }
@@ -33,5 +48,5 @@ pub(super) fn with_all_places(call: &ScalarFunction, kind: &DataType) -> Option<
         // The cast rounds.
         _ => value.clone(),
     };
-    Some(cast(rounded, decimal(count)))
+    Ok(Some(cast(rounded, decimal(count))))
 }
