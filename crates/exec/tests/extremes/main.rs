@@ -1,6 +1,6 @@
 //! Calls every function of the session with extreme arguments, and checks peak memory and the time to stop.
 //!
-//! `EXTREME_CALLS=1000` tries that many calls of each function.
+//! `EXTREME_CALLS=1000` tries that many calls of each function, and `EXTREME_CANCEL_MS=1000` lets each run for that long.
 
 mod heap;
 mod trial;

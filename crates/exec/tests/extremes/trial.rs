@@ -23,7 +23,7 @@ use crate::values::TABLE;
 const LIMIT_BYTES: usize = 64 << 20;
 /// What a thread holds without a reservation, and a buffer that has just doubled but is not yet written to.
 const SLACK_BYTES: usize = 80 << 20;
-const CANCEL_AFTER: Duration = Duration::from_millis(150);
+const CANCEL_AFTER_MS: u64 = 150;
 /// The promise. It is held against CPU time, which a busy machine does not stretch.
 const FREED_WITHIN: Duration = Duration::from_secs(10);
 const THREADS: usize = 8;
@@ -76,8 +76,9 @@ fn run(sql: &str, memory: &Memory) -> Result<()> {
     let context = RunContext { memory: memory.query(LIMIT_BYTES), cancel: Default::default() };
     let (_running, ended) = mpsc::channel::<()>();
     let cancel = context.cancel.clone();
+    let after_ms = std::env::var("EXTREME_CANCEL_MS").map_or(CANCEL_AFTER_MS, |ms| ms.parse().unwrap());
     std::thread::spawn(move || {
-        _ = ended.recv_timeout(CANCEL_AFTER);
+        _ = ended.recv_timeout(Duration::from_millis(after_ms));
         cancel.cancel();
     });
     let open =
