@@ -25,6 +25,7 @@ use datafusion_proto::protobuf::{self, PhysicalPlanNode};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
+use crate::bounds::wide_rows::with_fitting_batches;
 use crate::bounds::{expression, repetition};
 use crate::concat::ConcatExec;
 use crate::session::SESSION;
@@ -152,7 +153,7 @@ impl PhysicalProtoConverterExtension for Decoder {
             Sort(_) => {
                 let sort = decode()?;
                 let input = repetition::unshared(sort.children()[0].clone());
-                Ok(with_yields(replace_children_if_necessary(sort, vec![input])?))
+                Ok(with_yields(with_fitting_batches(replace_children_if_necessary(sort, vec![input])?)))
             }
             MemoryScan(_) | GenerateSeries(_) => Ok(with_yields(decode()?)),
             Window(_) => Ok(with_yields(metered(decode()?)?)),

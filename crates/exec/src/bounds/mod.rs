@@ -2,3 +2,4 @@
 
 pub(crate) mod expression;
 pub(crate) mod repetition;
+pub(crate) mod wide_rows;

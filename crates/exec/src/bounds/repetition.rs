@@ -25,6 +25,7 @@ use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
+use super::wide_rows::with_fitting_batches;
 use crate::task::task;
 use crate::wrapper::WrapperExec;
 
@@ -135,7 +136,7 @@ pub(crate) fn in_portions(operator: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn Ex
     let copies =
         operator.downcast_ref::<AggregateExec>().map_or(0, |aggregate| keepers(aggregate.aggr_expr()));
     if copies < 2 {
-        return Ok(operator);
+        return Ok(if copies == 0 { operator } else { with_fitting_batches(operator) });
     }
     let input = WrapperExec::over(operator.children()[0].clone(), move |input, partition, context| {
         Ok(Box::pin(RecordBatchStreamAdapter::new(
@@ -143,7 +144,7 @@ pub(crate) fn in_portions(operator: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn Ex
             portions_for(copies, input.execute(partition, context)?),
         )))
     });
-    replace_children_if_necessary(operator, vec![input])
+    replace_children_if_necessary(operator, vec![input]).map(with_fitting_batches)
 }
 
 /// For DataFusion's sort, which counts the buffers that long values lie in, and copies the values when it spills.

@@ -34,6 +34,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{BatchStream, Operator, Run, column_of, compacted, decode, evaluate, fall_back, whole_number};
 use crate::bounds::repetition::unshared;
+use crate::bounds::wide_rows::with_fitting_batches;
 
 /// A few milliseconds' work, so it need not yield.
 const ROWS_MAX: usize = 32 << 10;
@@ -101,8 +102,9 @@ impl Sort {
             if !fits || count > ROWS_MAX {
                 let rows = stream::iter(buffered).map(Ok).chain(input).boxed();
                 let sort = |input| {
-                    Ok(Arc::new(SortExec::new(self.keys.clone(), unshared(input)).with_fetch(self.fetch))
-                        as _)
+                    Ok(with_fitting_batches(Arc::new(
+                        SortExec::new(self.keys.clone(), unshared(input)).with_fetch(self.fetch),
+                    )))
                 };
                 return fall_back(&self.input, rows, &run, sort);
             }
