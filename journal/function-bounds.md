@@ -45,6 +45,7 @@ With every call bounded, it still found these:
 | `unnest(range(200000))` beside a small array | over 3 GiB asked for | Arrow's `take` makes room by the average row, and counts the items that a slice has left out |
 | `substr(repeat('a', 1000000), n)` | 171 MiB in 40 ms | Empty views kept each part's copy of the constant alive. Only a run of 1,000 calls a function met it; the default is 40. A later run of 400 met the same inside arrays, so there may be more |
 | `string_agg` or `array_agg` with `ORDER BY`, by group, of 2,048 texts of 50 KB | 225 MiB | DataFusion merges spilled runs into batches of 8,192 rows, and reserves nothing while one fills. Sorts and aggregates now choose their batch size by the first rows that they read, so wide rows that follow narrow ones can still overshoot. We first guessed at the copies that an aggregate makes to spill, and charged it three times over, which changed nothing |
+| `array_repeat(m, 300000)` of a column of maps | over 3 GiB asked for | Not found; it is refused. Runs that cancel after 150 ms missed it, and one that waits 500 ms met it |
 
 Two wrong guesses:
 

@@ -229,6 +229,7 @@ fn what_multiplies_is_refused_or_cancelled() {
         format!("SELECT {} FROM x", many("CASE WHEN id <> # THEN c0_5 END::bytea AS c#", 300)),
         "SELECT count(*) FROM (SELECT c0_3 AS s FROM x LIMIT 1) a, range(9000) b WHERE CASE WHEN value > 0 THEN s END::bytea IS NULL".into(),
         "SELECT string_agg(c0_10, 'g' ORDER BY id DESC) FROM x GROUP BY id".into(),
+        "SELECT array_repeat(c13_0, 300000) FROM x".into(),
         "SELECT id, repeat('a', 1000000) FROM x".into(),
         "SELECT id FROM x ORDER BY c0_3, id".into(),
         "SELECT c0_3 FROM x ORDER BY id DESC".into(),

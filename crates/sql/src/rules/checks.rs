@@ -124,6 +124,10 @@ fn scalar(mut call: ScalarFunction, schema: &DFSchema) -> Result<Expr> {
         name if name == regex::SUBSTRING.name && call.args[1].get_type(schema)?.is_integer() => {
             return Ok(regex::by_position(call.args));
         }
+        // It takes far more than the function's bound.
+        "array_repeat" if matches!(call.args[0].get_type(schema)?, DataType::Map(..)) => {
+            return not_impl_err!("array_repeat of a map");
+        }
         "greatest" if has_fields(&call.args[0], schema) => call.func = LONGEST.function(),
         "least" if has_fields(&call.args[0], schema) => call.func = SHORTEST.function(),
         "nullif" if has_fields(&call.args[0], schema) => {
