@@ -54,6 +54,38 @@ Two wrong guesses:
 - Finding all matches of a pattern such as `.*x|a` is quadratic, and the first bound said so. It would have refused to trim
   a text of some tens of KB. The search now looks at the cancel between matches.
 
+## Operators that multiply
+
+With every function bounded, a check from outside still ended all workers with one statement: `GROUP BY CUBE` of twelve keys
+grew workers limited to 768 MiB to 15 GB and more, and ran on for 20 s after its timeout. No call in it is costly. DataFusion takes a batch of
+8,192 rows through all 4,096 grouping sets before it reserves memory or yields. Hundreds of aggregates or window functions do the same.
+
+| Option | Why not |
+|---|---|
+| Fewer grouping sets, calls and columns in a statement | PostgreSQL takes them, and it is their product that costs |
+| Smaller batches for all | Dashboards would pay |
+| Compute an aggregate's arguments twice, first to measure them | A volatile argument can differ the second time |
+| Each operator's [expansion](../crates/exec/src/bounds/expansion.rs), known from the plan, sizes the portions that it reads | |
+
+An ordinary aggregate's batch is one portion, and finding that out is a multiplication. Accumulators are wrapped only if they keep values, or
+have grouping sets. What this costs a dashboard has not been measured.
+
+Portions mended the cubes at once. We then tried about 45 statements of the kind on three workers limited to 768 + 64 MiB, on a busy host, and
+found four more causes:
+
+| Statement | Peak before | After | Cause |
+|---|---|---|---|
+| 400 filtered `max` of 3 KB texts | 1,749 MiB | 976 MiB | Freed pages. The allocator's check counted only allocations of 256 KiB or more, and these are all smaller. With pages given back at once, the peak was 412 MiB |
+| 500 times `b \|\| n` in a select list | 1,091 MiB | 438 MiB | Our shortcut for repeated values dropped the array that was charged, and kept its text |
+| An ordered `string_agg` that just fits | 1,123 MiB | 601 MiB | The result is copied twice from the state, after the last reservation |
+| A cube of 100 percentiles, for 20 s | 1,172 MiB | 586 MiB | Arrow counts a slice of lists as the whole. The exchange halved each batch down to single rows, and kept 600 arrays for each |
+
+The last also ran on for 7 s after its timeout, within one portion: DataFusion's adapter visits every group for every set. So
+accumulators look at the cancel.
+
+Wrong guesses: we took the 400 aggregates for a matter of portions, though they had them already, and blamed the 500 concatenations
+on the top N above them. DataFusion's top N does build a condition of keys² parts, so with more than 32 keys it is now a sort and a limit.
+
 ## Two deaths
 
 If all that fails, a query must not be passed from one worker to the next as they die. The hard part is to tell a death. A

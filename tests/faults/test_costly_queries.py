@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -45,6 +46,30 @@ ENDLESS = {
     "last_fragment": f"SELECT {SLOW} FROM (SELECT id FROM t ORDER BY id LIMIT 8000) first",
     "window": "SELECT max(m) FROM (SELECT median(id) OVER (ORDER BY id ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) AS m FROM t) w",
     "catalog": f"SELECT {SLOW} FROM {SERIES}, {CATALOG}",
+}
+
+
+def each(template, count):
+    return ", ".join(template.format(n=n) for n in range(1, count + 1))
+
+
+WIDE = "(SELECT id, repeat(body, 100) AS b FROM t OFFSET 0) w"
+CUBE = f"CUBE ({each('id + {n}', 12)})"
+# Each step is small, but an operator takes thousands of them for every row.
+MULTIPLYING = {
+    "cube": f"SELECT count(*) FROM t GROUP BY {CUBE}",
+    "cube_of_texts": f"SELECT count(*) FROM t GROUP BY CUBE ({each('repeat(body, 9 + {n})', 12)})",
+    "cube_keeping_texts": f"SELECT max(repeat(body, 30)) FROM t GROUP BY {CUBE}",
+    "cube_keeping_long_texts": f"SELECT max(repeat(body, 30000)) FROM t GROUP BY {CUBE}",
+    "cube_of_digests": f"SELECT {each('approx_median(id + {n})', 100)} FROM t GROUP BY {CUBE}",
+    "cube_in_the_merge": f"SELECT count(*) FROM (SELECT id FROM t ORDER BY id LIMIT 9000) first GROUP BY {CUBE}",
+    "filtered_aggregates": f"SELECT {each('max(b) FILTER (WHERE id > {n})', 400)} FROM {WIDE} GROUP BY id",
+    "averages": f"SELECT {each('avg(id + {n})', 1500)} FROM t GROUP BY id",
+    "ordered_aggregate": "SELECT length(string_agg(repeat(body, 400), ',' ORDER BY body)) FROM t",
+    "windows": f"SELECT {each('ntile({n}) OVER (ORDER BY id)', 1500)} FROM t",
+    "aliases": f"SELECT {each('b AS b{n}', 1000)} FROM {WIDE}",
+    "concatenations": f"SELECT {each('b || {n}', 500)} FROM {WIDE}",
+    "sort_keys": f"SELECT * FROM (SELECT id FROM {WIDE} ORDER BY {each('b || {n}', 500)} LIMIT 5000) best",
 }
 
 
@@ -108,8 +133,53 @@ def test_it_is_refused_and_every_node_keeps_to_its_limit(cluster, case):
         code, message = sqlstate(db, sql)
     assert code == expected, message
     for node in cluster.workers + cluster.coordinators:
-        limit_mib = MEMORY_MIB + CACHE_MIB + SLACK_MIB if node.role == "worker" else COORDINATOR_PEAK_MIB
-        assert node.metric("berth_process_peak_resident_bytes") / 2**20 < limit_mib, node.name
+        assert node.metric("berth_process_peak_resident_bytes") / 2**20 < limit_mib(node), node.name
+
+
+@pytest.fixture(scope="module")
+def small_cluster(tmp_path_factory):
+    """Its coordinator has a limit too. A node that passes twice its limit is killed, to spare the machine."""
+    settings = [f"memory={MEMORY_MIB}MiB", f"cache={CACHE_MIB}MiB", "threads=1"]
+    flags = [word for setting in settings for word in ("--worker-set", setting)]
+    flags += ["--coordinator-set", "memory=512MiB", "--coordinator-set", "load-memory=256MiB"]
+    with Cluster(tmp_path_factory.mktemp("small"), workers=3, flags=flags) as cluster, ThreadPoolExecutor(1) as pool:
+        cluster.sql("CREATE TABLE t (id BIGINT, body TEXT) WITH (buckets = 16)")
+        cluster.sql(f"INSERT INTO t SELECT id, md5(id::text) FROM {SERIES}")
+        is_over = threading.Event()
+
+        def kill_runaways():
+            while not is_over.wait(0.05):
+                for node in cluster.workers + cluster.coordinators:
+                    if (peak_mib(node) or 0) > 2 * limit_mib(node):
+                        node.kill()
+
+        pool.submit(kill_runaways)
+        try:
+            yield cluster
+        finally:
+            is_over.set()
+    assert not cluster.panics()
+
+
+def limit_mib(node):
+    return MEMORY_MIB + CACHE_MIB + SLACK_MIB if node.role == "worker" else COORDINATOR_PEAK_MIB
+
+
+def peak_mib(node):
+    """None if it has ended."""
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError, IndexError):
+        return int(Path(f"/proc/{node.pid}/status").read_text().split("VmHWM:")[1].split()[0]) / 1024
+
+
+@pytest.mark.parametrize("case", MULTIPLYING)
+def test_what_multiplies_each_row_keeps_to_the_limits_and_stops_at_its_timeout(small_cluster, case):
+    with small_cluster.connect() as db:
+        db.execute("SET statement_timeout = '3s'")
+        code, message = sqlstate(db, f"{MULTIPLYING[case]} ORDER BY 1 LIMIT 1")
+    assert code in (None, "53200", "57014"), message
+    wait_until(lambda: not is_computing(small_cluster), "the cores to be free", FREED_WITHIN_S)
+    for node in small_cluster.workers + small_cluster.coordinators:
+        assert node.is_running() and peak_mib(node) < limit_mib(node), node.name
 
 
 @pytest.mark.parametrize("case", ENDLESS)

@@ -1,18 +1,23 @@
 //! jemalloc, set up so that hundreds of nodes fit on one host. `journal/allocator.md` has the figures.
 
 use std::alloc::{GlobalAlloc, Layout};
+use std::cell::Cell;
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use tikv_jemallocator::Jemalloc;
 
-/// Smaller allocations are not counted, which also keeps the check from counting its own.
-const LARGE_BYTES: usize = 256 << 10;
+/// A thread adds up its allocations to this much before it touches the count that all threads share.
+const THREAD_BYTES_MAX: usize = 256 << 10;
 const CHECK_EVERY_BYTES: usize = 16 << 20;
 /// For what no limit counts: the program's own state, and rows on their way.
 const SLACK_BYTES_MIN: usize = 96 << 20;
 /// Of a worker's limits, for each of its threads.
 const HUGE_PAGES_BYTES_MIN: usize = 256 << 20;
+
+thread_local! {
+    static UNCOUNTED_BYTES: Cell<usize> = const { Cell::new(0) };
+}
 
 #[global_allocator]
 static ALLOCATOR: Thrifty = Thrifty {
@@ -60,9 +65,14 @@ struct Thrifty {
 }
 
 impl Thrifty {
+    /// Small allocations count too: the states of thousands of aggregates are all small.
     fn before_taking(&self, bytes: usize) {
-        if bytes >= LARGE_BYTES && self.unchecked_bytes.fetch_add(bytes, Relaxed) + bytes >= CHECK_EVERY_BYTES
-        {
+        let bytes = UNCOUNTED_BYTES.get() + bytes;
+        if bytes < THREAD_BYTES_MAX {
+            return UNCOUNTED_BYTES.set(bytes);
+        }
+        UNCOUNTED_BYTES.set(0);
+        if self.unchecked_bytes.fetch_add(bytes, Relaxed) + bytes >= CHECK_EVERY_BYTES {
             self.unchecked_bytes.store(0, Relaxed);
             self.check();
         }

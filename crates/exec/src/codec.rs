@@ -12,10 +12,10 @@ use datafusion::execution::TaskContext;
 use datafusion::logical_expr::AggregateUDF;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::window::WindowExpr;
+use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::limit::GlobalLimitExec;
 use datafusion::physical_plan::recursive_query::RecursiveQueryExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
-use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary};
 use datafusion_proto::physical_plan::from_proto::parse_physical_window_expr;
 use datafusion_proto::physical_plan::{
     PhysicalExtensionCodec, PhysicalPlanDecodeContext, PhysicalProtoConverterExtension,
@@ -25,8 +25,7 @@ use datafusion_proto::protobuf::{self, PhysicalPlanNode};
 use prost::Message;
 use serde::{Deserialize, Serialize};
 
-use crate::bounds::wide_rows::with_fitting_batches;
-use crate::bounds::{expression, repetition};
+use crate::bounds::{aggregates, expression, repetition};
 use crate::concat::ConcatExec;
 use crate::session::SESSION;
 use crate::slicing::sliced;
@@ -149,12 +148,14 @@ impl PhysicalProtoConverterExtension for Decoder {
             HashJoin(_) | NestedLoopJoin(_) | CrossJoin(_) | SortMergeJoin(_) | Unnest(_) => {
                 Ok(with_yields(repetition::charged(with_checkpoint(decode()?)?)?))
             }
-            Aggregate(_) => Ok(with_yields(repetition::in_portions(decode()?)?)),
-            Sort(_) => {
-                let sort = decode()?;
-                let input = repetition::unshared(sort.children()[0].clone());
-                Ok(with_yields(with_fitting_batches(replace_children_if_necessary(sort, vec![input])?)))
-            }
+            Aggregate(_) => match decode()?.downcast_ref() {
+                Some(aggregate) => Ok(with_yields(aggregates::in_portions(aggregate)?)),
+                None => internal_err!("an aggregate was decoded as something else"),
+            },
+            Sort(_) => match decode()?.downcast_ref() {
+                Some(sort) => Ok(with_yields(repetition::sort_in_portions(sort)?)),
+                None => internal_err!("a sort was decoded as something else"),
+            },
             MemoryScan(_) | GenerateSeries(_) => Ok(with_yields(decode()?)),
             Window(_) => Ok(with_yields(metered(decode()?)?)),
             Extension(_) => {

@@ -11,11 +11,12 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
-use crate::bounds::repetition::portions;
+use crate::bounds::expansion::portions;
 use crate::fallback::Fallback;
 use crate::native::{self, BatchStream, Operator};
+use crate::quantum::Quantum;
 use crate::run::{Batches, Partitions, Request, Run};
-use crate::yielding::{Quantum, yielding};
+use crate::yielding::yielding;
 use crate::{QueryMemory, codec};
 
 #[derive(Debug, Clone)]

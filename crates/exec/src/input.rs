@@ -23,7 +23,7 @@ use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Pla
 use futures::StreamExt;
 use parking_lot::Mutex;
 
-use crate::bounds::repetition::portions;
+use crate::bounds::expansion::portions;
 use crate::concat::one_stream;
 use crate::run::Run;
 use crate::task::task;

@@ -15,6 +15,7 @@ mod memory;
 mod native;
 mod one_partition;
 mod physical;
+mod quantum;
 mod run;
 mod session;
 mod slicing;

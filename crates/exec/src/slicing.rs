@@ -3,6 +3,7 @@
 //! A batch of short values can make thousands of long ones. That is no reason to refuse the query, so a batch whose
 //! results outgrow their room is tried again in halves, and the batches after it are sliced to the size that fitted.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
@@ -10,18 +11,22 @@ use arrow::array::{RecordBatch, RecordBatchOptions};
 use berth_sql::bounds::meter;
 use berth_types::{Code, Error};
 use datafusion::error::{DataFusionError, Result};
+use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_expr::utils::collect_columns;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::{Stream, StreamExt, stream};
 
+use crate::bounds::expansion::{PORTION_BYTES_MAX, portions};
 use crate::bounds::expression::room_for;
+use crate::quantum::quantum_is_over;
 use crate::wrapper::WrapperExec;
-use crate::yielding::quantum_is_over;
 
-/// For the results of one slice. A single row may take all the query's memory.
-const RESULTS_BYTES_MAX: usize = 24 << 20;
+/// For the results of one slice, which nothing charges while they wait for their reader. A single row may take all
+/// the query's memory.
+const RESULTS_BYTES_MAX: usize = PORTION_BYTES_MAX;
 
 /// What `compute` gives for each batch, or for each slice of it.
 pub(crate) fn in_slices<T>(
@@ -68,11 +73,17 @@ fn is_out_of_memory(cause: &DataFusionError) -> bool {
     cause.downcast_ref::<Error>().is_some_and(|cause| cause.code == Code::OutOfMemory)
 }
 
+/// A column that is selected many times costs nothing, until a reader copies it as many times.
+pub(crate) fn repeats_columns<'a>(values: impl Iterator<Item = &'a Arc<dyn PhysicalExpr>>) -> bool {
+    let mut seen = HashSet::new();
+    values.flat_map(collect_columns).any(|column| !seen.insert(column.index()))
+}
+
 /// One of DataFusion's projections, run in slices.
 pub(crate) fn sliced(operator: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
     let columns = operator.downcast_ref().map_or(&[][..], ProjectionExec::expr);
     let computed = columns.iter().filter(|column| !column.expr.is::<Column>()).count();
-    if computed == 0 {
+    if computed == 0 && !repeats_columns(columns.iter().map(|column| &column.expr)) {
         return operator;
     }
     WrapperExec::over(operator, move |operator, partition, context| {
@@ -85,6 +96,6 @@ pub(crate) fn sliced(operator: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan>
             Ok(RecordBatch::try_new_with_options(schema.clone(), values.collect::<Result<_>>()?, &options)?)
         };
         let output = in_slices(projection.input().execute(partition, context)?, compute);
-        Ok(Box::pin(RecordBatchStreamAdapter::new(operator.schema(), output)))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(operator.schema(), portions(output))))
     })
 }

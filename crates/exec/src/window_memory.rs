@@ -8,6 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch, StringViewArray};
+use berth_sql::bounds::sizes::SLOT_BYTES;
 use berth_sql::bounds::windows::charged;
 use berth_types::batch_bytes;
 use datafusion::common::{internal_datafusion_err, internal_err};
@@ -20,12 +21,20 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use futures::StreamExt;
 use parking_lot::Mutex;
 
-use crate::bounds::repetition::portions;
+use crate::bounds::expansion::{Expansion, portions};
 use crate::task::task;
 use crate::wrapper::WrapperExec;
 
+/// The results of a call or two are small beside their rows.
+const FEW_RESULTS_BYTES: usize = 4 * SLOT_BYTES;
+
 pub(crate) fn metered(window: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
-    let input = WrapperExec::over(window.children()[0].clone(), run_input);
+    let calls = window.schema().fields().len() - window.children()[0].schema().fields().len();
+    // A result is held alone, and then in its batch.
+    let results_bytes = 2 * calls * SLOT_BYTES;
+    let input = WrapperExec::over(window.children()[0].clone(), move |input, partition, context| {
+        run_input(input, partition, context, results_bytes)
+    });
     let charged =
         |calls: &[_]| calls.iter().map(|call| charged(call, input.schema())).collect::<Result<Vec<_>>>();
     let window: Arc<dyn ExecutionPlan> = if let Some(window) = window.downcast_ref::<BoundedWindowAggExec>() {
@@ -72,11 +81,14 @@ fn run_input(
     input: &Arc<dyn ExecutionPlan>,
     partition: usize,
     context: Arc<TaskContext>,
+    results_bytes: usize,
 ) -> Result<SendableRecordBatchStream> {
     let buffered = context.session_config().get_extension::<Mutex<Buffered>>();
     let buffered =
         buffered.ok_or_else(|| internal_datafusion_err!("a window's input was read without it"))?;
-    let batches = input.execute(partition, context)?.map(move |batch| buffered.lock().charge(batch?));
+    let expansion = Arc::new(Expansion { row_bytes: results_bytes, ..Expansion::default() });
+    let batches = expansion.portions(input.execute(partition, context)?);
+    let batches = batches.map(move |batch| buffered.lock().charge(batch?, results_bytes));
     Ok(Box::pin(RecordBatchStreamAdapter::new(input.schema(), batches)))
 }
 
@@ -85,8 +97,9 @@ fn texts(batch: &RecordBatch) -> impl Iterator<Item = &StringViewArray> {
 }
 
 impl Buffered {
-    fn charge(&mut self, batch: RecordBatch) -> Result<RecordBatch> {
-        let bytes = batch_bytes(&batch);
+    /// Each row will get `results_bytes` more, and a whole partition's rows may get them in one step.
+    fn charge(&mut self, batch: RecordBatch, results_bytes: usize) -> Result<RecordBatch> {
+        let bytes = batch_bytes(&batch) + batch.num_rows() * results_bytes.saturating_sub(FEW_RESULTS_BYTES);
         self.reservation.try_grow(bytes)?;
         if let Some(read) = &mut self.text_bytes {
             *read += texts(&batch).map(StringViewArray::total_buffer_bytes_used).sum::<usize>();

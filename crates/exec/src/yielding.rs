@@ -1,4 +1,4 @@
-//! Makes a running fragment plan give its thread back after each *quantum*, which is a couple of milliseconds.
+//! Makes a running fragment plan give its thread back after each [quantum](crate::quantum).
 //!
 //! Between operators that is easy: a stream returns `Pending`. But a join whose filter rejects every pair
 //! loops inside one call for as long as it takes, and reads nothing. So its filter gets a [`Checkpoint`],
@@ -8,10 +8,9 @@
 
 use std::cell::Cell;
 use std::fmt;
-use std::pin::{Pin, pin};
+use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
-use std::time::{Duration, Instant};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
@@ -28,44 +27,12 @@ use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use futures::{Stream, StreamExt};
 
 use crate::bounds::repetition::test_pairs;
+use crate::quantum::{quantum_is_over, yield_now};
 use crate::wrapper::WrapperExec;
 
-/// Long enough that a dashboard's fragment seldom yields, and short beside anything a user would notice.
-/// Under test every checkpoint pauses.
-const QUANTUM: Duration = if cfg!(test) { Duration::ZERO } else { Duration::from_millis(2) };
-
 thread_local! {
-    /// When the quantum of the fragment plan that this thread is polling ends.
-    static QUANTUM_ENDS: Cell<Option<Instant>> = const { Cell::new(None) };
     /// The next checkpoint is the one that paused. It must pass, or a slow join would never get further.
     static RESUMING: Cell<bool> = const { Cell::new(false) };
-}
-
-/// One run's quantum. It lasts from the first poll after a wait, however many batches come out meanwhile.
-#[derive(Default)]
-pub(crate) struct Quantum(Option<Instant>);
-
-impl Quantum {
-    pub(crate) fn poll<T>(&mut self, poll: impl FnOnce() -> Poll<T>) -> Poll<T> {
-        let outer = QUANTUM_ENDS.replace(Some(*self.0.get_or_insert_with(|| Instant::now() + QUANTUM)));
-        let polled = poll();
-        QUANTUM_ENDS.set(outer);
-        if polled.is_pending() {
-            self.0 = None;
-        }
-        polled
-    }
-}
-
-pub(crate) fn quantum_is_over() -> bool {
-    QUANTUM_ENDS.get().is_some_and(|end| Instant::now() >= end)
-}
-
-/// Yields if the quantum is over.
-pub(crate) async fn pause() {
-    if quantum_is_over() {
-        tokio::task::yield_now().await;
-    }
 }
 
 /// Makes `operator` yield before any batch that is asked for after the quantum, and at its checkpoint.
@@ -135,9 +102,7 @@ impl Stream for Yielding {
                 }
             }
         }
-        // Unlike waking ourselves, this lets the runtime see to its timers and sockets first.
-        let _ = pin!(tokio::task::yield_now()).poll(cx);
-        Poll::Pending
+        yield_now(cx)
     }
 }
 

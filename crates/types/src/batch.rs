@@ -5,7 +5,11 @@ use arrow::datatypes::DataType;
 
 /// The bytes of these rows alone, not of the allocations that they share with others.
 pub fn batch_bytes(batch: &RecordBatch) -> usize {
-    let size = |column: &ArrayRef| match column.data_type() {
+    batch.columns().iter().map(column_bytes).sum()
+}
+
+fn column_bytes(column: &ArrayRef) -> usize {
+    match column.data_type() {
         DataType::Utf8View if column.as_string_view().data_buffers().is_empty() => 16 * column.len(),
         DataType::Utf8View => {
             // Without a branch, which a mix of short and long strings would make the processor mispredict.
@@ -13,12 +17,35 @@ pub fn batch_bytes(batch: &RecordBatch) -> usize {
             let lengths = column.as_string_view().lengths();
             lengths.map(beside).fold(16 * column.len(), usize::wrapping_add)
         }
+        // Arrow's own count has the items of the rows that a slice left out.
+        DataType::List(_) => {
+            let lists = column.as_list::<i32>();
+            let (first, last) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
+            size_of::<i32>() * lists.len() + column_bytes(&lists.values().slice(first, last - first))
+        }
+        DataType::Struct(_) => column.as_struct().columns().iter().map(column_bytes).sum(),
         other => match other.primitive_width() {
             Some(width) => width * column.len(),
             None => {
                 column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size())
             }
         },
-    };
-    batch.columns().iter().map(size).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::ListArray;
+    use arrow::datatypes::Int64Type;
+
+    use super::*;
+
+    #[test]
+    fn a_slice_of_lists_counts_only_its_own_items() {
+        let lists = ListArray::from_iter_primitive::<Int64Type, _, _>(vec![Some([Some(1); 10]); 1000]);
+        let batch = RecordBatch::try_from_iter([("lists", Arc::new(lists) as ArrayRef)]).unwrap();
+        assert_eq!(batch_bytes(&batch.slice(500, 2)), 2 * (4 + 10 * 8));
+    }
 }

@@ -23,7 +23,7 @@ use datafusion_proto::protobuf::physical_expr_node::ExprType;
 
 /// A batch of these is as small as one of ordinary text. DataFusion needs some arguments to be plain literals, such
 /// as the separator of `string_agg`, whose memory it does not count. So this limits those as well.
-const SHORT_BYTES_MAX: usize = 128;
+pub(super) const SHORT_BYTES_MAX: usize = 128;
 /// So many columns of a batch need no reservation.
 const FEW_VALUES_MAX: usize = 32;
 

@@ -2,10 +2,9 @@
 //! So can one from a scan, if its text was stored in a dictionary.
 //!
 //! Views of text are repeated for free, and cost only when something copies them. So the output is cut into
-//! **portions** that are cheap to copy. Arrays and other text are copied at once, so room is reserved before.
+//! [`portions`] that are cheap to copy. Arrays and other text are copied at once, so room is reserved before.
 
 use std::sync::Arc;
-use std::task::{Poll, ready};
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::compute::concat;
@@ -17,62 +16,20 @@ use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
-use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::limit::GlobalLimitExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
-use super::wide_rows::with_fitting_batches;
+use super::expansion::{Expansion, LONG_TEXT_BYTES, PORTION_BYTES_MAX, copy_bytes, in_portions, portions};
 use crate::task::task;
 use crate::wrapper::WrapperExec;
 
-const PORTION_BYTES_MAX: usize = 8 << 20;
-/// A whole batch of shorter ones is within a portion.
-const LONG_TEXT_BYTES: usize = 1 << 10;
-
-/// The same rows, in batches that are each at most a portion or a single row.
-pub(crate) fn portions(
-    batches: impl Stream<Item = Result<RecordBatch>> + Unpin,
-) -> impl Stream<Item = Result<RecordBatch>> {
-    portions_for(1, batches)
-}
-
-/// For rows of which so many `copies` will be made at once.
-pub(crate) fn portions_for(
-    copies: usize,
-    mut batches: impl Stream<Item = Result<RecordBatch>> + Unpin,
-) -> impl Stream<Item = Result<RecordBatch>> {
-    let long_bytes = move |rows: &RecordBatch| long_bytes(rows) * copies;
-    let mut pending = Vec::new();
-    stream::poll_fn(move |context| {
-        let mut rows = match pending.pop() {
-            Some(rows) => rows,
-            None => match ready!(batches.poll_next_unpin(context)) {
-                Some(Ok(rows)) => rows,
-                other => return Poll::Ready(other),
-            },
-        };
-        let mut bytes = long_bytes(&rows);
-        while bytes > PORTION_BYTES_MAX && rows.num_rows() > 1 {
-            let half = rows.num_rows() / 2;
-            pending.push(rows.slice(half, rows.num_rows() - half));
-            rows = rows.slice(0, half);
-            bytes = long_bytes(&rows);
-        }
-        let fits = if bytes > PORTION_BYTES_MAX { meter::admit(bytes, bytes as f64) } else { Ok(()) };
-        Poll::Ready(Some(fits.map(|()| rows)))
-    })
-}
-
-/// Without the columns that surely have only short values.
-fn long_bytes(rows: &RecordBatch) -> usize {
-    let is_short =
-        |column: &ArrayRef| column.as_string_view_opt().is_some_and(|texts| texts.data_buffers().is_empty());
-    rows.columns().iter().filter(|column| !is_short(column)).map(|column| sizes::all_bytes(column)).sum()
-}
+/// DataFusion's top N tests each batch with a condition whose size is the square of the number of keys.
+const TOP_N_KEYS_MAX: usize = 32;
 
 /// Whether any of `values` could fill so many rows, and be small beside a portion.
 pub(crate) fn are_cheap_to_repeat(values: &ArrayRef, rows: usize) -> bool {
@@ -81,7 +38,7 @@ pub(crate) fn are_cheap_to_repeat(values: &ArrayRef, rows: usize) -> bool {
 
 /// A join's condition, for a portion of its `pairs` at a time.
 pub(crate) fn test_pairs(condition: &dyn PhysicalExpr, pairs: &RecordBatch) -> Result<ArrayRef> {
-    let (rows, bytes) = (pairs.num_rows(), long_bytes(pairs));
+    let (rows, bytes) = (pairs.num_rows(), copy_bytes(pairs));
     if bytes > PORTION_BYTES_MAX && rows > 1 {
         meter::check()?;
         let [first, rest] =
@@ -116,39 +73,18 @@ fn compacted(column: &ArrayRef) -> Result<ArrayRef> {
     Ok(copy)
 }
 
-/// How many of these aggregates may each keep a copy of the values that they read.
-pub(crate) fn keepers<'a>(calls: impl IntoIterator<Item = &'a Arc<AggregateFunctionExpr>>) -> usize {
-    let keeps = |call: &&Arc<AggregateFunctionExpr>| {
-        call.is_distinct() || !call.order_bys().is_empty() || !sizes::is_fixed(call.field().data_type())
-    };
-    calls.into_iter().filter(keeps).count()
+/// One of DataFusion's sorts, run in portions.
+pub(crate) fn sort_in_portions(sort: &SortExec) -> Result<Arc<dyn ExecutionPlan>> {
+    let limit = sort.fetch().filter(|_| sort.expr().len() > TOP_N_KEYS_MAX);
+    let input = unshared(sort.input().clone());
+    let sort =
+        replace_children_if_necessary(Arc::new(sort.with_fetch(sort.fetch().xor(limit))), vec![input])?;
+    let sorted = in_portions(sort, Expansion::default())?;
+    Ok(if limit.is_some() { Arc::new(GlobalLimitExec::new(sorted, 0, limit)) } else { sorted })
 }
 
-/// Asks before an aggregate is given these, since it reserves memory only afterwards.
-pub(crate) fn admit_kept(arguments: &[ArrayRef]) -> Result<()> {
-    let bytes: usize = arguments.iter().map(|values| sizes::all_bytes(values)).sum();
-    // A copy, in a buffer that doubles, and that again as the result. Smaller ones were shared out as portions.
-    if bytes > PORTION_BYTES_MAX { meter::hold(None, 3 * bytes, 0) } else { Ok(()) }
-}
-
-/// One of DataFusion's aggregates, reading batches so small that all its calls can copy one.
-pub(crate) fn in_portions(operator: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn ExecutionPlan>> {
-    let copies =
-        operator.downcast_ref::<AggregateExec>().map_or(0, |aggregate| keepers(aggregate.aggr_expr()));
-    if copies < 2 {
-        return Ok(if copies == 0 { operator } else { with_fitting_batches(operator) });
-    }
-    let input = WrapperExec::over(operator.children()[0].clone(), move |input, partition, context| {
-        Ok(Box::pin(RecordBatchStreamAdapter::new(
-            input.schema(),
-            portions_for(copies, input.execute(partition, context)?),
-        )))
-    });
-    replace_children_if_necessary(operator, vec![input]).map(with_fitting_batches)
-}
-
-/// For DataFusion's sort, which counts the buffers that long values lie in, and copies the values when it spills.
-pub(crate) fn unshared(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+/// DataFusion's sort counts the buffers that long values lie in, and copies the values when it spills.
+fn unshared(input: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
     let own_copy = |column: &ArrayRef| match column.as_string_view_opt() {
         Some(texts) if sizes::all_bytes(texts) > LONG_TEXT_BYTES * texts.len() => Arc::new(texts.gc()),
         _ => column.clone(),
@@ -172,16 +108,8 @@ pub(crate) fn charged(operator: Arc<dyn ExecutionPlan>) -> Result<Arc<dyn Execut
         let in_schema = |schema: &Schema| schema.fields().iter().any(|field| test(field.data_type()));
         children.iter().any(|child| in_schema(&child.schema()))
     };
-    if !has(|kind| !sizes::is_fixed(kind)) {
-        return Ok(operator);
-    }
     if !has(sizes::is_copied_whole) {
-        return Ok(WrapperExec::over(operator, |operator, partition, context| {
-            Ok(Box::pin(RecordBatchStreamAdapter::new(
-                operator.schema(),
-                portions(operator.execute(partition, context)?),
-            )))
-        }));
+        return in_portions(operator, Expansion::default());
     }
     let unnested: Option<Arc<[usize]>> = operator
         .downcast_ref::<UnnestExec>()

@@ -28,7 +28,6 @@ use berth_types::RuntimeFilter;
 use datafusion::error::Result;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::logical_expr::{Accumulator, EmitTo, GroupsAccumulator};
-use datafusion::physical_expr::GroupsAccumulatorAdapter;
 use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode, PhysicalGroupBy};
 use datafusion_proto::protobuf::physical_aggregate_expr_node::AggregateFunction;
@@ -41,9 +40,11 @@ use super::{
     BATCH_ROWS, BatchStream, Expr, Operator, OperatorState, Run, batch, column_of, decode, decode_all,
     distinct, evaluate, evaluate_all, fall_back, morsels, push_down, renamed,
 };
-use crate::bounds::repetition::{admit_kept, in_portions, keepers, portions_for};
+use crate::bounds::accumulators::groups_accumulator;
+use crate::bounds::aggregates::{Keeps, in_portions};
+use crate::bounds::expansion::{Expansion, portions};
 use crate::codec;
-use crate::yielding::pause;
+use crate::quantum::pause;
 
 /// A partial aggregate that has this many groups, and nine for every ten rows read, flushes them. A larger
 /// table would only miss the processor's caches more.
@@ -54,6 +55,7 @@ struct Aggregate {
     keys: Vec<Expr>,
     calls: Vec<Call>,
     mode: AggregateMode,
+    expansion: Arc<Expansion>,
     /// The schema of the rows that the first phase reads.
     raw: SchemaRef,
     schema: SchemaRef,
@@ -61,6 +63,8 @@ struct Aggregate {
 
 struct Call {
     function: Arc<AggregateFunctionExpr>,
+    /// The same function, for making accumulators.
+    metered: Arc<AggregateFunctionExpr>,
     /// In the final phase, these are the columns of the function's state.
     arguments: Arguments,
     filter: Option<Expr>,
@@ -100,8 +104,13 @@ pub(super) fn compile(node: &AggregateExecNode, input: Arc<dyn Operator>) -> Opt
     let merges = mode == AggregateMode::Final;
     let raw =
         if merges { Arc::new(node.input_schema.as_ref()?.try_into().ok()?) } else { input.schema().clone() };
-    let (keys, calls) = (decode_all(&node.group_expr, input.schema())?, calls(node, &raw, merges)?);
-    Some(Arc::new(Aggregate { input, keys, calls, mode, raw, schema }))
+    let (keys, mut calls) = (decode_all(&node.group_expr, input.schema())?, calls(node, &raw, merges)?);
+    let functions: Vec<_> = calls.iter().map(|call| call.function.clone()).collect();
+    let keeps = Keeps::new(mode, 1, &keys, &functions, input.schema()).ok()?;
+    for call in &mut calls {
+        call.metered = keeps.metered(&call.function, &raw).ok()?;
+    }
+    Some(Arc::new(Aggregate { input, keys, calls, mode, expansion: Arc::new(keeps.expansion), raw, schema }))
 }
 
 fn calls(node: &AggregateExecNode, raw: &SchemaRef, merges: bool) -> Option<Vec<Call>> {
@@ -128,7 +137,8 @@ fn calls(node: &AggregateExecNode, raw: &SchemaRef, merges: bool) -> Option<Vec<
             let filter = filter.expr.as_ref().map_or(Some(None), |filter| decode(filter, raw).map(Some))?;
             (Arguments::Values(values), filter)
         };
-        calls.push(Call { function: Arc::new(function), arguments, filter });
+        let function = Arc::new(function);
+        calls.push(Call { metered: function.clone(), function, arguments, filter });
     }
     Some(calls)
 }
@@ -151,25 +161,26 @@ impl Operator for Aggregate {
         }
         let runtime_filters =
             push_down(&runtime_filters, |column| column_of(self.keys.get(column)?, self.input.schema()));
-        let input = match keepers(self.calls.iter().map(|call| &call.function)) {
-            0 | 1 => self.input.clone().start(run, runtime_filters.clone()),
-            copies => portions_for(copies, self.input.clone().start(run, runtime_filters.clone())).boxed(),
-        };
+        let input =
+            self.expansion.clone().portions(self.input.clone().start(run, runtime_filters.clone())).boxed();
         // Groups can be flushed or spilled, so the pool limits them to a fair share.
         let consumer = MemoryConsumer::new("aggregate").with_can_spill(!self.keys.is_empty());
         let reservation = consumer.register(&run.runtime.memory_pool);
         match self.keys.is_empty() {
             true => stream::once(self.ungrouped(input, reservation)).boxed(),
-            false => AggregateState {
-                aggregate: self,
-                run: run.clone(),
-                runtime_filters,
-                input: Some(input),
-                ready: None,
-                reservation: Some(reservation),
-                spilling: None,
-            }
-            .into_stream(),
+            false => portions(
+                AggregateState {
+                    aggregate: self,
+                    run: run.clone(),
+                    runtime_filters,
+                    input: Some(input),
+                    ready: None,
+                    reservation: Some(reservation),
+                    spilling: None,
+                }
+                .into_stream(),
+            )
+            .boxed(),
         }
     }
 }
@@ -180,7 +191,7 @@ impl Aggregate {
         mut input: BatchStream,
         reservation: MemoryReservation,
     ) -> Result<RecordBatch> {
-        let accumulators = self.calls.iter().map(|call| call.function.create_accumulator());
+        let accumulators = self.calls.iter().map(|call| call.metered.create_accumulator());
         let mut accumulators = accumulators.collect::<Result<Vec<_>>>()?;
         while let Some(rows) = input.try_next().await? {
             for (call, accumulator) in self.calls.iter().zip(&mut accumulators) {
@@ -204,14 +215,14 @@ impl Aggregate {
         let (functions, filters) =
             self.calls.iter().map(|call| (call.function.clone(), call.filter.clone())).unzip();
         fall_back(&self.input, self.input.clone().start(run, runtime_filters), run, |input| {
-            in_portions(Arc::new(AggregateExec::try_new(
+            in_portions(&AggregateExec::try_new(
                 self.mode,
                 keys,
                 functions,
                 filters,
                 input,
                 self.raw.clone(),
-            )?))
+            )?)
         })
     }
 }
@@ -243,7 +254,7 @@ impl AggregateState {
         let Some(mut input) = self.input.take() else { return Ok(None) };
         let Some(mut rows) = input.try_next().await? else { return Ok(None) };
         let mut groups = Groups::new(&schema.fields()[..keys.len()])?;
-        let accumulators = calls.iter().map(Call::groups_accumulator);
+        let accumulators = calls.iter().map(|call| groups_accumulator(&call.metered));
         let mut accumulators = accumulators.collect::<Result<Vec<_>>>()?;
         let (mut numbers, mut read) = (Vec::new(), 0);
         loop {
@@ -279,14 +290,6 @@ impl AggregateState {
 }
 
 impl Call {
-    fn groups_accumulator(&self) -> Result<Box<dyn GroupsAccumulator>> {
-        let function = self.function.clone();
-        if function.groups_accumulator_supported() {
-            return function.create_groups_accumulator();
-        }
-        Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())))
-    }
-
     fn add_to_groups(
         &self,
         accumulator: &mut dyn GroupsAccumulator,
@@ -299,7 +302,7 @@ impl Call {
                 accumulator.merge_batch(&rows.columns()[states.clone()], groups, count)
             }
             Arguments::Values(values) => {
-                let (values, wanted) = (self.arguments(values, rows)?, self.wanted(rows)?);
+                let (values, wanted) = (evaluate_all(values, rows)?, self.wanted(rows)?);
                 accumulator.update_batch(&values, groups, wanted.as_ref().map(AsArray::as_boolean), count)
             }
         }
@@ -309,21 +312,13 @@ impl Call {
         match &self.arguments {
             Arguments::States(states) => accumulator.merge_batch(&rows.columns()[states.clone()]),
             Arguments::Values(values) => match self.wanted(rows)? {
-                None => accumulator.update_batch(&self.arguments(values, rows)?),
+                None => accumulator.update_batch(&evaluate_all(values, rows)?),
                 Some(wanted) => match filter_record_batch(rows, wanted.as_boolean())? {
                     none if none.num_rows() == 0 => Ok(()),
-                    rows => accumulator.update_batch(&self.arguments(values, &rows)?),
+                    rows => accumulator.update_batch(&evaluate_all(values, &rows)?),
                 },
             },
         }
-    }
-
-    fn arguments(&self, values: &[Expr], rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
-        let arguments = evaluate_all(values, rows)?;
-        if keepers([&self.function]) > 0 {
-            admit_kept(&arguments)?;
-        }
-        Ok(arguments)
     }
 
     fn wanted(&self, rows: &RecordBatch) -> Result<Option<ArrayRef>> {

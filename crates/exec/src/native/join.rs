@@ -62,8 +62,9 @@ use super::{
     BATCH_ROWS, BatchStream, Expr, Operator, OperatorState, Run, batch, column_of, compacted, decode,
     evaluate_all, morsels, push_down,
 };
-use crate::bounds::repetition::{portions, take, test_pairs};
-use crate::yielding::pause;
+use crate::bounds::expansion::{batch_rows, portions};
+use crate::bounds::repetition::{take, test_pairs};
+use crate::quantum::pause;
 
 const BUILD: usize = 0;
 const PROBE: usize = 1;
@@ -76,6 +77,8 @@ struct Join {
     condition: Option<(Expr, Columns)>,
     output: Columns,
     emits_pairs: bool,
+    /// In one batch.
+    pairs_max: usize,
 }
 
 struct Side {
@@ -149,7 +152,10 @@ pub(super) fn compile(
         });
         Some(Side { keys: keys.collect::<Option<_>>()?, input, preserves: preserved[side] })
     };
-    Some(Arc::new(Join { sides: [side(BUILD, build)?, side(PROBE, probe)?], condition, output, emits_pairs }))
+    let tested = condition.iter().map(|(_, columns)| batch_rows(&columns.schema));
+    let pairs_max = tested.fold(batch_rows(&output.schema), usize::min);
+    let sides = [side(BUILD, build)?, side(PROBE, probe)?];
+    Some(Arc::new(Join { sides, condition, output, emits_pairs, pairs_max }))
 }
 
 fn output(node: &HashJoinExecNode, kind: JoinType, sides: [&SchemaRef; 2]) -> Option<Columns> {
@@ -421,8 +427,8 @@ impl JoinState {
         let (probe, cursor) = self.probing.as_mut().expect("a batch is being probed");
         let only_marks_build = !self.join.emits_pairs && self.join.sides[BUILD].preserves.is_some();
         let mut pairs = match only_marks_build && self.join.condition.is_some() {
-            true => self.table.advance_past(&self.build.has_match, cursor, BATCH_ROWS),
-            false => self.table.advance(cursor, BATCH_ROWS),
+            true => self.table.advance_past(&self.build.has_match, cursor, self.join.pairs_max),
+            false => self.table.advance(cursor, self.join.pairs_max),
         };
         if let Some((condition, columns)) = self.join.condition.as_ref().filter(|_| !pairs[BUILD].is_empty())
         {

@@ -22,7 +22,7 @@ use arrow::datatypes::{
 };
 use berth_types::{same_bytes, text_hashes};
 
-use crate::yielding::pause;
+use crate::quantum::pause;
 
 /// 2^64 over the golden ratio. Being odd, it takes no two numbers to the same one.
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;

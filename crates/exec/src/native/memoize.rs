@@ -8,6 +8,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::take;
 use arrow::datatypes::{DataType, Date32Type, Field, Schema, TimeUnit, TimestampMicrosecondType};
+use berth_sql::bounds::{meter, sizes};
 use berth_types::UTC;
 use datafusion::error::Result;
 use datafusion::physical_expr::ScalarFunctionExpr;
@@ -80,7 +81,12 @@ impl MemoKey {
         if !are_cheap_to_repeat(&results, rows.num_rows()) {
             return Ok(None);
         }
-        Ok(Some(take(&results, &UInt32Array::from(numbers), None)?))
+        let repeated = take(&results, &UInt32Array::from(numbers), None)?;
+        if !sizes::is_fixed(repeated.data_type()) {
+            // The charge for `results` ends here, but their text lives on.
+            meter::hold(Some(&repeated), sizes::all_bytes(&repeated), 0)?;
+        }
+        Ok(Some(repeated))
     }
 }
 

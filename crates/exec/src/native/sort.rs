@@ -33,8 +33,7 @@ use datafusion_proto::protobuf::{PhysicalExprNode, SortExecNode};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{BatchStream, Operator, Run, column_of, compacted, decode, evaluate, fall_back, whole_number};
-use crate::bounds::repetition::unshared;
-use crate::bounds::wide_rows::with_fitting_batches;
+use crate::bounds::repetition::sort_in_portions;
 
 /// A few milliseconds' work, so it need not yield.
 const ROWS_MAX: usize = 32 << 10;
@@ -101,11 +100,8 @@ impl Sort {
             buffered.push(rows);
             if !fits || count > ROWS_MAX {
                 let rows = stream::iter(buffered).map(Ok).chain(input).boxed();
-                let sort = |input| {
-                    Ok(with_fitting_batches(Arc::new(
-                        SortExec::new(self.keys.clone(), unshared(input)).with_fetch(self.fetch),
-                    )))
-                };
+                let sort =
+                    |input| sort_in_portions(&SortExec::new(self.keys.clone(), input).with_fetch(self.fetch));
                 return fall_back(&self.input, rows, &run, sort);
             }
         }

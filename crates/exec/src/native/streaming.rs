@@ -19,10 +19,10 @@ use super::{
     BatchStream, Expr, Operator, OperatorState, Run, batch, column_of, decode, decode_all, evaluate,
     evaluate_all, push_down, renamed, runtime_filters,
 };
-use crate::bounds::repetition::portions;
+use crate::bounds::expansion::portions;
 use crate::input::adopt;
-use crate::slicing::in_slices;
-use crate::yielding::pause;
+use crate::quantum::pause;
+use crate::slicing::{in_slices, repeats_columns};
 use crate::{Batches, Request, codec};
 
 struct Input {
@@ -46,6 +46,7 @@ struct Filter {
 struct Projection {
     input: Arc<dyn Operator>,
     values: Vec<Expr>,
+    repeats_columns: bool,
     schema: SchemaRef,
 }
 
@@ -142,7 +143,7 @@ pub(super) fn project(node: &ProjectionExecNode, input: Arc<dyn Operator>) -> Op
         .zip(&node.expr_name)
         .map(|(value, name)| Some(value.return_field(input.schema()).ok()?.as_ref().clone().with_name(name)));
     let schema = Arc::new(Schema::new(fields.collect::<Option<Vec<_>>>()?));
-    Some(Arc::new(Projection { input, values, schema }))
+    Some(Arc::new(Projection { input, repeats_columns: repeats_columns(values.iter()), values, schema }))
 }
 
 impl Operator for Projection {
@@ -158,9 +159,11 @@ impl Operator for Projection {
         let runtime_filters =
             push_down(&runtime_filters, |column| column_of(&self.values[column], self.input.schema()));
         let input = self.input.clone().start(run, runtime_filters);
+        let repeats_columns = self.repeats_columns;
         let apply =
             move |rows: &RecordBatch| batch(&self.schema, evaluate_all(&self.values, rows)?, rows.num_rows());
-        in_slices(input, apply).boxed()
+        let output = in_slices(input, apply);
+        if repeats_columns { portions(output).boxed() } else { output.boxed() }
     }
 }
 

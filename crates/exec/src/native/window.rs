@@ -46,10 +46,11 @@ use super::{
     BATCH_ROWS, BatchStream, Expr, Operator, Run, batch, compacted, decode_all, evaluate, evaluate_all,
     fall_back, morsels, renamed,
 };
-use crate::bounds::repetition::unshared;
+use crate::bounds::expansion::portions;
+use crate::bounds::repetition::sort_in_portions;
 use crate::codec;
+use crate::quantum::pause;
 use crate::window_memory::metered;
-use crate::yielding::pause;
 
 const ROWS_MAX: usize = 256 << 10;
 /// A partition is sorted, and given to a function of DataFusion's, without a pause.
@@ -188,7 +189,7 @@ impl Window {
             pause().await;
         }
         let given = slices(batch(&self.schema, columns, count)?);
-        Ok(given.inspect(move |_| _ = &reservation).boxed())
+        Ok(portions(given.boxed()).inspect(move |_| _ = &reservation).boxed())
     }
 
     /// `None` if a partition is too large.
@@ -224,7 +225,7 @@ impl Window {
         let order = LexOrdering::new(keys.chain(first.order_by().iter().cloned()));
         let window = |mut input: Arc<dyn ExecutionPlan>| {
             if let Some(order) = order {
-                input = Arc::new(SortExec::new(order, unshared(input)));
+                input = sort_in_portions(&SortExec::new(order, input))?;
             }
             metered(match calls.iter().all(|call| call.uses_bounded_memory()) {
                 true => Arc::new(BoundedWindowAggExec::try_new(calls, input, InputOrderMode::Sorted, false)?),

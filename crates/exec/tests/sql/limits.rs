@@ -124,3 +124,31 @@ async fn errors_and_panics_of_inputs_end_the_run() {
     let query = Query::plan("SELECT k FROM t").await.unwrap();
     assert_eq!(query.decoded.run(|_| panic!("a bug"), None, &context).err().unwrap().code, Code::Internal);
 }
+
+#[tokio::test]
+async fn rows_that_are_taken_in_portions_give_the_same_answer() {
+    let many = |part: &str, times: usize| {
+        (2..times + 2).map(|at| part.replace('#', &at.to_string())).collect::<Vec<_>>().join(", ")
+    };
+    let texts = "(SELECT value AS v, repeat(value::text, 60) AS s FROM range(3000)) t";
+    for sql in [
+        format!(
+            "SELECT count(*), sum(v), md5(max(s || 'x')) FROM {texts} GROUP BY CUBE ({})",
+            many("v % #", 5)
+        ),
+        format!("SELECT {} FROM {texts} GROUP BY v % 7", many("md5(max(s) FILTER (WHERE v % # = 0))", 40)),
+        format!("SELECT {} FROM {texts}", many("md5(string_agg(s || #, ',' ORDER BY v DESC))", 8)),
+        format!("SELECT {} FROM range(9000)", many("lag(value, #) OVER (ORDER BY value)", 70)),
+        format!(
+            "SELECT value FROM range(50000) ORDER BY {}, value LIMIT 40000 OFFSET 7",
+            many("value % #", 40)
+        ),
+    ] {
+        let (query, (context, _dir)) = (Query::plan(&sql).await.unwrap(), limited(1024 * MIB));
+        let (mut given, mut expected) =
+            (query.rows(&context, false).await.unwrap(), query.expected_rows().await.unwrap());
+        given.sort();
+        expected.sort();
+        assert!(!given.is_empty() && given == expected, "{sql:.200}");
+    }
+}

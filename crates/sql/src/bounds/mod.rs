@@ -16,6 +16,7 @@
 //! | A long constant that is copied to every row, a cast, a CASE, a great many values at once | the executor's `bounds::expression` |
 //! | A select list, which gives fewer rows at a time if they are long | the executor's projection |
 //! | A join or `unnest` that repeats long values | the executor's `bounds::repetition` |
+//! | An operator that makes much of each row, as with thousands of grouping sets or calls | the executor's `bounds::expansion` |
 //! | A window, which gives a value for every row | `windows` |
 
 mod analyser;

@@ -173,15 +173,20 @@ pub struct ChargedEvaluator(pub Box<dyn PartitionEvaluator>);
 
 impl PartitionEvaluator for ChargedEvaluator {
     fn evaluate(&mut self, values: &[ArrayRef], range: &Range<usize>) -> Result<ScalarValue> {
+        if range.end.is_multiple_of(ROWS_BETWEEN_SIZINGS) {
+            meter::check()?;
+        }
         let value = self.0.evaluate(values, range)?;
         hold(&value, 1).map(|()| value)
     }
 
     fn evaluate_all(&mut self, values: &[ArrayRef], rows: usize) -> Result<ArrayRef> {
+        meter::check()?;
         self.0.evaluate_all(values, rows)
     }
 
     fn evaluate_all_with_rank(&self, rows: usize, ranks: &[Range<usize>]) -> Result<ArrayRef> {
+        meter::check()?;
         self.0.evaluate_all_with_rank(rows, ranks)
     }
 
