@@ -83,12 +83,15 @@ found four more causes:
 The last also ran on for 7 s after its timeout, within one portion: DataFusion's adapter visits every group for every set. So
 accumulators look at the cancel.
 
+Five cubes at once still peaked at 1,017 to 1,226 MiB. DataFusion gives up its reservation when it flushes, and other queries took that memory
+while the flushed groups were still being read. With those reserved, four runs peaked at 929 MiB at most.
+
 Wrong guesses: we took the 400 aggregates for a matter of portions, though they had them already, and blamed the 500 concatenations
 on the top N above them. DataFusion's top N does build a condition of keys² parts, so with more than 32 keys it is now a sort and a limit.
 
 What is left: rows that wait between two operators are charged to nobody, so they grow with the number of drivers. Five of the 500
-concatenations at once, under a top N, peaked at 1,149 MiB, and at 1,045 once a select list's slice was cut from 24 MiB to a portion. Five cubes
-at once peaked at 1,017 MiB in one run and 1,143 in another, where the limit with its room is 1,088. We have not found what holds that.
+concatenations at once, under a top N, peaked at 1,149 MiB, and at 1,045 once a select list's slice was cut from 24 MiB to a portion. The limit with its
+room is 1,088 MiB, so more such statements at once may pass it.
 
 ## Two deaths
 

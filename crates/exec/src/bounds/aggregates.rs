@@ -5,16 +5,21 @@ use std::sync::Arc;
 
 use arrow::datatypes::{Schema, SchemaRef};
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
+use datafusion::common::utils::memory::get_record_batch_memory_size;
 use datafusion::error::Result;
+use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode, AggregateMode};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use futures::TryStreamExt;
 
 use super::accumulators::metered;
 use super::expansion::{self, Expansion, LONG_TEXT_BYTES, PORTION_BYTES_MAX};
 use super::expression::SHORT_BYTES_MAX;
+use crate::wrapper::WrapperExec;
 
 type Expr = Arc<dyn PhysicalExpr>;
 
@@ -96,5 +101,18 @@ pub(crate) fn in_portions(aggregate: &AggregateExec) -> Result<Arc<dyn Execution
     let keeps =
         Keeps::new(*aggregate.mode(), sets, &groups.input_exprs(), calls, &aggregate.input().schema())?;
     let calls = calls.iter().map(|call| keeps.metered(call, &raw)).collect::<Result<Vec<_>>>()?;
-    expansion::in_portions(Arc::new(aggregate.with_new_aggr_exprs(calls)), keeps.expansion)
+    let aggregate = expansion::in_portions(Arc::new(aggregate.with_new_aggr_exprs(calls)), keeps.expansion)?;
+    Ok(if groups.has_grouping_set() { with_output_reserved(aggregate) } else { aggregate })
+}
+
+/// With grouping sets, DataFusion gives up its reservation when it flushes, and then gives slices of one large batch.
+fn with_output_reserved(aggregate: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
+    WrapperExec::over(aggregate, |aggregate, partition, context| {
+        let reservation = MemoryConsumer::new("flushed groups").register(context.memory_pool());
+        // The memory is in use already, so it cannot be refused.
+        let slices = aggregate.execute(partition, context)?.inspect_ok(move |slice| {
+            reservation.resize(get_record_batch_memory_size(slice).saturating_sub(PORTION_BYTES_MAX));
+        });
+        Ok(Box::pin(RecordBatchStreamAdapter::new(aggregate.schema(), slices)))
+    })
 }
