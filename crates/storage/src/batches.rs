@@ -69,6 +69,11 @@ impl Batches {
         }
     }
 
+    /// By their positions in the table.
+    pub fn columns(&self) -> impl Iterator<Item = usize> {
+        self.columns.iter().map(|(column, _)| *column)
+    }
+
     /// The table's column at this position in a batch.
     pub fn column(&self, position: usize) -> (usize, ColumnType) {
         self.columns[position]

@@ -7,13 +7,16 @@ use std::sync::Arc;
 use arrow::array::StringViewArray;
 use arrow::util::bit_util::get_bit;
 use berth_types::{ColumnRange, KeySet, TextTest, Value, same_bytes, text_hashes};
+use smallvec::{SmallVec, smallvec};
 
-use crate::decoded::{Decoded, Values, each_width, number, string};
+use crate::decoded::{Decoded, Offsets, Values, each_width, entry, number, string};
 use crate::select::{Rows, Selection};
 use crate::zone::Zone;
 
 /// A runtime filter is tried on this many rows, and given up once it has kept over three in four.
 const TRIAL_ROWS: usize = 512;
+/// With more, a Bloom filter would seldom rule out every key.
+const FEW_KEYS_MAX: usize = 32;
 
 pub(crate) struct Check {
     pub column: usize,
@@ -68,6 +71,23 @@ impl Check {
         runtime_filter.into_iter().chain([Check::required(range.column, Passes::Text(test))])
     }
 
+    /// The only numbers or fingerprints that can pass, if they are few.
+    pub fn few_keys(&self) -> Option<SmallVec<[i64; FEW_KEYS_MAX]>> {
+        match &self.passes {
+            Passes::Within(zone) if zone.least == zone.greatest => {
+                Some(smallvec![zone.least.try_into().ok()?])
+            }
+            Passes::Among(keys) => {
+                keys.listed().filter(|keys| keys.len() <= FEW_KEYS_MAX).map(SmallVec::from)
+            }
+            _ => None,
+        }
+    }
+
+    pub fn reads_fingerprints(&self) -> bool {
+        matches!(self.passes, Passes::Among(_))
+    }
+
     pub fn is_worthwhile(&self) -> bool {
         self.is_required || self.seen < TRIAL_ROWS || self.kept * 4 <= self.seen * 3
     }
@@ -108,10 +128,10 @@ impl Check {
             }
             (Passes::Among(keys), Values::Text { codes, fingerprints, .. }) => {
                 let may_hold = keys.tester();
-                keep_text(rows, picks, codes.as_deref(), fingerprints, move |each| may_hold(i64::from(*each)))
+                keep_text(rows, picks, codes.as_ref(), fingerprints, move |each| may_hold(i64::from(*each)))
             }
             (Passes::Text(test), Values::Text { codes, views, data, .. }) => {
-                keep_text(rows, picks, codes.as_deref(), views, |view| test.passes(string(view, data)))
+                keep_text(rows, picks, codes.as_ref(), views, |view| test.passes(string(view, data)))
             }
             _ => unreachable!("a check is made for its column's type"),
         }
@@ -127,19 +147,19 @@ impl Check {
 fn keep_text<T>(
     rows: &mut Selection,
     picks: &mut Vec<u32>,
-    codes: Option<&[u8]>,
+    codes: Option<&Offsets>,
     items: &[T],
     passes: impl Fn(&T) -> bool,
 ) {
     match codes {
         None => rows.keep(picks, move |row| passes(&items[row])),
         Some(codes) if rows.len() <= items.len() => {
-            rows.keep(picks, move |row| passes(&items[usize::from(codes[row])]))
+            each_width!(codes, codes => rows.keep(picks, move |row| passes(&items[entry(codes[row])])))
         }
         Some(codes) => {
-            let mut passing = [false; 256];
-            passing.iter_mut().zip(items).for_each(|(passing, item)| *passing = passes(item));
-            rows.keep(picks, |row| passing[usize::from(codes[row])])
+            let passing: SmallVec<[bool; 256]> = items.iter().map(passes).collect();
+            let passing = &passing[..];
+            each_width!(codes, codes => rows.keep(picks, |row| passing[entry(codes[row])]))
         }
     }
 }

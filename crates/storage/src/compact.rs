@@ -6,12 +6,11 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use arrow::array::{Array, ArrayRef};
+use arrow::compute::concat_batches;
 use berth_types::{Error, Head, Link, ReplicaKey, Result, SegmentId};
 
 use crate::merging::Lots;
 use crate::stored::Segment;
-use crate::stored::cache::Wanted;
 use crate::{Arrival, Store, Vote};
 
 /// For one replica at a time.
@@ -113,26 +112,14 @@ impl Store {
 
     fn merge(&self, sources: &[Arc<Segment>]) -> Result<bytes::Bytes> {
         let shape = &sources[0].shape;
-        let all: Vec<usize> = (0..shape.kinds.len()).collect();
-        let mut groups: Vec<Vec<ArrayRef>> = Vec::new();
+        let mut batches = Vec::new();
         for source in sources {
-            for group in 0..source.groups.len() {
-                groups.push(source.decode(group, &all).inspect_err(|error| self.quarantine(source, error))?);
-            }
+            batches.extend(source.batches().inspect_err(|error| self.quarantine(source, error))?);
         }
-        let concatenate = |&column: &usize| {
-            let arrays: Vec<&dyn Array> = groups.iter().map(|group| &*group[column]).collect();
-            arrow::compute::concat(&arrays).map_err(Error::internal)
-        };
-        let columns = all.iter().map(concatenate).collect::<Result<Vec<_>>>()?;
-        drop(groups);
-        // The sources will be deleted on the strength of this.
-        let rows: u64 = sources.iter().map(|source| source.rows).sum();
-        if columns.iter().any(|column| column.len() as u64 != rows) {
-            return Err(Error::internal("a merge would not keep its sources' rows"));
-        }
+        let rows = concat_batches(&shape.schema(), &batches).map_err(Error::internal)?;
+        drop(batches);
         self.merges.fetch_add(1, Relaxed);
-        shape.encode(&columns)
+        shape.encode(rows.columns())
     }
 
     fn install(&self, folds: Vec<Fold>) -> Result<()> {
@@ -166,11 +153,22 @@ impl Store {
                 continue;
             };
             for segment in contents.segments().filter(|segment| !segment.warmed.swap(true, Relaxed)) {
-                let wanted = Wanted::ahead_of_use(segment.shape.kinds.len());
-                let mut groups = (0..segment.groups.len()).take_while(|_| has_room());
-                if let Err(error) =
-                    groups.try_for_each(|group| self.cache.load(segment, group, &wanted, drop))
-                {
+                // They are not marked as read, and so are the first to be evicted.
+                let load = |group: usize| {
+                    let cached = segment.groups[group].slots.lock();
+                    let missing = Vec::from_iter(
+                        (0..segment.shape.kinds.len()).filter(|column| !cached.is_cached(*column)),
+                    );
+                    drop(cached);
+                    let decode = |column| Ok((column, self.cache.miss(segment, group, column)?));
+                    self.cache.insert(
+                        segment,
+                        group,
+                        missing.into_iter().map(decode).collect::<Result<_>>()?,
+                    );
+                    Ok(())
+                };
+                if let Err(error) = (0..segment.groups.len()).take_while(|_| has_room()).try_for_each(load) {
                     self.quarantine(segment, &error);
                 }
             }

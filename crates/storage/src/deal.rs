@@ -8,7 +8,7 @@ use std::ops::Range;
 use arrow::util::bit_util::get_bit;
 use berth_types::{ColumnType, SkewSplit, hash};
 
-use crate::decoded::{Decoded, Values, each_width, number, string};
+use crate::decoded::{Decoded, Values, each_width, entry, number, string};
 use crate::select::pick;
 use crate::stored::cache::Columns;
 
@@ -38,6 +38,10 @@ impl Dealer {
             hashes: Vec::new(),
             words: Vec::new(),
         }
+    }
+
+    pub fn columns(&self) -> impl Iterator<Item = usize> {
+        self.by.iter().map(|(column, _)| *column)
     }
 
     /// Appends to `picked` those of `rows` that are the skew split's.
@@ -79,9 +83,14 @@ fn words(column: &Decoded, kind: ColumnType, rows: Range<usize>, out: &mut Vec<u
         Values::Text { codes: None, views, data, .. } => {
             out.extend(views[rows.clone()].iter().map(|view| text(view, data)))
         }
+        Values::Text { codes: Some(codes), views, data, .. } if views.len() > rows.len() => {
+            each_width!(codes, codes => {
+                out.extend(codes[rows.clone()].iter().map(|code| text(&views[entry(*code)], data)))
+            })
+        }
         Values::Text { codes: Some(codes), views, data, .. } => {
             let each: Vec<u32> = views.iter().map(|view| text(view, data)).collect();
-            out.extend(codes[rows.clone()].iter().map(|code| each[usize::from(*code)]))
+            each_width!(codes, codes => out.extend(codes[rows.clone()].iter().map(|code| each[entry(*code)])))
         }
     }
     if let Some(nulls) = &column.nulls {

@@ -26,8 +26,9 @@ pub(crate) enum Values {
     /// Decimals that do not fit 64 bits.
     Wide(Box<[i128]>),
     /// Arrow's views into `data`: one for each row, or with `codes` one for each distinct string. Each view has
-    /// a fingerprint, so that a search for some strings reads a tenth of the memory.
-    Text { codes: Option<Box<[u8]>>, views: Box<[u128]>, fingerprints: Box<[u32]>, data: Box<[u8]> },
+    /// a fingerprint, so that a search for some strings reads a tenth of the memory. Outside the cache, the
+    /// fingerprints are left out until they are needed.
+    Text { codes: Option<Offsets>, views: Box<[u128]>, fingerprints: Box<[u32]>, data: Box<[u8]> },
 }
 
 pub(crate) enum Offsets {
@@ -50,8 +51,50 @@ macro_rules! each_width {
 }
 pub(crate) use each_width;
 
+/// The position in a dictionary that a code names.
+#[inline(always)]
+pub(crate) fn entry(code: impl Into<u64>) -> usize {
+    code.into() as usize
+}
+
 pub(crate) fn number(base: i64, offset: impl Into<u64>) -> i64 {
     base.wrapping_add_unsigned(offset.into())
+}
+
+impl Nulls {
+    pub fn of(nulls: &NullBuffer) -> Nulls {
+        Nulls { valid: nulls.inner().sliced()[..nulls.len().div_ceil(8)].into(), count: nulls.null_count() }
+    }
+}
+
+impl Offsets {
+    fn bytes(&self) -> usize {
+        each_width!(self, slice => size_of_val(&**slice))
+    }
+
+    fn prefetch(&self, rows: &Rows) {
+        each_width!(self, slice => prefetch_rows(slice, size_of_val(&slice[0]), rows))
+    }
+}
+
+impl Values {
+    pub fn of_decimals(values: &[i128], nulls: Option<&NullBuffer>) -> Values {
+        match values.iter().all(|&value| i64::try_from(value).is_ok()) {
+            true => numbers(values.iter().map(|&value| value as i64).collect(), nulls),
+            false => Values::Wide(values.into()),
+        }
+    }
+
+    /// `data` may have anything between the long strings.
+    pub fn text(codes: Option<Offsets>, views: Box<[u128]>, data: Vec<u8>) -> Values {
+        let has_long = views.iter().any(|view| *view as u32 > MAX_INLINE_VIEW_LEN);
+        Values::Text {
+            codes,
+            views,
+            fingerprints: Box::default(),
+            data: if has_long { data.into() } else { Box::default() },
+        }
+    }
 }
 
 impl Decoded {
@@ -74,31 +117,31 @@ impl Decoded {
             ColumnType::Real => numbers!(Float32Type, |value| i64::from(value.to_bits())),
             ColumnType::Double => numbers!(Float64Type, |value| value.to_bits() as i64),
             ColumnType::Decimal { .. } => {
-                let values = array.as_primitive::<Decimal128Type>().values();
-                if values.iter().all(|&value| i64::try_from(value).is_ok()) {
-                    numbers!(Decimal128Type, |value| value as i64)
-                } else {
-                    Values::Wide(values[..].into())
-                }
+                Values::of_decimals(array.as_primitive::<Decimal128Type>().values(), nulls)
             }
             ColumnType::Text => {
                 few_strings(array.as_string_view()).unwrap_or_else(|| strings(array.as_string_view()))
             }
         };
-        let own = |nulls: &NullBuffer| Nulls {
-            valid: nulls.inner().sliced()[..nulls.len().div_ceil(8)].into(),
-            count: nulls.null_count(),
-        };
-        Decoded { values, nulls: nulls.map(own) }
+        Decoded { values, nulls: nulls.map(Nulls::of) }
+    }
+
+    pub fn add_fingerprints(&mut self) {
+        if let Values::Text { views, fingerprints, data, .. } = &mut self.values
+            && fingerprints.len() < views.len()
+        {
+            *fingerprints =
+                views.iter().map(|&view| fingerprint(text_hash(view, || long_string(view, data)))).collect();
+        }
     }
 
     pub fn bytes(&self) -> usize {
         let values = match &self.values {
-            Values::Numbers { offsets, .. } => each_width!(offsets, slice => size_of_val(&**slice)),
+            Values::Numbers { offsets, .. } => offsets.bytes(),
             Values::Wide(values) => size_of_val(&**values),
             Values::Text { codes, views, fingerprints, data } => {
                 let each_string = size_of_val(&**views) + size_of_val(&**fingerprints) + data.len();
-                codes.as_ref().map_or(0, |codes| codes.len()) + each_string
+                codes.as_ref().map_or(0, Offsets::bytes) + each_string
             }
         };
         values + self.nulls.as_ref().map_or(0, |nulls| nulls.valid.len())
@@ -113,7 +156,7 @@ impl Decoded {
                 self.prefetch_nulls(rows);
             }
             Values::Text { codes: Some(codes), views, data, .. } => {
-                prefetch_rows(codes, 1, rows);
+                codes.prefetch(rows);
                 prefetch(&**views);
                 prefetch(&**data);
                 self.prefetch_nulls(rows);
@@ -125,15 +168,13 @@ impl Decoded {
     /// Of text, only the fingerprints.
     pub fn prefetch_keys(&self, rows: &Rows) {
         match &self.values {
-            Values::Numbers { offsets, .. } => {
-                each_width!(offsets, slice => prefetch_rows(slice, size_of_val(&slice[0]), rows))
-            }
+            Values::Numbers { offsets, .. } => offsets.prefetch(rows),
             Values::Wide(values) => prefetch_rows(values, size_of::<i128>(), rows),
             Values::Text { codes: None, fingerprints, .. } => {
                 prefetch_rows(fingerprints, size_of::<u32>(), rows)
             }
             Values::Text { codes: Some(codes), fingerprints, .. } => {
-                prefetch_rows(codes, 1, rows);
+                codes.prefetch(rows);
                 prefetch(&**fingerprints);
             }
         }
@@ -198,16 +239,10 @@ fn own_view(array: &StringViewArray, row: usize, data: &mut Vec<u8>) -> u128 {
 fn strings(array: &StringViewArray) -> Values {
     let mut data = Vec::new();
     let views = (0..array.len()).map(|row| own_view(array, row, &mut data)).collect();
-    text(None, views, data)
+    Values::text(None, views, data)
 }
 
-fn text(codes: Option<Box<[u8]>>, views: Box<[u128]>, data: Vec<u8>) -> Values {
-    let fingerprints =
-        views.iter().map(|&view| fingerprint(text_hash(view, || long_string(view, &data)))).collect();
-    Values::Text { codes, views, fingerprints, data: data.into() }
-}
-
-/// Equal strings have equal views when they come from a Parquet dictionary, so no text is compared.
+/// It compares views and no text, so it finds only the repeats of short strings.
 fn few_strings(array: &StringViewArray) -> Option<Values> {
     let most = (array.len() / 2).min(256);
     let (mut seen, mut views, mut data) = (FxHashMap::default(), Vec::new(), Vec::new());
@@ -221,5 +256,5 @@ fn few_strings(array: &StringViewArray) -> Option<Values> {
             return None;
         }
     }
-    Some(text(Some(codes.into()), views.into(), data))
+    Some(Values::text(Some(Offsets::U8(codes.into())), views.into(), data))
 }

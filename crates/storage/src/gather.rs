@@ -11,7 +11,7 @@ use arrow::datatypes::*;
 use arrow::util::bit_util::get_bit;
 use berth_types::ColumnType;
 
-use crate::decoded::{Decoded, Values, each_width, long_string, moved, number};
+use crate::decoded::{Decoded, Values, each_width, entry, long_string, moved, number};
 use crate::select::Rows;
 
 const FEW_STRINGS: usize = 16;
@@ -90,9 +90,11 @@ impl Gather {
                         let mut few = [0; FEW_STRINGS];
                         few[..views.len()].copy_from_slice(views);
                         copy_strings(&mut few[..views.len()], data, out_data);
-                        return widen(out, codes, rows, |code| few[usize::from(code) % FEW_STRINGS]);
+                        return each_width!(codes, codes => widen(out, codes, rows, |code| few[entry(code) % FEW_STRINGS]));
                     }
-                    Some(codes) => widen(out, codes, rows, |code| views[usize::from(code)]),
+                    Some(codes) => {
+                        each_width!(codes, codes => widen(out, codes, rows, |code| views[entry(code)]))
+                    }
                     None => widen(out, views, rows, |view| view),
                 }
                 if !data.is_empty() {
@@ -178,7 +180,7 @@ fn primitive<T: ArrowPrimitiveType>(kind: ColumnType, values: Buffer, nulls: Opt
 #[allow(unsafe_code)]
 fn text(views: Buffer, data: Buffer, nulls: Option<NullBuffer>) -> ArrayRef {
     let buffers = if data.is_empty() { Vec::new() } else { vec![data] };
-    // SAFETY: each view is a copy of one that the Parquet reader checked, or is zero, and `copy_strings`
-    // has pointed every long one at a copy of its own string in `data`.
+    // SAFETY: each view is zero, or is of a string that was valid when it was stored and has passed its
+    // checksum since. `copy_strings` has pointed every long one at a copy of its own string in `data`.
     Arc::new(unsafe { StringViewArray::new_unchecked(views.into(), buffers, nulls) })
 }

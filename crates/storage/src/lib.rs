@@ -6,6 +6,7 @@
 //! Everything here blocks, except [`Store::read`].
 
 mod batches;
+mod bloom;
 mod check;
 mod collect;
 mod compact;

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::decoded::{Decoded, Values, each_width, string};
+use crate::decoded::{Decoded, Values, each_width, entry, string};
 use crate::zone::Zone;
 
 /// Where `wanted` would be among `rows` sorted values that are spread evenly over `zone`.
@@ -30,11 +30,9 @@ impl Decoded {
             Values::Text { codes: None, views, data, .. } => {
                 between(&views[..rows], ranks, guess, |view| Zone::rank(string(view, data)))
             }
-            Values::Text { codes: Some(codes), views, data, .. } => {
-                between(&codes[..rows], ranks, guess, |code| {
-                    Zone::rank(string(&views[usize::from(*code)], data))
-                })
-            }
+            Values::Text { codes: Some(codes), views, data, .. } => each_width!(codes, codes => {
+                between(&codes[..rows], ranks, guess, |code| Zone::rank(string(&views[entry(*code)], data)))
+            }),
         }
     }
 }

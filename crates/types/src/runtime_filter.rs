@@ -132,6 +132,11 @@ impl KeySet {
         KeySet::of(&text_hashes.map(|hash| fingerprint(hash).into()).collect::<Vec<_>>())
     }
 
+    /// The keys themselves, unless there are many.
+    pub fn listed(&self) -> Option<&[i64]> {
+        self.listed.as_deref()
+    }
+
     pub fn least(&self) -> i64 {
         self.least
     }

@@ -1,38 +1,65 @@
 //! Decoded columns, bounded in bytes. They hang off their row groups, so a hit looks nothing up; the cache
-//! itself is only the clock hand that evicts them.
+//! itself is only the CLOCK hand that evicts them, and the policy that admits them.
+//!
+//! A full cache admits only one miss in so many (bimodal insertion). A column that dashboards keep reading is in
+//! after a few of them, while a scan of five years displaces a small part of what it reads.
 
 use std::collections::VecDeque;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use berth_types::Result;
-use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockUpgradableReadGuard, RwLockWriteGuard};
+use berth_types::hash::mix;
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::Segment;
+use crate::bloom::Bloom;
 use crate::decoded::Decoded;
 use crate::prefetch::prefetch;
+
+/// journal/cache-misses.md compares other rates.
+const ADMITS_ONE_IN: u64 = 32;
+/// The cache counts as full from here on, since eviction stops just under its capacity.
+const FULL_PERCENT: usize = 95;
 
 pub(crate) struct Cache {
     pub capacity_bytes: usize,
     pub used_bytes: AtomicUsize,
     pub misses: AtomicU64,
-    /// Every row group that has a column decoded, once.
+    draws: AtomicU64,
+    /// Every row group that has anything cached, once.
     ring: Mutex<VecDeque<(Weak<Segment>, usize)>>,
 }
 
-/// One row group's decoded columns, by position in the table. Empty while it is not in the ring.
+/// What is cached of one row group.
 #[derive(Default)]
 pub(crate) struct Slots {
-    columns: RwLock<Box<[Option<Decoded>]>>,
-    /// The columns that were read since the hand last passed.
+    cached: RwLock<Cached>,
+    /// The columns that were read since the hand last passed, and whether a Bloom filter was.
     recent: AtomicU64,
+    is_bloom_recent: AtomicBool,
 }
 
-/// Keeps one row group's columns in the cache.
-pub(crate) struct Columns<'a>(RwLockReadGuard<'a, Box<[Option<Decoded>]>>);
+/// Empty exactly while its row group is not in the ring.
+#[derive(Default)]
+struct Cached {
+    /// By position in the table, or none at all.
+    columns: Box<[Option<Decoded>]>,
+    blooms: Option<Box<Blooms>>,
+}
 
-/// Columns to have decoded together.
-#[derive(Clone)]
+/// Each with its column.
+#[derive(Default)]
+struct Blooms(Vec<(usize, Bloom)>);
+
+/// One row group's columns, for one reader: those in the cache, which this keeps there, and those that the
+/// reader has decoded for itself.
+pub(crate) struct Columns<'a> {
+    cached: RwLockReadGuard<'a, Cached>,
+    own: Vec<(usize, Decoded)>,
+}
+
+/// The columns that a scan may read.
 pub(crate) struct Wanted {
     ascending: Vec<usize>,
     mask: u64,
@@ -42,25 +69,94 @@ fn bit(column: usize) -> u64 {
     1 << (column % 64)
 }
 
-fn bytes(columns: &[Option<Decoded>]) -> usize {
-    size_of_val(columns) + columns.iter().flatten().map(Decoded::bytes).sum::<usize>()
+impl Cached {
+    fn column(&self, column: usize) -> Option<&Decoded> {
+        self.columns.get(column)?.as_ref()
+    }
+
+    fn blooms(&self) -> &[(usize, Bloom)] {
+        self.blooms.as_ref().map_or(&[], |blooms| &blooms.0)
+    }
+
+    fn bytes(&self) -> usize {
+        let blooms = self.blooms().iter().map(|(_, bloom)| bloom.bytes());
+        size_of_val(&*self.columns)
+            + self.columns.iter().flatten().map(Decoded::bytes).chain(blooms).sum::<usize>()
+    }
+
+    fn is_empty(&self) -> bool {
+        self.columns.is_empty() && self.blooms.is_none()
+    }
 }
 
 impl Columns<'_> {
+    #[inline]
     pub fn get(&self, column: usize) -> &Decoded {
-        self.0[column].as_ref().expect("the cache decodes every wanted column")
+        self.find(column).expect("a column is decoded before it is read")
+    }
+
+    #[inline]
+    pub fn find(&self, column: usize) -> Option<&Decoded> {
+        self.cached
+            .column(column)
+            .or_else(|| self.own.iter().find(|(own, _)| *own == column).map(|(_, own)| own))
+    }
+
+    pub fn is_cached(&self, column: usize) -> bool {
+        self.cached.column(column).is_some()
+    }
+
+    pub fn bloom(&self, column: usize) -> Option<&Bloom> {
+        self.cached.blooms().iter().find(|(own, _)| *own == column).map(|(_, bloom)| bloom)
+    }
+
+    pub fn add(&mut self, column: usize, decoded: Decoded) {
+        self.own.push((column, decoded));
+    }
+
+    /// Cached columns have them already.
+    pub fn add_fingerprints(&mut self, column: usize) {
+        self.own.iter_mut().filter(|(own, _)| *own == column).for_each(|(_, own)| own.add_fingerprints());
+    }
+
+    /// Lets go of the cached ones.
+    pub fn into_own(self) -> Vec<(usize, Decoded)> {
+        self.own
     }
 }
 
 impl Slots {
     /// Never waits, so that a scan may hold many. The wanted columns may or may not be there.
     pub fn try_lock(&self, wanted: &Wanted) -> Option<Columns<'_>> {
-        if self.recent.load(Relaxed) & wanted.mask != wanted.mask {
-            self.recent.fetch_or(wanted.mask, Relaxed);
+        let cached = self.cached.try_read()?;
+        wanted.ascending.iter().filter_map(|&column| cached.columns.get(column)).for_each(prefetch);
+        Some(Columns { cached, own: Vec::new() })
+    }
+
+    /// Hold no others meanwhile.
+    pub fn lock(&self) -> Columns<'_> {
+        Columns { cached: self.cached.read(), own: Vec::new() }
+    }
+
+    pub fn touch_all(&self, wanted: &Wanted) {
+        self.touch_mask(wanted.mask);
+    }
+
+    pub fn touch(&self, column: usize) {
+        self.touch_mask(bit(column));
+    }
+
+    pub fn touch_blooms(&self) {
+        if !self.is_bloom_recent.load(Relaxed) {
+            self.is_bloom_recent.store(true, Relaxed);
         }
-        let columns = self.columns.try_read()?;
-        wanted.columns().filter_map(|column| columns.get(column)).for_each(prefetch);
-        Some(Columns(columns))
+    }
+
+    /// It reads first, because a write would take the cache line from every other core.
+    fn touch_mask(&self, mask: u64) {
+        if self.recent.load(Relaxed) & mask != mask {
+            self.recent.fetch_or(mask, Relaxed);
+        }
     }
 }
 
@@ -72,77 +168,70 @@ impl Wanted {
         Wanted { mask: ascending.iter().fold(0, |mask, &column| mask | bit(column)), ascending }
     }
 
-    /// Loaded on a guess, and so the first to be evicted.
-    pub fn ahead_of_use(columns: usize) -> Wanted {
-        Wanted { ascending: (0..columns).collect(), mask: 0 }
-    }
-
-    pub fn columns(&self) -> impl Iterator<Item = usize> {
-        self.ascending.iter().copied()
-    }
-
     pub fn are_in(&self, columns: &Columns) -> bool {
-        self.missing(&columns.0).next().is_none()
-    }
-
-    fn missing(&self, columns: &[Option<Decoded>]) -> impl Iterator<Item = usize> {
-        self.columns().filter(|&column| !matches!(columns.get(column), Some(Some(_))))
+        self.ascending.iter().all(|&column| columns.is_cached(column))
     }
 }
 
 impl Cache {
     pub fn new(capacity_bytes: usize) -> Cache {
-        Cache {
-            capacity_bytes,
-            used_bytes: AtomicUsize::new(0),
-            misses: AtomicU64::new(0),
-            ring: Mutex::default(),
-        }
+        let (used_bytes, misses, draws, ring) = Default::default();
+        Cache { capacity_bytes, used_bytes, misses, draws, ring }
     }
 
-    /// Calls `read` with a row group's columns, once the wanted ones are decoded. Hold no others meanwhile.
-    pub fn load<'a>(
-        &self,
-        segment: &'a Arc<Segment>,
-        group: usize,
-        wanted: &Wanted,
-        read: impl FnOnce(Columns<'a>),
-    ) -> Result<()> {
-        read(Columns(self.decode(segment, group, wanted)?));
-        self.evict();
-        Ok(())
+    pub fn is_full(&self) -> bool {
+        self.used_bytes.load(Relaxed) >= self.capacity_bytes / 100 * FULL_PERCENT
     }
 
-    fn decode<'a>(
-        &self,
-        segment: &'a Arc<Segment>,
-        group: usize,
-        wanted: &Wanted,
-    ) -> Result<RwLockReadGuard<'a, Box<[Option<Decoded>]>>> {
-        // Lets readers of other columns through, and makes others who want these wait for this decode.
-        let columns = segment.groups[group].slots.columns.upgradable_read();
-        let missing: Vec<usize> = wanted.missing(&columns).collect();
-        if missing.is_empty() {
-            return Ok(RwLockUpgradableReadGuard::downgrade(columns));
-        }
-        self.misses.fetch_add(missing.len() as u64, Relaxed);
-        let kinds = &segment.shape.kinds;
-        let arrays = segment.decode(group, &missing)?;
-        let decoded: Vec<_> = missing
-            .iter()
-            .zip(arrays)
-            .map(|(&column, array)| (column, Decoded::of(kinds[column], &array)))
-            .collect();
+    /// Decodes a column that is not cached.
+    pub fn miss(&self, segment: &Segment, group: usize, column: usize) -> Result<Decoded> {
+        self.misses.fetch_add(1, Relaxed);
+        segment.decode(group, column)
+    }
 
-        let mut columns = RwLockUpgradableReadGuard::upgrade(columns);
-        let before = bytes(&columns);
+    /// Whether to keep the columns that a reader has decoded.
+    pub fn admits(&self) -> bool {
+        // Mixed, or a scan that repeats could admit the same row groups every time.
+        !self.is_full() || mix(self.draws.fetch_add(1, Relaxed)).is_multiple_of(ADMITS_ONE_IN)
+    }
+
+    /// Hold no row group's columns meanwhile. Those that another reader has put in first are dropped.
+    pub fn insert(&self, segment: &Arc<Segment>, group: usize, mut columns: Vec<(usize, Decoded)>) {
         if columns.is_empty() {
-            *columns = kinds.iter().map(|_| None).collect();
+            return;
+        }
+        columns.iter_mut().for_each(|(_, decoded)| decoded.add_fingerprints());
+        self.change(segment, group, |cached| {
+            if cached.columns.is_empty() {
+                cached.columns = segment.shape.kinds.iter().map(|_| None).collect();
+            }
+            for (column, decoded) in columns {
+                cached.columns[column].get_or_insert(decoded);
+            }
+        });
+    }
+
+    /// Likewise. A Bloom filter is always admitted: it is small, and spares a whole column.
+    pub fn insert_bloom(&self, segment: &Arc<Segment>, group: usize, column: usize, bloom: Bloom) {
+        segment.groups[group].slots.touch_blooms();
+        self.change(segment, group, |cached| {
+            if cached.blooms().iter().all(|(own, _)| *own != column) {
+                cached.blooms.get_or_insert_default().0.push((column, bloom));
+            }
+        });
+    }
+
+    fn change(&self, segment: &Arc<Segment>, group: usize, add: impl FnOnce(&mut Cached)) {
+        let mut cached = segment.groups[group].slots.cached.write();
+        if cached.is_empty() {
             self.ring.lock().push_back((Arc::downgrade(segment), group));
         }
-        decoded.into_iter().for_each(|(column, decoded)| columns[column] = Some(decoded));
-        self.used_bytes.fetch_add(bytes(&columns) - before, Relaxed);
-        Ok(RwLockWriteGuard::downgrade(columns))
+        let before = cached.bytes();
+        add(&mut cached);
+        assert!(!cached.is_empty(), "a row group in the ring has something cached");
+        self.used_bytes.fetch_add(cached.bytes() - before, Relaxed);
+        drop(cached);
+        self.evict();
     }
 
     fn evict(&self) {
@@ -163,22 +252,25 @@ impl Cache {
         self.ring.lock().len()
     }
 
-    /// Evicts the columns that were not read lately, and says whether any remain.
+    /// Evicts what was not read lately, and says whether anything remains.
     fn pass(&self, slots: &Slots) -> bool {
-        let Some(mut columns) = slots.columns.try_write() else { return true };
-        let (before, recent) = (bytes(&columns), slots.recent.swap(0, Relaxed));
-        for (column, slot) in columns.iter_mut().enumerate() {
+        let Some(mut cached) = slots.cached.try_write() else { return true };
+        let (before, recent) = (cached.bytes(), slots.recent.swap(0, Relaxed));
+        for (column, slot) in cached.columns.iter_mut().enumerate() {
             slot.take_if(|_| recent & bit(column) == 0);
         }
-        if columns.iter().all(Option::is_none) {
-            *columns = Box::default();
+        if cached.columns.iter().all(Option::is_none) {
+            cached.columns = Box::default();
         }
-        self.uncharge(before - bytes(&columns));
-        !columns.is_empty()
+        if !slots.is_bloom_recent.swap(false, Relaxed) {
+            cached.blooms = None;
+        }
+        self.uncharge(before - cached.bytes());
+        !cached.is_empty()
     }
 
     pub fn release(&self, slots: &mut Slots) {
-        self.uncharge(bytes(slots.columns.get_mut()));
+        self.uncharge(slots.cached.get_mut().bytes());
     }
 
     fn uncharge(&self, bytes: usize) {

@@ -5,20 +5,18 @@ pub(crate) mod cache;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
-use arrow::array::ArrayRef;
-use berth_types::{Code, Error, Result};
+use arrow::array::RecordBatch;
+use berth_types::{Code, ColumnType, Error, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use self::cache::{Cache, Slots};
+use crate::decoded::Decoded;
 use crate::log::Place;
 use crate::log::frame::Label;
 use crate::segment::{Extent, Shape, Summary, parquet};
 use crate::zone::Zone;
-
-/// Up to here, one read of the whole segment is cheaper than one for each column.
-const READ_WHOLE_BYTES: u32 = 64 << 10;
 
 pub(crate) struct Segment {
     pub groups: SmallVec<[Group; 1]>,
@@ -97,35 +95,39 @@ impl Segment {
         }
     }
 
-    /// Reads some columns of one row group from disk. `columns` ascend, and there is at least one.
-    pub fn decode(&self, group: usize, columns: &[usize]) -> Result<Vec<ArrayRef>> {
-        let whole = (self.label.length <= READ_WHOLE_BYTES).then(|| self.raw_bytes()).transpose()?;
-        let fetch = |extent: &Extent| {
-            let (start, length) = (self.body_start + u64::from(extent.start), extent.length as usize);
-            let bytes = match &whole {
-                Some(whole) => whole.slice(start as usize..start as usize + length),
-                None => self.read(start, length)?,
-            };
-            match extent.matches(&bytes) {
-                true => Ok((u64::from(extent.start), bytes)),
-                false => Err(self.damage("a checksum does not match")),
-            }
-        };
-        let (_, footer) = fetch(&self.footer)?;
-        if self.footer.is_whole_body() {
-            let Group { rows, columns: extents, .. } = &self.groups[group];
-            let unpack = |&column: &usize| {
-                berth_packing::read(
-                    &mut &footer[extents[column].1.range()],
-                    self.shape.kinds[column].arrow(),
-                    *rows,
-                )
-            };
-            return columns.iter().map(unpack).collect();
+    /// Whether its body is packed columns, and not Parquet.
+    pub fn is_packed(&self) -> bool {
+        self.footer.is_whole_body()
+    }
+
+    /// Reads one column of one row group from disk.
+    fn decode(&self, group: usize, column: usize) -> Result<Decoded> {
+        let (Group { rows, columns, .. }, kind) = (&self.groups[group], self.shape.kinds[column]);
+        let (zone, extent) = &columns[column];
+        let bytes = self.read(self.body_start + u64::from(extent.start), extent.length as usize)?;
+        if !extent.matches(&bytes) {
+            return Err(self.damage("a checksum does not match"));
         }
-        let chunks = columns.iter().map(|&column| fetch(&self.groups[group].columns[column].1));
-        parquet::read(self.shape.schema(), &footer, group, columns, chunks.collect::<Result<_>>()?)
-            .map_err(Error::internal)
+        match self.is_packed() {
+            true => Ok(Decoded::of(kind, &berth_packing::read(&mut &bytes[..], kind.arrow(), *rows)?)),
+            false => parquet::chunk::decode(bytes, kind, *rows, zone),
+        }
+    }
+
+    /// All its rows, from disk.
+    pub fn batches(&self) -> Result<Vec<RecordBatch>> {
+        let body = self.checked_bytes()?.slice(self.body_start as usize..);
+        if !self.is_packed() {
+            return parquet::read_all(body, self.shape.schema()).map_err(Error::internal);
+        }
+        let batch = |group: &Group| {
+            let unpack = |(kind, (_, extent)): (&ColumnType, &(Zone, Extent))| {
+                berth_packing::read(&mut &body[extent.range()], kind.arrow(), group.rows)
+            };
+            let columns = self.shape.kinds.iter().zip(&group.columns).map(unpack).collect::<Result<_>>()?;
+            RecordBatch::try_new(self.shape.schema(), columns).map_err(Error::internal)
+        };
+        self.groups.iter().map(batch).collect()
     }
 
     fn read(&self, start: u64, length: usize) -> Result<Bytes> {

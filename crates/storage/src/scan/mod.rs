@@ -3,6 +3,8 @@
 //! A dashboard wants a few dozen rows of each bucket, so the time goes in waiting for memory. Row groups
 //! are therefore read a window at a time, in passes: each asks for what the next one will touch.
 
+mod cold;
+
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -74,7 +76,7 @@ struct Filter {
 
 type Window<'a> = SmallVec<[(&'a Arc<Segment>, usize); WINDOW_GROUPS]>;
 
-/// A row group whose wanted columns are decoded, and locked in the cache.
+/// A row group that is being read, and the rows of it that are still wanted.
 struct Visit<'a> {
     group: &'a Group,
     columns: Columns<'a>,
@@ -240,18 +242,18 @@ impl Filter {
         let mut cold = Window::new();
         for (&(segment, index), columns) in window.iter().zip(locked) {
             match columns.filter(|columns| self.wanted.are_in(columns)) {
-                Some(columns) => visits.push(self.visit(&segment.groups[index], columns)),
+                Some(columns) => {
+                    segment.groups[index].slots.touch_all(&self.wanted);
+                    visits.push(self.visit(&segment.groups[index], columns))
+                }
                 None => cold.push((segment, index)),
             }
         }
         self.gather(&mut visits, batches);
         drop(visits);
 
-        // With no lock held, since decoding waits for other readers.
         for (segment, index) in cold {
-            let read = store.cache.load(segment, index, &self.wanted.clone(), |columns| {
-                self.gather(&mut [self.visit(&segment.groups[index], columns)], batches)
-            });
+            let read = self.read_cold(&store.cache, segment, index, batches);
             read.inspect_err(|error| store.quarantine(segment, error))?;
         }
         Ok(())
@@ -278,10 +280,14 @@ impl Filter {
         Visit { group, columns, rows: Selection::of(rows) }
     }
 
-    fn gather(&mut self, visits: &mut [Visit], batches: &mut Batches) {
+    fn begin_window(&mut self) {
         self.picks.clear();
         self.checks.retain(Check::is_worthwhile);
         self.checks.sort_by_key(Check::turn);
+    }
+
+    fn gather(&mut self, visits: &mut [Visit], batches: &mut Batches) {
+        self.begin_window();
         for visit in visits.iter_mut() {
             self.narrow(visit);
             self.prefetch(visit, 0, batches);
