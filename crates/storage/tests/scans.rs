@@ -295,17 +295,28 @@ fn check_skew_splits(seed: u64, most_rows: usize) {
 
     let scan = scan_of(&table, vec![0, 1, 2, 3], Vec::new());
     let (by, of) = ([random.random_range(0..4), random.random_range(0..4)], random.random_range(1..7));
+    let mut on_workers: [Vec<SkewSplit>; 3] = Default::default();
+    (0..of)
+        .for_each(|index| on_workers[random.random_range(0..3)].push(SkewSplit { partition: 0, index, of }));
     let mut found = Vec::new();
-    for index in 0..of {
-        let [skew_split, merged] = [&heads[..], &[merged_head]].map(|heads| {
-            let scanner = store.scan(store.read(table.id, heads).unwrap(), &scan);
-            comparable(scanner.skew_split(SkewSplit { partition: 0, index, of }, &by).map(Result::unwrap))
-        });
-        assert!(skew_split == merged, "replicas differ on piece {index} of {of} by {by:?} of {table:?}");
-        found.extend(skew_split);
+    for siblings in &on_workers {
+        let read = |heads: &[_], own, siblings: &[_]| {
+            store
+                .scan(store.read(table.id, heads).unwrap(), &scan)
+                .skew_split(own, siblings, &by)
+                .map(Result::unwrap)
+        };
+        let [together, merged] = [&heads[..], &[merged_head]]
+            .map(|heads| comparable(siblings.iter().flat_map(|own| read(heads, *own, siblings))));
+        let apart = comparable(siblings.iter().flat_map(|own| read(&heads, *own, &[*own])));
+        assert!(
+            together == merged && together == apart,
+            "replicas differ on {siblings:?} by {by:?} of {table:?}"
+        );
+        found.extend(together);
     }
     found.sort();
-    assert!(found == comparable([all].into_iter()), "{of} pieces by {by:?} do not add up to {table:?}");
+    assert!(found == comparable([all].into_iter()), "{of} splits by {by:?} do not add up to {table:?}");
 }
 
 proptest! {
@@ -326,7 +337,85 @@ proptest! {
     }
 }
 
-/// Hundreds of lanes may each be paused in a scan, and no query has reserved what it has read ahead.
+/// Dictionaries with one- and two-byte codes, one that overflows into plain pages, and chunks of several pages.
+#[test]
+fn large_chunks_are_read_as_written() {
+    let (random, directory) = (&mut SmallRng::seed_from_u64(1), tempfile::tempdir().unwrap());
+    let store = Store::open(directory.path(), 0).unwrap();
+    let column = |kind| Column { name: String::new(), kind, nullable: true };
+    let kinds = [ColumnType::Text, ColumnType::Text, ColumnType::Text, ColumnType::Text, ColumnType::Integer];
+    let table = table(kinds.map(column).into(), Vec::new());
+    // NULLs come alone and in runs, so that their levels are both packed and repeated.
+    let mut row = |row: i128| -> Row {
+        let text = |distinct: i128| Value::Text(format!("{:050}", row * 7919 % distinct));
+        let values = [text(255), text(256), text(3000), text(1 << 30), Value::Number(row * row % 100_003)];
+        values
+            .map(|value| (!random.random_bool([0.0, 0.1, 1.0][row as usize / 37 % 3])).then_some(value))
+            .into()
+    };
+    let rows: Vec<Row> = (0..300_000).map(&mut row).collect();
+    let written = batch(&table, &Vec::from_iter(&rows));
+    let head = store_whole(&store, &table, 0, &written);
+    let scan = scan_of(&table, (0..5).collect(), Vec::new());
+    let read = store.scan(store.read(table.id, &[head]).unwrap(), &scan).map(Result::unwrap);
+    assert!(comparable(read) == comparable([written].into_iter()));
+}
+
+/// A cache that holds a fraction of one column, and 200,000 ids in no order.
+fn lookups(kind: ColumnType, id: impl Fn(u64) -> Value) {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path(), 500_000).unwrap();
+    let table = table(vec![Column { name: String::new(), kind, nullable: false }; 2], Vec::new());
+    let bucket = |bucket: u32| {
+        let rows: Vec<Row> =
+            (0..10_000).map(|row| vec![Some(id(hash::mix(u64::from(bucket) * 10_000 + row))); 2]).collect();
+        store_whole(&store, &table, bucket, &batch(&table, &Vec::from_iter(&rows)))
+    };
+    let heads: Vec<_> = (0..20).map(bucket).collect();
+    let mut misses = Vec::new();
+    for row in (0..200_000).step_by(5003) {
+        let (wanted, before) = (Bound::Included(id(hash::mix(row))), store.usage().cache_misses);
+        let scan =
+            scan_of(&table, vec![0, 1], vec![ColumnRange { column: 0, low: wanted.clone(), high: wanted }]);
+        let found =
+            store.scan(store.read(table.id, &heads).unwrap(), &scan).map(|batch| batch.unwrap().num_rows());
+        assert_eq!(found.sum::<usize>(), 1);
+        misses.push(store.usage().cache_misses - before);
+    }
+    // There are 60 row groups. The first lookup decodes the id of each, and the other column of one.
+    assert_eq!(misses[0], 61);
+    assert!(misses[20..].iter().sum::<u64>() < 20 * 6, "{misses:?}");
+}
+
+#[test]
+fn a_lookup_soon_decodes_only_the_row_group_that_has_its_id() {
+    lookups(ColumnType::BigInt, |id| Value::Number((id as i64).into()));
+    lookups(ColumnType::Text, |id| Value::Text(format!("{id:032x}")));
+}
+
+#[test]
+fn a_long_scan_leaves_most_of_what_dashboards_read() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = Store::open(directory.path(), 2 << 20).unwrap();
+    let table =
+        table(vec![Column { name: String::new(), kind: ColumnType::BigInt, nullable: false }], Vec::new());
+    let values = Int64Array::from_iter_values((0..32_768).map(|row| hash::mix(row) as i64));
+    let rows = RecordBatch::try_new(table.schema(), vec![Arc::new(values)]).unwrap();
+    let heads: Vec<_> = (0..64).map(|bucket| store_whole(&store, &table, bucket, &rows)).collect();
+    let misses = |heads: &[_]| {
+        let before = store.usage().cache_misses;
+        store
+            .scan(store.read(table.id, heads).unwrap(), &scan_of(&table, vec![0], Vec::new()))
+            .for_each(drop);
+        store.usage().cache_misses - before
+    };
+    let (recent, history) = heads.split_at(4);
+    assert_eq!(misses(recent), 32);
+    let later: Vec<_> = history.chunks(10).map(|years| (misses(years), misses(recent)).1).collect();
+    assert!(later.iter().sum::<u64>() < 32, "{later:?}");
+}
+
+/// Hundreds of drivers may each be paused in a scan, and no query has reserved what it has read ahead.
 #[test]
 fn a_scan_of_text_reads_only_a_few_megabytes_ahead() {
     let directory = tempfile::tempdir().unwrap();

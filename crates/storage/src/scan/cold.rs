@@ -44,14 +44,17 @@ impl Filter {
             batches.push(&cold.visit.columns, cold.visit.rows.rows(&self.picks));
         }
 
+        let has_room = cache.has_room(cold.visit.columns.own_bytes());
         // While the cache has room, the column itself is better: it also serves the lookups that find something.
         let bloom =
-            lacked_keys.filter(|_| cache.is_full()).and_then(|column| new_bloom(&cold.visit.columns, column));
+            lacked_keys.filter(|_| !has_room).and_then(|column| new_bloom(&cold.visit.columns, column));
         let decoded = cold.visit.columns.into_own();
         match bloom {
             Some((column, bloom)) => cache.insert_bloom(segment, index, column, bloom),
             // Commits make such small segments, and dashboards want the newest rows most.
-            None if segment.is_packed() || cache.admits() => cache.insert(segment, index, decoded),
+            None if has_room || segment.is_packed() || cache.admits_when_full() => {
+                cache.insert(segment, index, decoded)
+            }
             None => {}
         }
         Ok(())

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 
 use crate::batches::Batches;
 use crate::check::{Check, Passes};
-use crate::deal::Dealer;
+use crate::deal::{Dealer, Stride, deal};
 use crate::prefetch::prefetch;
 use crate::search::guess;
 use crate::segment::Shape;
@@ -51,6 +51,8 @@ struct Position {
     bucket: usize,
     part: usize,
     group: usize,
+    /// The row groups of all the parts before this one, skipped or not.
+    groups_before: usize,
 }
 
 /// Which rows and columns of each row group to read.
@@ -67,6 +69,7 @@ struct Filter {
     /// In the order in which they are made.
     checks: Vec<Check>,
     /// If only a skew split is wanted.
+    stride: Stride,
     dealer: Option<Dealer>,
     /// Of a top N by the column that segments are sorted by.
     cutoff: Option<(usize, Arc<Cutoff>)>,
@@ -106,10 +109,17 @@ impl Scanner {
         self
     }
 
-    /// Reads only one skew split of the rows. Their values in `by`, which are positions in a batch, decide which.
-    pub fn skew_split(mut self, skew_split: SkewSplit, by: &[usize]) -> Scanner {
+    /// Reads only one skew split of the rows, as one of `siblings` that this worker reads from the same contents.
+    /// Together they give the rows whose values in `by`, which are positions in a batch, hash to any of them.
+    /// Call it before [`Scanner::through`], since siblings' runtime filters may differ.
+    pub fn skew_split(mut self, own: SkewSplit, siblings: &[SkewSplit], by: &[usize]) -> Scanner {
         if let Some((filter, batches)) = &mut self.reader {
-            filter.dealer = Some(Dealer::new(by.iter().map(|at| batches.column(*at)).collect(), skew_split));
+            let parts = (0..).map_while(|index| self.buckets.get(index)).flat_map(Contents::parts);
+            let groups =
+                parts.filter(|part| filter.may_search(&part.sort_zone)).flat_map(|part| &part.segment.groups);
+            let groups = groups.filter(|group| filter.may_search(&group.sort_zone)).count();
+            let by = by.iter().map(|at| batches.column(*at)).collect();
+            (filter.stride, filter.dealer) = deal(own, siblings, groups, by);
         }
         self
     }
@@ -158,17 +168,20 @@ impl Position {
             ahead(WINDOW_GROUPS).and_then(|layer| layer.below.top()).map(prefetch);
             let row_bytes = batches.row_bytes().unwrap_or_else(|| bucket.bytes() / bucket.rows().max(1));
             for part in bucket.parts().skip(self.part) {
-                if filter.search.is_none_or(|(_, zone)| zone.overlaps(&part.sort_zone)) {
+                if filter.may_search(&part.sort_zone) {
                     prefetch(&part.segment.groups);
                     while self.group < part.groups as usize {
                         if window.len() == WINDOW_GROUPS || bytes >= WINDOW_BYTES {
                             return window;
                         }
-                        window.push((&part.segment, self.group));
-                        bytes += u64::from(part.rows / part.groups) * row_bytes;
+                        if filter.stride.takes(self.groups_before + self.group) {
+                            window.push((&part.segment, self.group));
+                            bytes += u64::from(part.rows / part.groups) * row_bytes;
+                        }
                         self.group += 1;
                     }
                 }
+                self.groups_before += part.groups as usize;
                 (self.part, self.group) = (self.part + 1, 0);
             }
             (self.bucket, self.part) = (self.bucket + 1, 0);
@@ -202,6 +215,7 @@ impl Filter {
             limits,
             spans: Vec::new(),
             checks,
+            stride: Stride::ALL,
             dealer: None,
             cutoff: None,
             picks: Vec::new(),
@@ -259,9 +273,13 @@ impl Filter {
         Ok(())
     }
 
+    fn may_search(&self, sort_zone: &Zone) -> bool {
+        self.search.is_none_or(|(_, zone)| zone.overlaps(sort_zone))
+    }
+
     fn may_match(&self, segment: &Segment, group: &Group) -> bool {
         let overlaps = |(column, zone): &(usize, Zone)| zone.overlaps(&group.columns[*column].0);
-        self.search.is_none_or(|(_, zone)| zone.overlaps(&group.sort_zone))
+        self.may_search(&group.sort_zone)
             && self.limits.iter().all(overlaps)
             // A whole segment seldom lies outside them, and looking would cost a cache miss.
             && (segment.groups.len() == 1 || self.spans.iter().all(overlaps))

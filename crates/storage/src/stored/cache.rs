@@ -19,8 +19,6 @@ use crate::prefetch::prefetch;
 
 /// journal/cache-misses.md compares other rates.
 const ADMITS_ONE_IN: u64 = 32;
-/// The cache counts as full from here on, since eviction stops just under its capacity.
-const FULL_PERCENT: usize = 95;
 
 pub(crate) struct Cache {
     pub capacity_bytes: usize,
@@ -119,6 +117,10 @@ impl Columns<'_> {
         self.own.iter_mut().filter(|(own, _)| *own == column).for_each(|(_, own)| own.add_fingerprints());
     }
 
+    pub fn own_bytes(&self) -> usize {
+        self.own.iter().map(|(_, own)| own.bytes()).sum()
+    }
+
     /// Lets go of the cached ones.
     pub fn into_own(self) -> Vec<(usize, Decoded)> {
         self.own
@@ -179,8 +181,8 @@ impl Cache {
         Cache { capacity_bytes, used_bytes, misses, draws, ring }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.used_bytes.load(Relaxed) >= self.capacity_bytes / 100 * FULL_PERCENT
+    pub fn has_room(&self, bytes: usize) -> bool {
+        self.used_bytes.load(Relaxed) + bytes <= self.capacity_bytes
     }
 
     /// Decodes a column that is not cached.
@@ -189,10 +191,10 @@ impl Cache {
         segment.decode(group, column)
     }
 
-    /// Whether to keep the columns that a reader has decoded.
-    pub fn admits(&self) -> bool {
+    /// Whether to keep a reader's columns although they would evict others.
+    pub fn admits_when_full(&self) -> bool {
         // Mixed, or a scan that repeats could admit the same row groups every time.
-        !self.is_full() || mix(self.draws.fetch_add(1, Relaxed)).is_multiple_of(ADMITS_ONE_IN)
+        mix(self.draws.fetch_add(1, Relaxed)).is_multiple_of(ADMITS_ONE_IN)
     }
 
     /// Hold no row group's columns meanwhile. Those that another reader has put in first are dropped.

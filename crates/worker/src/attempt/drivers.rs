@@ -230,8 +230,7 @@ impl Drivers {
             (LocalInput::Buckets(buckets, contents), Input::Scan(scan)) => {
                 let attempt = self.attempt.clone();
                 let wanted = buckets_to_read(scan, assignment, is_everything, &runtime_filters);
-                let mut scanner =
-                    attempt.worker.replicas.scan(contents.clone(), scan).through(runtime_filters);
+                let mut scanner = attempt.worker.replicas.scan(contents.clone(), scan);
                 if let Some(wanted) = wanted {
                     scanner = scanner.only(
                         wanted.iter().filter_map(|partition| buckets.binary_search(partition).ok()).collect(),
@@ -240,9 +239,12 @@ impl Drivers {
                 if let (&[skew_split], SplitBy::Rows(by)) =
                     (assignment.skew_splits.as_slice(), program.split_by(index))
                 {
-                    scanner = scanner.skew_split(skew_split, by);
+                    let all = attempt.run.assignment.skew_splits.iter().copied();
+                    let siblings: Vec<_> =
+                        all.filter(|other| other.partition == skew_split.partition).collect();
+                    scanner = scanner.skew_split(skew_split, &siblings, by);
                 }
-                let batches = stream::iter(scanner).inspect_ok(move |batch| {
+                let batches = stream::iter(scanner.through(runtime_filters)).inspect_ok(move |batch| {
                     _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed)
                 });
                 match (assignment.skew_splits.as_slice(), program.split_by(index).clone()) {

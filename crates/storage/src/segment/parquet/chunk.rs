@@ -14,6 +14,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::array::{BooleanBufferBuilder, MAX_INLINE_VIEW_LEN, make_view};
 use arrow::buffer::NullBuffer;
+use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
 use arrow::util::bit_util::get_bit;
 use berth_types::{ColumnType, Error, Result};
 use bytes::Bytes;
@@ -127,7 +128,13 @@ impl Chunk {
         }
         let Some(nulls) = &self.nulls else { return Some(values.into()) };
         let mut rows = vec![filler; self.rows];
-        nulls.valid_indices().zip(values).for_each(|(row, value)| rows[row] = value);
+        let mut rest = &values[..];
+        for (rows, mut valid) in rows.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+            for value in rest.split_off(..valid.count_ones() as usize)? {
+                rows[valid.trailing_zeros() as usize] = *value;
+                valid &= valid.wrapping_sub(1);
+            }
+        }
         Some(rows.into())
     }
 
@@ -223,15 +230,47 @@ impl DataPage {
 
 /// Returns how many of the `rows` are not NULL. Their levels are one bit wide, so a packed run is a bitmap already.
 fn append_validity(mut levels: &[u8], rows: usize, valid: &mut BooleanBufferBuilder) -> Option<usize> {
-    let (start, end) = (valid.len(), valid.len() + rows);
-    while valid.len() < end {
-        let left = end - valid.len();
-        match encodings::run(&mut levels, 1)? {
-            Run::Repeated { value, count } => valid.append_n(count.min(left), value == 1),
-            Run::Packed { from, count } => valid.append_packed_range(0..count.min(left), from),
+    // A run is often a byte or two, which Arrow's builder takes slowly.
+    let mut bitmap = Vec::with_capacity(rows.div_ceil(8));
+    let mut bits = 0;
+    while bits < rows {
+        let count = match encodings::run(&mut levels, 1)? {
+            Run::Repeated { value, count } => {
+                append_repeated(&mut bitmap, bits, value == 1, count.min(rows - bits))
+            }
+            Run::Packed { from, count } => append_packed(&mut bitmap, bits, &from[..count / 8]),
+        };
+        bits += count;
+    }
+    valid.append_packed_range(0..rows, &bitmap);
+    Some(UnalignedBitChunk::new(&bitmap, 0, rows).count_ones())
+}
+
+/// `bitmap` has `bits`, and zeros after them. Both return how many they add.
+fn append_repeated(bitmap: &mut Vec<u8>, bits: usize, is_set: bool, count: usize) -> usize {
+    let (fill, end) = (if is_set { u8::MAX } else { 0 }, bits + count);
+    if let Some(partial) = bitmap.get_mut(bits / 8) {
+        *partial |= fill << (bits % 8);
+    }
+    bitmap.resize(end.div_ceil(8), fill);
+    if let Some(partial) = bitmap.get_mut(end / 8) {
+        *partial &= !(u8::MAX << (end % 8));
+    }
+    count
+}
+
+fn append_packed(bitmap: &mut Vec<u8>, bits: usize, packed: &[u8]) -> usize {
+    match bits % 8 {
+        0 => bitmap.extend_from_slice(packed),
+        shift => {
+            let mut carry = bitmap.pop().expect("it has a partial byte");
+            bitmap.extend(
+                packed.iter().map(|byte| std::mem::replace(&mut carry, byte >> (8 - shift)) | byte << shift),
+            );
+            bitmap.push(carry);
         }
     }
-    Some(arrow::util::bit_chunk_iterator::UnalignedBitChunk::new(valid.as_slice(), start, rows).count_ones())
+    8 * packed.len()
 }
 
 /// For `count` strings from `at` on, each of which follows its length.

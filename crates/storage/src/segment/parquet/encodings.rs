@@ -89,11 +89,16 @@ pub fn deltas<T: Narrow>(mut bytes: &[u8], base: i64, out: &mut Vec<T>) -> Optio
                 }
                 unpack(bytes, width, &mut lanes)?;
                 bytes.split_off(..LANES / 8 * usize::from(width))?;
-                let values = lanes.map(|delta| {
+                let mut values = [T::default(); LANES];
+                for (out, delta) in values.iter_mut().zip(&lanes) {
                     value = value.wrapping_add(delta.wrapping_add(least_delta));
-                    T::truncate(value)
-                });
-                out.extend_from_slice(&values[..LANES.min(end - out.len())]);
+                    *out = T::truncate(value);
+                }
+                // A copy of a known size is a few instructions.
+                match end - out.len() {
+                    LANES.. => out.extend_from_slice(&values),
+                    left => out.extend_from_slice(&values[..left]),
+                }
             }
         }
     }
