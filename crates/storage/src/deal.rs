@@ -62,11 +62,10 @@ pub(crate) fn deal(
 ) -> (Stride, Option<Dealer>) {
     assert!(siblings.iter().all(|other| (other.partition, other.of) == (own.partition, own.of)));
     let first = siblings.iter().position(|sibling| *sibling == own).expect("a split is among its siblings");
-    let (stride, wanted) =
-        match !crate::variant::is("no_stride") && groups >= GROUPS_FOR_EACH_SIBLING_MIN * siblings.len() {
-            true => (Stride { first, step: siblings.len() }, siblings),
-            false => (Stride::ALL, &[own][..]),
-        };
+    let (stride, wanted) = match groups >= GROUPS_FOR_EACH_SIBLING_MIN * siblings.len() {
+        true => (Stride { first, step: siblings.len() }, siblings),
+        false => (Stride::ALL, &[own][..]),
+    };
     let is_wanted: Vec<bool> =
         (0..own.of).map(|index| wanted.iter().any(|split| split.index == index)).collect();
     let dealer =

@@ -28,7 +28,6 @@ pub mod segment;
 mod select;
 mod store;
 mod stored;
-mod variant;
 mod zone;
 
 pub use collect::{Intent, Vote};

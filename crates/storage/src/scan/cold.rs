@@ -38,9 +38,6 @@ impl Filter {
         if self.is_ruled_out_by_bloom(&cold.visit) {
             return Ok(());
         }
-        if crate::variant::is("eager") {
-            batches.columns().try_for_each(|column| cold.load(column, false))?;
-        }
         let lacked_keys = self.select(&mut cold)?;
         if cold.visit.rows.len() > 0 {
             batches.columns().try_for_each(|column| cold.load(column, false))?;
@@ -49,9 +46,8 @@ impl Filter {
 
         let has_room = cache.has_room(cold.visit.columns.own_bytes());
         // While the cache has room, the column itself is better: it also serves the lookups that find something.
-        let bloom = lacked_keys
-            .filter(|_| !has_room && !crate::variant::is("no_bloom"))
-            .and_then(|column| new_bloom(&cold.visit.columns, column));
+        let bloom =
+            lacked_keys.filter(|_| !has_room).and_then(|column| new_bloom(&cold.visit.columns, column));
         let decoded = cold.visit.columns.into_own();
         match bloom {
             Some((column, bloom)) => cache.insert_bloom(segment, index, column, bloom),

@@ -194,10 +194,7 @@ impl Cache {
     /// Whether to keep a reader's columns although they would evict others.
     pub fn admits_when_full(&self) -> bool {
         // Mixed, or a scan that repeats could admit the same row groups every time.
-        let rates = [("admit_1", 1), ("admit_8", 8), ("admit_128", 128)];
-        let one_in =
-            rates.into_iter().find(|(word, _)| crate::variant::is(word)).map_or(ADMITS_ONE_IN, |rate| rate.1);
-        mix(self.draws.fetch_add(1, Relaxed)).is_multiple_of(one_in)
+        mix(self.draws.fetch_add(1, Relaxed)).is_multiple_of(ADMITS_ONE_IN)
     }
 
     /// Hold no row group's columns meanwhile. Those that another reader has put in first are dropped.

@@ -110,9 +110,6 @@ impl Segment {
         }
         match self.is_packed() {
             true => Ok(Decoded::of(kind, &berth_packing::read(&mut &bytes[..], kind.arrow(), *rows)?)),
-            false if crate::variant::is("library") => {
-                crate::variant::decode_by_library(bytes, kind, *rows).map_err(Error::internal)
-            }
             false => parquet::chunk::decode(bytes, kind, *rows, zone),
         }
     }

@@ -73,7 +73,7 @@ fn write_file(rows: &RecordBatch, out: &mut Vec<u8>) -> Result<ParquetMetaData, 
 }
 
 /// Scans do not look in the footer for it, so a change here needs a new [`crate::FORMAT_VERSION`].
-pub(crate) fn compression(kind: ColumnType) -> Compression {
+fn compression(kind: ColumnType) -> Compression {
     match kind {
         ColumnType::Text | ColumnType::Real | ColumnType::Double => Compression::SNAPPY,
         ColumnType::Decimal { precision: 19.., .. } => Compression::SNAPPY,
