@@ -39,6 +39,7 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Failed disks](failed-disks.md): finding a worker that answers while its disk does not.
 - [Wide commits](wide-commits.md): dashboards that read the newest rows, while every bucket gets some each second.
 - [Scans](scans.md): the cache, and reading a few rows from each of thousands of buckets.
+- [Cache misses](cache-misses.md): decoding pages ourselves, as late as possible, and keeping long scans out of the cache.
 - [The catalog's log](catalog-log.md): one compare-and-swap for every change, and what a linearizable read costs.
 - [The catalog's size](catalog-size.md): why one open cursor filled etcd, and how the catalog's formats are told apart.
 - [Transactional DDL](transactional-ddl.md): tables that have buckets before they have a name, and commits that can be cancelled.

@@ -68,8 +68,8 @@ struct Filter {
     spans: Vec<(usize, Zone)>,
     /// In the order in which they are made.
     checks: Vec<Check>,
-    /// If only a skew split is wanted.
     stride: Stride,
+    /// If only some of the bucket's skew splits are wanted.
     dealer: Option<Dealer>,
     /// Of a top N by the column that segments are sorted by.
     cutoff: Option<(usize, Arc<Cutoff>)>,
