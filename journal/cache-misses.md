@@ -24,12 +24,12 @@ Commit `31e95fc` has the losers behind a switch, and `a86a9b3` removes them.
 |---|---|
 | **Chosen** | **9.7, 8.8** |
 | Arrow's reader, given a footer made from the segment's summary, in place of our own decoder of pages | 15.7, 16.5 |
-| All wanted columns decoded at once, in place of late materialisation | 16.4 |
+| All wanted columns decoded at once, in place of late materialisation | 16.4, 16.2 |
 | Every miss admitted to a full cache | 17.6, 18.1 |
 | One miss in 8 admitted | 10.0, 10.8 |
 | One miss in 128 admitted | 8.8, 8.6 |
 | No Bloom filters in the cache | 77.9, 79.8 |
-| Each skew split reads every row group | 20.8 |
+| Each skew split reads every row group | 20.8, 21.3 |
 
 One in 32 was chosen over one in 128 although it may be a little dearer. At 128 a dashboard that has just become popular
 needs four times as many runs to get its columns in, and this workload's favourites never change, so it cannot show that cost.
@@ -45,9 +45,10 @@ and live in the cache, so the first lookup after a start still decodes the whole
 - We first called the cache full at 95%. With entries that are large beside the cache it never got there, and admitted everything. The test
   is now whether this entry fits.
 - Freight is still slow with a cache of 5%: 96 ms of CPU a query against 12.6 cached, and 16% of the queries a second. Its buckets have about
-  1,200 rows of a table, so a miss is mostly the fixed cost of a chunk: a read, a checksum and a page header.
+  1,200 rows of a table, in one row group, so a dashboard that wants a month of them reads and decodes them all. The profile is flat: the kernel's
+  reads are a quarter, decoding integers a sixth, and Snappy a twentieth. No tuning of those makes up a factor of seven.
 
 ## What to try next
 
-Sealed files that hold many small buckets' chunks side by side, so that one read serves a scan's window; Bloom filters or an index in those
-files; and reads ahead of the scan, which nothing here needed because the files were in the page cache.
+Encodings from which a range of rows can be decoded alone, as deltas and Snappy cannot; a cache of such encoded chunks, which would hold
+more rows; files cut by month, so that a read fetches only the rows that are wanted; Bloom filters or an index in those files; and reads ahead of the scan, which nothing here needed because the files were in the page cache.
