@@ -51,4 +51,5 @@ and live in the cache, so the first lookup after a start still decodes the whole
 ## What to try next
 
 Encodings from which a range of rows can be decoded alone, as deltas and Snappy cannot; a cache of such encoded chunks, which would hold
-more rows; files cut by month, so that a read fetches only the rows that are wanted; Bloom filters or an index in those files; and reads ahead of the scan, which nothing here needed because the files were in the page cache.
+more rows; files cut by month, so that a read fetches only the rows that are wanted; Bloom filters or an index in those files;
+and reads ahead of the scan, which nothing here needed because the files were in the page cache.

@@ -118,6 +118,10 @@ impl Store {
         }
         let rows = concat_batches(&shape.schema(), &batches).map_err(Error::internal)?;
         drop(batches);
+        // The sources will be deleted on the strength of this.
+        if rows.num_rows() as u64 != sources.iter().map(|source| source.rows).sum::<u64>() {
+            return Err(Error::internal("a merge would not keep its sources' rows"));
+        }
         self.merges.fetch_add(1, Relaxed);
         shape.encode(rows.columns())
     }
