@@ -1,6 +1,6 @@
 //! Calls every function of the session with extreme arguments, and checks peak memory and the time to stop.
 //!
-//! `EXTREME_CALLS=1000` tries that many calls of each function.
+//! `EXTREME_CALLS=1000` tries that many calls of each function, and `EXTREME_CANCEL_MS=1000` lets each run for that long.
 
 mod heap;
 mod trial;
@@ -228,6 +228,8 @@ fn what_multiplies_is_refused_or_cancelled() {
         format!("SELECT cardinality(ARRAY[{}]) FROM range(8192)", many("value + #", 5000)),
         format!("SELECT {} FROM x", many("CASE WHEN id <> # THEN c0_5 END::bytea AS c#", 300)),
         "SELECT count(*) FROM (SELECT c0_3 AS s FROM x LIMIT 1) a, range(9000) b WHERE CASE WHEN value > 0 THEN s END::bytea IS NULL".into(),
+        "SELECT string_agg(c0_10, 'g' ORDER BY id DESC) FROM x GROUP BY id".into(),
+        "SELECT array_repeat(c13_0, 300000) FROM x".into(),
         "SELECT id, repeat('a', 1000000) FROM x".into(),
         "SELECT id FROM x ORDER BY c0_3, id".into(),
         "SELECT c0_3 FROM x ORDER BY id DESC".into(),

@@ -23,12 +23,12 @@ use crate::values::TABLE;
 const LIMIT_BYTES: usize = 64 << 20;
 /// What a thread holds without a reservation, and a buffer that has just doubled but is not yet written to.
 const SLACK_BYTES: usize = 80 << 20;
-const CANCEL_AFTER: Duration = Duration::from_millis(150);
+const CANCEL_AFTER_MS: u64 = 150;
 /// The promise. It is held against CPU time, which a busy machine does not stretch.
 const FREED_WITHIN: Duration = Duration::from_secs(10);
 const THREADS: usize = 8;
 
-/// Fails if any of them takes too much. Gives how each ended.
+/// Fails if any of them takes too much, or ends in an internal error. Gives how each ended.
 pub fn run_all(statements: &[String]) -> Vec<Result<()>> {
     let (next, breaches, outcomes) =
         (AtomicUsize::new(0), Mutex::new(Vec::new()), Mutex::new(vec![Ok(()); statements.len()]));
@@ -52,6 +52,11 @@ pub fn run_all(statements: &[String]) -> Vec<Result<()>> {
                     .unwrap()
                     .push(format!("{} MiB and {used:.1?} in {sql:.300}", peak_bytes >> 20));
             }
+            if let Err(cause) = &outcome
+                && cause.code == Code::Internal
+            {
+                breaches.lock().unwrap().push(format!("{:.200} in {sql:.300}", cause.message));
+            }
             outcomes.lock().unwrap()[at] = outcome;
         }
     };
@@ -71,8 +76,9 @@ fn run(sql: &str, memory: &Memory) -> Result<()> {
     let context = RunContext { memory: memory.query(LIMIT_BYTES), cancel: Default::default() };
     let (_running, ended) = mpsc::channel::<()>();
     let cancel = context.cancel.clone();
+    let after_ms = std::env::var("EXTREME_CANCEL_MS").map_or(CANCEL_AFTER_MS, |ms| ms.parse().unwrap());
     std::thread::spawn(move || {
-        _ = ended.recv_timeout(CANCEL_AFTER);
+        _ = ended.recv_timeout(Duration::from_millis(after_ms));
         cancel.cancel();
     });
     let open =
@@ -95,6 +101,7 @@ async fn plan(sql: &str) -> Result<(FragmentPlan, Vec<Vec<usize>>)> {
     let mut statement = session.sql_to_statement(sql, &Dialect::PostgreSQL).map_err(error)?;
     if let Statement::Statement(statement) = &mut statement {
         berth_sql::desugar::desugar(statement);
+        berth_sql::desugar::check_available(statement, &session)?;
     }
     let plan = session
         .statement_to_plan(statement)
