@@ -230,6 +230,10 @@ def test_the_parser_does_not_backtrack_for_ever(db, statement):
     assert sqlstate(db, statement) in ("42601", "54001")
 
 
+def test_a_type_that_is_too_deep_for_workers_is_too_complex(db):
+    assert sqlstate(db, f"SELECT {nested('struct(@)', 90, 'k')} FROM b GROUP BY 1") == "54001"
+
+
 @pytest.mark.parametrize(
     "start, filler, end",
     [

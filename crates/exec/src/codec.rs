@@ -4,7 +4,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow::datatypes::{Schema, SchemaRef};
 use berth_sql::error;
-use berth_types::{Code, Error};
+use berth_types::Code;
 use bytes::Bytes;
 use datafusion::common::{internal_datafusion_err, internal_err, not_impl_err};
 use datafusion::error::{DataFusionError, Result};
@@ -53,7 +53,7 @@ pub fn encode(plan: Arc<dyn ExecutionPlan>) -> berth_types::Result<Bytes> {
 }
 
 pub(crate) fn parse(bytes: &[u8]) -> berth_types::Result<PhysicalPlanNode> {
-    PhysicalPlanNode::decode(bytes).map_err(Error::internal)
+    deep_plans::unpack(bytes).map_err(error)
 }
 
 /// Another way to run a join or an aggregate, with all that is below it, if there is one.

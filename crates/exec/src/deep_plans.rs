@@ -10,7 +10,7 @@ use arrow::datatypes::Schema;
 use berth_sql::error::wrap;
 use berth_types::Code;
 use datafusion::common::{internal_datafusion_err, internal_err};
-use datafusion::error::Result;
+use datafusion::error::{DataFusionError, Result};
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_plan::ExecutionPlan;
 use datafusion_proto::physical_plan::{
@@ -51,17 +51,24 @@ pub(crate) fn carried_expr(node: &PhysicalExprNode) -> Result<Option<PhysicalExp
     }
 }
 
-fn unpack<T: Message + Default>(bytes: &[u8]) -> Result<T> {
-    T::decode(bytes).map_err(|cause| internal_datafusion_err!("{cause}"))
+/// A nested type is not cut into messages as plans and expressions are, so it can still be too deep.
+pub(crate) fn unpack<T: Message + Default>(bytes: &[u8]) -> Result<T> {
+    T::decode(bytes).map_err(|cause| match cause.to_string() {
+        // prost tells the kind of an error only in its text.
+        message if message.ends_with("recursion limit reached") => too_deep(),
+        message => internal_datafusion_err!("{message}"),
+    })
+}
+
+fn too_deep() -> DataFusionError {
+    wrap(Code::TooComplex.error("the query is nested too deeply for workers: split it up"))
 }
 
 impl Encoder {
     fn one_down<T: Message>(&self, encode: impl FnOnce() -> Result<T>, carry: fn(Vec<u8>) -> T) -> Result<T> {
         let level = self.level.get() + 1;
         if level > LEVELS_MAX {
-            return Err(wrap(
-                Code::TooComplex.error("the query is nested too deeply for workers: split it up"),
-            ));
+            return Err(too_deep());
         }
         self.level.set(level);
         let node = encode()?;
