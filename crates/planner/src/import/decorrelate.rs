@@ -46,16 +46,37 @@ pub fn is_correlated(tree: &Node) -> bool {
     false
 }
 
+/// Which trees are correlated, for a pass that asks about every operator in turn.
+/// Each answer is kept with its tree, so that the tree's address is not used again.
+#[derive(Default)]
+struct Correlated(HashMap<*const Node, (bool, Tree)>);
+
+impl Correlated {
+    fn contains(&mut self, tree: &Tree) -> bool {
+        if let Some((known, _)) = self.0.get(&Rc::as_ptr(tree)) {
+            return *known;
+        }
+        let found = uses_outer_column(tree) || tree.inputs.iter().any(|input| self.contains(input));
+        self.0.insert(Rc::as_ptr(tree), (found, tree.clone()));
+        found
+    }
+}
+
 /// If outer columns are only in filters and inner joins at its top, those conditions can simply move.
 pub fn pull_up(tree: &Tree) -> Option<Decorrelated> {
-    fn without(tree: &Tree, pulled: &mut Vec<Expr>) -> Option<Tree> {
-        if !is_correlated(tree) {
+    pull_up_with(tree, &mut Correlated::default())
+}
+
+fn pull_up_with(tree: &Tree, correlated: &mut Correlated) -> Option<Decorrelated> {
+    fn without(tree: &Tree, pulled: &mut Vec<Expr>, correlated: &mut Correlated) -> Option<Tree> {
+        if !correlated.contains(tree) {
             return Some(tree.clone());
         }
         if !matches!(tree.op, Op::Filter(_) | Op::Compute(_) | Op::Join(Join { kind: JoinType::Inner, .. })) {
             return None;
         }
-        let inputs = tree.inputs.iter().map(|input| without(input, pulled)).collect::<Option<Vec<_>>>()?;
+        let inputs = tree.inputs.iter().map(|input| without(input, pulled, correlated));
+        let inputs = inputs.collect::<Option<Vec<_>>>()?;
         let own = provided(&inputs);
         let mut keep_own = |mut conditions: Vec<Expr>| {
             pulled
@@ -76,7 +97,7 @@ pub fn pull_up(tree: &Tree) -> Option<Decorrelated> {
         Some(Node::new(op, inputs))
     }
     let mut conditions = Vec::new();
-    Some(Decorrelated { tree: without(tree, &mut conditions)?, conditions })
+    Some(Decorrelated { tree: without(tree, &mut conditions, correlated)?, conditions })
 }
 
 /// For an aggregate over `inner = outer` conditions: the same grouped by the inner sides, to be left joined.
@@ -141,8 +162,7 @@ struct DomainPushdown<'a> {
     arguments: Vec<Col>,
     /// What each shared tree has become, so that it stays shared.
     shared: HashMap<*const Node, Tree>,
-    /// With each tree, so that its address is not used again.
-    correlated: HashMap<*const Node, (bool, Tree)>,
+    correlated: Correlated,
     columns: &'a mut Columns,
 }
 
@@ -152,29 +172,19 @@ impl DomainPushdown<'_> {
             arguments: values.output.clone(),
             values,
             shared: HashMap::new(),
-            correlated: HashMap::new(),
+            correlated: Correlated::default(),
             columns,
         }
     }
 
-    /// Every operator is asked about in turn, so the answers are kept.
-    fn is_correlated(&mut self, tree: &Tree) -> bool {
-        if let Some((known, _)) = self.correlated.get(&Rc::as_ptr(tree)) {
-            return *known;
-        }
-        let found = uses_outer_column(tree) || tree.inputs.iter().any(|input| self.is_correlated(input));
-        self.correlated.insert(Rc::as_ptr(tree), (found, tree.clone()));
-        found
-    }
-
     /// The rows of `tree` for every combination of the arguments, with those as further columns.
     fn carry(&mut self, tree: &Tree) -> Result<Tree> {
-        if !self.is_correlated(tree) {
+        if !self.correlated.contains(tree) {
             return Ok(joined(JoinType::Inner, None, vec![], tree.clone(), self.values.clone()));
         }
         let carried = match &tree.op {
             // As a join's conditions, and not above a product of all rows and all arguments.
-            Op::Filter(_) if let Some(pulled) = pull_up(tree) => {
+            Op::Filter(_) if let Some(pulled) = pull_up_with(tree, &mut self.correlated) => {
                 joined(JoinType::Inner, None, pulled.conditions, pulled.tree, self.values.clone())
             }
             Op::Filter(conditions)
@@ -236,14 +246,14 @@ impl DomainPushdown<'_> {
     fn join(&mut self, join: &Join, inputs: &[Tree]) -> Result<Tree> {
         let is_mirrored = match join.kind {
             JoinType::Right | JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark => true,
-            JoinType::Inner => !self.is_correlated(&inputs[0]) && self.is_correlated(&inputs[1]),
+            JoinType::Inner => !self.correlated.contains(&inputs[0]) && self.correlated.contains(&inputs[1]),
             JoinType::Full => return self.full_join(join, inputs),
             _ => false,
         };
         let (kind, main, other) = if is_mirrored { (join.kind.swap(), 1, 0) } else { (join.kind, 0, 1) };
         let main = self.carry(&inputs[main])?;
         let mut other = Decorrelated { tree: inputs[other].clone(), conditions: vec![] };
-        if self.is_correlated(&other.tree) {
+        if self.correlated.contains(&other.tree) {
             let carried = self.carry(&other.tree)?;
             other = self.apart(carried);
         }
