@@ -174,6 +174,7 @@ def vanish(worker, cluster):
         wait_until(is_given_up, f"{worker.name} to be given up")
 
 
+@pytest.mark.root
 def test_a_query_outlives_the_disks_of_all_holders_lost_in_turn(trickle):
     def merges(worker):
         return worker.metric("berth_segment_merges_total")
