@@ -1,6 +1,6 @@
 """Fan-out, on a running cluster: shuffles of growing size from every worker to every worker, by each route.
 
-It ends with the costs of a stream and of a relayed byte that fit best, to hold beside those in supervisor/src/grid.rs.
+It ends with the costs of a stream and of a relayed byte that fit best, to hold beside those in scheduler/src/tuning.rs.
 The first needs dozens of workers to show.
 """
 
