@@ -254,7 +254,12 @@ impl Running {
 
     /// The reservation that it needs to hold `more_bytes` as well.
     fn needed_bytes(&self, more_bytes: usize) -> usize {
-        (self.loose_bytes + self.results_bytes).saturating_add(more_bytes).saturating_sub(UNRESERVED_BYTES)
+        let held_bytes = (self.loose_bytes + self.results_bytes).saturating_add(more_bytes);
+        // The allowance is for each of a worker's few threads. Long polls run on further ones, of which there are many.
+        match self.length {
+            Length::Long => held_bytes,
+            _ => held_bytes.saturating_sub(UNRESERVED_BYTES),
+        }
     }
 
     fn forget_dropped(&mut self) {
