@@ -89,6 +89,17 @@ while the flushed groups were still being read. With those reserved, four runs p
 Wrong guesses: we took the 400 aggregates for a matter of portions, though they had them already, and blamed the 500 concatenations
 on the top N above them. DataFusion's top N does build a condition of keys² parts, so with more than 32 keys it is now a sort and a limit.
 
+The next check from outside saw 1,112 MiB, with five statements at once that build and drop texts of 30 KB. Twelve of them on eight threads
+reached 1,251 MiB. There were three causes:
+
+| Mended | Peak, with 12 statements on 8 threads | With 5 on 2 |
+|---|---|---|
+| A long poll runs on a further thread, and each had the 16 MiB that a thread may hold unreserved. Now it reserves all that it holds | 1,212 MiB | 1,075 MiB |
+| Threads took pages faster than one purge gave them back. Now a large allocation waits for the purge | 854 to 989 MiB | 896 to 1,142 MiB |
+| The allocator purged only once it was over its limit, so one allocation of 250 MB began just under it. Now that allocation counts | 848 to 907 MiB | 856 to 935 MiB |
+
+We had guessed that the first was all of it. With pages given back at once it was worth about 120 MiB, and freed pages hid that.
+
 What is left: rows that wait between two operators are charged to nobody, so they grow with the number of drivers. Five of the 500
 concatenations at once, under a top N, peaked at 1,149 MiB, and at 1,045 once a select list's slice was cut from 24 MiB to a portion. The limit with its
 room is 1,088 MiB, so more such statements at once may pass it.

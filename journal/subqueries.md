@@ -47,4 +47,5 @@ by zero where PostgreSQL answers. So the shortcut is now taken only if nothing i
 Without it, fifty levels of that shape ran into the 5 s budget, and twenty took 0.56 s. We guessed that the plan doubled, but
 it did not: each operator walked all those below it to learn whether they are correlated. With that answer kept, twenty take 0.12 s
 and fifty 1.6 s, against 0.14 s with the shortcut. These are from a build at opt-level 1 on a busy host. The plan
-still grows faster than the statement there: 922 lines of `EXPLAIN` at twenty levels, and 3,854 at fifty.
+still grows faster than the statement there: 922 lines of `EXPLAIN` at twenty levels, and 3,854 at fifty. A release build took 1.05 s for fifty, of which
+a third was pulling up conditions, which did not keep those answers. Now it does, and two runs on a busy host took 0.87 and 1.04 s.

@@ -182,6 +182,23 @@ def test_what_multiplies_each_row_keeps_to_the_limits_and_stops_at_its_timeout(s
         assert node.is_running() and peak_mib(node) < limit_mib(node), node.name
 
 
+def test_many_threads_that_take_and_free_long_texts_keep_to_the_limits(start_cluster):
+    memory_mib, clients = 768, 12
+    settings = [f"memory={memory_mib}MiB", f"cache={CACHE_MIB}MiB", "threads=8"]
+    cluster = start_cluster(workers=3, flags=[word for setting in settings for word in ("--worker-set", setting)])
+    cluster.sql(f"CREATE TABLE t AS SELECT id, md5(id::text) AS body FROM {SERIES}")
+    sql = "SELECT max(length(replace(repeat('a', 30000 + id::int % 2), 'a', repeat(body, 1000)))) FROM t"
+
+    def outcomes(_):
+        with cluster.connect() as db:
+            db.execute("SET statement_timeout = '3s'")
+            return {sqlstate(db, sql)[0] for _ in range(3)}
+
+    with ThreadPoolExecutor(clients) as pool:
+        assert set().union(*pool.map(outcomes, range(clients))) <= {"53000", "53200", "57014"}
+    assert max(map(peak_mib, cluster.workers)) < memory_mib + CACHE_MIB + SLACK_MIB
+
+
 @pytest.mark.parametrize("case", ENDLESS)
 def test_others_are_answered_beside_it_and_a_cancel_frees_the_cores(cluster, case):
     clients = 3 if case == "catalog" else 5

@@ -3,6 +3,7 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::ptr::null_mut;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use tikv_jemallocator::Jemalloc;
@@ -24,6 +25,7 @@ static ALLOCATOR: Thrifty = Thrifty {
     limit_bytes: AtomicUsize::new(usize::MAX),
     unchecked_bytes: AtomicUsize::new(0),
     is_overgrown: AtomicBool::new(false),
+    purging: Mutex::new(()),
 };
 
 /// Without a background thread, an arena gives pages back only while it is in use, so a node keeps what
@@ -55,18 +57,24 @@ pub fn keep_within(limit_bytes: usize) {
 
 /// Whether the process is well over that limit, with pages that are in use. Cheap unless it is.
 pub fn is_overgrown() -> bool {
-    ALLOCATOR.is_overgrown.load(Relaxed) && ALLOCATOR.check()
+    ALLOCATOR.is_overgrown.load(Relaxed) && ALLOCATOR.check(0)
 }
 
 struct Thrifty {
     is_overgrown: AtomicBool,
     limit_bytes: AtomicUsize,
     unchecked_bytes: AtomicUsize,
+    /// Nothing is allocated while it is held.
+    purging: Mutex<()>,
 }
 
 impl Thrifty {
     /// Small allocations count too: the states of thousands of aggregates are all small.
     fn before_taking(&self, bytes: usize) {
+        if bytes >= THREAD_BYTES_MAX {
+            // Several threads take pages faster than one gives them back, so large allocations wait for a purge.
+            drop(self.purging.lock());
+        }
         let bytes = UNCOUNTED_BYTES.get() + bytes;
         if bytes < THREAD_BYTES_MAX {
             return UNCOUNTED_BYTES.set(bytes);
@@ -74,16 +82,19 @@ impl Thrifty {
         UNCOUNTED_BYTES.set(0);
         if self.unchecked_bytes.fetch_add(bytes, Relaxed) + bytes >= CHECK_EVERY_BYTES {
             self.unchecked_bytes.store(0, Relaxed);
-            self.check();
+            self.check(bytes);
         }
     }
 
-    fn check(&self) -> bool {
+    /// Purges if the process is over its limit, or would be with `coming_bytes`.
+    fn check(&self, coming_bytes: usize) -> bool {
         let limit_bytes = self.limit_bytes.load(Relaxed);
-        let excess_bytes = || anonymous_bytes().unwrap_or(0).saturating_sub(limit_bytes);
-        let is_overgrown = excess_bytes() > 0 && {
+        let resident_bytes = || anonymous_bytes().unwrap_or(0);
+        let is_overgrown = resident_bytes().saturating_add(coming_bytes) > limit_bytes && {
+            let purging = self.purging.lock();
             purge();
-            excess_bytes() > SLACK_BYTES_MIN.max(limit_bytes / 8)
+            drop(purging);
+            resident_bytes().saturating_sub(limit_bytes) > SLACK_BYTES_MIN.max(limit_bytes / 8)
         };
         self.is_overgrown.store(is_overgrown, Relaxed);
         is_overgrown
