@@ -13,6 +13,9 @@ minutes, so nearly all of it is the optimising of Arrow, DataFusion and sqlparse
 | Fewer features of DataFusion | not measured | `datafusion-pg-catalog` turns its default features on again, and with them xz, bzip2 and Parquet's data source. |
 | **No optimisation, and no debug information** | **15 min** | Chosen, as the `dev` profile. |
 
+By the clock the gain is smaller: 4 min 16 s on 32 cores of which half were busy, and over 4 minutes on idle ones, against 6 min 36 s for `release` there.
+The aim was half. Three of DataFusion's crates compile one after another, for 47, 15 and 75 s without any optimising, and ours wait for them.
+
 We expected an unoptimised DataFusion to be too slow to show anybody, and had planned a list of hot crates to optimise. It was not needed.
 The demo loads its 2.5 million rows in 7 s, and its dashboards take 70 to 180 ms, on a host that was busy with other work.
 

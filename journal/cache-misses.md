@@ -40,6 +40,8 @@ pages and decompression to the `parquet` crate. It wins because it writes the ca
 No stored byte changed, so there is nothing to carry over. That is also the limit of the Bloom filters: they are made from a decoded column
 and live in the cache, so the first lookup after a start still decodes the whole column.
 
+[Performance](../docs/performance.md#a-cache-of-a-twentieth-of-the-data) has the result on a quiet host: without lookups, history went from 572 to 3,001 queries a second.
+
 ## What failed
 
 - We first called the cache full at 95%. With entries that are large beside the cache it never got there, and admitted everything. The test
