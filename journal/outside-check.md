@@ -2,14 +2,15 @@
 
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
-one etcd member while another returns came from elsewhere. **It has found no wrong or stale row and no lost commit, and
-[four breaches](#what-was-found),** each a needless error. Three are mended, and one became a stated limit.
-On `adf1532`, the last build checked, [a repeat](#the-repeat-on-adf1532) found none.
+one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit.**
+[The last two rounds](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases. On `5b2a88d`, the last build checked, they are mended,
+but that a worker once passed its memory's room by 24 MiB. The rounds before found [four needless errors](#what-was-found).
 
 ```sh
 berth up --dir /dev/shm/audit --workers 6 --coordinators 3 --worker-set threads=2 --coordinator-set threads=4
 python3 tests/audit host record.jsonl /dev/shm/audit --seed 1    # as root: a quarter of an hour, then the verdict
-python3 tests/audit host record.jsonl DIR --storm --upgrade-to NEW  # where an older build made DIR
+python3 tests/audit host record.jsonl DIR --schedule together    # or another; each needs a new cluster
+python3 tests/audit host record.jsonl DIR --schedule storm --upgrade-to NEW  # where an older build made DIR
 python3 tests/audit doctor record.jsonl                          # falsifies the record, and expects objections
 python3 tests/audit record record.jsonl URL...                   # on real machines, until SIGTERM; then `check`
 ```
@@ -30,8 +31,60 @@ reads the version at once and the wide tables only after a chain of busy fragmen
 table and makes it again every few seconds, in one of four shapes, while two read it, one of them late.
 
 Each statement also returns the set of batches that it saw. Batches never join with each other, so the right answer follows
-from the sum of each batch's own, which SQLite gives. The checker objects to all of 26 doctored records, such as a repeated
+from the sum of each batch's own, which SQLite gives. The checker objects to all of 34 doctored records, such as a repeated
 row, a torn commit, a lost one, an old answer, a dropped table's rows, a slow worker, a failure during a drain and an answer without its lost bucket.
+
+## DDL, disks and a hostile reader
+
+For these rounds the load gained two clients that race to replace two tables in one transaction, and end it by a commit, a rollback, an error,
+a disconnect, a cancel or a timeout of 1 to 30 ms. Two more read both tables. Another sends one statement in six time zones, and Python's `zoneinfo` is its judge.
+
+The first round ran on a build of about `288f168`, and the second, with new seeds, on `5b2a88d`. Each run on one host had a virtual machine of four or six
+cores to itself. Two runs of each round shared nine machines with TLS, through 16 faults: eleven power cuts, six of them of all nine, after three of which an etcd
+member and a zone came back old or empty.
+
+| Build | Runs | Faults on one host | Answers | Commits | Replacements, done | Undone or unknown | Looks at them | Answers in time zones |
+|---|---|---|---|---|---|---|---|---|
+| First | 20 | 409 | 232,289 | 60,517 | 12,775 | 12,857 | 155,020 | 32,483 |
+| `5b2a88d` | 18 | 364 | 182,671 | 47,220 | 9,654 | 10,941 | 120,885 | 27,536 |
+
+The [older promises](#the-promises) held again, and freeing took 4.5 s at most. The new ones, on `5b2a88d`:
+
+| Promise | Schedule | Seen |
+|---|---|---|
+| DDL and rows take effect together or not at all. A reader gets the old table or the new one | all | No look was stale, torn, empty or missing |
+| A commit obeys its timeout and a cancel, and has then committed nothing | all; `failing` | None of 2,487 that got `57014` appeared. With two disks hung, the longest took 20.4 s of its 20 |
+| Sessions have their own time zones | all | Every answer exact, prepared or not |
+| The promises hold under two to four faults at once, with lost disks among them | `together` | 20 bouts for each kind of catalog. One [false alarm](#what-these-rounds-found) |
+| No rollback of an etcd member's disk loses a commit | `snapshots` | A block snapshot beside a laggard, with each of the other two killed, paused or cut off: `58000`, and nothing lost |
+| A member with a damaged database catches up first | `damaged_member` | Twelve starts of all three together, and none ended or gave a wrong answer |
+| Unreadable data is kept | `unreadable` | Every worker's packs were garbled for 45 s, four times, and mended in two zones. Nothing was lost |
+| A failed disk is noticed in 30 s, and its worker replaced | `failing` | A hung one in 19 s, a failing one in 8 s |
+| The catalog does not grow while somebody reads. A full etcd says so, and recovers | `catalog` | 3 MiB through four minutes under one query. Then `53100`, and commits again with a larger quota |
+| No statement ends a node, and a cancel or timeout frees the processors in 10 s | `hostile_alone` | [90 statements](../tests/audit/insults.py), and 14 relatives that are not kept: none ended a node, and the processors were idle within 2 s |
+| None takes a node past its limits and 256 MiB. Clients' memory is bounded, and floods keep out no health check | `hostile` | Five of each at once, 120 hoarding sessions and 8,400 connections without a login failed no other client. **A worker held 1,112 MiB where 1,088 are allowed** |
+| A later build opens the data of `5970c6f` | `storm` | With both kinds of catalog |
+
+### What these rounds found
+
+1. **Wrong rows were stored, with no fault.** A `VALUES` list anywhere inside an `INSERT` took the table's types, so
+   `INSERT INTO t SELECT x * 10 FROM (VALUES (1.5)) v(x)` stored 20 in an integer column. A statement that was meant to divide by zero showed it, by failing otherwise. Mended.
+2. **One statement ended every worker.** `GROUP BY CUBE` of twelve expressions over 400,000 rows took workers limited to 768 MiB to 10 GB and more, long after
+   its timeout. 400 filtered aggregates took them to 1,706 MiB. Mended. **Still open:** five costly statements at once can pass the room by a little: by 120 MiB at
+   most in the first round, and by 24 in the second, with `replace(repeat('a', 30000 + id::int % 2), 'a', repeat(body, 1000))`.
+3. **An etcd member started on a damaged database** when the others had no quorum to compare it with, and etcd then ended. Once a second member waited for it, and the catalog
+   stayed down; that run was given up, and is not counted above. Mended.
+
+**A long query now fails when two workers are killed under it in turn,** even many seconds apart. That is the documented guard against a query that kills workers, and it
+cost six slow queries in three runs of the first round before the check allowed for it. The check excuses that error only where its record shows both deaths, and now stops each worker gracefully before
+wiping it under a late query, which must still be answered.
+
+**The check was wrong once.** In `together`, a `DROP` that got `57P01` had taken effect. psycopg follows a `DROP`, like a `ROLLBACK`, with `DEALLOCATE ALL`, and reports that statement's
+error as the `DROP`'s. Under aimed stops all 30 such cases came from there, and none of 440 statements sent by libpq alone took effect after a `57P01`. That client now prepares nothing, with the verdict
+left as it was. The same seed then passed, in a run that is not counted above.
+
+**Not covered:** an hour's commits under a cursor, and 100 of them a second; unknown format versions; an operator's vouching; a hostile admin, or hostile Flight SQL; and all that needs scale.
+Memory is the processes' anonymous pages, sampled every 50 ms. On the nine machines the record does not hold the faults, so the 99.9% was not judged there.
 
 ## The promises
 
@@ -73,7 +126,7 @@ Tried once, without faults, by a script that is not kept: an export loads back t
 files; a worker of another build is refused; six kinds of bad plan are refused by their fragment's name; a commit into a table that was
 made again meanwhile fails whole; a cursor outlives its table's `DROP`; `CREATE TABLE AS` shows no rows before its commit; HTTP answers.
 
-**Not checked:**
+**Not checked then:**
 
 - A worker's own memory limit, freed reservations, and tables larger than memory.
 - Full disks, failed syncs, the bound on spills, the scrub, vouching for lost etcd members, resource groups, and the order in which queries are admitted.

@@ -50,6 +50,8 @@ class Remaker:
             self.record.end(event)
 
     def change(self, db, draw):
+        # Or psycopg follows a DROP with DEALLOCATE ALL, and passes off that statement's error as the DROP's.
+        db.prepare_threshold = None
         crop, (columns, options) = next(self.crops), draw.choice(SHAPES)
         with self.changing(db, ABSENT):
             db.execute("DROP TABLE IF EXISTS combs")
