@@ -19,4 +19,7 @@ The aim was half. Three of DataFusion's crates compile one after another, for 47
 We expected an unoptimised DataFusion to be too slow to show anybody, and had planned a list of hot crates to optimise. It was not needed.
 The demo loads its 2.5 million rows in 7 s, and its dashboards take 70 to 180 ms, on a host that was busy with other work.
 
+After a small edit, `cargo test -p` had built the crate's tests in 2 s for `scheduler` and `storage`, and 7 s for `planner`. Running them unoptimised
+took 13 s for `scheduler`, but over 100 s for `storage` and over 75 s for `planner`, which miss the aim of 30 s. A crate's first run also builds its dependencies again, with its own features.
+
 Benchmarks and `scripts/test` still use `release`: the tests of real clusters load millions of rows, and the promises have time limits.

@@ -58,8 +58,14 @@ async fn operators(sql: &str) -> berth_types::Result<usize> {
     Ok(graph.fragments.iter().map(|fragment| fragment.outline.lines().count()).sum())
 }
 
-#[tokio::test]
-async fn twice_the_subqueries_make_about_twice_the_operators() {
+#[test]
+fn twice_the_subqueries_make_about_twice_the_operators() {
+    // As much as a planner process has. An unoptimised build overflows a test's own stack.
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    stacker::grow(64 << 20, || runtime.block_on(compare_sizes()));
+}
+
+async fn compare_sizes() {
     for table in [" few ", " many "] {
         for (half, whole) in statements(25).iter().zip(statements(50)) {
             let [half, whole] = [half, &whole].map(|sql| sql.replace(" T ", table));

@@ -83,6 +83,7 @@ async fn bad_statements_say_what_is_wrong() {
 
 /// Whatever is not refused must fit the stack of an ordinary thread.
 #[tokio::test]
+#[cfg_attr(debug_assertions, ignore = "the frames of an unoptimised build are several times larger")]
 async fn deep_statements_are_planned_or_refused() {
     let shapes: [fn(usize) -> String; 12] = [
         |n| format!("SELECT port_id{} FROM ports", " + 1".repeat(n)),
