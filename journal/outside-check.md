@@ -3,8 +3,8 @@
 Berth's own fault tests were written beside the code, and can share its blind spots. [`tests/audit`](../tests/audit)
 was written from the requirements, the README and `docs/`, without reading the code or its tests. Only the idea of killing
 one etcd member while another returns came from elsewhere. **Under faults it has found no wrong or stale row and no lost commit.**
-[The last two rounds](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases. On `5b2a88d`, the last build checked, they are mended,
-but that a worker once passed its memory's room by 24 MiB. The rounds before found [four needless errors](#what-was-found).
+[The last two rounds](#ddl-disks-and-a-hostile-reader) found three breaches by aimed cases. They are mended, but for one:
+on `5f0ba34`, the last build checked, [five costly statements at once still took a worker past its memory's room](#the-repeat-on-5f0ba34), by 100 MiB. The rounds before found [four needless errors](#what-was-found).
 
 ```sh
 berth up --dir /dev/shm/audit --workers 6 --coordinators 3 --worker-set threads=2 --coordinator-set threads=4
@@ -64,6 +64,17 @@ The [older promises](#the-promises) held again, and freeing took 4.5 s at most. 
 | No statement ends a node, and a cancel or timeout frees the processors in 10 s | `hostile_alone` | [90 statements](../tests/audit/insults.py), and 14 relatives that are not kept: none ended a node, and the processors were idle within 2 s |
 | None takes a node past its limits and 256 MiB. Clients' memory is bounded, and floods keep out no health check | `hostile` | Five of each at once, 120 hoarding sessions and 8,400 connections without a login failed no other client. **A worker held 1,112 MiB where 1,088 are allowed** |
 | A later build opens the data of `5970c6f` | `storm` | With both kinds of catalog |
+
+### The repeat on `5f0ba34`
+
+That build changes the allocator and the meter, to mend the 24 MiB. It met `hostile` (seed 9301), `hostile_alone`, `storm`, `together` and two aimed runs, once each and side by side on a busy host:
+75 faults, 84,894 answers and 22,541 commits. No row was wrong or stale, no commit was lost, and no node ended by itself. The statement that had passed the room peaked at 1,028 MiB in 60 bouts.
+
+**`hostile` does not pass.** Where 1,088 MiB are allowed, five at once of a `CUBE` of twelve expressions took a worker to 1,188 MiB, and five of a long `levenshtein` to 1,089.
+Thirty more bouts of cubes peaked at 1,056 MiB, and at 1,046 on `5b2a88d`. One statement at a time peaked at 835 MiB. The cause is not known. Rows that wait between operators
+[are charged to nobody](function-bounds.md), which is where to look first.
+
+Killing two workers of one zone at once failed 2 of 9,647 queries by the rule of two deaths.
 
 ### What these rounds found
 
