@@ -25,7 +25,7 @@ use super::tree::{Node, Preference, Quantifier};
 pub(super) type Span = Range<usize>;
 
 pub(super) struct Pattern {
-    library: meta::Regex,
+    regex: meta::Regex,
     states: States,
     whole: Part,
     pub groups: usize,
@@ -34,15 +34,15 @@ pub(super) struct Pattern {
 struct Part {
     forward: Automaton,
     preference: Option<Preference>,
-    cut: SplitBy,
+    cut: Cut,
 }
 
 /// How to find the groups in a span that is known to match.
-enum SplitBy {
+enum Cut {
     NoGroups,
-    Group(usize, Box<SplitBy>),
+    Group(usize, Box<Cut>),
     /// Each part but the last, with what follows it read backward; then the last.
-    Sequence(Vec<(Part, Automaton)>, Box<SplitBy>),
+    Sequence(Vec<(Part, Automaton)>, Box<Cut>),
     /// The first that matches the whole span.
     Alternatives(Vec<Part>),
     /// A repeat of zero rounds or more. Its groups are those of the last round.
@@ -58,17 +58,17 @@ impl Pattern {
         let (node, groups) = parse(pattern, flags)?;
         let mut states = States::new();
         let whole = Part::new(std::slice::from_ref(&node), &mut states)?;
-        let library = meta::Builder::new().build_from_hir(&node.hir()).map_err(|_| too_complex())?;
-        Ok(Pattern { library, states, whole, groups })
+        let regex = meta::Builder::new().build_from_hir(&node.hir()).map_err(|_| too_complex())?;
+        Ok(Pattern { regex, states, whole, groups })
     }
 
     pub fn is_match(&self, text: &str) -> bool {
-        self.library.is_match(text)
+        self.regex.is_match(text)
     }
 
     /// The first match that starts at `from` or later.
     pub fn find(&self, text: &str, from: usize, scratch: &mut Scratch) -> Result<Option<Span>> {
-        let Some(found) = self.library.search(&Input::new(text).range(from..)) else { return Ok(None) };
+        let Some(found) = self.regex.search(&Input::new(text).range(from..)) else { return Ok(None) };
         let mut span = found.range();
         if let Some(preference) = self.whole.preference {
             self.states.run(self.whole.forward, text, (span.start, text.len()), scratch, |end| {
@@ -93,45 +93,45 @@ impl Part {
         Ok(Part {
             forward: states.automaton(nodes, Direction::Forward)?,
             preference: nodes.iter().find_map(Node::preference),
-            cut: SplitBy::of_sequence(nodes, states)?,
+            cut: Cut::of_sequence(nodes, states)?,
         })
     }
 }
 
-impl SplitBy {
-    fn of_sequence(mut nodes: &[Node], states: &mut States) -> Result<SplitBy> {
+impl Cut {
+    fn of_sequence(mut nodes: &[Node], states: &mut States) -> Result<Cut> {
         let mut parts = Vec::new();
         while nodes.len() > 1 && nodes.iter().any(Node::has_group) {
             let first;
             (first, nodes) = nodes.split_at(plain_prefix(nodes).max(1));
             parts.push((Part::new(first, states)?, states.automaton(nodes, Direction::Backward)?));
         }
-        let last = if let [node] = nodes { SplitBy::of(node, states)? } else { SplitBy::NoGroups };
-        Ok(if parts.is_empty() { last } else { SplitBy::Sequence(parts, Box::new(last)) })
+        let last = if let [node] = nodes { Cut::of(node, states)? } else { Cut::NoGroups };
+        Ok(if parts.is_empty() { last } else { Cut::Sequence(parts, Box::new(last)) })
     }
 
-    fn of(node: &Node, states: &mut States) -> Result<SplitBy> {
+    fn of(node: &Node, states: &mut States) -> Result<Cut> {
         let part = |node, states: &mut States| Part::new(std::slice::from_ref(node), states);
         Ok(match node {
-            _ if !node.has_group() => SplitBy::NoGroups,
-            Node::Character(_) | Node::Edge(_) => SplitBy::NoGroups,
-            Node::Group(number, inner) => SplitBy::Group(*number, Box::new(SplitBy::of(inner, states)?)),
-            Node::Sequence(nodes) => SplitBy::of_sequence(nodes, states)?,
-            Node::Alternatives(branches) => SplitBy::Alternatives(
-                branches.iter().map(|branch| part(branch, states)).collect::<Result<_>>()?,
-            ),
+            _ if !node.has_group() => Cut::NoGroups,
+            Node::Character(_) | Node::Edge(_) => Cut::NoGroups,
+            Node::Group(number, inner) => Cut::Group(*number, Box::new(Cut::of(inner, states)?)),
+            Node::Sequence(nodes) => Cut::of_sequence(nodes, states)?,
+            Node::Alternatives(branches) => {
+                Cut::Alternatives(branches.iter().map(|branch| part(branch, states)).collect::<Result<_>>()?)
+            }
             Node::Repeat(inner, quantifier @ Quantifier { min: 0, max, .. }) => {
                 let any_more = Node::Repeat(inner.clone(), Quantifier { max: None, ..*quantifier });
                 let rest = states.automaton(&[any_more], Direction::Backward)?;
-                SplitBy::Rounds { round: Box::new(part(inner, states)?), rest, max: *max }
+                Cut::Rounds { round: Box::new(part(inner, states)?), rest, max: *max }
             }
             // All rounds but the last are one part.
             Node::Repeat(inner, Quantifier { min, max, preference }) => {
                 let fewer = Quantifier { min: min - 1, max: max.map(|max| max - 1), preference: *preference };
                 let forward = states.automaton(&[Node::Repeat(inner.clone(), fewer)], Direction::Forward)?;
-                let earlier = Part { forward, preference: node.preference(), cut: SplitBy::NoGroups };
+                let earlier = Part { forward, preference: node.preference(), cut: Cut::NoGroups };
                 let last = states.automaton(std::slice::from_ref(inner), Direction::Backward)?;
-                SplitBy::Sequence(vec![(earlier, last)], Box::new(SplitBy::of(inner, states)?))
+                Cut::Sequence(vec![(earlier, last)], Box::new(Cut::of(inner, states)?))
             }
         })
     }
@@ -156,14 +156,14 @@ struct Cutter<'a> {
 }
 
 impl Cutter<'_> {
-    fn cut(&mut self, cut: &SplitBy, mut span: Span) -> Result<()> {
+    fn cut(&mut self, cut: &Cut, mut span: Span) -> Result<()> {
         match cut {
-            SplitBy::NoGroups => Ok(()),
-            SplitBy::Group(number, inner) => {
+            Cut::NoGroups => Ok(()),
+            Cut::Group(number, inner) => {
                 self.groups[*number] = Some(span.clone());
                 self.cut(inner, span)
             }
-            SplitBy::Sequence(parts, last) => {
+            Cut::Sequence(parts, last) => {
                 for (part, rest) in parts {
                     let starts = part.preference.map(|_| self.starts(*rest, &span)).transpose()?;
                     let fits = |end| starts.as_ref().is_none_or(|starts| starts[span.end - end]);
@@ -173,7 +173,7 @@ impl Cutter<'_> {
                 }
                 self.cut(last, span)
             }
-            SplitBy::Alternatives(branches) => {
+            Cut::Alternatives(branches) => {
                 for branch in branches {
                     if self.preferred_end(branch, &span, |end| end == span.end)?.is_some() {
                         return self.cut(&branch.cut, span);
@@ -181,7 +181,7 @@ impl Cutter<'_> {
                 }
                 unreachable!("one of the alternatives matches")
             }
-            SplitBy::Rounds { round, rest, max } => match self.last_round(round, *rest, *max, span)? {
+            Cut::Rounds { round, rest, max } => match self.last_round(round, *rest, *max, span)? {
                 Some(last) => self.cut(&round.cut, last),
                 None => Ok(()),
             },
