@@ -55,3 +55,8 @@ fails on a new one.
 
 The swap compares the tip's bytes, so a build rewrites an old tip when it opens the catalog, after it has read all the rest.
 From then on older builds cannot append. The embedded catalog used to delete the last run's sessions before it had read anything; it now reads first.
+
+Format 2 was still positional, so each new field of a table meant a new format and another frozen copy of every type above it. Keys, partitions,
+indexes and views all add fields. Format 3 stores changes and snapshots as MessagePack with the fields' names, where a missing field takes
+its default. Earlier values are read into one frozen set of types, and passed to today's by name, so there is no conversion to keep up.
+Protocol Buffers would also have tagged the fields, but with a second, generated set of types to convert from and to.

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ColumnSummary, SessionId};
 
-/// Stored by position: add new variants at the end.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Change {
     /// A draft that is published at once. Only logs of format 1 have it.
@@ -67,7 +66,7 @@ pub enum Change {
     Forget(Vec<TableId>),
 }
 
-/// One step of a transaction's DDL. Stored by position: add new variants at the end.
+/// One step of a transaction's DDL.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
     /// Gives a draft its name, which must be free.

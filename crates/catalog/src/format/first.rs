@@ -1,14 +1,14 @@
-//! Reads format 1, where it differs from the present one.
+//! Reads format 1, where it differs from format 2.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use berth_types::{ClusterId, CommitId, GroupId, Head, TableId, TableState, Version, WriterId};
+use berth_types::{ClusterId, CommitId, GroupId, Head, TableId, Version, WriterId};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use super::second::{self, BucketDelta, TableDelta, TableState};
 use crate::history::History;
-use crate::{BucketDelta, ColumnSummary, Group, LockRequest, Member, Registration, TableDelta, snapshot};
+use crate::{ColumnSummary, Group, LockRequest, Member, Registration};
 
 /// A commit and a session have each gained a list as their last field. A zero is an empty list, and any other
 /// change leaves it unread.
@@ -21,9 +21,9 @@ pub struct Snapshot {
     cluster: ClusterId,
     version: Version,
     watermark: Version,
-    tables: BTreeMap<String, Arc<TableState>>,
-    groups: BTreeMap<GroupId, Arc<Group>>,
-    workers: Arc<Vec<Member>>,
+    tables: BTreeMap<String, TableState>,
+    groups: BTreeMap<GroupId, Group>,
+    workers: Vec<Member>,
     writers: BTreeMap<WriterId, Registration>,
     next_table: TableId,
     next_group: GroupId,
@@ -38,8 +38,8 @@ pub struct Snapshot {
 struct Retained {
     name: String,
     watermark_heads: Vec<Head>,
-    columns: Arc<Vec<ColumnSummary>>,
-    dropped: Option<(Version, Arc<TableState>)>,
+    columns: Vec<ColumnSummary>,
+    dropped: Option<(Version, TableState)>,
 }
 
 #[derive(Deserialize)]
@@ -49,13 +49,13 @@ struct Commit {
     tables: Vec<TableDelta>,
 }
 
-impl From<Snapshot> for crate::Snapshot {
-    fn from(old: Snapshot) -> crate::Snapshot {
+impl From<Snapshot> for second::Snapshot {
+    fn from(old: Snapshot) -> second::Snapshot {
         let upgrade = |(id, Retained { name, watermark_heads, columns, dropped })| {
             let history = history(id, watermark_heads, &old.recent);
-            (id, snapshot::Retained { name, since: Version(0), history, columns, dropped })
+            (id, second::Retained { name, since: Version(0), history, columns, dropped })
         };
-        crate::Snapshot {
+        second::Snapshot {
             cluster: old.cluster,
             version: old.version,
             watermark: old.watermark,

@@ -3,15 +3,18 @@
 //! ```text
 //! format 1:  postcard
 //! format 2:  ff ff ff ff ff ff ff ff ff ff │ 02 │ postcard, which for a change or a snapshot is compressed by LZ4
+//! format 3:  ff ff ff ff ff ff ff ff ff ff │ 03 │ MessagePack with the fields' names, compressed by LZ4
 //! ```
 //!
 //! The ten bytes are too long for the number that every value of format 1 begins with. So no such value is taken for
 //! a later one, and a build that knows only format 1 fails on a later one instead of misreading it.
 //!
-//! Postcard stores fields by position, so any change to a stored type, in this crate or in `berth_types`, is a new
-//! format: raise [`FORMAT`], and keep a reader for the last one.
+//! Changes and snapshots are written in format 3, so a type in them may gain a variant, or a field with a default, but
+//! nothing in it may be renamed. An earlier build would pass over a new field: raise the format if it must not.
+//! The log's own small values stay in format 2, since guards compare their bytes.
 
 mod first;
+mod second;
 
 use berth_types::{Code, Error, Result};
 use serde::Serialize;
@@ -21,60 +24,84 @@ use crate::sessions::Session;
 use crate::{Change, Snapshot};
 
 const MARKER: [u8; 10] = [0xff; 10];
-const FORMAT: u8 = 2;
+const POSITIONAL: u8 = 2;
+const NAMED: u8 = 3;
 
 pub(crate) trait Stored: Serialize + DeserializeOwned {
-    /// Not for a value that a guard compares, whose bytes must not depend on the compressor's release.
-    const IS_COMPRESSED: bool = false;
+    const FORMAT: u8 = POSITIONAL;
 
-    fn from_first_format(bytes: &[u8]) -> postcard::Result<Self> {
-        postcard::from_bytes(bytes)
+    fn from_first_format(bytes: &[u8]) -> Result<Self> {
+        postcard::from_bytes(bytes).map_err(damaged)
+    }
+
+    fn from_second_format(body: &[u8]) -> Result<Self> {
+        postcard::from_bytes(body).map_err(damaged)
     }
 }
 
 impl Stored for Change {
-    const IS_COMPRESSED: bool = true;
+    const FORMAT: u8 = NAMED;
 
-    fn from_first_format(bytes: &[u8]) -> postcard::Result<Change> {
-        first::with_empty_list(bytes)
+    fn from_first_format(bytes: &[u8]) -> Result<Change> {
+        by_name(first::with_empty_list::<second::Change>(bytes))
+    }
+
+    fn from_second_format(body: &[u8]) -> Result<Change> {
+        by_name(postcard::from_bytes::<second::Change>(&decompress(body)?))
     }
 }
 
 impl Stored for Snapshot {
-    const IS_COMPRESSED: bool = true;
+    const FORMAT: u8 = NAMED;
 
-    fn from_first_format(bytes: &[u8]) -> postcard::Result<Snapshot> {
-        postcard::from_bytes::<first::Snapshot>(bytes).map(Snapshot::from)
+    fn from_first_format(bytes: &[u8]) -> Result<Snapshot> {
+        by_name(postcard::from_bytes::<first::Snapshot>(bytes).map(second::Snapshot::from))
+    }
+
+    fn from_second_format(body: &[u8]) -> Result<Snapshot> {
+        by_name(postcard::from_bytes::<second::Snapshot>(&decompress(body)?))
     }
 }
 
 impl Stored for Session {
-    fn from_first_format(bytes: &[u8]) -> postcard::Result<Session> {
-        first::with_empty_list(bytes)
+    fn from_first_format(bytes: &[u8]) -> Result<Session> {
+        first::with_empty_list(bytes).map_err(damaged)
     }
 }
 
 pub(crate) fn encode<T: Stored>(value: &T) -> Vec<u8> {
-    let plain = postcard::to_stdvec(value).expect("the catalog is plain data");
-    let body = if T::IS_COMPRESSED { lz4_flex::compress_prepend_size(&plain) } else { plain };
-    [&MARKER[..], &[FORMAT], &body].concat()
+    let body = match T::FORMAT {
+        POSITIONAL => postcard::to_stdvec(value).expect("the catalog is plain data"),
+        _ => lz4_flex::compress_prepend_size(&named(value)),
+    };
+    [&MARKER[..], &[T::FORMAT], &body].concat()
 }
 
 pub(crate) fn decode<T: Stored>(bytes: &[u8]) -> Result<T> {
     match bytes.strip_prefix(&MARKER).and_then(<[u8]>::split_first) {
-        None => T::from_first_format(bytes).map_err(damaged),
-        Some((&FORMAT, body)) if T::IS_COMPRESSED => {
-            postcard::from_bytes(&lz4_flex::decompress_size_prepended(body).map_err(damaged)?)
-                .map_err(damaged)
-        }
-        Some((&FORMAT, body)) => postcard::from_bytes(body).map_err(damaged),
+        None => T::from_first_format(bytes),
+        Some((&POSITIONAL, body)) => T::from_second_format(body),
+        Some((&NAMED, body)) => rmp_serde::from_slice(&decompress(body)?).map_err(damaged),
         Some((other, _)) => Err(unknown(format_args!("format {other}"))),
     }
 }
 
+fn named(value: &impl Serialize) -> Vec<u8> {
+    rmp_serde::to_vec_named(value).expect("the catalog is plain data")
+}
+
+/// Today's form of an earlier type: the fields that it has gained take their defaults.
+fn by_name<T: DeserializeOwned>(earlier: postcard::Result<impl Serialize>) -> Result<T> {
+    rmp_serde::from_slice(&named(&earlier.map_err(damaged)?)).map_err(damaged)
+}
+
+fn decompress(body: &[u8]) -> Result<Vec<u8>> {
+    lz4_flex::decompress_size_prepended(body).map_err(damaged)
+}
+
 pub(crate) fn unknown(format: impl std::fmt::Display) -> Error {
     Code::Unsupported.error(format!(
-        "the catalog is stored in {format}, and this build reads formats 1 to {FORMAT}; it was left as it is, so run \
+        "the catalog is stored in {format}, and this build reads formats 1 to {NAMED}; it was left as it is, so run \
          the build that wrote it, or a later one"
     ))
 }
@@ -96,5 +123,22 @@ mod tests {
         let stored = encode(&Change::Watermark(berth_types::Version(7)));
         assert!(postcard::from_bytes::<u64>(&stored).is_err());
         assert!(postcard::from_bytes::<Change>(&stored).is_err());
+    }
+
+    /// The file has a log in format 2, with commits, moves, drafts and a drop, and the snapshot at its end.
+    #[test]
+    fn a_log_of_the_second_format_still_leads_to_its_snapshot() {
+        let (changes, last): (Vec<Vec<u8>>, Vec<u8>) =
+            postcard::from_bytes(include_bytes!("second.log")).unwrap();
+        let last: Snapshot = decode(&last).unwrap();
+        let apply = |at: Snapshot, change: &Vec<u8>| at.then(&decode(change).unwrap()).unwrap();
+        let replayed = changes.iter().fold(Snapshot::empty(last.cluster), apply);
+        let notes = |at: &Snapshot| (at.tables["notes"].table.clone(), at.tables["notes"].buckets[0].head);
+        assert_eq!(
+            (last.tables["notes"].rows, last.drafts().count(), notes(&last)),
+            (3, 1, notes(&replayed))
+        );
+        assert_eq!((&last.groups, &last.workers), (&replayed.groups, &replayed.workers));
+        assert_eq!(decode::<Snapshot>(&encode(&last)).unwrap(), last);
     }
 }
