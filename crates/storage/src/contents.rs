@@ -23,11 +23,12 @@ pub(crate) struct Layer {
 }
 
 /// A segment, with copies of what a scan needs to know before it touches it.
-pub(crate) struct Part {
-    pub sort_zone: Zone,
-    pub rows: u32,
-    pub groups: u32,
-    pub segment: Arc<Segment>,
+#[derive(Clone)]
+pub struct Part {
+    pub(crate) sort_zone: Zone,
+    pub(crate) rows: u32,
+    pub(crate) groups: u32,
+    pub(crate) segment: Arc<Segment>,
 }
 
 impl Contents {
@@ -54,6 +55,14 @@ impl Contents {
         Contents(Some(Arc::new(Layer { parts, below: self.clone(), rows, bytes })))
     }
 
+    /// The rows of just these parts, for a scan. It proves nothing about any head.
+    pub fn of(parts: impl IntoIterator<Item = Part>) -> Contents {
+        let parts: SmallVec<[Part; 2]> = parts.into_iter().collect();
+        let rows = parts.iter().map(|part| part.segment.rows).sum();
+        let bytes = parts.iter().map(|part| part.segment.arrow_bytes).sum();
+        Contents(Some(Arc::new(Layer { parts, below: Contents::default(), rows, bytes })))
+    }
+
     /// Its top layer, and the count of references that lies just before it.
     pub(crate) fn prefetch(&self) {
         if let Some(layer) = self.top() {
@@ -66,7 +75,7 @@ impl Contents {
         self.0.as_deref()
     }
 
-    pub(crate) fn parts(&self) -> impl Iterator<Item = &Part> {
+    pub fn parts(&self) -> impl Iterator<Item = &Part> {
         std::iter::successors(self.top(), |layer| layer.below.top()).flat_map(|layer| &layer.parts)
     }
 

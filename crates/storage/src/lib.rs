@@ -16,6 +16,7 @@ mod decoded;
 mod gather;
 mod log;
 mod merging;
+mod part;
 mod prefetch;
 mod probe;
 mod reclaim;
@@ -31,8 +32,9 @@ mod stored;
 mod zone;
 
 pub use collect::{Intent, Vote};
-pub use contents::Contents;
+pub use contents::{Contents, Part};
 pub use log::frame::FORMAT_VERSION;
+pub use part::{Overlap, PartName};
 pub use reclaim::ScrubCursor;
 pub use scan::Scanner;
 pub use store::{Arrival, Store, Usage};

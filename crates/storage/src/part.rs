@@ -1,0 +1,66 @@
+//! What is known of a [`Part`] without reading it, for those who keep something that they derived from its rows.
+
+use berth_types::{ColumnRange, SegmentId};
+use serde::Serialize;
+
+use crate::Part;
+use crate::zone::Zone;
+
+/// Two parts of one bucket have the same name only if they give the same rows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize)]
+pub struct PartName {
+    pub segment: SegmentId,
+    /// A digest of its delete bitmap, or zero if it has none.
+    pub deleted: u128,
+}
+
+/// How a part's values that are not NULL may lie in a range.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Overlap {
+    None,
+    /// An end that does not *cut* the part leaves none of its values out, and so makes no difference to it.
+    Some {
+        low_cuts: bool,
+        high_cuts: bool,
+    },
+}
+
+impl Part {
+    pub fn name(&self) -> PartName {
+        // Every field is listed, so that whoever adds one has to say whether it changes the rows.
+        let Part { sort_zone: _, rows: _, groups: _, segment } = self;
+        PartName { segment: segment.label.id, deleted: 0 }
+    }
+
+    /// With those that have been deleted.
+    pub fn stored_rows(&self) -> u64 {
+        self.rows.into()
+    }
+
+    /// A lower bound on its values in a column of numbers or times, as they are stored.
+    pub fn least(&self, column: usize) -> i128 {
+        self.zone(column).least
+    }
+
+    /// `range` is of a column of numbers or times: the zones of text are not exact.
+    pub fn overlap(&self, range: &ColumnRange) -> Overlap {
+        let (own, range) = (self.zone(range.column), Zone::around(range));
+        match own.overlaps(&range) {
+            true => {
+                Overlap::Some { low_cuts: own.least < range.least, high_cuts: range.greatest < own.greatest }
+            }
+            false => Overlap::None,
+        }
+    }
+
+    fn zone(&self, column: usize) -> Zone {
+        let shape = &self.segment.shape;
+        if shape.sort_by.first() == Some(&column) {
+            return self.sort_zone;
+        }
+        if column >= shape.kinds.len() {
+            return Zone::ALL;
+        }
+        self.segment.groups.iter().fold(Zone::NONE, |zone, group| zone.join(group.columns[column].0))
+    }
+}
