@@ -65,6 +65,7 @@ impl Snapshot {
         require(self.may_still_win(commit.id), "the commit was aborted")?;
         let tables: Vec<TableId> = commit.tables.iter().map(|delta| delta.table).collect();
         require(tables.is_sorted_by(|a, b| a < b), "the commit's tables are out of order")?;
+        self.check_unchanged(&commit.edits)?;
         commit.tables.iter().try_for_each(|delta| self.add_rows(commit, delta))?;
         commit.edits.iter().try_for_each(|edit| self.edit(edit))?;
         let writer = self.writers.get_mut(&commit.id.writer).expect("it could still win");
@@ -93,6 +94,7 @@ impl Snapshot {
             heads.push((added.bucket, bucket.head));
         }
         retained.history.push(self.version, heads);
+        retained.written_at = self.version;
         let columns = Arc::make_mut(&mut retained.columns);
         columns.iter_mut().zip(&delta.columns).for_each(|(all, added)| all.merge(added));
         state.columns = columns.iter().map(|column| column.stats(state.rows)).collect();

@@ -73,6 +73,11 @@ pub enum Edit {
     Publish(TableId),
     /// By id, since its name may be another table's by now. One that is gone already is no error.
     Drop(TableId),
+    /// Gives a visible table another definition, which [holds](Table::holds) the rows that it has. Refused unless its
+    /// present one is `before`.
+    Alter { before: Arc<Table>, after: Arc<Table> },
+    /// Changes nothing, but is refused if another commit has changed the table's rows after this version.
+    Unchanged { table: TableId, since: Version },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -9,6 +9,9 @@
 //! only the transaction that made it can find it. Its *owner* is a commit id that this transaction keeps open. The
 //! fence that follows a rollback, or the retirement of a dead coordinator's writer, therefore drops the draft.
 //!
+//! [`Edit::Alter`] gives a visible table its next definition. Rows that were prepared under an earlier one may still be
+//! committed, and are read as the table's older rows are.
+//!
 //! Invariant: visible tables have distinct names, and so do the groups that have a visible table.
 
 use std::collections::BTreeSet;
@@ -39,6 +42,8 @@ impl Snapshot {
                         Arc::make_mut(&mut view).tables.remove(&state.table.name);
                     }
                 }
+                Edit::Alter { ref before, ref after } => Arc::make_mut(&mut view).alter(before, after)?,
+                Edit::Unchanged { .. } => {}
             }
         }
         Ok(view)
@@ -72,7 +77,57 @@ impl Snapshot {
                 }
                 Ok(())
             }
+            Edit::Alter { ref before, ref after } => {
+                if after.name != before.name && self.tables.contains_key(&after.name) {
+                    return Err(name_is_taken(&after.name));
+                }
+                self.alter(before, after)
+            }
+            Edit::Unchanged { .. } => Ok(()),
         }
+    }
+
+    /// Checks what a commit's edits ask of the version before it.
+    pub(crate) fn check_unchanged(&self, edits: &[Edit]) -> Result<()> {
+        for edit in edits {
+            if let Edit::Unchanged { table, since } = *edit {
+                let retained = self.retained.get(&table).filter(|retained| retained.dropped.is_none());
+                if retained.is_none_or(|retained| retained.written_at > since) {
+                    return Err(Code::Conflict.error(
+                        "another transaction has changed a table since this one locked it; nothing was \
+                         committed, so try again",
+                    ));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn alter(&mut self, before: &Arc<Table>, after: &Arc<Table>) -> Result<()> {
+        let is_same_table =
+            (after.id, after.group, &after.layout) == (before.id, before.group, &before.layout);
+        require(is_same_table && after.holds(before), "a definition does not hold its table's rows")?;
+        if self.visible_table(before.id).is_none_or(|state| state.table != *before) {
+            return Err(Code::Conflict.error(format!(
+                "another transaction has meanwhile altered, truncated or dropped table \"{}\"; nothing was \
+                 committed, so try again",
+                before.name
+            )));
+        }
+        let mut state = self.tables.remove(&before.name).expect("it was just found");
+        let altered = Arc::make_mut(&mut state);
+        let retained = self.retained.get_mut(&after.id).expect("a live table is retained");
+        retained.name = after.name.clone();
+        let summaries = Arc::make_mut(&mut retained.columns);
+        for added in &after.columns[before.columns.len()..] {
+            let mut summary = ColumnSummary::default();
+            summary.nulls = if added.missing.is_none() { altered.rows } else { 0 };
+            altered.columns.push(summary.stats(altered.rows));
+            summaries.push(summary);
+        }
+        altered.table = after.clone();
+        self.tables.insert(after.name.clone(), state);
+        Ok(())
     }
 
     pub(crate) fn draft(&mut self, table: &Table, group: Option<&NewGroup>, owner: CommitId) -> Result<()> {
@@ -99,6 +154,7 @@ impl Snapshot {
         let retained = Retained {
             name: table.name.clone(),
             since: self.version,
+            written_at: self.version,
             history: History::new(vec![Head::EMPTY; buckets as usize]),
             columns: Arc::new(vec![ColumnSummary::default(); table.columns.len()]),
             dropped: None,
@@ -117,9 +173,7 @@ impl Snapshot {
     pub(crate) fn publish(&mut self, state: Arc<TableState>) -> Result<()> {
         let Table { name, group, .. } = &*state.table;
         if self.tables.contains_key(name) {
-            return Err(Code::DuplicateTable.error(format!(
-                "table \"{name}\" already exists: another transaction created it meanwhile; nothing was committed"
-            )));
+            return Err(name_is_taken(name));
         }
         if let Some(group_name) = &self.groups[group].name
             && self.group_named(group_name).is_some_and(|other| other != *group)
@@ -164,6 +218,12 @@ impl Snapshot {
         let used: BTreeSet<GroupId> = self.retained_tables().map(|(state, _)| state.table.group).collect();
         self.groups.retain(|id, _| used.contains(id));
     }
+}
+
+fn name_is_taken(name: &str) -> berth_types::Error {
+    Code::DuplicateTable.error(format!(
+        "table \"{name}\" already exists: another transaction created it meanwhile; nothing was committed"
+    ))
 }
 
 fn draft_is_gone() -> berth_types::Error {

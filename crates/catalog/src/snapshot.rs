@@ -48,6 +48,9 @@ pub(crate) struct Retained {
     pub name: String,
     /// No earlier version has it.
     pub since: Version,
+    /// The last version that changed its rows.
+    #[serde(default)]
+    pub written_at: Version,
     pub history: History,
     pub columns: Arc<Vec<ColumnSummary>>,
     /// When it was dropped, and what it held then.

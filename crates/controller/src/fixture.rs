@@ -29,7 +29,7 @@ pub fn create_table(joined: &Snapshot) -> Change {
     let table = Table {
         id: TableId(0),
         name: "notes".into(),
-        columns: vec![Column { name: "id".into(), kind: ColumnType::BigInt, nullable: true }],
+        columns: vec![Column::new("id", ColumnType::BigInt)],
         group: GROUP,
         layout: Layout::Bucketed { key: vec![0], buckets: BUCKETS },
         sort_by: Vec::new(),

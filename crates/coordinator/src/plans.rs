@@ -152,11 +152,11 @@ impl Planned {
         !self.tables.is_empty()
     }
 
-    /// Whether its names still mean the same tables, without which it is wrong.
+    /// Whether its names still mean the same tables, with the same definitions, without which it is wrong.
     pub fn is_valid(&self, snapshot: &Snapshot) -> bool {
         self.tables
             .iter()
-            .all(|(table, _)| snapshot.tables.get(&table.name).is_some_and(|now| now.table.id == table.id))
+            .all(|(table, _)| snapshot.tables.get(&table.name).is_some_and(|now| now.table == *table))
     }
 
     fn is_still_good(&self, snapshot: &Snapshot) -> bool {

@@ -26,7 +26,7 @@ fn table() -> Table {
     Table {
         id: TableId(0),
         name: "facts".into(),
-        columns: kinds.map(|kind| Column { name: String::new(), kind, nullable: true }).into(),
+        columns: kinds.map(|kind| Column::new("", kind)).into(),
         group: GroupId(0),
         layout: Layout::Replicated,
         sort_by: vec![DAY],

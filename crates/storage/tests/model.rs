@@ -25,7 +25,7 @@ fn key(bucket: usize) -> ReplicaKey {
 }
 
 fn encode(values: &[i64]) -> bytes::Bytes {
-    let columns = vec![Column { name: "n".into(), kind: ColumnType::BigInt, nullable: false }];
+    let columns = vec![Column::new("n", ColumnType::BigInt).not_null()];
     let table = Table {
         id: TABLE,
         name: "t".into(),

@@ -140,8 +140,7 @@ struct Fixture {
 }
 
 fn fill(store: &Store, random: &mut SmallRng, most_rows: usize) -> Fixture {
-    let column =
-        |_| Column { name: String::new(), kind: KINDS[random.random_range(0..KINDS.len())], nullable: true };
+    let column = |_| Column::new("", KINDS[random.random_range(0..KINDS.len())]);
     let columns: Vec<_> = (0..4).map(column).collect();
     let sort_by = (0..random.random_range(0..3)).collect();
     let table = table(columns, sort_by);
@@ -342,7 +341,7 @@ proptest! {
 fn large_chunks_are_read_as_written() {
     let (random, directory) = (&mut SmallRng::seed_from_u64(1), tempfile::tempdir().unwrap());
     let store = Store::open(directory.path(), 0).unwrap();
-    let column = |kind| Column { name: String::new(), kind, nullable: true };
+    let column = |kind| Column::new("", kind);
     let kinds = [ColumnType::Text, ColumnType::Text, ColumnType::Text, ColumnType::Text, ColumnType::Integer];
     let table = table(kinds.map(column).into(), Vec::new());
     // NULLs come alone and in runs, so that their levels are both packed and repeated.
@@ -365,7 +364,7 @@ fn large_chunks_are_read_as_written() {
 fn lookups(kind: ColumnType, id: impl Fn(u64) -> Value) {
     let directory = tempfile::tempdir().unwrap();
     let store = Store::open(directory.path(), 500_000).unwrap();
-    let table = table(vec![Column { name: String::new(), kind, nullable: false }; 2], Vec::new());
+    let table = table(vec![Column::new("", kind).not_null(); 2], Vec::new());
     let bucket = |bucket: u32| {
         let rows: Vec<Row> =
             (0..10_000).map(|row| vec![Some(id(hash::mix(u64::from(bucket) * 10_000 + row))); 2]).collect();
@@ -397,8 +396,7 @@ fn a_lookup_soon_decodes_only_the_row_group_that_has_its_id() {
 fn a_long_scan_leaves_most_of_what_dashboards_read() {
     let directory = tempfile::tempdir().unwrap();
     let store = Store::open(directory.path(), 2 << 20).unwrap();
-    let table =
-        table(vec![Column { name: String::new(), kind: ColumnType::BigInt, nullable: false }], Vec::new());
+    let table = table(vec![Column::new("", ColumnType::BigInt).not_null()], Vec::new());
     let values = Int64Array::from_iter_values((0..32_768).map(|row| hash::mix(row) as i64));
     let rows = RecordBatch::try_new(table.schema(), vec![Arc::new(values)]).unwrap();
     let heads: Vec<_> = (0..64).map(|bucket| store_whole(&store, &table, bucket, &rows)).collect();
@@ -420,8 +418,7 @@ fn a_long_scan_leaves_most_of_what_dashboards_read() {
 fn a_scan_of_text_reads_only_a_few_megabytes_ahead() {
     let directory = tempfile::tempdir().unwrap();
     let store = Store::open(directory.path(), 1 << 30).unwrap();
-    let table =
-        table(vec![Column { name: String::new(), kind: ColumnType::Text, nullable: true }], Vec::new());
+    let table = table(vec![Column::new("", ColumnType::Text)], Vec::new());
     let text = StringViewArray::from_iter_values((0..4000).map(|row| format!("{row:0320}")));
     let rows = RecordBatch::try_new(table.schema(), vec![Arc::new(text)]).unwrap();
     let heads: Vec<_> = (0..16).map(|bucket| store_whole(&store, &table, bucket, &rows)).collect();

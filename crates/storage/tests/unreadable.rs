@@ -43,7 +43,7 @@ struct Disk {
 }
 
 fn arrival(key: ReplicaKey, commit: CommitId, rows: i64) -> Arrival {
-    let columns = vec![Column { name: "n".into(), kind: ColumnType::BigInt, nullable: false }];
+    let columns = vec![Column::new("n", ColumnType::BigInt).not_null()];
     let (group, layout) = (GroupId(0), Layout::Replicated);
     let table = Table { id: key.table, name: "t".into(), columns, group, layout, sort_by: Vec::new() };
     let values = Int64Array::from_iter_values((0..rows).map(|row| hash::mix(row as u64) as i64));

@@ -4,6 +4,7 @@
 mod assignment;
 mod batch;
 mod bucket_map;
+mod column;
 pub mod encoded_schema;
 mod error;
 mod graph;
@@ -17,6 +18,7 @@ mod text;
 pub use assignment::{Assignment, Partition, SkewSplit};
 pub use batch::batch_bytes;
 pub use bucket_map::BucketMap;
+pub use column::{Column, ColumnType, Constant, UTC};
 pub use error::{Code, Error, Result};
 pub use graph::{
     BucketSet, ColumnRange, Fragment, Graph, HASH_PARTITIONS, Input, Output, Partitioning, Program, Scan,
@@ -28,5 +30,5 @@ pub use ids::{
 };
 pub use link::{Depth, Link, SegmentId};
 pub use runtime_filter::{Cutoff, KeySet, RuntimeFilter, Test, TextTest};
-pub use table::{BucketState, Column, ColumnStats, ColumnType, Layout, Table, TableState, UTC};
+pub use table::{BucketState, ColumnStats, Layout, Table, TableState};
 pub use text::{fingerprint, same_bytes, text_hash, text_hashes};

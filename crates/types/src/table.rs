@@ -2,13 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use arrow::array::RecordBatch;
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
-use crate::{GroupId, Head, TableId};
-
-/// The zone of every session, and of a TIMESTAMPTZ in Arrow.
-pub const UTC: &str = "+00:00";
+use crate::{Column, Error, GroupId, Head, Result, TableId};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
@@ -26,28 +24,6 @@ pub struct Table {
 pub enum Layout {
     Bucketed { key: Vec<usize>, buckets: u32 },
     Replicated,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Column {
-    pub name: String,
-    pub kind: ColumnType,
-    pub nullable: bool,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum ColumnType {
-    Boolean,
-    SmallInt,
-    Integer,
-    BigInt,
-    Real,
-    Double,
-    Decimal { precision: u8, scale: i8 },
-    Text,
-    Date,
-    Timestamp,
-    TimestampTz,
 }
 
 /// A table as of one version.
@@ -84,48 +60,33 @@ impl Table {
         Arc::new(Schema::new(self.columns.iter().map(field).collect::<Vec<_>>()))
     }
 
+    /// The columns that statements see, each with its position.
+    pub fn visible_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, column)| column.is_visible())
+    }
+
+    /// The position of the visible column that has this name.
+    pub fn position(&self, name: &str) -> Option<usize> {
+        self.visible_columns().find(|(_, column)| column.name == name).map(|(position, _)| position)
+    }
+
+    /// Whether it can [`conform`](Table::conform) the rows of `earlier`, another definition of the same table.
+    pub fn holds(&self, earlier: &Table) -> bool {
+        self.columns.len() >= earlier.columns.len()
+            && self.columns.iter().zip(&earlier.columns).all(|(column, earlier)| column.holds(earlier))
+    }
+
+    /// Rows of this or an earlier definition of the table, with this one's columns.
+    pub fn conform(&self, rows: &RecordBatch) -> Result<RecordBatch> {
+        let columns = self.columns.iter().enumerate();
+        let values = columns.map(|(at, column)| column.conform(rows.columns().get(at), rows.num_rows()));
+        RecordBatch::try_new(self.schema(), values.collect::<Result<_>>()?).map_err(Error::internal)
+    }
+
     pub fn buckets(&self) -> u32 {
         match self.layout {
             Layout::Bucketed { buckets, .. } => buckets,
             Layout::Replicated => 1,
-        }
-    }
-}
-
-impl ColumnType {
-    /// The exact inverse of [`ColumnType::arrow`]: `None` for a type that would need a cast.
-    pub fn from_arrow(arrow: &DataType) -> Option<ColumnType> {
-        Some(match *arrow {
-            DataType::Boolean => ColumnType::Boolean,
-            DataType::Int16 => ColumnType::SmallInt,
-            DataType::Int32 => ColumnType::Integer,
-            DataType::Int64 => ColumnType::BigInt,
-            DataType::Float32 => ColumnType::Real,
-            DataType::Float64 => ColumnType::Double,
-            DataType::Decimal128(precision, scale) => ColumnType::Decimal { precision, scale },
-            DataType::Utf8View => ColumnType::Text,
-            DataType::Date32 => ColumnType::Date,
-            DataType::Timestamp(TimeUnit::Microsecond, None) => ColumnType::Timestamp,
-            DataType::Timestamp(TimeUnit::Microsecond, Some(ref zone)) if &**zone == UTC => {
-                ColumnType::TimestampTz
-            }
-            _ => return None,
-        })
-    }
-
-    pub fn arrow(self) -> DataType {
-        match self {
-            ColumnType::Boolean => DataType::Boolean,
-            ColumnType::SmallInt => DataType::Int16,
-            ColumnType::Integer => DataType::Int32,
-            ColumnType::BigInt => DataType::Int64,
-            ColumnType::Real => DataType::Float32,
-            ColumnType::Double => DataType::Float64,
-            ColumnType::Decimal { precision, scale } => DataType::Decimal128(precision, scale),
-            ColumnType::Text => DataType::Utf8View,
-            ColumnType::Date => DataType::Date32,
-            ColumnType::Timestamp => DataType::Timestamp(TimeUnit::Microsecond, None),
-            ColumnType::TimestampTz => DataType::Timestamp(TimeUnit::Microsecond, Some(UTC.into())),
         }
     }
 }

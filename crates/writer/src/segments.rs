@@ -175,7 +175,7 @@ mod tests {
     use super::*;
 
     fn table(layout: Layout) -> Arc<Table> {
-        let column = |name: &str, kind, nullable| Column { name: name.into(), kind, nullable };
+        let column = |name: &str, kind, nullable| Column { nullable, ..Column::new(name, kind) };
         let columns = vec![column("id", ColumnType::BigInt, true), column("body", ColumnType::Text, false)];
         Arc::new(Table {
             id: TableId(0),

@@ -113,6 +113,16 @@ impl Transaction {
         self.edits.push(Edit::Drop(id));
     }
 
+    /// `before` is the table as this transaction sees it. The commit fails if another has altered it meanwhile.
+    pub fn alter_table(&mut self, before: Arc<Table>, after: Arc<Table>) {
+        self.edits.push(Edit::Alter { before, after });
+    }
+
+    /// The commit fails if another changes the table's rows after `since`.
+    pub fn lock_table(&mut self, table: TableId, since: Version) {
+        self.edits.push(Edit::Unchanged { table, since });
+    }
+
     /// `batch` has the table's column types. Waits while earlier rows are being stored. After an error, or
     /// if the future is dropped, the transaction can only be dropped or rolled back to a savepoint.
     pub async fn append(&mut self, table: &Arc<Table>, batch: RecordBatch) -> Result<()> {

@@ -15,7 +15,7 @@ pub fn set_up(buckets: u32) -> [Change; 3] {
     let table = Table {
         id: TableId(0),
         name: "notes".into(),
-        columns: vec![Column { name: "id".into(), kind: ColumnType::BigInt, nullable: true }],
+        columns: vec![Column::new("id", ColumnType::BigInt)],
         group: GroupId(0),
         layout: Layout::Bucketed { key: vec![0], buckets },
         sort_by: Vec::new(),

@@ -7,8 +7,8 @@ use berth_types::{ColumnType, GroupId, Layout, TableId};
 use super::*;
 
 fn table() -> Arc<Table> {
-    let id = Column { name: "id".into(), kind: ColumnType::Integer, nullable: false };
-    let note = Column { name: "note".into(), kind: ColumnType::Text, nullable: true };
+    let id = Column::new("id", ColumnType::Integer).not_null();
+    let note = Column::new("note", ColumnType::Text);
     let (columns, layout) = (vec![id, note], Layout::Replicated);
     Arc::new(Table {
         id: TableId(1),

@@ -19,7 +19,7 @@ pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
         let unfit = || {
             Code::Unsupported.error(format!("column {name} of type {data_type} cannot be stored: cast it"))
         };
-        Ok(Column { kind: column_type(data_type).ok_or_else(unfit)?, name, nullable: true })
+        Ok(Column::new(&name, column_type(data_type).ok_or_else(unfit)?))
     };
     schema.fields().iter().map(column).collect()
 }

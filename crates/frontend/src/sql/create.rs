@@ -46,7 +46,7 @@ fn column(reader: &mut Reader) -> Result<Column> {
         reader.eat("null");
     }
     refuse_constraint(reader)?;
-    Ok(Column { name, kind, nullable })
+    Ok(Column { nullable, ..Column::new(name, kind) })
 }
 
 fn refuse_constraint(reader: &Reader) -> Result<()> {

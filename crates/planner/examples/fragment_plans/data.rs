@@ -36,11 +36,8 @@ pub fn load(generator: &Generator) -> Vec<Loaded> {
             }
         };
         groups.push(group);
-        let column = |field: &Arc<arrow::datatypes::Field>| Column {
-            name: field.name().clone(),
-            kind: kind(field.data_type()),
-            nullable: true,
-        };
+        let column =
+            |field: &Arc<arrow::datatypes::Field>| Column::new(field.name(), kind(field.data_type()));
         let table = Table {
             id: TableId(id as u32),
             name: source.name.into(),

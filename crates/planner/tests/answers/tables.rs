@@ -36,7 +36,7 @@ impl Data {
         let mut rng = StdRng::seed_from_u64(1);
         let table = |(id, (name, key_kind, layout, group, rows)): (u32, (&str, _, _, _, usize))| {
             let kinds = [("k", key_kind, 20), ("v", Integer, 6), ("s", ColumnType::Text, 12)];
-            let column = |(name, kind, _): (&str, _, _)| Column { name: name.into(), kind, nullable: true };
+            let column = |(name, kind, _): (&str, _, _)| Column::new(name, kind);
             let columns = kinds.map(column).to_vec();
             let table = Table {
                 id: TableId(id),

@@ -54,7 +54,7 @@ fn column(line: &str, rows: u64) -> (Column, ColumnStats) {
         distinct: words[2].parse::<f64>().unwrap() as u64,
         nulls: (number(line, "nulls").unwrap_or(0.0) * rows as f64) as u64,
     };
-    (Column { name: words[0].into(), kind, nullable: true }, stats)
+    (Column::new(words[0], kind), stats)
 }
 
 fn setting<'a>(line: &'a str, name: &str) -> Option<&'a str> {

@@ -65,7 +65,7 @@ impl World {
         for name in ["left", "right"] {
             let spec = TableSpec {
                 name: name.into(),
-                columns: vec![Column { name: "id".into(), kind: ColumnType::BigInt, nullable: true }],
+                columns: vec![Column::new("id", ColumnType::BigInt)],
                 buckets: Some(BUCKETS),
                 colocate_with: Some("both".into()),
                 ..TableSpec::default()
