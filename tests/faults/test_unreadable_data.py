@@ -7,7 +7,7 @@ import psycopg
 
 from cluster import fill, total, wait_until
 
-MAGIC = b"\xbe\x72berth\x01"
+MAGIC = b"\xbe\x72berth\x02"
 #: Longer than a worker keeps what it has set aside once it has no use for it.
 PAST_RELEASE_S = 26
 
@@ -40,9 +40,9 @@ def test_an_unknown_version_keeps_every_worker_from_starting_and_costs_nothing(s
     expected = fill(cluster)
     cluster.down()
     sound = packs(*cluster.workers)
-    overwrite(sound, lambda data: data.replace(MAGIC, MAGIC[:-1] + b"\x02"))
+    overwrite(sound, lambda data: data.replace(MAGIC, MAGIC[:-1] + b"\x03"))
     for worker in cluster.workers:
-        assert "format version 2, and this build knows only version 1" in refusal(worker)
+        assert "format version 3, and this build knows only versions up to 2" in refusal(worker)
     overwrite(sound)
     assert total(cluster.up()) == expected
 
@@ -53,9 +53,9 @@ def test_a_worker_refuses_the_folder_of_another_worker_or_a_later_build(start_cl
     [worker] = cluster.workers
     worker.kill()
     assert 'the replicas of worker "w0"' in refusal(worker, "--name", "w9")
-    label = worker.data_dir / "worker-format-1"
-    later = label.rename(label.with_name("worker-format-2"))
-    assert "format version 2" in refusal(worker)
+    label = worker.data_dir / "worker-format-2"
+    later = label.rename(label.with_name("worker-format-3"))
+    assert "format version 3" in refusal(worker)
     later.rename(label)
     worker.start()
     assert total(cluster) == expected

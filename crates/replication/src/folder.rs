@@ -1,11 +1,11 @@
 //! Whether this worker may use a data folder at all.
 //!
 //! ```text
-//! worker-format-1    the version of the format of every file here; a folder without it is of version 1
+//! worker-format-2    the latest version of the format of any file here; a folder without it is of version 1
 //! worker-name-w0     the worker whose replicas these are
 //! cluster-ID         its cluster, and inside, the highest version of the catalog that it has seen
 //! worker.lock
-//! packs/N.pack       links and segments
+//! packs/N.v2.pack    links and segments
 //! spill/             emptied at every start
 //! ```
 //!
@@ -36,10 +36,12 @@ pub(crate) fn named(directory: &Path, prefix: &str) -> io::Result<Vec<String>> {
 
 /// Call it before anything in the folder is changed.
 pub(crate) fn check_format(directory: &Path) -> io::Result<()> {
-    match named(directory, FORMAT_PREFIX)?.into_iter().find(|found| *found != FORMAT_VERSION.to_string()) {
+    let is_known =
+        |found: &String| found.parse().is_ok_and(|version| (1..=FORMAT_VERSION).contains(&version));
+    match named(directory, FORMAT_PREFIX)?.into_iter().find(|found| !is_known(found)) {
         Some(version) => Err(io::Error::other(format!(
-            "it is in format version {version}, and this build knows only version {FORMAT_VERSION}: run the build \
-             that wrote it"
+            "it is in format version {version}, and this build knows only versions up to {FORMAT_VERSION}: run the \
+             build that wrote it"
         ))),
         None => Ok(()),
     }
@@ -61,7 +63,12 @@ pub(crate) fn claim(directory: &Path, name: &str) -> io::Result<()> {
         }
         fs::remove_file(directory.join(format!("{NAME_PREFIX}{other}")))?;
     }
-    for file in [format!("{FORMAT_PREFIX}{FORMAT_VERSION}"), format!("{NAME_PREFIX}{name}")] {
+    let format = format!("{FORMAT_PREFIX}{FORMAT_VERSION}");
+    // Renamed, which works on a full disk too: an older build must not start on what this one writes.
+    for older in named(directory, FORMAT_PREFIX)? {
+        fs::rename(directory.join(format!("{FORMAT_PREFIX}{older}")), directory.join(&format))?;
+    }
+    for file in [format, format!("{NAME_PREFIX}{name}")] {
         // A worker whose disk is full must still start, to make room.
         if let Err(error) = File::create(directory.join(&file)) {
             tracing::warn!(file, %error, "cannot label the data folder until the next start");

@@ -86,7 +86,15 @@ impl Store {
         drop(replicas);
         self.merge_lots(
             key,
-            Link { head, parent: Head::EMPTY, height, commit, compacted, segments: Vec::new() },
+            Link {
+                head,
+                parent: Head::EMPTY,
+                height,
+                commit,
+                compacted,
+                segments: Vec::new(),
+                manifest: None,
+            },
             &lots,
         )
     }

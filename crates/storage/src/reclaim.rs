@@ -11,14 +11,14 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
 use crate::log::Pack;
-use crate::log::frame::Manifest;
+use crate::log::frame::Listing;
 use crate::store::disk_error;
 use crate::stored::Segment;
 
 /// Less garbage than this is not worth a new file and its syncs.
 const GARBAGE_BYTES_MIN: u64 = 256 << 10;
 const FRAME_BYTES: u64 = 4 << 20;
-/// Upper bounds on what a manifest spends on a segment or a link, so that a rewritten pack counts as live.
+/// Upper bounds on what a listing spends on a segment or a link, so that a rewritten pack counts as live.
 const RECORD_BYTES: u64 = 64;
 
 /// How far a scrub has come: the pack, and the offset in it.
@@ -130,12 +130,12 @@ impl Store {
         if segments.is_empty() {
             return Ok(());
         }
-        let mut manifest = Manifest {
+        let mut listing = Listing {
             segments: segments.iter().map(|segment| segment.label).collect(),
-            ..Manifest::default()
+            ..Listing::default()
         };
         let mut tail = self.log.tail();
-        let mut place = self.log.append(&mut tail, &mut manifest, &payload).map_err(disk_error)?;
+        let mut place = self.log.append(&mut tail, &mut listing, &payload).map_err(disk_error)?;
         for segment in segments {
             *segment.place.lock() = place.clone();
             place.offset += u64::from(segment.label.length);
@@ -153,10 +153,10 @@ impl Store {
         if links.is_empty() {
             return Ok(());
         }
-        let mut manifest = Manifest { links, ..Manifest::default() };
-        let place = self.log.append(&mut tail, &mut manifest, &[]).map_err(disk_error)?;
+        let mut listing = Listing { links, ..Listing::default() };
+        let place = self.log.append(&mut tail, &mut listing, &[]).map_err(disk_error)?;
         let mut replicas = self.replicas.write();
-        for (key, _) in &manifest.links {
+        for (key, _) in &listing.links {
             let entries = replicas.get_mut(key).into_iter().flat_map(|replica| &mut replica.entries);
             entries.filter(|entry| entry.pack == pack).for_each(|entry| entry.pack = place.pack.number);
         }

@@ -8,7 +8,7 @@ use berth_types::{Code, Error, ReplicaKey, Result};
 
 use crate::Store;
 use crate::log::frame::{self, FORMAT_VERSION, Foreign};
-use crate::log::{Log, Place};
+use crate::log::{Log, Pack, Place};
 use crate::segment::Summary;
 use crate::store::disk_error;
 
@@ -20,12 +20,12 @@ impl Store {
     /// It refuses, having changed nothing, if a pack is in another format.
     pub fn open(directory: &Path, cache_bytes: usize) -> Result<Arc<Store>> {
         let store = Store::over(Log::open(directory).map_err(disk_error)?, cache_bytes);
-        if let Some((number, sign)) = store.replay(|_| true) {
-            return Err(refusal(&store.log.path(number), sign));
+        if let Some((pack, sign)) = store.replay(|_| true) {
+            return Err(refusal(&store.log.path(&pack), sign));
         }
         for pack in store.log.packs().iter().filter(|pack| pack.is_set_aside()) {
             tracing::warn!(
-                pack = %store.log.path(pack.number).display(),
+                pack = %store.log.path(pack).display(),
                 "part of a pack is torn or damaged: setting it aside until every replica here is complete"
             );
         }
@@ -33,18 +33,18 @@ impl Store {
     }
 
     /// Sets aside every pack that it cannot read in full, and returns the first that is in another format.
-    pub(crate) fn replay(&self, is_wanted: impl Fn(&ReplicaKey) -> bool) -> Option<(u64, Foreign)> {
+    pub(crate) fn replay(&self, is_wanted: impl Fn(&ReplicaKey) -> bool) -> Option<(Arc<Pack>, Foreign)> {
         let mut replicas = self.replicas.write();
         assert!(replicas.is_empty(), "a log is replayed once");
         let (mut links, mut foreign) = (Vec::new(), None);
         for pack in self.log.packs() {
             let reading = frame::read_all(&pack);
-            foreign = foreign.or(reading.foreign.map(|sign| (pack.number, sign)));
+            foreign = foreign.or(reading.foreign.map(|sign| (pack.clone(), sign)));
             pack.set_aside.store(reading.has_gaps, SeqCst);
-            let synced_bytes = reading.frames.last().map_or(0, |frame| frame.manifest.synced_bytes);
+            let synced_bytes = reading.frames.last().map_or(0, |frame| frame.listing.synced_bytes);
             for frame in reading.frames {
                 let mut place = Place { pack: pack.clone(), offset: frame.payload_offset };
-                for label in frame.manifest.segments {
+                for label in frame.listing.segments {
                     if is_wanted(&label.key) {
                         match read_summary(&place, label.length as usize, place.offset >= synced_bytes) {
                             Some(parsed) => {
@@ -56,7 +56,7 @@ impl Store {
                     }
                     place.offset += u64::from(label.length);
                 }
-                let wanted = frame.manifest.links.into_iter().filter(|(key, _)| is_wanted(key));
+                let wanted = frame.listing.links.into_iter().filter(|(key, _)| is_wanted(key));
                 links.extend(wanted.map(|(key, link)| (key, link, pack.number)));
             }
         }
@@ -71,7 +71,7 @@ impl Store {
 
 /// A segment that may be torn is checked in full now, or a link to it would be acknowledged as synced.
 fn read_summary(place: &Place, length: usize, may_be_torn: bool) -> Option<(Summary, usize)> {
-    let read = |length| place.pack.read(place.offset, length).ok();
+    let read = |length| place.read(0, length).ok();
     if may_be_torn {
         return Summary::verify(&read(length)?);
     }
@@ -85,10 +85,10 @@ fn read_summary(place: &Place, length: usize, may_be_torn: bool) -> Option<(Summ
 fn refusal(pack: &Path, sign: Foreign) -> Error {
     let format = match sign {
         Foreign::Version(version) => format!("format version {version}"),
-        Foreign::Manifest => "an unknown format".into(),
+        Foreign::Listing => "an unknown format".into(),
     };
     Code::Unavailable.error(format!(
-        "{} is in {format}, and this build knows only version {FORMAT_VERSION}: run the build that wrote it",
+        "{} is in {format}, and this build knows only versions up to {FORMAT_VERSION}: run the build that wrote it",
         pack.display()
     ))
 }

@@ -46,7 +46,7 @@ impl Store {
     }
 
     /// Gets those of `heads` that the disk can prove now, though it could not before. They are not yet synced.
-    /// It reads every manifest, so it costs nearly as much as a start.
+    /// It reads every listing, so it costs nearly as much as a start.
     pub fn salvage(&self, heads: &[(ReplicaKey, Head)]) -> Result<()> {
         let damaged = self.packs_with_damage();
         for pack in self.log.packs() {

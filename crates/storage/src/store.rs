@@ -13,7 +13,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
 use crate::Contents;
-use crate::log::frame::{Label, Manifest};
+use crate::log::frame::{Label, Listing};
 use crate::log::{Log, Place, Tail};
 use crate::prefetch::prefetch;
 use crate::replica::{Entry, Replica};
@@ -166,7 +166,10 @@ impl Store {
             match (0..count).map(list).collect() {
                 Some(segments) if replica.holds(parent) => {
                     let height = replica.entry(parent).map_or(0, |entry| entry.link.height) + 1;
-                    made.push((key, Link { head, parent, height, commit, compacted: false, segments }));
+                    made.push((
+                        key,
+                        Link { head, parent, height, commit, compacted: false, segments, manifest: None },
+                    ));
                 }
                 _ => refused.push(key),
             }
@@ -223,15 +226,15 @@ impl Store {
             commit: new.commit,
             length: u32::try_from(new.bytes.len()).expect("no segment of 4 GiB is made or received"),
         };
-        let mut manifest = Manifest {
+        let mut listing = Listing {
             segments: segments.iter().map(|(new, _)| label(new)).collect(),
             links,
-            ..Manifest::default()
+            ..Listing::default()
         };
         let payload: Vec<_> = segments.iter().map(|(new, _)| new.bytes.clone()).collect();
-        let mut place = self.log.append(tail, &mut manifest, &payload).map_err(disk_error)?;
+        let mut place = self.log.append(tail, &mut listing, &payload).map_err(disk_error)?;
 
-        let segments = manifest.segments.iter().zip(segments).map(|(&label, (_, parsed))| {
+        let segments = listing.segments.iter().zip(segments).map(|(&label, (_, parsed))| {
             let segment = self.segment(label, &place, parsed);
             place.offset += u64::from(label.length);
             (label.key, segment)
@@ -241,7 +244,7 @@ impl Store {
                 replica.prove();
             }
         });
-        self.change(manifest.links, |replica, link| replica.add_link(link, place.pack.number));
+        self.change(listing.links, |replica, link| replica.add_link(link, place.pack.number));
         Ok(())
     }
 

@@ -246,7 +246,7 @@ impl World {
         let files: Vec<_> = self.files().into_iter().filter(|(_, length)| *length > 0).collect();
         let Some((path, length)) = files.get(self.random.random_range(0..=files.len())) else { return };
         let file = File::options().read(true).write(true).open(path).unwrap();
-        // Often near the start, where the first manifest and summary are.
+        // Often near the start, where the first listing and summary are.
         let offset = self.random.random_range(0..*length) % [200, u64::MAX][self.random.random_range(0..2)];
         let mut byte = [0];
         file.read_exact_at(&mut byte, offset).unwrap();

@@ -14,9 +14,9 @@ use tempfile::TempDir;
 const KEY: ReplicaKey = ReplicaKey { table: TableId(0), bucket: 0 };
 /// Its table is dropped, so that rewriting its pack is worthwhile.
 const GARBAGE: ReplicaKey = ReplicaKey { table: TableId(1), bucket: 0 };
-const MAGIC: &[u8] = b"\xbe\x72berth\x01";
+const MAGIC: &[u8] = b"\xbe\x72berth\x02";
 /// Where the frame begins that follows a pack's empty one.
-const FIRST: usize = 19;
+const FIRST: usize = 20;
 
 /// Every commit is decided, and this is the head.
 struct Decided(Head);
@@ -68,7 +68,7 @@ impl Disk {
     }
 
     fn pack(&self, number: u64) -> PathBuf {
-        self.directory.path().join(format!("{number:010}.pack"))
+        self.directory.path().join(format!("{number:010}.v2.pack"))
     }
 
     fn files(&self) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -115,8 +115,8 @@ fn whatever_is_unreadable_stays_until_the_damage_is_undone() {
     type Harm = fn(&mut Vec<u8>);
     let harms: [(&str, Harm); 7] = [
         ("every magic", |pack| frames(pack).into_iter().for_each(|frame| pack[frame] ^= 1)),
-        ("one version", |pack| pack[FIRST + 7] = 2),
-        ("a manifest", |pack| pack[FIRST + 18] ^= 1),
+        ("one version", |pack| pack[FIRST + 7] = 3),
+        ("a listing", |pack| pack[FIRST + 18] ^= 1),
         ("a summary", |pack| {
             let segment = FIRST + 16 + usize::from(pack[FIRST + 8]);
             pack[segment + 10] ^= 1
@@ -195,15 +195,15 @@ fn a_pack_that_is_deleted_under_the_store_is_written_again() {
 #[test]
 fn another_version_is_refused_even_with_a_single_write() {
     let mut disk = Disk::with_commits(0);
-    disk.change(0, |pack| frames(pack).into_iter().for_each(|frame| pack[frame + 7] = 2));
+    disk.change(0, |pack| frames(pack).into_iter().for_each(|frame| pack[frame + 7] = 3));
     let files = disk.files();
     let message = disk.restart().unwrap_err().message;
-    assert!(message.contains("format version 2") && message.contains("only version 1"), "{message}");
+    assert!(message.contains("format version 3") && message.contains("versions up to 2"), "{message}");
     assert!(disk.files() == files);
 }
 
 #[test]
-fn a_manifest_with_another_field_is_refused_though_its_version_was_not_raised() {
+fn a_listing_with_another_field_is_refused_though_its_version_was_not_raised() {
     let mut disk = Disk::with_commits(0);
     disk.change(0, |pack| {
         pack[8] += 1;

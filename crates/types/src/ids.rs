@@ -65,6 +65,10 @@ identifier!(
     /// a head back to [`Head::EMPTY`] has proved that it holds those commits and no others.
     Head(u64), "{:016x}"
 );
+identifier!(
+    /// A digest of a bucket's sealed files.
+    ManifestId(u64), "{:016x}"
+);
 
 /// A bucket's number within its table, from zero.
 pub type Bucket = u32;

@@ -11,6 +11,7 @@ mod graph;
 pub mod hash;
 mod ids;
 mod link;
+mod manifest;
 mod runtime_filter;
 mod table;
 mod text;
@@ -25,10 +26,11 @@ pub use graph::{
     Split, SplitBy, Value,
 };
 pub use ids::{
-    AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, QueryId, ReplicaKey,
-    TableId, Version, WorkerId, WriterId, Zone,
+    AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, ManifestId, QueryId,
+    ReplicaKey, TableId, Version, WorkerId, WriterId, Zone,
 };
 pub use link::{Depth, Link, SegmentId};
+pub use manifest::{Manifest, SealedFile, Seals};
 pub use runtime_filter::{Cutoff, KeySet, RuntimeFilter, Test, TextTest};
 pub use table::{BucketState, ColumnStats, Layout, Table, TableState};
 pub use text::{fingerprint, same_bytes, text_hash, text_hashes};

@@ -1,9 +1,11 @@
 //! A bucket's history, as replicas keep it and tell it to each other.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::hash::mix;
-use crate::{CommitId, Head};
+use crate::{CommitId, Head, Manifest};
 
 /// Says that the rows at `head` are those at `parent` and those of `segments`.
 ///
@@ -16,9 +18,11 @@ pub struct Link {
     pub height: u64,
     /// The last of those commits.
     pub commit: CommitId,
-    /// Made by compaction, from the empty head to a watermark. Nothing else up to its height is read again.
+    /// Its head is a watermark: no earlier head is read again.
     pub compacted: bool,
     pub segments: Vec<SegmentId>,
+    /// If a seal made it. Its parent is then the empty head, and its segments are these files.
+    pub manifest: Option<Arc<Manifest>>,
 }
 
 /// How much of a bucket's history to copy.
@@ -39,15 +43,17 @@ impl Head {
 
 /// Names a set of rows within one replica, whatever their bytes. Merging adds ids up, so replicas that
 /// merged the same rows in different steps still agree, and repair need not copy what is already there.
+///
+/// A sealed file is named by the hash of its bytes instead.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SegmentId(u64);
+pub struct SegmentId(pub u128);
 
 impl SegmentId {
     pub fn staged(commit: CommitId, ordinal: u32) -> SegmentId {
-        SegmentId(mix(mix(mix(commit.writer.0) ^ commit.sequence) ^ u64::from(ordinal)))
+        SegmentId(mix(mix(mix(commit.writer.0) ^ commit.sequence) ^ u64::from(ordinal)).into())
     }
 
     pub fn merged(sources: impl Iterator<Item = SegmentId>) -> SegmentId {
-        SegmentId(sources.fold(0, |sum, id| sum.wrapping_add(id.0)))
+        SegmentId(sources.fold(0u64, |sum, id| sum.wrapping_add(id.0 as u64)).into())
     }
 }

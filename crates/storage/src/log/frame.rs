@@ -1,12 +1,12 @@
-//! The partition of appending to a pack: a header, a manifest, and the segments that the manifest lists.
+//! What is appended to a pack: a header, a listing, and the segments that the listing names.
 //!
 //! ```text
-//! | be 72 "berth" | version | manifest's length | its checksum | manifest: labels, links | segment | segment ...
+//! | be 72 "berth" | version | listing's length | its checksum | listing: labels, links | segment | segment ...
 //!        7            1              4                 4
 //! ```
 //!
-//! The version is that of all that the frame holds: the manifest, its links, and the segments with their
-//! summaries and bodies. All frames of a pack have the same one, since a process appends only to its own packs.
+//! The version is that of the listing and its links. A segment tells its own, since it may be copied from an older pack.
+//! All frames of a pack have the one that its name gives, since a process appends only to its own packs.
 //! A pack begins with an empty frame, so it names its version at least twice, and one damaged byte cannot pass
 //! for another version.
 
@@ -16,14 +16,13 @@ use berth_types::{CommitId, Link, ReplicaKey, SegmentId};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::Pack;
+use super::{Pack, first};
 
-/// Of everything that a worker stores. Raise it with any change to the bytes of a [`Manifest`], a [`Link`], a
-/// segment or a file in the data folder. Packs of a later version must not be named `NUMBER.pack`: builds from
-/// before this check delete such a file if they cannot read it.
-pub const FORMAT_VERSION: u8 = 1;
+/// Of everything that a worker stores. Raise it with any change to the bytes of a [`Listing`], a [`Link`], a
+/// segment or a file in the data folder.
+pub const FORMAT_VERSION: u8 = 2;
 const MAGIC: [u8; 8] = magic(FORMAT_VERSION);
-/// The magic number, and the manifest's length and checksum.
+/// The magic number, and the listing's length and checksum.
 const HEADER_BYTES: usize = 16;
 const SEARCH_BYTES: usize = 1 << 20;
 
@@ -38,16 +37,18 @@ pub(crate) struct Label {
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Manifest {
+pub(crate) struct Listing {
     /// How much of the pack was known to be synced when this was written. Only what lies past it can be torn.
     pub synced_bytes: u64,
     pub segments: Vec<Label>,
     pub links: Vec<(ReplicaKey, Link)>,
+    /// Seals that may be published, and are not read until then.
+    pub candidates: Vec<(ReplicaKey, Link)>,
 }
 
 /// A frame that was found in a pack.
 pub(crate) struct Frame {
-    pub manifest: Manifest,
+    pub listing: Listing,
     pub payload_offset: u64,
 }
 
@@ -66,13 +67,13 @@ pub(crate) struct Reading {
 pub(crate) enum Foreign {
     /// No frame is intact, and the first and another name this version.
     Version(u8),
-    /// A manifest passes its checksum, and yet is not laid out as this build expects.
-    Manifest,
+    /// A listing passes its checksum, and yet is not laid out as this build expects.
+    Listing,
 }
 
 enum Flaw {
     Damaged,
-    ForeignManifest,
+    ForeignListing,
 }
 
 const fn magic(version: u8) -> [u8; 8] {
@@ -80,42 +81,45 @@ const fn magic(version: u8) -> [u8; 8] {
 }
 
 /// It covers the frame's position too, so that a frame in a user's data or in a misdirected write fails it.
-fn checksum(pack: &Pack, offset: u64, manifest: &[u8]) -> [u8; 4] {
+fn checksum(pack: &Pack, offset: u64, listing: &[u8]) -> [u8; 4] {
     let mut hasher = crc32fast::Hasher::new();
     hasher.update(&pack.number.to_le_bytes());
     hasher.update(&offset.to_le_bytes());
-    hasher.update(manifest);
+    hasher.update(listing);
     hasher.finalize().to_le_bytes()
 }
 
 /// The frame to write at `offset`, and where in it the segments begin.
-pub(crate) fn encode(pack: &Pack, offset: u64, manifest: &Manifest, segments: &[Bytes]) -> (Vec<u8>, usize) {
-    let labelled = manifest.segments.iter().map(|label| label.length as usize);
+pub(crate) fn encode(pack: &Pack, offset: u64, listing: &Listing, segments: &[Bytes]) -> (Vec<u8>, usize) {
+    let labelled = listing.segments.iter().map(|label| label.length as usize);
     assert!(labelled.eq(segments.iter().map(Bytes::len)), "labels must give their segments' lengths");
-    let manifest = postcard::to_stdvec(manifest).expect("a manifest is plain data");
-    let length = u32::try_from(manifest.len()).expect("a manifest is far below 4 GiB").to_le_bytes();
-    let checksum = checksum(pack, offset, &manifest);
-    let mut parts = vec![&MAGIC[..], &length, &checksum, &manifest];
+    let listing = postcard::to_stdvec(listing).expect("a listing is plain data");
+    let length = u32::try_from(listing.len()).expect("a listing is far below 4 GiB").to_le_bytes();
+    let checksum = checksum(pack, offset, &listing);
+    let mut parts = vec![&MAGIC[..], &length, &checksum, &listing];
     parts.extend(segments.iter().map(|segment| &segment[..]));
-    (parts.concat(), HEADER_BYTES + manifest.len())
+    (parts.concat(), HEADER_BYTES + listing.len())
 }
 
 pub(crate) fn read_all(pack: &Pack) -> Reading {
     let (mut reading, mut offset) = (Reading::default(), 0);
+    if !(1..=FORMAT_VERSION).contains(&pack.version) {
+        return Reading { foreign: Some(Foreign::Version(pack.version)), ..reading };
+    }
     while offset < pack.length() {
         offset = match read_at(pack, offset) {
             Ok(frame) => {
-                let payload: u64 = frame.manifest.segments.iter().map(|label| u64::from(label.length)).sum();
+                let payload: u64 = frame.listing.segments.iter().map(|label| u64::from(label.length)).sum();
                 let end = frame.payload_offset + payload;
                 reading.frames.push(frame);
                 end
             }
             Err(flaw) => {
                 reading.has_gaps = true;
-                if let Flaw::ForeignManifest = flaw {
-                    reading.foreign = Some(Foreign::Manifest);
+                if let Flaw::ForeignListing = flaw {
+                    reading.foreign = Some(Foreign::Listing);
                 }
-                find(pack, MAGIC, offset + 1).unwrap_or(offset + SEARCH_BYTES as u64)
+                find(pack, magic(pack.version), offset + 1).unwrap_or(offset + SEARCH_BYTES as u64)
             }
         }
     }
@@ -129,14 +133,18 @@ fn read_at(pack: &Pack, offset: u64) -> Result<Frame, Flaw> {
     let start = offset + HEADER_BYTES as u64;
     let checked = || {
         let header = pack.read(offset, HEADER_BYTES).ok()?;
-        let length = u32::from_le_bytes(*header.strip_prefix(&MAGIC)?.first_chunk()?);
-        let manifest = pack.read(start, length as usize).ok()?;
-        (header[12..] == checksum(pack, offset, &manifest)).then_some(manifest)
+        let length = u32::from_le_bytes(*header.strip_prefix(&magic(pack.version))?.first_chunk()?);
+        let listing = pack.read(start, length as usize).ok()?;
+        (header[12..] == checksum(pack, offset, &listing)).then_some(listing)
     };
     let bytes = checked().ok_or(Flaw::Damaged)?;
-    match postcard::take_from_bytes(&bytes) {
-        Ok((manifest, [])) => Ok(Frame { manifest, payload_offset: start + bytes.len() as u64 }),
-        _ => Err(Flaw::ForeignManifest),
+    let parsed = match pack.version {
+        1 => postcard::take_from_bytes::<first::Listing>(&bytes).map(|(old, rest)| (old.into(), rest)),
+        _ => postcard::take_from_bytes(&bytes),
+    };
+    match parsed {
+        Ok((listing, [])) => Ok(Frame { listing, payload_offset: start + bytes.len() as u64 }),
+        _ => Err(Flaw::ForeignListing),
     }
 }
 
@@ -144,8 +152,7 @@ fn foreign_version(pack: &Pack) -> Option<Foreign> {
     let first = pack.read(0, MAGIC.len()).ok()?;
     let version = *first.last()?;
     let is_repeated = || find(pack, magic(version), 1).is_ok_and(|offset| offset < pack.length());
-    (version != FORMAT_VERSION && first == magic(version) && is_repeated())
-        .then_some(Foreign::Version(version))
+    (version != pack.version && first == magic(version) && is_repeated()).then_some(Foreign::Version(version))
 }
 
 /// The pack's length if there is no `magic` from `offset` on.

@@ -1,6 +1,7 @@
 //! The disk: a few append-only packs that all replicas share, so that one write and one sync serve any
 //! number of buckets.
 
+mod first;
 pub(crate) mod frame;
 
 use std::fs::{self, File};
@@ -14,7 +15,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
 
-use self::frame::Manifest;
+use self::frame::{FORMAT_VERSION, Listing};
 
 /// A pack ends at a sixteenth of the store, within these bounds: few open files, and little to rewrite at once.
 const PACK_BYTES_MIN: u64 = 4 << 20;
@@ -23,6 +24,8 @@ const PACK_BYTES_MAX: u64 = 2 << 30;
 /// One file of the log: a sequence of frames.
 pub(crate) struct Pack {
     pub number: u64,
+    /// Of its format.
+    version: u8,
     /// Stays readable after it is deleted, for the scans that still hold it.
     file: File,
     length: AtomicU64,
@@ -62,10 +65,10 @@ pub(crate) struct Tail {
 }
 
 impl Pack {
-    fn new(number: u64, file: File, length: u64) -> Arc<Pack> {
+    fn new(number: u64, version: u8, file: File, length: u64) -> Arc<Pack> {
         let (length, synced_bytes) = (AtomicU64::new(length), AtomicU64::new(length));
         let [tainted, drained, set_aside] = Default::default();
-        Arc::new(Pack { number, file, length, synced_bytes, tainted, drained, set_aside })
+        Arc::new(Pack { number, version, file, length, synced_bytes, tainted, drained, set_aside })
     }
 
     pub fn length(&self) -> u64 {
@@ -109,15 +112,22 @@ impl Pack {
     }
 
     /// Returns where the segments begin and where the frame ends.
-    fn write(&self, manifest: &mut Manifest, segments: &[Bytes]) -> io::Result<(u64, u64)> {
+    fn write(&self, listing: &mut Listing, segments: &[Bytes]) -> io::Result<(u64, u64)> {
         let offset = self.length();
-        manifest.synced_bytes = self.synced_bytes.load(SeqCst);
-        let (frame, payload_start) = frame::encode(self, offset, manifest, segments);
+        listing.synced_bytes = self.synced_bytes.load(SeqCst);
+        let (frame, payload_start) = frame::encode(self, offset, listing, segments);
         self.file.write_all_at(&frame, offset).inspect_err(|_| {
             // Gives the space back. If this fails too, the next frame overwrites the remains.
             let _ = self.file.set_len(offset);
         })?;
         Ok((offset + payload_start as u64, offset + frame.len() as u64))
+    }
+}
+
+impl Place {
+    /// `start` counts from the segment's first byte.
+    pub fn read(&self, start: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.pack.read(self.offset + start, length)
     }
 }
 
@@ -142,11 +152,12 @@ impl Log {
         let mut packs = Vec::new();
         for entry in fs::read_dir(directory)? {
             let path = entry?.path();
-            let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".pack"));
-            let Some(number) = name.and_then(|name| name.parse().ok()) else { continue };
+            let Some((number, version)) = path.file_name().and_then(|name| parse_name(name.to_str()?)) else {
+                continue;
+            };
             let file = File::open(&path)?;
             let length = file.metadata()?.len();
-            packs.push(Pack::new(number, file, length));
+            packs.push(Pack::new(number, version, file, length));
         }
         packs.sort_by_key(|pack| pack.number);
         let tail = Tail { active: None, next_number: packs.last().map_or(0, |pack| pack.number + 1) };
@@ -186,7 +197,7 @@ impl Log {
     }
 
     /// Writes a frame, unsynced, and returns the place of its first segment.
-    pub fn append(&self, tail: &mut Tail, manifest: &mut Manifest, segments: &[Bytes]) -> io::Result<Place> {
+    pub fn append(&self, tail: &mut Tail, listing: &mut Listing, segments: &[Bytes]) -> io::Result<Place> {
         let full_bytes = (self.bytes() / 16).clamp(PACK_BYTES_MIN, PACK_BYTES_MAX);
         if let Some(pack) =
             tail.active.clone().filter(|pack| pack.length() >= full_bytes || pack.is_tainted())
@@ -199,10 +210,10 @@ impl Log {
         };
         assert!(!pack.is_set_aside(), "only a pack of this run is appended to");
         if pack.length() == 0 {
-            let (_, end) = pack.write(&mut Manifest::default(), &[])?;
+            let (_, end) = pack.write(&mut Listing::default(), &[])?;
             pack.length.store(end, SeqCst);
         }
-        let (offset, end) = pack.write(manifest, segments)?;
+        let (offset, end) = pack.write(listing, segments)?;
         pack.length.store(end, SeqCst);
         Ok(Place { pack, offset })
     }
@@ -211,8 +222,12 @@ impl Log {
         self.check_directory()?;
         let number = tail.next_number;
         tail.next_number += 1;
-        let file = File::options().read(true).write(true).create_new(true).open(self.path(number))?;
-        let pack = Pack::new(number, file, 0);
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create_new(true)
+            .open(self.directory.join(name(number, FORMAT_VERSION)))?;
+        let pack = Pack::new(number, FORMAT_VERSION, file, 0);
         self.packs.lock().push(pack.clone());
         Ok(tail.active.insert(pack).clone())
     }
@@ -242,7 +257,7 @@ impl Log {
         let synced: Vec<_> = self.unsealed.lock().extract_if(.., is_synced).collect();
         for pack in synced {
             // Without it the next start only has more to check.
-            let _ = pack.write(&mut Manifest::default(), &[]);
+            let _ = pack.write(&mut Listing::default(), &[]);
         }
         Ok(())
     }
@@ -251,7 +266,7 @@ impl Log {
     pub fn delete(&self, pack: &Arc<Pack>) -> io::Result<()> {
         assert!(!pack.is_set_aside(), "a pack that is set aside must stay");
         self.check_directory()?;
-        match fs::remove_file(self.path(pack.number)) {
+        match fs::remove_file(self.path(pack)) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
             _ => {}
         }
@@ -260,7 +275,21 @@ impl Log {
         Ok(())
     }
 
-    pub fn path(&self, number: u64) -> PathBuf {
-        self.directory.join(format!("{number:010}.pack"))
+    pub fn path(&self, pack: &Pack) -> PathBuf {
+        self.directory.join(name(pack.number, pack.version))
     }
+}
+
+/// Only packs of format 1 are named `NUMBER.pack`, because the earliest builds delete such a file if they cannot read it.
+fn name(number: u64, version: u8) -> String {
+    match version {
+        1 => format!("{number:010}.pack"),
+        _ => format!("{number:010}.v{version}.pack"),
+    }
+}
+
+fn parse_name(name: &str) -> Option<(u64, u8)> {
+    let stem = name.strip_suffix(".pack")?;
+    let (number, version) = stem.split_once(".v").unwrap_or((stem, "1"));
+    Some((number.parse().ok()?, version.parse().ok()?))
 }

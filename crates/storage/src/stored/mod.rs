@@ -132,7 +132,7 @@ impl Segment {
 
     fn read(&self, start: u64, length: usize) -> Result<Bytes> {
         let place = self.place.lock().clone();
-        place.pack.read(place.offset + start, length).map(Bytes::from).map_err(|error| self.damage(error))
+        place.read(start, length).map(Bytes::from).map_err(|error| self.damage(error))
     }
 
     fn damage(&self, cause: impl std::fmt::Display) -> Error {

@@ -1,0 +1,50 @@
+//! A bucket's sealed files: what the catalog knows of them, and what replicas tell each other.
+
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Head, ManifestId, SegmentId};
+
+/// The files that hold a bucket's rows at one head, the *base*.
+///
+/// Workers store it: a change here is a new version of their format.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Manifest {
+    pub id: ManifestId,
+    /// How many seals of the bucket have begun, this one included.
+    pub generation: u32,
+    /// Those that are not deleted.
+    pub rows: u64,
+    /// Of those rows, as Arrow in memory.
+    pub bytes: u64,
+    pub files: Vec<SealedFile>,
+}
+
+/// A sorted segment whose bytes are the same on every replica.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedFile {
+    /// The hash of its bytes.
+    pub id: SegmentId,
+    pub length: u32,
+    /// The least and the greatest value of the partition column, as days or microseconds. None if the table has no
+    /// such column, or if it is NULL in all of these rows.
+    pub times: Option<RangeInclusive<i64>>,
+    /// What a reader knows of it without touching it, in storage's own encoding.
+    pub outline: Bytes,
+    /// Which of its rows were deleted at the base, likewise. Empty if none were.
+    pub deleted: Bytes,
+}
+
+/// How far a bucket is sealed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seals {
+    /// How many are published.
+    pub generation: u32,
+    /// Of the last one published. The commits after it are the bucket's *tail*.
+    pub base: Head,
+    pub manifest: ManifestId,
+    /// The base of one that has begun.
+    pub next_base: Option<Head>,
+}
