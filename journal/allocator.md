@@ -56,6 +56,19 @@ limits come to 512 MiB for each thread, and a coordinator never does.
 
 We later lowered that to 256 MiB, which takes in the workers of the 600-worker set-up: [measured side by side](cost-of-an-instance.md), they gain 3 to 5% for 8 MB each.
 
+## Many costly statements at once
+
+The outside check took a worker to 1,188 MiB where 1,088 are allowed, on a busy host. An idle one gave 863 at most, so we starved the workers, and
+logged what was resident before and after each purge. That gave 968 with five statements, and showed two causes.
+
+- **Pages in use.** Purges often freed nothing: 946 MiB before and after. The queries had reserved all 768, and each of the many threads that had stepped
+  aside held a batch beside that. Our guess had been rows between operators. Now the measured size closes the loop: while the process is overgrown, no large query's
+  reservation grows, so it spills or is refused as busy.
+- **Pages not yet given back.** Only large allocations waited for a purge. While a starved thread held the lock, each other thread could take 16 MiB in small ones
+  before it joined the wait. We found this by reading, not in the log. Now a thread waits after 256 KiB, however it takes them.
+
+With 24 statements at once the peak went from 1,012 to 965 MiB, in eight bouts each. The 1,188 itself we never saw again.
+
 ## mimalloc
 
 The allocator was a tenth of all CPU on 600 workers. Side by side in one cluster, mimalloc (b109619, removed in 14ef2bc) took 8% off an instance: 541 and 559 µs

@@ -71,15 +71,13 @@ struct Thrifty {
 impl Thrifty {
     /// Small allocations count too: the states of thousands of aggregates are all small.
     fn before_taking(&self, bytes: usize) {
-        if bytes >= THREAD_BYTES_MAX {
-            // Several threads take pages faster than one gives them back, so large allocations wait for a purge.
-            drop(self.purging.lock());
-        }
         let bytes = UNCOUNTED_BYTES.get() + bytes;
         if bytes < THREAD_BYTES_MAX {
             return UNCOUNTED_BYTES.set(bytes);
         }
         UNCOUNTED_BYTES.set(0);
+        // Several threads take pages faster than one gives them back, and that one may be starved.
+        drop(self.purging.lock());
         if self.unchecked_bytes.fetch_add(bytes, Relaxed) + bytes >= CHECK_EVERY_BYTES {
             self.unchecked_bytes.store(0, Relaxed);
             self.check(bytes);

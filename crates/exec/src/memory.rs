@@ -13,12 +13,15 @@ use datafusion::execution::runtime_env::RuntimeEnv;
 
 /// Sorts and aggregates may spill into half of the disk that is free at the start, and at least this much.
 const SPILL_BYTES_MIN: u64 = 1 << 30;
+/// A query with less than this part of a node's limit is not what has overgrown the node.
+const SMALL_QUERY_PARTS: usize = 32;
 
 /// What all the queries of one process may hold together, and where they spill.
 #[derive(Debug, Clone)]
 pub struct Memory {
     budget: Arc<Budget>,
     runtime: Arc<RuntimeEnv>,
+    is_overgrown: fn() -> bool,
 }
 
 /// What one query may hold in this process. Clones share it.
@@ -45,6 +48,7 @@ struct Budget {
 struct Pool {
     query: Budget,
     worker: Arc<Budget>,
+    is_overgrown: fn() -> bool,
     /// Sorts and aggregates that are running.
     spillers: AtomicUsize,
     /// The last refusal came from the node's limit, while the query was within its own.
@@ -71,7 +75,7 @@ impl Memory {
             .disk_manager
             .set_max_temp_directory_size(spill_bytes_max)
             .map_err(|cause| unusable(&cause))?;
-        Ok(Memory { budget: Arc::new(Budget::new(worker_limit_bytes)), runtime: Arc::new(runtime) })
+        Ok(Memory { runtime: Arc::new(runtime), ..Memory::without_disk(worker_limit_bytes) })
     }
 
     /// For a process that has nowhere to spill.
@@ -81,7 +85,14 @@ impl Memory {
             runtime: Arc::new(
                 berth_sql::session::runtime(DiskManagerMode::Disabled).expect("it needs no resources"),
             ),
+            is_overgrown: || false,
         }
+    }
+
+    /// Each running step holds a little that it has not reserved, and there may be many. While `is_overgrown` says that
+    /// the process has passed its limits, the node counts as full for all but small queries.
+    pub fn full_while(self, is_overgrown: fn() -> bool) -> Memory {
+        Memory { is_overgrown, ..self }
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -92,6 +103,7 @@ impl Memory {
         let pool = Arc::new(Pool {
             query: Budget::new(query_limit_bytes),
             worker: self.budget.clone(),
+            is_overgrown: self.is_overgrown,
             spillers: AtomicUsize::new(0),
             is_crowded_out: AtomicBool::new(false),
         });
@@ -184,7 +196,8 @@ impl Pool {
             self.is_crowded_out.store(false, Relaxed);
             return Err(self.over_limit());
         }
-        if !self.worker.take(bytes) {
+        let is_large = self.query.used_bytes.load(Relaxed) > self.worker.limit_bytes / SMALL_QUERY_PARTS;
+        if is_large && (self.is_overgrown)() || !self.worker.take(bytes) {
             self.query.used_bytes.fetch_sub(bytes, Relaxed);
             self.is_crowded_out.store(true, Relaxed);
             return Err(format!(
@@ -265,5 +278,20 @@ impl MemoryPool for Pool {
 impl fmt::Display for Pool {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} of {} bytes", self.reserved(), self.query.limit_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_overgrown_node_is_busy_for_large_queries_alone() {
+        let memory = Memory::without_disk(3200).full_while(|| true);
+        let query = memory.query(3200);
+        let mut held = query.reserve();
+        held.try_grow(100).unwrap();
+        assert_eq!(query.busy_if_crowded_out(held.try_grow(1).unwrap_err()).code, Code::Busy);
+        assert_eq!((query.used_bytes(), memory.used_bytes()), (100, 100));
     }
 }

@@ -108,7 +108,7 @@ impl Worker {
         )?;
         // Whatever an earlier process spilled belongs to queries that have ended.
         let _ = std::fs::remove_dir_all(&spill_directory);
-        let memory = Arc::new(Memory::new(memory_bytes, spill_directory.clone())?);
+        let memory = Arc::new(Memory::new(memory_bytes, spill_directory.clone())?.full_while(is_overgrown));
         let (listing, cpu, metrics) = (Arc::<Listing>::default(), Cpu::new(threads), Metrics::default());
 
         let mut registry = berth_telemetry::registry();
