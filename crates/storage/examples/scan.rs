@@ -120,6 +120,7 @@ fn main() {
             let first = (600 + run * 37) % (DAYS - days + 1);
             let ranges = [&[between(DAY, first, first + days - 1)], more].concat();
             let scan = Scan {
+                definitions: table.definitions(0..table.columns.len()),
                 table: table.id,
                 replicated: false,
                 bucket_key: None,

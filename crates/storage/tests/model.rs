@@ -43,6 +43,7 @@ fn encode(values: &[i64]) -> bytes::Bytes {
 fn values(store: &Arc<Store>, bucket: usize, head: Head) -> Option<Vec<i64>> {
     let contents = store.read(TABLE, &[(bucket as u32, head)]).ok()?;
     let scan = Scan {
+        definitions: [(0, Column::new("", ColumnType::BigInt).not_null())].into(),
         table: TABLE,
         replicated: false,
         bucket_key: None,
@@ -438,6 +439,7 @@ fn a_read_replica_copy_goes_only_when_idle_and_decided() {
     store.reclaim().unwrap();
     assert_eq!(world.files().len(), 0);
     let scan = Scan {
+        definitions: [(0, Column::new("", ColumnType::BigInt).not_null())].into(),
         table: TABLE,
         replicated: false,
         bucket_key: None,

@@ -119,7 +119,16 @@ fn table(columns: Vec<Column>, sort_by: Vec<usize>) -> Table {
 }
 
 fn scan_of(table: &Table, columns: Vec<usize>, ranges: Vec<ColumnRange>) -> Scan {
-    Scan { table: table.id, replicated: false, bucket_key: None, columns, buckets: BucketSet::All, ranges }
+    let definitions = table.definitions(0..table.columns.len());
+    Scan {
+        table: table.id,
+        definitions,
+        replicated: false,
+        bucket_key: None,
+        columns,
+        buckets: BucketSet::All,
+        ranges,
+    }
 }
 
 /// As one segment of an empty bucket.

@@ -3,6 +3,7 @@
 //! A graph never says how many instances run, or where. Its one promise is that running a fragment's plan over any
 //! assignments that cover its partitions exactly once, in any number of runs, gives the right output.
 
+use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -10,7 +11,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Error, FragmentId, GroupId, Result, TableId};
+use crate::{Bucket, Column, Error, FragmentId, GroupId, Result, TableId};
 
 /// Rows are hashed to this many partitions however wide the exchange is, so that its width can be chosen
 /// after its bytes are known. It divides evenly by most widths up to 600.
@@ -104,6 +105,9 @@ pub struct Scan {
     pub buckets: BucketSet,
     /// Rows outside any of these are skipped, NULLs too.
     pub ranges: Vec<ColumnRange>,
+    /// Of each column that it reads or has a range on, by position. An older segment may lack the column, or have it
+    /// narrower: see [`Column::conform`].
+    pub definitions: BTreeMap<usize, Column>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! What a table is, and the few numbers that the catalog keeps about its contents.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -68,6 +69,13 @@ impl Table {
     /// The position of the visible column that has this name.
     pub fn position(&self, name: &str) -> Option<usize> {
         self.visible_columns().find(|(_, column)| column.name == name).map(|(position, _)| position)
+    }
+
+    /// For [`Scan::definitions`](crate::Scan::definitions): without names and defaults, which do not affect a read.
+    pub fn definitions(&self, positions: impl IntoIterator<Item = usize>) -> BTreeMap<usize, Column> {
+        let stored =
+            |at: usize| (at, Column { name: String::new(), default: None, ..self.columns[at].clone() });
+        positions.into_iter().map(stored).collect()
     }
 
     /// Whether it can [`conform`](Table::conform) the rows of `earlier`, another definition of the same table.

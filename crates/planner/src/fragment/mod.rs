@@ -149,7 +149,7 @@ pub fn scan_input(scan: &Scan, partitioning: &Partitioning) -> Input {
         Partitioning::Buckets { buckets, .. } if !replicated => intersect(&scan.buckets, buckets),
         _ => BucketSet::All,
     };
-    let columns = scan.columns.iter().map(|(_, position)| *position).collect();
+    let columns: Vec<usize> = scan.columns.iter().map(|(_, position)| *position).collect();
     let (table, ranges) = (&scan.state.table, scan.ranges.clone());
     let bucket_key = match &table.layout {
         Layout::Bucketed { key, buckets }
@@ -160,7 +160,17 @@ pub fn scan_input(scan: &Scan, partitioning: &Partitioning) -> Input {
         }
         _ => None,
     };
-    Input::Scan(berth_types::Scan { table: table.id, replicated, columns, bucket_key, buckets, ranges })
+    let definitions =
+        table.definitions(columns.iter().copied().chain(ranges.iter().map(|range| range.column)));
+    Input::Scan(berth_types::Scan {
+        table: table.id,
+        replicated,
+        columns,
+        bucket_key,
+        buckets,
+        ranges,
+        definitions,
+    })
 }
 
 /// The scans and exchanges of the fragment at `root`, from left to right.

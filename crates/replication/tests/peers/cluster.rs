@@ -241,6 +241,7 @@ impl Cluster {
             return false;
         };
         let scan = Scan {
+            definitions: [(0, Column::new("", ColumnType::BigInt).not_null())].into(),
             table: TableId(0),
             replicated: false,
             bucket_key: None,

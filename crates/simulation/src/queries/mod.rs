@@ -177,6 +177,7 @@ impl Builder<'_> {
 fn scan(table: u32, buckets: &BucketSet) -> Input {
     let (table, buckets) = (TableId(table), buckets.clone());
     Input::Scan(Scan {
+        definitions: Default::default(),
         table,
         replicated: false,
         bucket_key: None,
