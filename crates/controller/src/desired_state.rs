@@ -30,6 +30,7 @@ impl DesiredStates {
                 bucket,
                 head: state.buckets[bucket as usize].head,
                 watermark: watermark_heads[bucket as usize],
+                seals: Default::default(),
             };
             let replicas = index.buckets.get(&worker).into_iter().flatten().map(replica).collect();
             DesiredTable { table: Table::clone(&state.table), replicas }

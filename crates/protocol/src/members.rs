@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use berth_types::{Bucket, ClusterId, Head, ReplicaKey, Result, Table, Version, WorkerId, WriterId};
+use berth_types::{Bucket, ClusterId, Head, ReplicaKey, Result, Seals, Table, Version, WorkerId, WriterId};
 use serde::{Deserialize, Serialize};
 
 use crate::call;
@@ -64,6 +64,7 @@ pub struct DesiredReplica {
     pub head: Head,
     /// The head at the watermark. Commits up to it may be compacted; each later one must stay readable.
     pub watermark: Head,
+    pub seals: Seals,
 }
 
 /// Which commits can still win a compare-and-swap after the desired state's version. The others are committed or

@@ -36,7 +36,7 @@ impl Current {
         self.desired_state.tables.iter().flat_map(|desired| {
             desired.replicas.iter().map(|replica| {
                 let key = ReplicaKey { table: desired.table.id, bucket: replica.bucket };
-                (key, Vote { head: replica.head, watermark: replica.watermark })
+                (key, Vote { head: replica.head, watermark: replica.watermark, seals: replica.seals })
             })
         })
     }
@@ -55,7 +55,7 @@ impl Intent for Current {
     fn vote(&self, key: ReplicaKey) -> Option<Vote> {
         let replicas = &self.table(key.table)?.replicas;
         let replica = replicas[replicas.binary_search_by_key(&key.bucket, |replica| replica.bucket).ok()?];
-        Some(Vote { head: replica.head, watermark: replica.watermark })
+        Some(Vote { head: replica.head, watermark: replica.watermark, seals: replica.seals })
     }
 
     fn may_still_win(&self, commit: CommitId) -> bool {

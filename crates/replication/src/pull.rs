@@ -9,7 +9,7 @@ use std::time::Duration;
 use berth_protocol::data::{Describe, FetchSegments};
 use berth_protocol::members::Locate;
 use berth_rpc::{Call, Router};
-use berth_storage::{Arrival, Intent};
+use berth_storage::{Arrival, Intent, Shortfall};
 use berth_types::{ClusterId, Code, CommitId, Depth, Head, Link, ReplicaKey, Result, SegmentId};
 use bytes::Bytes;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -251,7 +251,8 @@ impl Pull {
     ) -> Result<()> {
         let (mut links, mut missing) = (Vec::new(), Vec::<(ReplicaKey, CommitId, SegmentId)>::new());
         for (key, chain) in offers {
-            let (new_links, new_segments) = self.replicas.store.shortfall(key, chain, depth);
+            let Shortfall { links: new_links, segments: new_segments, .. } =
+                self.replicas.store.shortfall(key, chain, depth);
             links.extend(new_links.into_iter().map(|link| (key, link)));
             missing.extend(new_segments.into_iter().map(|(commit, id)| (key, commit, id)));
         }

@@ -99,7 +99,8 @@ fn load(store: &Store, table: &Table, buckets: u32, rows_each: usize, flushes: u
     let links: Vec<_> = (0..buckets).map(|bucket| (key(bucket), Head::EMPTY, flushes)).collect();
     assert_eq!(store.link(commit, Vec::new(), &links).unwrap(), []);
     let head = Head::EMPTY.then(commit);
-    let votes: Vec<_> = (0..buckets).map(|bucket| (key(bucket), Vote { head, watermark: head })).collect();
+    let votes: Vec<_> =
+        (0..buckets).map(|bucket| (key(bucket), Vote { head, watermark: head, ..Vote::default() })).collect();
     time("compact", buckets, 1, |_| usize::from(store.compact(&votes).unwrap()));
     store.reclaim().unwrap();
     head
@@ -138,7 +139,9 @@ fn main() {
     scan("cold: 30 days, 4 columns", 1, &[DAY, 3, 5, 6], 30, &[]);
     let votes: Vec<_> = heads
         .iter()
-        .map(|&(bucket, head)| (ReplicaKey { table: table.id, bucket }, Vote { head, watermark: head }))
+        .map(|&(bucket, head)| {
+            (ReplicaKey { table: table.id, bucket }, Vote { head, watermark: head, ..Vote::default() })
+        })
         .collect();
     time("warm the other 5 columns", buckets, 1, |_| {
         store.warm(&votes);

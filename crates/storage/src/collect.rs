@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use berth_types::{CommitId, Head, Link, ReplicaKey, TableId};
-use rustc_hash::FxHashSet;
+use berth_types::{CommitId, Head, Link, ReplicaKey, Seals, TableId};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
 use crate::replica::Replica;
@@ -27,11 +27,12 @@ pub trait Intent {
 }
 
 /// What a worker must keep of a bucket whose commits it votes on.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Default)]
 pub struct Vote {
     pub head: Head,
     /// No earlier head is read again.
     pub watermark: Head,
+    pub seals: Seals,
 }
 
 impl Store {
@@ -49,6 +50,16 @@ impl Store {
         }
         self.forget_shapes(|table| intent.is_dropped(table));
         self.cache.forget_dropped();
+        self.doom_files(intent);
+    }
+
+    /// A file that nothing lists may be the last copy of what an unreadable link lists.
+    fn doom_files(&self, intent: &impl Intent) {
+        let is_all_read = self.set_aside_bytes() == 0;
+        let is_whole = |key| intent.vote(key).is_none_or(|vote| self.lacking([(key, vote.head)]).is_empty());
+        let mut unclaimed = self.log.files.unclaimed();
+        unclaimed.retain(|&(key, _)| intent.is_dropped(key.table) || is_all_read && is_whole(key));
+        self.log.files.doom(unclaimed.into_iter());
     }
 }
 
@@ -66,14 +77,19 @@ impl Replica {
             }
             Some(vote) => {
                 self.idle_since = None;
+                self.drop_superseded();
                 self.drop_lost_links(vote.head, intent);
+                self.drop_lost_candidates(&vote.seals);
             }
             None if self.is_abandoned(key, intent, now) => return false,
             None if self.pulled_at.is_some_and(|at| now < at + PULL_GRACE) => return true,
-            None => self.drop_old_links(),
+            None => {
+                self.candidates.clear();
+                self.drop_old_links();
+            }
         }
         self.drop_loose_segments(intent);
-        !self.entries.is_empty() || !self.segments.is_empty()
+        self.links().next().is_some() || !self.segments.is_empty()
     }
 
     fn is_abandoned(&mut self, key: ReplicaKey, intent: &impl Intent, now: Instant) -> bool {
@@ -90,16 +106,14 @@ impl Replica {
         if self.chain(head).count() == self.entries.len() {
             return;
         }
-        let chain: FxHashSet<Head> = self.chain(head).map(|entry| entry.link.head).collect();
+        let chain: FxHashMap<u64, Head> =
+            self.chain(head).map(|entry| (entry.link.height, entry.link.head)).collect();
+        let top = self.entry(head).map_or(0, |entry| entry.link.height);
         // Those that a shortcut passes over may still be read. They go when the watermark reaches them.
-        let lowest = self.chain(head).last().map_or(0, |entry| entry.link.height);
+        let may_have_won =
+            |link: &Link| chain.get(&link.height).map_or(link.height < top, |won| *won == link.head);
         // A compacted link is committed, so one that is not on the chain is from after the intent.
-        let keep = |link: &Link| {
-            chain.contains(&link.head)
-                || link.height < lowest
-                || link.compacted
-                || intent.may_still_win(link.commit)
-        };
+        let keep = |link: &Link| may_have_won(link) || link.compacted || intent.may_still_win(link.commit);
         let before = self.entries.len();
         self.entries.retain(|entry| keep(&entry.link));
         if self.entries.len() < before {
@@ -107,26 +121,35 @@ impl Replica {
         }
     }
 
-    /// Those below a shortcut that has enough above it.
+    fn drop_lost_candidates(&mut self, seals: &Seals) {
+        if self.candidates.is_empty() {
+            return;
+        }
+        let installed = self.generation();
+        self.candidates.retain(|(link, _)| {
+            let is_published = link.manifest.as_ref().is_some_and(|manifest| manifest.id == seals.manifest);
+            link.generation() > installed && (link.generation() > seals.generation || is_published)
+        });
+    }
+
     fn drop_old_links(&mut self) {
-        let mut older = self.entries.iter().rev().skip(READ_REPLICA_LINKS);
-        if let Some(shortcut) =
-            older.find(|entry| entry.link.parent == Head::EMPTY && entry.contents.is_some())
-        {
-            let height = shortcut.link.height;
-            self.entries.retain(|entry| entry.link.height >= height);
+        let readable = self.entries.iter().enumerate().filter(|(_, entry)| entry.contents.is_some());
+        if let Some((oldest, _)) = readable.rev().nth(READ_REPLICA_LINKS) {
+            self.keep_from(oldest);
         }
     }
 
     fn drop_loose_segments(&mut self, intent: &impl Intent) {
-        if let [entry] = &self.entries[..]
-            && entry.contents.is_some()
-            && entry.link.segments.len() == self.segments.len()
+        // As it is nearly always: one chain, which lists each segment once.
+        let is_one_chain = self.entries.windows(2).all(|pair| pair[1].link.parent == pair[0].link.head);
+        if is_one_chain
+            && self.entries.last().is_some_and(|entry| entry.contents.is_some())
+            && self.entries.iter().map(|entry| entry.link.segments.len()).sum::<usize>()
+                == self.segments.len()
         {
             return;
         }
-        let listed: FxHashSet<_> =
-            self.entries.iter().flat_map(|entry| &entry.link.segments).copied().collect();
+        let listed: FxHashSet<_> = self.links().flat_map(|link| &link.segments).copied().collect();
         self.segments.retain(|id, segment| listed.contains(id) || intent.may_still_win(segment.label.commit));
     }
 }

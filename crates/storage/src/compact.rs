@@ -1,4 +1,4 @@
-//! Replaces a chain of links by one link from the empty head, and merges its small segments.
+//! Keeps a replica's tail short: replaces its links by one, and merges its small segments.
 //!
 //! The head gets such a link, its *shortcut*, at once, since that is what dashboards read. The links below stay
 //! for the queries that read older versions. They go when the watermark gets its own, which is marked as compacted.
@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::compute::concat_batches;
-use berth_types::{Error, Head, Link, ReplicaKey, Result, SegmentId};
+use berth_types::{Error, Link, ReplicaKey, Result, SegmentId};
 
 use crate::merging::Lots;
 use crate::stored::Segment;
@@ -61,17 +61,23 @@ impl Store {
         let replica = replicas.get(&key)?;
         let head = if reach == Reach::Watermark { vote.watermark } else { vote.head };
         let entry = replica.entry(head).filter(|entry| entry.contents.is_some())?;
+        let (floor, tail) = replica.tail(head, &vote.seals);
         let is_due = match reach {
-            Reach::Watermark => replica.entries[0].link.height < entry.link.height,
-            Reach::Head => entry.link.parent != Head::EMPTY,
+            Reach::Watermark => !entry.link.compacted && replica.entries[0].link.height < entry.link.height,
+            Reach::Head => tail.len() > 1,
         };
+        if tail.is_empty() {
+            // The seal rewrites whatever lies below its base.
+            let link = is_due.then(|| Link { compacted: true, ..entry.link.clone() })?;
+            return Some(Fold { key, link, merged: Vec::new(), sources: Vec::new() });
+        }
         // A load takes several merges. The later ones wait for the watermark, which frees the sources of each.
         let is_at_rest = reach == Reach::Watermark && vote.watermark == vote.head;
         if !(is_due || is_at_rest && entry.link.segments.len() > 1) {
             return None;
         }
         let mut lots = Lots::default();
-        for below in replica.chain(head).collect::<Vec<_>>().into_iter().rev() {
+        for below in tail {
             lots.add(below.link.segments.iter().map(|id| replica.segments[id].clone()));
             // Merging at a watermark that the head has left would be for nobody.
             if head == vote.head {
@@ -86,15 +92,7 @@ impl Store {
         drop(replicas);
         self.merge_lots(
             key,
-            Link {
-                head,
-                parent: Head::EMPTY,
-                height,
-                commit,
-                compacted,
-                segments: Vec::new(),
-                manifest: None,
-            },
+            Link { head, parent: floor, height, commit, compacted, segments: Vec::new(), manifest: None },
             &lots,
         )
     }
@@ -136,7 +134,6 @@ impl Store {
 
     fn install(&self, folds: Vec<Fold>) -> Result<()> {
         for Fold { link, merged, .. } in &folds {
-            assert!(link.parent == Head::EMPTY, "a fold spans the whole chain");
             assert!(merged.iter().all(|new| link.segments.contains(&new.id)), "a fold lists what it merged");
         }
         let segments = folds.iter().flat_map(|fold| fold.merged.clone()).collect();

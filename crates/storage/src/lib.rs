@@ -24,6 +24,7 @@ mod replay;
 mod replica;
 mod salvage;
 mod scan;
+mod sealed;
 mod search;
 pub mod segment;
 mod select;
@@ -33,8 +34,9 @@ mod zone;
 
 pub use collect::{Intent, Vote};
 pub use contents::{Contents, Part};
+pub use log::files::Temporary;
 pub use log::frame::FORMAT_VERSION;
 pub use part::{Overlap, PartName};
 pub use reclaim::ScrubCursor;
 pub use scan::Scanner;
-pub use store::{Arrival, Store, Usage};
+pub use store::{Arrival, Shortfall, Store, Usage};

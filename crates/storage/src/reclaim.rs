@@ -1,17 +1,18 @@
 //! Upkeep of the packs: rewriting those that are mostly garbage, and finding rot.
 //!
-//! This is the only place that deletes a pack. It does so once all that the index needs of the pack has been
+//! This is the only place that deletes a pack or a sealed file. It deletes a pack once all that the index needs of it has been
 //! checked, copied and synced, and never while the pack is set aside or holds a damaged segment.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use berth_types::{Link, ReplicaKey, Result};
+use berth_types::{Code, Link, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
-use crate::log::Pack;
 use crate::log::frame::Listing;
+use crate::log::{Pack, Place};
+use crate::replica::Replica;
 use crate::store::disk_error;
 use crate::stored::Segment;
 
@@ -21,13 +22,30 @@ const FRAME_BYTES: u64 = 4 << 20;
 /// Upper bounds on what a listing spends on a segment or a link, so that a rewritten pack counts as live.
 const RECORD_BYTES: u64 = 64;
 
-/// How far a scrub has come: the pack, and the offset in it.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct ScrubCursor(u64, u64);
+/// How far a scrub has come: through the packs, and then through the files.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+pub struct ScrubCursor {
+    next: Position,
+    /// What it has read beyond its allowance, since it checks only whole segments.
+    owed_bytes: u64,
+}
 
-fn cursor(segment: &Segment) -> ScrubCursor {
-    let place = segment.place.lock();
-    ScrubCursor(place.pack.number, place.offset)
+/// A pack and an offset in it, or [`NO_PACK`] and a file's id.
+type Position = (u64, u128);
+const NO_PACK: u64 = u64::MAX;
+
+fn cursor(segment: &Segment) -> Position {
+    match &*segment.place.lock() {
+        Place::Pack { pack, offset } => (pack.number, (*offset).into()),
+        Place::File(_) => (NO_PACK, segment.label.id.0),
+    }
+}
+
+/// An upper bound on what a listing spends on it.
+fn record_bytes(link: &Link) -> u64 {
+    let files = link.manifest.iter().flat_map(|manifest| &manifest.files);
+    let described = files.map(|file| RECORD_BYTES + (file.outline.len() + file.deleted.len()) as u64);
+    RECORD_BYTES + 10 * link.segments.len() as u64 + described.sum::<u64>()
 }
 
 impl Store {
@@ -47,11 +65,20 @@ impl Store {
         });
         // First those that hold up every sync. Then those that need the least room, in case the disk is full.
         packs.sort_by_key(|pack| (!pack.awaits_draining(), live(pack)));
-        let mut outcome = Ok(());
+        let mut outcome = self.delete_doomed_files();
         for pack in packs {
             outcome = outcome.and(self.evacuate(&pack));
         }
         outcome
+    }
+
+    fn delete_doomed_files(&self) -> Result<()> {
+        let doomed = self.log.files.doomed();
+        if !doomed.is_empty() {
+            // The links that took their place.
+            self.sync()?;
+        }
+        doomed.into_iter().try_for_each(|name| self.log.files.delete(name)).map_err(disk_error)
     }
 
     fn live_bytes(&self) -> FxHashMap<u64, u64> {
@@ -61,7 +88,10 @@ impl Store {
                 *live.entry(cursor(segment).0).or_default() += RECORD_BYTES + u64::from(segment.label.length);
             }
             for entry in &replica.entries {
-                *live.entry(entry.pack).or_default() += RECORD_BYTES + 10 * entry.link.segments.len() as u64;
+                *live.entry(entry.pack).or_default() += record_bytes(&entry.link);
+            }
+            for (link, pack) in &replica.candidates {
+                *live.entry(*pack).or_default() += record_bytes(link);
             }
         }
         live
@@ -135,45 +165,63 @@ impl Store {
             ..Listing::default()
         };
         let mut tail = self.log.tail();
-        let mut place = self.log.append(&mut tail, &mut listing, &payload).map_err(disk_error)?;
-        for segment in segments {
-            *segment.place.lock() = place.clone();
-            place.offset += u64::from(segment.label.length);
+        let (pack, offset) = self.log.append(&mut tail, &mut listing, &payload).map_err(disk_error)?;
+        for (segment, place) in segments.into_iter().zip(Place::each(&pack, offset, &listing.segments)) {
+            *segment.place.lock() = place;
         }
         Ok(())
     }
 
     fn move_links(&self, pack: u64) -> Result<()> {
         let mut tail = self.log.tail();
-        let mut links: Vec<(ReplicaKey, Link)> = Vec::new();
+        let mut listing = Listing::default();
         for (&key, replica) in self.replicas.read().iter() {
             let entries = replica.entries.iter().filter(|entry| entry.pack == pack);
-            links.extend(entries.map(|entry| (key, entry.link.clone())));
+            listing.links.extend(entries.map(|entry| (key, entry.link.clone())));
+            let candidates = replica.candidates.iter().filter(|(_, own)| *own == pack);
+            listing.candidates.extend(candidates.map(|(link, _)| (key, link.clone())));
         }
-        if links.is_empty() {
+        if listing.links.is_empty() && listing.candidates.is_empty() {
             return Ok(());
         }
-        let mut listing = Listing { links, ..Listing::default() };
-        let place = self.log.append(&mut tail, &mut listing, &[]).map_err(disk_error)?;
+        let (new, _) = self.log.append(&mut tail, &mut listing, &[]).map_err(disk_error)?;
         let mut replicas = self.replicas.write();
-        for (key, _) in &listing.links {
-            let entries = replicas.get_mut(key).into_iter().flat_map(|replica| &mut replica.entries);
-            entries.filter(|entry| entry.pack == pack).for_each(|entry| entry.pack = place.pack.number);
+        for (key, _) in listing.links.iter().chain(&listing.candidates) {
+            let Some(Replica { entries, candidates, .. }) = replicas.get_mut(key) else { continue };
+            let packs = entries
+                .iter_mut()
+                .map(|entry| &mut entry.pack)
+                .chain(candidates.iter_mut().map(|(_, own)| own));
+            packs.filter(|own| **own == pack).for_each(|own| *own = new.number);
         }
         Ok(())
     }
 
     /// Checks about `bytes` of segments from `from` on, and returns where to go on: None after the last.
-    pub fn scrub(&self, from: ScrubCursor, mut bytes: u64) -> Option<ScrubCursor> {
-        for pack in self.log.packs().iter().filter(|pack| pack.number >= from.0) {
-            for segment in self.segments_in(pack.number).iter().filter(|segment| cursor(segment) >= from) {
-                if bytes == 0 {
-                    return Some(cursor(segment));
+    pub fn scrub(&self, from: ScrubCursor, bytes: u64) -> Option<ScrubCursor> {
+        let mut spent = from.owed_bytes;
+        let packs = self.log.packs().into_iter().map(|pack| pack.number).chain([NO_PACK]);
+        for pack in packs.filter(|pack| *pack >= from.next.0) {
+            for segment in self.segments_in(pack).iter().filter(|segment| cursor(segment) >= from.next) {
+                if spent >= bytes {
+                    return Some(ScrubCursor { next: cursor(segment), owed_bytes: spent - bytes });
                 }
-                bytes = bytes.saturating_sub(u64::from(segment.label.length));
-                self.sound_bytes(segment);
+                spent += u64::from(segment.label.length);
+                self.check(segment);
             }
         }
         None
+    }
+
+    fn check(&self, segment: &Segment) {
+        let place = segment.place.lock().clone();
+        match place {
+            Place::Pack { .. } => drop(self.sound_bytes(segment)),
+            Place::File(own) if own.hashes_to(segment.label.id) => {}
+            Place::File(_) => {
+                let cause = format!("a file of {} does not match its name", segment.label.key);
+                self.quarantine(segment, &Code::Unavailable.error(cause))
+            }
+        }
     }
 }

@@ -4,11 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use berth_types::{Code, Error, ReplicaKey, Result};
+use berth_types::{Code, Error, Link, ReplicaKey, Result};
 
 use crate::Store;
 use crate::log::frame::{self, FORMAT_VERSION, Foreign};
 use crate::log::{Log, Pack, Place};
+use crate::replica::Replica;
+use crate::sealed::own_files;
 use crate::segment::Summary;
 use crate::store::disk_error;
 
@@ -23,6 +25,7 @@ impl Store {
         if let Some((pack, sign)) = store.replay(|_| true) {
             return Err(refusal(&store.log.path(&pack), sign));
         }
+        store.log.files.delete_temporaries().map_err(disk_error)?;
         for pack in store.log.packs().iter().filter(|pack| pack.is_set_aside()) {
             tracing::warn!(
                 pack = %store.log.path(pack).display(),
@@ -43,18 +46,21 @@ impl Store {
             pack.set_aside.store(reading.has_gaps, SeqCst);
             let synced_bytes = reading.frames.last().map_or(0, |frame| frame.listing.synced_bytes);
             for frame in reading.frames {
-                let mut place = Place { pack: pack.clone(), offset: frame.payload_offset };
-                for label in frame.listing.segments {
-                    if is_wanted(&label.key) {
-                        match read_summary(&place, label.length as usize, place.offset >= synced_bytes) {
-                            Some(parsed) => {
-                                let segment = self.segment(label, &place, parsed);
-                                replicas.entry(label.key).or_default().add_segment(segment);
-                            }
-                            None => pack.set_aside.store(true, SeqCst),
+                let labels = &frame.listing.segments;
+                let placed = labels.iter().zip(Place::each(&pack, frame.payload_offset, labels));
+                for (&label, place) in placed.filter(|(label, _)| is_wanted(&label.key)) {
+                    match read_summary(&place, label.length as usize, frame.payload_offset >= synced_bytes) {
+                        Some(parsed) => {
+                            let segment = self.segment(label, &place, parsed);
+                            replicas.entry(label.key).or_default().add_segment(segment);
                         }
+                        None => pack.set_aside.store(true, SeqCst),
                     }
-                    place.offset += u64::from(label.length);
+                }
+                for (key, link) in frame.listing.candidates.into_iter().filter(|(key, _)| is_wanted(key)) {
+                    let replica = replicas.entry(key).or_default();
+                    self.find_own_files(key, &link, replica);
+                    replica.add_candidate(link, pack.number);
                 }
                 let wanted = frame.listing.links.into_iter().filter(|(key, _)| is_wanted(key));
                 links.extend(wanted.map(|(key, link)| (key, link, pack.number)));
@@ -63,14 +69,29 @@ impl Store {
         // Rewriting a pack moves old links behind new ones.
         links.sort_by_key(|(_, link, _)| link.height);
         for (key, link, pack) in links {
-            replicas.entry(key).or_default().add_link(link, pack);
+            let replica = replicas.entry(key).or_default();
+            self.find_own_files(key, &link, replica);
+            replica.add_link(link, pack);
         }
+        replicas.values_mut().for_each(Replica::drop_superseded);
         foreign
+    }
+
+    /// A file that has its name is taken to be sound, until a read or a scrub finds otherwise.
+    fn find_own_files(&self, key: ReplicaKey, link: &Link, replica: &mut Replica) {
+        for file in own_files(link) {
+            if !replica.segments.contains_key(&file.id)
+                && let Some(own) = self.log.files.claim((key, file.id), file.length)
+                && let Ok(segment) = self.own_segment(key, link.commit, file, own)
+            {
+                replica.add_segment(segment);
+            }
+        }
     }
 }
 
 /// A segment that may be torn is checked in full now, or a link to it would be acknowledged as synced.
-fn read_summary(place: &Place, length: usize, may_be_torn: bool) -> Option<(Summary, usize)> {
+pub(crate) fn read_summary(place: &Place, length: usize, may_be_torn: bool) -> Option<(Summary, usize)> {
     let read = |length| place.read(0, length).ok();
     if may_be_torn {
         return Summary::verify(&read(length)?);

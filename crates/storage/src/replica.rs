@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
-use berth_types::{Head, Link, SegmentId};
+use berth_types::{Head, Link, Seals, SegmentId};
+use rustc_hash::FxHashSet;
 
 use crate::Contents;
 use crate::stored::Segment;
@@ -23,6 +24,8 @@ pub(crate) struct Replica {
     /// By height, one for each head.
     pub entries: Vec<Entry>,
     pub segments: BTreeMap<SegmentId, Arc<Segment>>,
+    /// Seals that may be published, each with the pack that records it.
+    pub candidates: Vec<(Link, u64)>,
     /// Read or written since the collector last looked.
     pub used: AtomicBool,
     pub idle_since: Option<Instant>,
@@ -60,6 +63,41 @@ impl Replica {
         })
     }
 
+    /// The links from `head` down that one shortcut may replace, oldest first, and the *floor* that they stand on:
+    /// a seal's base, or the empty head. There are none if `head` is a base itself.
+    pub fn tail(&self, head: Head, seals: &Seals) -> (Head, Vec<&Entry>) {
+        let is_base = |link: &Link| {
+            link.manifest.is_some() || link.head == seals.base || Some(link.head) == seals.next_base
+        };
+        let mut tail: Vec<_> = self.chain(head).take_while(|entry| !is_base(&entry.link)).collect();
+        tail.reverse();
+        (tail.first().map_or(head, |entry| entry.link.parent), tail)
+    }
+
+    /// Of the newest seal that is installed.
+    pub fn generation(&self) -> u32 {
+        self.entries.iter().map(|entry| entry.link.generation()).max().unwrap_or(0)
+    }
+
+    /// Installed or not.
+    pub fn whole_seals(&self) -> impl Iterator<Item = &Link> {
+        self.links().filter(|link| link.manifest.is_some() && self.lists_only_sound(link))
+    }
+
+    /// Candidates too.
+    pub fn links(&self) -> impl Iterator<Item = &Link> {
+        self.entries.iter().map(|entry| &entry.link).chain(self.candidates.iter().map(|(link, _)| link))
+    }
+
+    pub fn has_candidate(&self, link: &Link) -> bool {
+        self.candidates.iter().any(|(own, _)| own.manifest == link.manifest)
+    }
+
+    pub fn add_candidate(&mut self, link: Link, pack: u64) {
+        self.candidates.retain(|(own, _)| own.manifest != link.manifest);
+        self.candidates.push((link, pack));
+    }
+
     pub fn segment(&self, id: SegmentId) -> Option<&Arc<Segment>> {
         self.segments.get(&id).filter(|segment| segment.is_sound())
     }
@@ -70,33 +108,64 @@ impl Replica {
         replaced || self.entries.iter().any(|entry| entry.contents.is_none())
     }
 
+    /// Of two links to one head it keeps the better.
     pub fn add_link(&mut self, link: Link, pack: u64) {
-        let entry = Entry { contents: self.contents_of(&link), link, pack };
-        let complete = entry.contents.is_some();
+        let mut entry = Entry { contents: self.contents_of(&link), link, pack };
         let position = match self.entries.iter().rposition(|old| old.link.head == entry.link.head) {
             None => self.entries.partition_point(|old| old.link.height <= entry.link.height),
             Some(position) => {
                 let old = &self.entries[position];
-                let is_shortcut = entry.link.parent == Head::EMPTY && old.link.parent != Head::EMPTY;
-                if old.contents.is_some() && !(complete && (entry.link.compacted || is_shortcut)) {
+                let is_better = match (&entry.contents, &old.contents) {
+                    (Some(_), Some(_)) => self.improves(&entry.link, &old.link),
+                    (None, None) => entry.link.generation() >= old.link.generation(),
+                    (new, _) => new.is_some(),
+                };
+                entry.link.compacted |= old.link.compacted;
+                if !is_better {
+                    self.entries[position].link.compacted = entry.link.compacted;
                     return;
                 }
                 self.entries.remove(position);
                 position
             }
         };
-        let is_compacted = entry.link.compacted;
         self.entries.insert(position, entry);
-        if is_compacted { self.prove() } else { self.prove_from(position + 1) }
+        self.prove_from(position + 1)
     }
 
-    /// Works out afresh which heads are readable, and drops the links that compaction has replaced.
-    pub fn prove(&mut self) {
-        let base =
-            self.entries.iter().rfind(|entry| entry.link.compacted && self.lists_only_sound(&entry.link));
-        if let Some((head, height)) = base.map(|entry| (entry.link.head, entry.link.height)) {
-            self.entries.retain(|entry| entry.link.height > height || entry.link.head == head);
+    /// A later seal is better, and otherwise a link that is compacted or passes over more commits.
+    fn improves(&self, new: &Link, old: &Link) -> bool {
+        let start = |link: &Link| self.entry(link.parent).map_or(0, |parent| parent.link.height);
+        new.generation() > old.generation()
+            || new.generation() == old.generation() && (new.compacted || start(new) < start(old))
+    }
+
+    /// Drops the links that only heads below the watermark need.
+    pub fn drop_superseded(&mut self) {
+        if let Some(watermark) =
+            self.entries.iter().rposition(|entry| entry.link.compacted && entry.contents.is_some())
+        {
+            self.keep_from(watermark);
         }
+    }
+
+    /// Keeps the entries from this position on, and those that they stand on.
+    pub fn keep_from(&mut self, position: usize) {
+        let height = self.entries[position].link.height;
+        if self.entries[0].link.height == height {
+            return;
+        }
+        let mut needed = FxHashSet::default();
+        for Entry { link, .. } in self.entries.iter().rev() {
+            if link.height >= height || needed.contains(&link.head) {
+                needed.insert(link.parent);
+            }
+        }
+        self.entries.retain(|entry| entry.link.height >= height || needed.contains(&entry.link.head));
+    }
+
+    /// Works out afresh which heads are readable.
+    pub fn prove(&mut self) {
         self.prove_from(0);
     }
 

@@ -14,7 +14,7 @@ use rustc_hash::FxHashSet;
 
 use crate::log::{Log, Pack};
 use crate::store::disk_error;
-use crate::{Arrival, Store, Vote};
+use crate::{Arrival, Shortfall, Store, Vote};
 
 /// A commit that was acknowledged before a pack was set aside may win after. Votes from this much later tell of it.
 const RELEASE_AFTER: Duration = Duration::from_secs(20);
@@ -63,8 +63,11 @@ impl Store {
 
     fn copy_from(&self, disk: &Store, key: ReplicaKey, head: Head) -> Result<()> {
         let Some(chain) = disk.chain(key, head, Depth::Watermark) else { return Ok(()) };
-        let (links, missing) = self.shortfall(key, chain, Depth::Watermark);
-        for (commit, id) in missing {
+        let Shortfall { links, segments, files } = self.shortfall(key, chain, Depth::Watermark);
+        for (commit, file) in files {
+            self.recover_file(key, commit, &file);
+        }
+        for (commit, id) in segments {
             let segment = disk.replicas.read()[&key].segments.get(&id).cloned();
             // A link that lists a segment which is still damaged proves nothing, and the others may be enough.
             if let Some(bytes) = segment.and_then(|segment| segment.checked_bytes().ok()) {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use berth_types::{Bucket, Code, CommitId, Depth, Error, Head, Link, ReplicaKey, Result, SegmentId, TableId};
+use berth_types::{
+    Bucket, Code, CommitId, Depth, Error, Head, Link, ReplicaKey, Result, SealedFile, SegmentId, TableId,
+};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -17,6 +19,7 @@ use crate::log::frame::{Label, Listing};
 use crate::log::{Log, Place, Tail};
 use crate::prefetch::prefetch;
 use crate::replica::{Entry, Replica};
+use crate::sealed::own_files;
 use crate::segment::{Shape, Summary};
 use crate::stored::Segment;
 use crate::stored::cache::Cache;
@@ -35,6 +38,7 @@ pub struct Store {
     pub(crate) replicas: RwLock<FxHashMap<ReplicaKey, Replica>>,
     pub(crate) cache: Arc<Cache>,
     pub(crate) merges: AtomicU64,
+    pub(crate) seals_installed: AtomicU64,
     /// When a pack was last set aside, or else when the store was opened.
     pub(crate) set_aside_at: Mutex<Instant>,
     /// What [`Store::probe`] writes to.
@@ -53,19 +57,47 @@ pub struct Arrival {
     pub bytes: Bytes,
 }
 
+/// What a replica lacks of a peer's links. Each segment and file is named with the commit of its link.
+#[derive(Debug, Default)]
+pub struct Shortfall {
+    /// Oldest first.
+    pub links: Vec<Link>,
+    pub segments: Vec<(CommitId, SegmentId)>,
+    /// Files of their own, which are fetched by range.
+    pub files: Vec<(CommitId, SealedFile)>,
+}
+
+impl Shortfall {
+    pub(crate) fn of(replica: &Replica, links: Vec<Link>) -> Shortfall {
+        let (mut seen, mut segments, mut files) = (FxHashSet::default(), Vec::new(), Vec::new());
+        let mut is_missing = |id| replica.segment(id).is_none() && seen.insert(id);
+        for link in &links {
+            files.extend(
+                own_files(link).filter(|file| is_missing(file.id)).map(|file| (link.commit, file.clone())),
+            );
+            segments.extend(link.segments.iter().filter(|id| is_missing(**id)).map(|&id| (link.commit, id)));
+        }
+        Shortfall { links, segments, files }
+    }
+}
+
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Usage {
     pub replicas: u64,
     pub links: u64,
     pub segments: u64,
+    /// Sealed files that are not in a pack.
+    pub files: u64,
     pub disk_bytes: u64,
     /// The size of the packs that are kept until every replica is complete.
     pub set_aside_bytes: u64,
     pub cache_bytes: u64,
-    /// These three count from start-up.
+    /// These count from start-up.
     pub cache_misses: u64,
     pub damaged_segments: u64,
     pub merges: u64,
+    pub seals: u64,
+    pub written_bytes: u64,
 }
 
 pub(crate) fn disk_error(error: io::Error) -> Error {
@@ -85,6 +117,7 @@ impl Store {
             replicas: RwLock::default(),
             cache: Arc::new(Cache::new(cache_bytes)),
             merges: AtomicU64::new(0),
+            seals_installed: AtomicU64::new(0),
             set_aside_at: Mutex::new(Instant::now()),
             probe_file: Mutex::default(),
             shapes: Mutex::default(),
@@ -232,23 +265,30 @@ impl Store {
             ..Listing::default()
         };
         let payload: Vec<_> = segments.iter().map(|(new, _)| new.bytes.clone()).collect();
-        let mut place = self.log.append(tail, &mut listing, &payload).map_err(disk_error)?;
+        let (pack, offset) = self.log.append(tail, &mut listing, &payload).map_err(disk_error)?;
 
-        let segments = listing.segments.iter().zip(segments).map(|(&label, (_, parsed))| {
-            let segment = self.segment(label, &place, parsed);
-            place.offset += u64::from(label.length);
-            (label.key, segment)
-        });
+        let placed = listing.segments.iter().zip(Place::each(&pack, offset, &listing.segments));
+        let segments =
+            placed.zip(segments).map(|((&label, place), (_, parsed))| self.segment(label, &place, parsed));
+        self.add_segments(segments.collect());
+        let superseding = listing.links.iter().filter(|(_, link)| link.compacted || link.manifest.is_some());
+        let superseding = superseding.map(|(key, _)| (*key, ())).collect();
+        self.change(listing.links, |replica, link| replica.add_link(link, pack.number));
+        self.change(superseding, |replica, ()| replica.drop_superseded());
+        Ok(())
+    }
+
+    /// Hold [`Log::tail`].
+    pub(crate) fn add_segments(&self, segments: Vec<Arc<Segment>>) {
+        let segments = segments.into_iter().map(|segment| (segment.label.key, segment));
         self.change(segments.collect(), |replica, segment| {
             if replica.add_segment(segment) {
                 replica.prove();
             }
         });
-        self.change(listing.links, |replica, link| replica.add_link(link, place.pack.number));
-        Ok(())
     }
 
-    fn change<T>(&self, changes: Vec<(ReplicaKey, T)>, apply: impl Fn(&mut Replica, T)) {
+    pub(crate) fn change<T>(&self, changes: Vec<(ReplicaKey, T)>, apply: impl Fn(&mut Replica, T)) {
         let mut changes = changes.into_iter().peekable();
         while changes.peek().is_some() {
             let mut replicas = self.replicas.write();
@@ -288,13 +328,8 @@ impl Store {
         })
     }
 
-    /// Of a peer's [`Store::chain`], the links to adopt, oldest first, and the segments to fetch for them.
-    pub fn shortfall(
-        &self,
-        key: ReplicaKey,
-        mut chain: Vec<Link>,
-        depth: Depth,
-    ) -> (Vec<Link>, Vec<(CommitId, SegmentId)>) {
+    /// Of a peer's [`Store::chain`], the links to adopt, and what to fetch for them.
+    pub fn shortfall(&self, key: ReplicaKey, mut chain: Vec<Link>, depth: Depth) -> Shortfall {
         let (replicas, absent) = (self.replicas.read(), Replica::default());
         let replica = replicas.get(&key).unwrap_or(&absent);
         if depth == Depth::Watermark {
@@ -305,10 +340,7 @@ impl Store {
             chain.truncate(shared);
         }
         chain.reverse();
-        let listed = chain.iter().flat_map(|link| link.segments.iter().map(|&id| (link.commit, id)));
-        let mut seen = FxHashSet::default();
-        let missing = listed.filter(|&(_, id)| replica.segment(id).is_none() && seen.insert(id)).collect();
-        (chain, missing)
+        Shortfall::of(replica, chain)
     }
 
     /// A segment's bytes for a peer, if they are here and sound.
@@ -337,8 +369,12 @@ impl Store {
     }
 
     pub fn usage(&self) -> Usage {
+        let (files, file_bytes) = self.log.files.usage();
         let mut usage = Usage {
-            disk_bytes: self.log.bytes(),
+            files,
+            disk_bytes: self.log.bytes() + file_bytes,
+            seals: self.seals_installed.load(Relaxed),
+            written_bytes: self.log.written_bytes.load(Relaxed),
             set_aside_bytes: self.set_aside_bytes(),
             cache_bytes: self.cache.used_bytes.load(Relaxed) as u64,
             cache_misses: self.cache.misses.load(Relaxed),

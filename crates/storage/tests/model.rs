@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
-use berth_storage::{Arrival, Intent, ScrubCursor, Store, Vote, segment};
+use berth_storage::{Arrival, Intent, ScrubCursor, Shortfall, Store, Vote, segment};
 use berth_types::SegmentId;
 use berth_types::*;
 use proptest::prelude::*;
@@ -120,7 +120,7 @@ impl World {
             pending: Vec::new(),
             next_sequence: 0,
             heard: Catalog {
-                votes: vec![Vote { head: Head::EMPTY, watermark: Head::EMPTY }; BUCKETS],
+                votes: vec![Vote { head: Head::EMPTY, watermark: Head::EMPTY, ..Vote::default() }; BUCKETS],
                 lowest_open: 0,
                 dropped: false,
             },
@@ -130,8 +130,11 @@ impl World {
     }
 
     fn catalog(&self) -> Catalog {
-        let vote =
-            |history: &Vec<(Head, _, _)>| Vote { head: history.last().unwrap().0, watermark: history[0].0 };
+        let vote = |history: &Vec<(Head, _, _)>| Vote {
+            head: history.last().unwrap().0,
+            watermark: history[0].0,
+            ..Vote::default()
+        };
         let lowest_open = self.pending.first().map_or(self.next_sequence, |pending| pending.commit.sequence);
         Catalog { votes: self.history.iter().map(vote).collect(), lowest_open, dropped: false }
     }
@@ -211,7 +214,7 @@ impl World {
         if self.store.lacking([(key(bucket), head)]).is_empty() {
             return;
         }
-        let (links, missing) =
+        let Shortfall { links, segments: missing, .. } =
             self.store.shortfall(key(bucket), self.peer.0.chain(key(bucket), head, depth).unwrap(), depth);
         let fetch = |(commit, id)| Arrival {
             key: key(bucket),

@@ -176,7 +176,7 @@ fn fill(store: &Store, random: &mut SmallRng, most_rows: usize) -> Fixture {
         heads.push((bucket, Head::EMPTY.then(COMMIT)));
         if random.random() {
             let head = Head::EMPTY.then(COMMIT);
-            store.compact(&[(key, Vote { head, watermark: head })]).unwrap();
+            store.compact(&[(key, Vote { head, watermark: head, ..Vote::default() })]).unwrap();
         }
     }
     Fixture { table, rows, spreads, heads }

@@ -26,7 +26,7 @@ impl Intent for Decided {
         table == GARBAGE.table
     }
     fn vote(&self, _: ReplicaKey) -> Option<Vote> {
-        Some(Vote { head: self.0, watermark: self.0 })
+        Some(Vote { head: self.0, watermark: self.0, ..Vote::default() })
     }
     fn may_still_win(&self, _: CommitId) -> bool {
         false
@@ -170,7 +170,11 @@ fn a_torn_tail_is_kept_only_until_later_votes_show_that_nothing_needs_it() {
 fn what_a_lost_write_was_merged_from_is_kept_and_used() {
     let mut disk = Disk::with_commits(8);
     disk.restart().unwrap();
-    assert!(disk.store.compact(&[(KEY, Vote { head: disk.head, watermark: disk.head })]).unwrap());
+    assert!(
+        disk.store
+            .compact(&[(KEY, Vote { head: disk.head, watermark: disk.head, ..Vote::default() })])
+            .unwrap()
+    );
     // To the store this is like a failed sync, after which the kernel has dropped the pages.
     disk.change(1, |pack| pack.fill(0));
     fs::remove_file(disk.pack(1)).unwrap();

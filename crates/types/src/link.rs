@@ -25,6 +25,13 @@ pub struct Link {
     pub manifest: Option<Arc<Manifest>>,
 }
 
+impl Link {
+    /// Of its manifest. Zero if it has none.
+    pub fn generation(&self) -> u32 {
+        self.manifest.as_ref().map_or(0, |manifest| manifest.generation)
+    }
+}
+
 /// How much of a bucket's history to copy.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Depth {

@@ -86,6 +86,7 @@ impl Catalog {
             bucket: key.bucket,
             head: self.head,
             watermark: self.watermark,
+            seals: Default::default(),
         };
         let replicas = keys().filter(|_| worker != READ_REPLICA).map(replica).collect();
         let desired_state = DesiredState {

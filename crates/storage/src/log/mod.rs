@@ -1,6 +1,7 @@
 //! The disk: a few append-only packs that all replicas share, so that one write and one sync serve any
-//! number of buckets.
+//! number of buckets. Only large sealed files are apart.
 
+pub(crate) mod files;
 mod first;
 pub(crate) mod frame;
 
@@ -15,7 +16,8 @@ use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
 
-use self::frame::{FORMAT_VERSION, Listing};
+use self::files::{Files, OwnFile};
+use self::frame::{FORMAT_VERSION, Label, Listing};
 
 /// A pack ends at a sixteenth of the store, within these bounds: few open files, and little to rewrite at once.
 const PACK_BYTES_MIN: u64 = 4 << 20;
@@ -27,7 +29,7 @@ pub(crate) struct Pack {
     /// Of its format.
     version: u8,
     /// Stays readable after it is deleted, for the scans that still hold it.
-    file: File,
+    file: Arc<File>,
     length: AtomicU64,
     synced_bytes: AtomicU64,
     /// A sync failed. The kernel may have dropped the pages, and a second sync would not say so.
@@ -40,13 +42,16 @@ pub(crate) struct Pack {
 
 /// Where a segment's bytes begin.
 #[derive(Clone)]
-pub(crate) struct Place {
-    pub pack: Arc<Pack>,
-    pub offset: u64,
+pub(crate) enum Place {
+    Pack { pack: Arc<Pack>, offset: u64 },
+    File(Arc<OwnFile>),
 }
 
 pub(crate) struct Log {
     pub directory: PathBuf,
+    pub files: Files,
+    /// To packs and files, since start-up.
+    pub written_bytes: AtomicU64,
     /// Open, so that no other directory gets its inode.
     opened: File,
     packs: Mutex<Vec<Arc<Pack>>>,
@@ -68,7 +73,16 @@ impl Pack {
     fn new(number: u64, version: u8, file: File, length: u64) -> Arc<Pack> {
         let (length, synced_bytes) = (AtomicU64::new(length), AtomicU64::new(length));
         let [tainted, drained, set_aside] = Default::default();
-        Arc::new(Pack { number, version, file, length, synced_bytes, tainted, drained, set_aside })
+        Arc::new(Pack {
+            number,
+            version,
+            file: Arc::new(file),
+            length,
+            synced_bytes,
+            tainted,
+            drained,
+            set_aside,
+        })
     }
 
     pub fn length(&self) -> u64 {
@@ -99,7 +113,7 @@ impl Pack {
 
     /// Makes the next reads come from the disk.
     pub fn drop_cached_pages(&self) -> io::Result<()> {
-        Ok(fadvise(&self.file, 0, None, Advice::DontNeed)?)
+        Ok(fadvise(&*self.file, 0, None, Advice::DontNeed)?)
     }
 
     pub fn read(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -127,7 +141,35 @@ impl Pack {
 impl Place {
     /// `start` counts from the segment's first byte.
     pub fn read(&self, start: u64, length: usize) -> io::Result<Vec<u8>> {
-        self.pack.read(self.offset + start, length)
+        match self {
+            Place::Pack { pack, offset } => pack.read(offset + start, length),
+            Place::File(own) => {
+                let mut bytes = vec![0; length];
+                own.open()?.read_exact_at(&mut bytes, start).map(|()| bytes)
+            }
+        }
+    }
+
+    /// The file to read, and the segment's offset in it.
+    #[allow(dead_code)]
+    pub fn open(&self) -> io::Result<(Arc<File>, u64)> {
+        match self {
+            Place::Pack { pack, offset } => Ok((pack.file.clone(), *offset)),
+            Place::File(own) => Ok((Arc::new(own.open()?), 0)),
+        }
+    }
+
+    /// The places of segments that follow each other in a pack.
+    pub fn each<'a>(
+        pack: &'a Arc<Pack>,
+        mut offset: u64,
+        labels: &'a [Label],
+    ) -> impl Iterator<Item = Place> {
+        labels.iter().map(move |label| {
+            let place = Place::Pack { pack: pack.clone(), offset };
+            offset += u64::from(label.length);
+            place
+        })
     }
 }
 
@@ -163,6 +205,8 @@ impl Log {
         let tail = Tail { active: None, next_number: packs.last().map_or(0, |pack| pack.number + 1) };
         Ok(Log {
             directory: directory.into(),
+            files: Files::list(directory)?,
+            written_bytes: AtomicU64::new(0),
             opened: File::open(directory)?,
             packs: Mutex::new(packs),
             tail: Mutex::new(tail),
@@ -196,8 +240,13 @@ impl Log {
         self.tail.lock()
     }
 
-    /// Writes a frame, unsynced, and returns the place of its first segment.
-    pub fn append(&self, tail: &mut Tail, listing: &mut Listing, segments: &[Bytes]) -> io::Result<Place> {
+    /// Writes a frame, unsynced, and returns its pack and the offset of its first segment.
+    pub fn append(
+        &self,
+        tail: &mut Tail,
+        listing: &mut Listing,
+        segments: &[Bytes],
+    ) -> io::Result<(Arc<Pack>, u64)> {
         let full_bytes = (self.bytes() / 16).clamp(PACK_BYTES_MIN, PACK_BYTES_MAX);
         if let Some(pack) =
             tail.active.clone().filter(|pack| pack.length() >= full_bytes || pack.is_tainted())
@@ -214,8 +263,8 @@ impl Log {
             pack.length.store(end, SeqCst);
         }
         let (offset, end) = pack.write(listing, segments)?;
-        pack.length.store(end, SeqCst);
-        Ok(Place { pack, offset })
+        self.written_bytes.fetch_add(end - pack.length.swap(end, SeqCst), SeqCst);
+        Ok((pack, offset))
     }
 
     fn create(&self, tail: &mut Tail) -> io::Result<Arc<Pack>> {

@@ -1,0 +1,228 @@
+//! The sealed files that are large enough to be files of their own, beside the packs.
+//!
+//! ```text
+//! 7-4095-3f9c…e1.parquet     table 7, bucket 4095, and the hash of the bytes
+//! 12.tmp                     being built or fetched; deleted at the next start
+//! ```
+//!
+//! Invariant: a file gets its name only when it is whole and synced. It is deleted only when no segment refers to it,
+//! so a scan that has begun can finish, although nobody keeps the file open.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use berth_types::{ReplicaKey, SegmentId, TableId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+/// A file is synced as it grows, or a commit's sync could have to wait for all of it.
+const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
+const HASHED_AT_ONCE_BYTES: usize = 1 << 20;
+
+pub(crate) type FileName = (ReplicaKey, SegmentId);
+
+/// A file that holds one segment and nothing else.
+pub(crate) struct OwnFile {
+    path: Box<Path>,
+}
+
+pub(crate) struct Files {
+    directory: PathBuf,
+    known: Mutex<FxHashMap<FileName, Known>>,
+    next_temporary: AtomicU64,
+}
+
+struct Known {
+    file: Arc<OwnFile>,
+    /// Zero until a manifest has listed it.
+    length: u32,
+    /// Nothing referred to it before the last sync of the log, and nothing has since.
+    is_doomed: bool,
+}
+
+/// A file that has no name yet. It is deleted when dropped.
+pub struct Temporary {
+    file: File,
+    path: PathBuf,
+    unsynced_bytes: AtomicU64,
+}
+
+pub(crate) fn id_of(hash: blake3::Hash) -> SegmentId {
+    SegmentId(u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+}
+
+impl OwnFile {
+    pub fn at(path: PathBuf) -> OwnFile {
+        OwnFile { path: path.into() }
+    }
+
+    pub fn open(&self) -> io::Result<File> {
+        File::open(&self.path)
+    }
+
+    /// Reads all of it.
+    pub fn hashes_to(&self, id: SegmentId) -> bool {
+        self.open().and_then(|file| hash(&file)).is_ok_and(|found| found == id)
+    }
+}
+
+impl Files {
+    pub fn list(directory: &Path) -> io::Result<Files> {
+        let mut known = FxHashMap::default();
+        for entry in fs::read_dir(directory)? {
+            let entry = entry?;
+            if let Some(name) = entry.file_name().to_str().and_then(parse_name) {
+                known.insert(
+                    name,
+                    Known { file: Arc::new(OwnFile::at(entry.path())), length: 0, is_doomed: false },
+                );
+            }
+        }
+        Ok(Files { directory: directory.into(), known: Mutex::new(known), next_temporary: AtomicU64::new(0) })
+    }
+
+    /// Those of an earlier run.
+    pub fn delete_temporaries(&self) -> io::Result<()> {
+        for entry in fs::read_dir(&self.directory)? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "tmp") {
+                remove(&path)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn create(&self) -> io::Result<Temporary> {
+        let path = self.directory.join(format!("{}.tmp", self.next_temporary.fetch_add(1, Relaxed)));
+        let file = File::options().read(true).write(true).create(true).truncate(true).open(&path)?;
+        Ok(Temporary { file, path, unsynced_bytes: AtomicU64::new(0) })
+    }
+
+    /// Gives a file its name, durably. One that had the name is replaced: it is the same, or damaged.
+    pub fn keep(&self, name: FileName, length: u32, temporary: Temporary) -> io::Result<Arc<OwnFile>> {
+        temporary.file.sync_all()?;
+        let (ReplicaKey { table, bucket }, id) = name;
+        let path = self.directory.join(format!("{}-{bucket}-{:032x}.parquet", table.0, id.0));
+        // Claimed first, so that it is not deleted as its namesake.
+        let file = {
+            let mut known = self.known.lock();
+            let new = || Known { file: Arc::new(OwnFile::at(path.clone())), length, is_doomed: false };
+            known.entry(name).or_insert_with(new).claim(length)
+        };
+        fs::rename(&temporary.path, path)?;
+        File::open(&self.directory)?.sync_all()?;
+        Ok(file)
+    }
+
+    /// It stays on disk while the result lives.
+    pub fn claim(&self, name: FileName, length: u32) -> Option<Arc<OwnFile>> {
+        Some(self.known.lock().get_mut(&name)?.claim(length))
+    }
+
+    /// How many there are, and their size.
+    pub fn usage(&self) -> (u64, u64) {
+        let known = self.known.lock();
+        (known.len() as u64, known.values().map(|known| u64::from(known.length)).sum())
+    }
+
+    /// Those that nothing refers to.
+    pub fn unclaimed(&self) -> Vec<FileName> {
+        let known = self.known.lock();
+        known.iter().filter(|(_, known)| Arc::strong_count(&known.file) == 1).map(|(name, _)| *name).collect()
+    }
+
+    /// Marks them for [`Files::delete`], unless they have been claimed again.
+    pub fn doom(&self, names: impl Iterator<Item = FileName>) {
+        for name in names {
+            if let Some(known) = self.known.lock().get_mut(&name) {
+                known.is_doomed = Arc::strong_count(&known.file) == 1;
+            }
+        }
+    }
+
+    pub fn doomed(&self) -> Vec<FileName> {
+        self.known.lock().iter().filter(|(_, known)| known.is_doomed).map(|(name, _)| *name).collect()
+    }
+
+    /// The directory is not synced: a file that comes back is garbage, and is deleted again.
+    pub fn delete(&self, name: FileName) -> io::Result<()> {
+        let mut known = self.known.lock();
+        if let Some(doomed) = known.get(&name).filter(|known| known.is_doomed) {
+            remove(&doomed.file.path)?;
+            known.remove(&name);
+        }
+        Ok(())
+    }
+}
+
+impl Known {
+    fn claim(&mut self, length: u32) -> Arc<OwnFile> {
+        (self.length, self.is_doomed) = (length, false);
+        self.file.clone()
+    }
+}
+
+impl Temporary {
+    /// Ranges may come in any order, and from several threads.
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(bytes, offset)?;
+        self.sync_if_due(bytes.len())
+    }
+
+    pub(crate) fn hash(&self) -> io::Result<SegmentId> {
+        hash(&self.file)
+    }
+
+    fn sync_if_due(&self, written: usize) -> io::Result<()> {
+        if self.unsynced_bytes.fetch_add(written as u64, Relaxed) >= UNSYNCED_BYTES_MAX {
+            self.unsynced_bytes.store(0, Relaxed);
+            self.file.sync_data()?;
+        }
+        Ok(())
+    }
+}
+
+impl Write for Temporary {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.file.write(bytes)?;
+        self.sync_if_due(written).map(|()| written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl Drop for Temporary {
+    fn drop(&mut self) {
+        // If this fails, the next start deletes it.
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+fn hash(file: &File) -> io::Result<SegmentId> {
+    let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; HASHED_AT_ONCE_BYTES]);
+    loop {
+        match file.read_at(&mut buffer, hasher.count())? {
+            0 => return Ok(id_of(hasher.finalize())),
+            read => hasher.update(&buffer[..read]),
+        };
+    }
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+        _ => Ok(()),
+    }
+}
+
+fn parse_name(name: &str) -> Option<FileName> {
+    let mut words = name.strip_suffix(".parquet")?.splitn(3, '-');
+    let key = ReplicaKey { table: TableId(words.next()?.parse().ok()?), bucket: words.next()?.parse().ok()? };
+    Some((key, SegmentId(u128::from_str_radix(words.next()?, 16).ok()?)))
+}

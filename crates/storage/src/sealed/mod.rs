@@ -1,0 +1,175 @@
+//! Seals: a bucket's rows at one head, the *base*, as files that are the same on every replica.
+//!
+//! A seal changes no row, and makes no new head. It is one more link to the base, which takes the place of all the
+//! links below:
+//!
+//! ```text
+//! before   EMPTY ◄─ manifest 1 ◄─ commit ◄─ commit ◄─ commit (base) ◄─ commit ◄─ commit (head)
+//! after    EMPTY ◄───────────── manifest 2 ───────────────── (base) ◄─ commit ◄─ commit (head)
+//! ```
+//!
+//! One replica builds that link, and the others copy it. Until the catalog publishes its manifest it is a
+//! *candidate*: kept on disk, and read by nobody. Then each replica *installs* it.
+//!
+//! Invariant: no shortcut passes over a base. The catalog takes a bucket's newest head for the base, so whoever has
+//! heard of a later head has heard of the base too. And a replica gives up its own segments only when it has the files.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use berth_types::{Code, CommitId, Link, ManifestId, ReplicaKey, Result, SealedFile, SegmentId};
+use bytes::Bytes;
+
+use crate::log::Place;
+use crate::log::files::{OwnFile, Temporary};
+use crate::log::frame::{Label, Listing};
+use crate::replica::Replica;
+use crate::store::{Shortfall, disk_error};
+use crate::stored::Segment;
+use crate::{Store, Vote};
+
+/// A smaller sealed file lies in a pack, where thousands share one write and one sync.
+const OWN_FILE_BYTES_MIN: u32 = 128 << 10;
+
+pub(crate) fn is_own_file(file: &SealedFile) -> bool {
+    file.length >= OWN_FILE_BYTES_MIN
+}
+
+/// Those of a link's segments that are files of their own.
+pub(crate) fn own_files(link: &Link) -> impl Iterator<Item = &SealedFile> {
+    link.manifest.iter().flat_map(|manifest| &manifest.files).filter(|file| is_own_file(file))
+}
+
+impl Store {
+    /// The link with this manifest, published or not, if all of its files are here. Never waits for the disk.
+    pub fn seal(&self, key: ReplicaKey, id: ManifestId) -> Option<Link> {
+        let replicas = self.replicas.read();
+        let mut seals = replicas.get(&key)?.whole_seals();
+        seals.find(|link| link.manifest.as_ref().is_some_and(|manifest| manifest.id == id)).cloned()
+    }
+
+    /// Keeps peers' seals as candidates, and says what must be fetched for each.
+    pub fn propose(&self, seals: Vec<(ReplicaKey, Link)>) -> Result<Vec<(ReplicaKey, Shortfall)>> {
+        self.add_candidates(seals.clone(), Vec::new())?;
+        let (replicas, absent) = (self.replicas.read(), Replica::default());
+        let shortfall = |(key, link)| (key, Shortfall::of(replicas.get(&key).unwrap_or(&absent), vec![link]));
+        Ok(seals.into_iter().map(shortfall).collect())
+    }
+
+    /// `files` are of their own, and come in the same step, so that they are not collected in between.
+    fn add_candidates(&self, mut seals: Vec<(ReplicaKey, Link)>, files: Vec<Arc<Segment>>) -> Result<()> {
+        let mut tail = self.log.tail();
+        let replicas = self.replicas.read();
+        seals.retain(|(key, link)| replicas.get(key).is_none_or(|replica| !replica.has_candidate(link)));
+        drop(replicas);
+        let mut listing = Listing { candidates: seals, ..Listing::default() };
+        if !listing.candidates.is_empty() {
+            let (pack, _) = self.log.append(&mut tail, &mut listing, &[]).map_err(disk_error)?;
+            self.change(listing.candidates, |replica, link| {
+                replica.pulled_at = Some(Instant::now());
+                replica.add_candidate(link, pack.number);
+            });
+        }
+        self.add_segments(files);
+        Ok(())
+    }
+
+    /// Installs the candidates that are published. Returns the published seals that are yet to be fetched.
+    pub fn install_seals(&self, votes: &[(ReplicaKey, Vote)]) -> Result<Vec<(ReplicaKey, ManifestId)>> {
+        let (mut links, mut missing) = (Vec::new(), Vec::new());
+        for &(key, Vote { seals, .. }) in votes.iter().filter(|(_, vote)| vote.seals.generation > 0) {
+            // One that lacks the base gets the seal with it.
+            let is_due =
+                |replica: &Replica| replica.generation() < seals.generation && replica.holds(seals.base);
+            if self.replicas.read().get(&key).is_some_and(is_due) {
+                match self.seal(key, seals.manifest) {
+                    Some(link) => links.push((key, link)),
+                    None => missing.push((key, seals.manifest)),
+                }
+            }
+        }
+        let installed = links.len() as u64;
+        self.add(Vec::new(), links)?;
+        self.seals_installed.fetch_add(installed, Relaxed);
+        Ok(missing)
+    }
+
+    /// Part of a file of its own, for a peer, which checks the whole against its name.
+    pub fn export_range(&self, key: ReplicaKey, id: SegmentId, offset: u32, length: u32) -> Option<Bytes> {
+        let segment = self.replicas.read().get(&key)?.segment(id)?.clone();
+        let end = offset.checked_add(length).filter(|end| *end <= segment.label.length)?;
+        let place = segment.place.lock().clone();
+        let damaged = |error: &io::Error| {
+            let cause = format!("bytes {offset} to {end} of a file of {key} cannot be read: {error}");
+            self.quarantine(&segment, &Code::Unavailable.error(cause))
+        };
+        place.read(offset.into(), length as usize).inspect_err(damaged).ok().map(Bytes::from)
+    }
+
+    /// Takes the file from this disk, if it is there and sound after all. Otherwise returns where to write it.
+    pub fn begin_download(
+        &self,
+        key: ReplicaKey,
+        commit: CommitId,
+        file: &SealedFile,
+    ) -> Result<Option<Temporary>> {
+        if self.recover_file(key, commit, file) {
+            return Ok(None);
+        }
+        self.create_temporary().map(Some)
+    }
+
+    /// Checks what was downloaded against its name, and syncs it.
+    pub fn finish_download(
+        &self,
+        key: ReplicaKey,
+        commit: CommitId,
+        file: &SealedFile,
+        bytes: Temporary,
+    ) -> Result<()> {
+        if bytes.hash().map_err(disk_error)? != file.id {
+            return Err(Code::Unavailable.error(format!("a file of {key} arrived damaged")));
+        }
+        let own = self.keep_file(key, file, bytes)?;
+        self.adopt_file(self.own_segment(key, commit, file, own)?);
+        Ok(())
+    }
+
+    pub(crate) fn recover_file(&self, key: ReplicaKey, commit: CommitId, file: &SealedFile) -> bool {
+        let own = self.log.files.claim((key, file.id), file.length).filter(|own| own.hashes_to(file.id));
+        let segment = own.and_then(|own| self.own_segment(key, commit, file, own).ok());
+        segment.map(|segment| self.adopt_file(segment)).is_some()
+    }
+
+    fn adopt_file(&self, segment: Arc<Segment>) {
+        let _tail = self.log.tail();
+        self.replicas.write().entry(segment.label.key).or_default().pulled_at = Some(Instant::now());
+        self.add_segments(vec![segment]);
+    }
+
+    fn create_temporary(&self) -> Result<Temporary> {
+        self.log.check_directory().and_then(|()| self.log.files.create()).map_err(disk_error)
+    }
+
+    fn keep_file(&self, key: ReplicaKey, file: &SealedFile, bytes: Temporary) -> Result<Arc<OwnFile>> {
+        self.log.check_directory().map_err(disk_error)?;
+        let own = self.log.files.keep((key, file.id), file.length, bytes).map_err(disk_error)?;
+        self.log.written_bytes.fetch_add(file.length.into(), Relaxed);
+        Ok(own)
+    }
+
+    pub(crate) fn own_segment(
+        &self,
+        key: ReplicaKey,
+        commit: CommitId,
+        file: &SealedFile,
+        own: Arc<OwnFile>,
+    ) -> Result<Arc<Segment>> {
+        let (label, place) = (Label { key, id: file.id, commit, length: file.length }, Place::File(own));
+        let parsed = crate::replay::read_summary(&place, file.length as usize, false)
+            .ok_or_else(|| Code::Unavailable.error(format!("a file of {key} is damaged")))?;
+        Ok(self.segment(label, &place, parsed))
+    }
+}
