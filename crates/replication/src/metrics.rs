@@ -29,6 +29,10 @@ impl Replicas {
         registry.register_collector(Box::new(Metrics(Arc::downgrade(self))));
     }
 
+    pub fn disk_load(&self) -> berth_storage::DiskLoad {
+        self.store.disk_load()
+    }
+
     pub fn usage(&self) -> berth_storage::Usage {
         self.store.usage()
     }
@@ -37,7 +41,7 @@ impl Replicas {
 impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let Some(replicas) = self.0.upgrade() else { return Ok(()) };
-        let (usage, counters) = (replicas.usage(), &replicas.counters);
+        let (usage, disk, counters) = (replicas.usage(), replicas.disk_load(), &replicas.counters);
         let gauges = [
             ("berth_replicas", "Replicas held, read replicas too", usage.replicas),
             (
@@ -54,7 +58,8 @@ impl Collector for Metrics {
                 usage.set_aside_bytes,
             ),
             ("berth_disk_failed", "1 while the disk fails or hangs", replicas.check_disk().is_err().into()),
-            ("berth_cache_bytes", "Size of the decoded columns", usage.cache_bytes),
+            ("berth_cache_bytes", "Size of the decoded columns and their directories", usage.cache_bytes),
+            ("berth_disk_queue_bytes", "Bytes of the reads that wait for the disk", disk.outstanding_bytes),
         ];
         for (name, help, value) in gauges {
             ConstGauge::new(value as i64).encode(encoder.encode_descriptor(
@@ -66,6 +71,10 @@ impl Collector for Metrics {
         }
         let totals = [
             ("berth_cache_misses", "Columns of row groups decoded from disk", usage.cache_misses),
+            ("berth_read_bytes", "Bytes of segments read, from the kernel's cache too", disk.read_bytes),
+            ("berth_disk_reads", "Reads that had to wait for the disk", disk.waited_reads),
+            ("berth_disk_read_bytes", "Their bytes", disk.waited_bytes),
+            ("berth_disk_wait_microseconds", "Their time, in the queue and on the disk", disk.waited_us),
             ("berth_segments_damaged", "Segments that failed a check", usage.damaged_segments),
             ("berth_segment_merges", "Merges done by compaction", usage.merges),
             (

@@ -8,7 +8,7 @@ use arrow::datatypes::SchemaRef;
 use berth_types::{ColumnType, Error, Result};
 
 use crate::gather::Gather;
-use crate::segment::Shape;
+use crate::segment::schema_of;
 use crate::select::Rows;
 use crate::stored::cache::Columns;
 
@@ -27,21 +27,22 @@ pub(crate) struct Batches {
     gathers: Vec<Gather>,
     gathered_rows: usize,
     ready: VecDeque<Result<RecordBatch>>,
+    scratch: Vec<u32>,
 }
 
 impl Batches {
-    pub fn new(shape: &Shape, columns: &[usize], rows_hint: usize) -> Batches {
+    /// Each of `columns` is a position in the table, and its type.
+    pub fn new(columns: Vec<(usize, ColumnType)>, rows_hint: usize) -> Batches {
+        let has_text = columns.iter().any(|(_, kind)| *kind == ColumnType::Text);
         Batches {
-            schema: shape.schema_of(columns.iter().copied()),
-            columns: columns.iter().map(|&column| (column, shape.kinds[column])).collect(),
-            row_bytes: columns
-                .iter()
-                .all(|&column| shape.kinds[column] != ColumnType::Text)
-                .then_some(NUMBER_BYTES * columns.len().max(1) as u64),
+            schema: schema_of(columns.iter().copied()),
+            row_bytes: (!has_text).then_some(NUMBER_BYTES * columns.len().max(1) as u64),
+            columns,
             rows_hint: rows_hint.min(BATCH_ROWS),
             gathers: Vec::new(),
             gathered_rows: 0,
             ready: VecDeque::new(),
+            scratch: Vec::new(),
         }
     }
 
@@ -58,7 +59,13 @@ impl Batches {
             let (now, later) = rows.split_at(count);
             let mut text_bytes = 0;
             for (gather, &(column, _)) in self.gathers.iter_mut().zip(&self.columns) {
-                gather.push(columns.get(column), &now, self.gathered_rows);
+                match columns.get(column) {
+                    values if values.rows.start == 0 => gather.push(values, &now, self.gathered_rows),
+                    values => {
+                        let own = now.counted_from(values.rows.start, &mut self.scratch);
+                        gather.push(values, &own, self.gathered_rows)
+                    }
+                }
                 text_bytes += gather.text_bytes();
             }
             rows = later;
@@ -70,7 +77,7 @@ impl Batches {
     }
 
     /// By their positions in the table.
-    pub fn columns(&self) -> impl Iterator<Item = usize> {
+    pub fn columns(&self) -> impl Iterator<Item = usize> + Clone {
         self.columns.iter().map(|(column, _)| *column)
     }
 

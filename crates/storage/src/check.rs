@@ -1,15 +1,16 @@
 //! What a scan asks of one column's values, which it tests in the cache before it copies a row.
 
 use std::ops::Bound::{self, Included};
-use std::ops::RangeBounds;
+use std::ops::{RangeBounds, RangeInclusive};
 use std::sync::Arc;
 
 use arrow::array::StringViewArray;
 use arrow::util::bit_util::get_bit;
-use berth_types::{ColumnRange, KeySet, TextTest, Value, same_bytes, text_hashes};
+use berth_types::{ColumnRange, Cutoff, KeySet, TextTest, Value, same_bytes, text_hashes};
 use smallvec::{SmallVec, smallvec};
 
 use crate::decoded::{Decoded, Offsets, Values, each_width, entry, number, string};
+use crate::segment::directory::Chunk;
 use crate::select::{Rows, Selection};
 use crate::zone::Zone;
 
@@ -20,6 +21,8 @@ const FEW_KEYS_MAX: usize = 32;
 
 pub(crate) struct Check {
     pub column: usize,
+    /// Tells it from the scan's other checks, whose order changes.
+    pub number: usize,
     passes: Passes,
     /// Nothing after the scan tests the same.
     is_required: bool,
@@ -27,20 +30,25 @@ pub(crate) struct Check {
     kept: usize,
 }
 
-/// NULL never does.
+/// NULL never does, except a cutoff.
 pub(crate) enum Passes {
     Within(Zone),
     Among(Arc<KeySet>),
     Text(TextTest),
+    Cutoff(Arc<Cutoff>),
 }
 
 impl Check {
     pub fn required(column: usize, passes: Passes) -> Check {
-        Check { column, passes, is_required: true, seen: 0, kept: 0 }
+        Check { column, number: 0, passes, is_required: true, seen: 0, kept: 0 }
     }
 
     pub fn runtime_filter(column: usize, passes: Passes) -> Check {
         Check { is_required: false, ..Check::required(column, passes) }
+    }
+
+    pub fn numbered(self, number: usize) -> Check {
+        Check { number, ..self }
     }
 
     /// For a range of text. If that is one string, its fingerprint spares reading nearly all others.
@@ -104,18 +112,46 @@ impl Check {
         }
     }
 
-    /// `zone` is that of `column`.
-    pub fn apply(&mut self, column: &Decoded, zone: &Zone, rows: &mut Selection, picks: &mut Vec<u32>) {
+    /// Whether its zone shows that every row of `chunk` passes.
+    pub fn keeps_all(&self, chunk: &Chunk) -> bool {
+        match &self.passes {
+            Passes::Within(wanted) => !chunk.may_have_nulls && wanted.covers(&chunk.zone),
+            Passes::Cutoff(cutoff) => zone_of(cutoff).covers(&chunk.zone),
+            Passes::Among(_) | Passes::Text(_) => false,
+        }
+    }
+
+    /// Whether no row of `chunk` can get into a top N any more.
+    pub fn cuts_off(&self, chunk: &Chunk) -> bool {
+        matches!(&self.passes, Passes::Cutoff(cutoff) if !chunk.may_have_nulls && !zone_of(cutoff).overlaps(&chunk.zone))
+    }
+
+    /// `chunk` is what `column` was decoded from, if that is known.
+    pub fn apply(
+        &mut self,
+        column: &Decoded,
+        chunk: Option<&Chunk>,
+        rows: &mut Selection,
+        picks: &mut Vec<u32>,
+    ) {
         self.seen += rows.len();
-        match (&self.passes, &column.values) {
-            (Passes::Within(wanted), _) if wanted.covers(zone) => {}
-            (Passes::Within(wanted), Values::Numbers { base, offsets }) => each_width!(offsets, offsets => {
-                let (least, greatest) = wanted.offsets_from(*base).unwrap_or((1, 0));
-                rows.keep_compared(picks, offsets, move |offset| (least <= *offset) & (*offset <= greatest))
-            }),
-            (Passes::Within(wanted), Values::Wide(values)) => {
-                rows.keep(picks, |row| (wanted.least..=wanted.greatest).contains(&values[row]))
+        match column.rows.start {
+            _ if rows.len() == 0 || chunk.is_some_and(|chunk| self.keeps_all(chunk)) => {}
+            0 => self.keep(column, rows, picks),
+            first => {
+                rows.renumber(picks, first, 0);
+                self.keep(column, rows, picks);
+                rows.renumber(picks, 0, first);
             }
+        }
+        self.kept += rows.len();
+    }
+
+    /// `rows` are counted from the first that `column` holds.
+    fn keep(&self, column: &Decoded, rows: &mut Selection, picks: &mut Vec<u32>) {
+        match (&self.passes, &column.values) {
+            (Passes::Cutoff(cutoff), _) => return keep_within_or_null(&zone_of(cutoff), column, rows, picks),
+            (Passes::Within(wanted), values) => keep_within(wanted, values, rows, picks),
             (Passes::Among(keys), Values::Numbers { base, offsets }) => each_width!(offsets, offsets => {
                 let (base, offsets, may_hold) = (*base, &offsets[..], keys.tester());
                 rows.keep(picks, move |row| may_hold(number(base, offsets[row])))
@@ -138,8 +174,39 @@ impl Check {
         if let Some(nulls) = &column.nulls {
             rows.keep(picks, |row| get_bit(&nulls.valid, row));
         }
-        self.kept += rows.len();
     }
+}
+
+/// An open end also lets in the decimals that do not fit 64 bits.
+fn zone_of(cutoff: &Cutoff) -> Zone {
+    let (least, greatest) = cutoff.range().map_or((i64::MIN, i64::MAX), RangeInclusive::into_inner);
+    Zone {
+        least: if least == i64::MIN { i128::MIN } else { least.into() },
+        greatest: if greatest == i64::MAX { i128::MAX } else { greatest.into() },
+    }
+}
+
+fn keep_within(wanted: &Zone, values: &Values, rows: &mut Selection, picks: &mut Vec<u32>) {
+    match values {
+        Values::Numbers { base, offsets } => each_width!(offsets, offsets => {
+            let (least, greatest) = wanted.offsets_from(*base).unwrap_or((1, 0));
+            rows.keep_compared(picks, offsets, move |offset| (least <= *offset) & (*offset <= greatest))
+        }),
+        Values::Wide(values) => rows.keep(picks, |row| wanted.holds(values[row])),
+        Values::Text { .. } => unreachable!("a check is made for its column's type"),
+    }
+}
+
+fn keep_within_or_null(wanted: &Zone, column: &Decoded, rows: &mut Selection, picks: &mut Vec<u32>) {
+    let Some(nulls) = &column.nulls else { return keep_within(wanted, &column.values, rows, picks) };
+    let value = |row: usize| match &column.values {
+        Values::Numbers { base, offsets } => {
+            each_width!(offsets, offsets => number(*base, offsets[row]).into())
+        }
+        Values::Wide(values) => values[row],
+        Values::Text { .. } => unreachable!("a check is made for its column's type"),
+    };
+    rows.keep(picks, |row| !get_bit(&nulls.valid, row) || wanted.holds(value(row)))
 }
 
 /// There is one of `items` for each row, or with `codes` for each distinct string.

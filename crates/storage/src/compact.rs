@@ -120,7 +120,9 @@ impl Store {
         let shape = &sources[0].shape;
         let mut batches = Vec::new();
         for source in sources {
-            batches.extend(source.batches().inspect_err(|error| self.quarantine(source, error))?);
+            for batch in source.batches() {
+                batches.push(batch.inspect_err(|error| self.quarantine(source, error))?);
+            }
         }
         let rows = concat_batches(&shape.schema(), &batches).map_err(Error::internal)?;
         drop(batches);
@@ -164,20 +166,18 @@ impl Store {
             for segment in contents.segments().filter(|segment| !segment.warmed.swap(true, Relaxed)) {
                 // They are not marked as read, and so are the first to be evicted.
                 let load = |group: usize| {
-                    let cached = segment.groups[group].slots.lock();
+                    let cached = segment.groups()?[group].slots.lock();
                     let missing = Vec::from_iter(
                         (0..segment.shape.kinds.len()).filter(|column| !cached.is_cached(*column)),
                     );
                     drop(cached);
-                    let decode = |column| Ok((column, self.cache.miss(segment, group, column)?));
-                    self.cache.insert(
-                        segment,
-                        group,
-                        missing.into_iter().map(decode).collect::<Result<_>>()?,
-                    );
+                    let decoded = segment.decode_columns(group, &missing)?;
+                    self.cache.insert(segment, group, missing.into_iter().zip(decoded).collect());
                     Ok(())
                 };
-                if let Err(error) = (0..segment.groups.len()).take_while(|_| has_room()).try_for_each(load) {
+                if let Err(error) =
+                    (0..segment.group_count as usize).take_while(|_| has_room()).try_for_each(load)
+                {
                     self.quarantine(segment, &error);
                 }
             }

@@ -28,6 +28,8 @@ pub struct Part {
     pub(crate) sort_zone: Zone,
     pub(crate) rows: u32,
     pub(crate) groups: u32,
+    /// The column whose zone that is.
+    pub(crate) sorted_by: Option<u32>,
     pub(crate) segment: Arc<Segment>,
 }
 
@@ -46,7 +48,8 @@ impl Contents {
             .map(|segment| Part {
                 sort_zone: segment.sort_zone(),
                 rows: segment.rows as u32,
-                groups: segment.groups.len() as u32,
+                groups: segment.group_count,
+                sorted_by: segment.shape.sort_by.first().map(|column| *column as u32),
                 segment,
             })
             .collect();

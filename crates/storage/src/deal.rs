@@ -16,7 +16,7 @@ use std::ops::Range;
 use arrow::util::bit_util::get_bit;
 use berth_types::{ColumnType, SkewSplit, hash};
 
-use crate::decoded::{Decoded, Values, each_width, entry, number, string};
+use crate::decoded::{Decoded, Values, each_width, entry, number, real_as_double, string};
 use crate::select::pick;
 use crate::stored::cache::Columns;
 
@@ -119,13 +119,17 @@ impl Dealer {
 
 /// 32 bits of each value, which are the same however the cache holds it.
 fn words(column: &Decoded, kind: ColumnType, rows: Range<usize>, out: &mut Vec<u32>) {
+    let rows = rows.start - column.rows.start..rows.end - column.rows.start;
     let text = |view: &u128, data: &[u8]| hash::bytes(string(view, data)) as u32;
     match &column.values {
         Values::Numbers { base, offsets } => each_width!(offsets, offsets => {
             let values = offsets[rows.clone()].iter().map(|offset| number(*base, *offset));
             match kind {
                 // Round ones differ only in their upper half.
-                ColumnType::Double => out.extend(values.map(|bits| (bits ^ bits >> 32) as u32)),
+                ColumnType::Double => {
+                    let bits = values.map(|bits| if column.is_real { real_as_double(bits) } else { bits });
+                    out.extend(bits.map(|bits| (bits ^ bits >> 32) as u32))
+                }
                 _ => out.extend(values.map(|value| value as u32)),
             }
         }),

@@ -1,17 +1,26 @@
 //! A column of a row group as the cache holds it: a few times smaller than Arrow, and as quick to copy from.
 
+use std::ops::Range;
+
 use arrow::array::{Array, AsArray, MAX_INLINE_VIEW_LEN, StringViewArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::*;
+use arrow::util::bit_chunk_iterator::UnalignedBitChunk;
 use berth_types::{ColumnType, fingerprint, text_hash};
-use rustc_hash::FxHashMap;
 
+use crate::dictionary::Dictionary;
 use crate::prefetch::{prefetch, prefetch_rows};
 use crate::select::Rows;
 
 pub(crate) struct Decoded {
     pub values: Values,
     pub nulls: Option<Nulls>,
+    /// Those of the row group that it holds. In the cache, that is all.
+    pub rows: Range<usize>,
+    /// Some of those were skipped, and have any value.
+    pub has_gaps: bool,
+    /// Its numbers are the bits of REALs, which a column that has since been widened must convert.
+    pub is_real: bool,
 }
 
 pub(crate) struct Nulls {
@@ -51,6 +60,19 @@ macro_rules! each_width {
 }
 pub(crate) use each_width;
 
+/// The narrowest offsets that hold `$greatest`. `$body` makes them, and is compiled once for each width.
+macro_rules! narrowest {
+    ($greatest:expr, $body:expr) => {
+        match $greatest {
+            ..0x100_u64 => $crate::decoded::Offsets::U8($body),
+            0x100..0x1_0000 => $crate::decoded::Offsets::U16($body),
+            0x1_0000..0x1_0000_0000 => $crate::decoded::Offsets::U32($body),
+            _ => $crate::decoded::Offsets::U64($body),
+        }
+    };
+}
+pub(crate) use narrowest;
+
 /// The position in a dictionary that a code names.
 #[inline(always)]
 pub(crate) fn entry(code: impl Into<u64>) -> usize {
@@ -61,13 +83,28 @@ pub(crate) fn number(base: i64, offset: impl Into<u64>) -> i64 {
     base.wrapping_add_unsigned(offset.into())
 }
 
+/// From the bits of one to the bits of the other.
+pub(crate) fn real_as_double(bits: i64) -> i64 {
+    f64::from(f32::from_bits(bits as u32)).to_bits() as i64
+}
+
 impl Nulls {
     pub fn of(nulls: &NullBuffer) -> Nulls {
         Nulls { valid: nulls.inner().sliced()[..nulls.len().div_ceil(8)].into(), count: nulls.null_count() }
     }
+
+    /// None if every one of the `rows` is valid.
+    pub fn of_bitmap(valid: &[u8], rows: usize) -> Option<Nulls> {
+        let count = rows - UnalignedBitChunk::new(valid, 0, rows).count_ones();
+        (count > 0).then(|| Nulls { valid: valid.into(), count })
+    }
 }
 
 impl Offsets {
+    fn of(values: impl Iterator<Item = u64>, greatest: u64) -> Offsets {
+        narrowest!(greatest, values.map(|value| value as _).collect())
+    }
+
     fn bytes(&self) -> usize {
         each_width!(self, slice => size_of_val(&**slice))
     }
@@ -98,32 +135,43 @@ impl Values {
 }
 
 impl Decoded {
+    pub fn new(kind: ColumnType, values: Values, nulls: Option<Nulls>, rows: Range<usize>) -> Decoded {
+        Decoded { values, nulls, rows, has_gaps: false, is_real: kind == ColumnType::Real }
+    }
+
     pub fn of(kind: ColumnType, array: &dyn Array) -> Decoded {
         let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
-        macro_rules! numbers {
-            ($kind:ty, $widen:expr) => {
-                numbers(array.as_primitive::<$kind>().values().iter().copied().map($widen).collect(), nulls)
-            };
-        }
         let values = match kind {
-            ColumnType::Boolean => {
-                numbers(array.as_boolean().values().iter().map(i64::from).collect(), nulls)
-            }
-            ColumnType::SmallInt => numbers!(Int16Type, i64::from),
-            ColumnType::Integer => numbers!(Int32Type, i64::from),
-            ColumnType::BigInt => numbers!(Int64Type, i64::from),
-            ColumnType::Date => numbers!(Date32Type, i64::from),
-            ColumnType::Timestamp | ColumnType::TimestampTz => numbers!(TimestampMicrosecondType, i64::from),
-            ColumnType::Real => numbers!(Float32Type, |value| i64::from(value.to_bits())),
-            ColumnType::Double => numbers!(Float64Type, |value| value.to_bits() as i64),
             ColumnType::Decimal { .. } => {
                 Values::of_decimals(array.as_primitive::<Decimal128Type>().values(), nulls)
             }
             ColumnType::Text => {
-                few_strings(array.as_string_view()).unwrap_or_else(|| strings(array.as_string_view()))
+                let (text, mut data) = (array.as_string_view(), Vec::new());
+                let views = views_of(text, 0..text.len()).into_iter();
+                Values::text(None, views.map(|view| own_view(view, long_in(text), &mut data)).collect(), data)
             }
+            _ => numbers(as_numbers(kind, array), nulls),
         };
-        Decoded { values, nulls: nulls.map(Nulls::of) }
+        Decoded::new(kind, values, nulls.map(Nulls::of), 0..array.len())
+    }
+
+    /// Whether it has the value of every row of a row group of `rows`.
+    pub fn is_whole(&self, rows: usize) -> bool {
+        self.rows == (0..rows) && !self.has_gaps
+    }
+
+    /// Keeps each distinct string once, if that halves them.
+    pub fn compact(&mut self) {
+        let Values::Text { codes: None, views, data, .. } = &self.values else { return };
+        let long = |view| long_string(view, data);
+        let Some(Dictionary { firsts, codes }) = Dictionary::of_text(views, long, views.len() / 2) else {
+            return;
+        };
+        let codes = Offsets::of(codes.into_iter().map(u64::from), firsts.len() as u64 - 1);
+        let mut own_data = Vec::new();
+        let entries =
+            firsts.iter().map(|first| own_view(views[*first as usize], long, &mut own_data)).collect();
+        self.values = Values::text(Some(codes), entries, own_data);
     }
 
     pub fn add_fingerprints(&mut self) {
@@ -210,51 +258,83 @@ pub(crate) fn moved(view: u128, string: &[u8], data: &mut Vec<u8>) -> u128 {
     u128::from(view as u64) | u128::from(offset) << 96
 }
 
-fn numbers(mut values: Vec<i64>, nulls: Option<&NullBuffer>) -> Values {
-    if let Some(nulls) = nulls {
-        // Whatever lies under a NULL must not widen the offsets.
-        let filler = nulls.valid_indices().next().map_or(0, |row| values[row]);
-        values.iter_mut().zip(nulls).filter(|(_, valid)| !valid).for_each(|(value, _)| *value = filler);
+/// The view of `length` bytes at `start` of `data`.
+#[inline]
+pub(crate) fn view_of(data: &[u8], start: usize, length: usize) -> Option<u128> {
+    let string = data.get(start..)?.get(..length)?;
+    let length = u32::try_from(length).ok()?;
+    Some(match (string.first_chunk(), data[start..].first_chunk()) {
+        (Some(prefix), _) if length > MAX_INLINE_VIEW_LEN => {
+            u128::from(length)
+                | u128::from(u32::from_le_bytes(*prefix)) << 32
+                | u128::from(u32::try_from(start).ok()?) << 96
+        }
+        (_, Some(word)) => {
+            (u128::from_le_bytes(*word) & !u128::MAX.wrapping_shl(8 * length)) << 32 | u128::from(length)
+        }
+        _ => arrow::array::make_view(string, 0, 0),
+    })
+}
+
+/// With the empty string for a NULL.
+pub(crate) fn views_of(text: &StringViewArray, rows: Range<usize>) -> Vec<u128> {
+    match text.nulls() {
+        Some(nulls) => rows.map(|row| if nulls.is_valid(row) { text.views()[row] } else { 0 }).collect(),
+        None => text.views()[rows].to_vec(),
     }
+}
+
+/// Gives the bytes of a string of `text` that its view does not hold.
+pub(crate) fn long_in<'a>(text: &'a StringViewArray) -> impl Fn(u128) -> &'a [u8] + Copy {
+    |view| long_string(view, &text.data_buffers()[(view >> 64) as u32 as usize])
+}
+
+pub(crate) fn string_in<'a>(text: &'a StringViewArray, view: &'a u128) -> &'a [u8] {
+    if *view as u32 <= MAX_INLINE_VIEW_LEN { string(view, &[]) } else { long_in(text)(*view) }
+}
+
+/// Of any column but text. A float gives its bits, and a decimal its low ones. A NULL gives the value before it, so
+/// that it neither widens a range nor makes equal columns differ.
+pub(crate) fn as_numbers(kind: ColumnType, array: &dyn Array) -> Vec<i64> {
+    macro_rules! numbers {
+        ($kind:ty, $widen:expr) => {
+            array.as_primitive::<$kind>().values().iter().copied().map($widen).collect()
+        };
+    }
+    let mut values: Vec<i64> = match kind {
+        ColumnType::Boolean => array.as_boolean().values().iter().map(i64::from).collect(),
+        ColumnType::SmallInt => numbers!(Int16Type, i64::from),
+        ColumnType::Integer => numbers!(Int32Type, i64::from),
+        ColumnType::BigInt => numbers!(Int64Type, i64::from),
+        ColumnType::Date => numbers!(Date32Type, i64::from),
+        ColumnType::Timestamp | ColumnType::TimestampTz => numbers!(TimestampMicrosecondType, i64::from),
+        ColumnType::Real => numbers!(Float32Type, |value| i64::from(value.to_bits())),
+        ColumnType::Double => numbers!(Float64Type, |value| value.to_bits() as i64),
+        ColumnType::Decimal { .. } => numbers!(Decimal128Type, |value| value as i64),
+        ColumnType::Text => unreachable!("text is not numbers"),
+    };
+    fill_nulls(&mut values, array.nulls());
+    values
+}
+
+fn fill_nulls(values: &mut [i64], nulls: Option<&NullBuffer>) {
+    let Some(nulls) = nulls.filter(|nulls| nulls.null_count() > 0) else { return };
+    let mut last = nulls.valid_indices().next().map_or(0, |row| values[row]);
+    for (value, is_valid) in values.iter_mut().zip(nulls) {
+        last = if is_valid { *value } else { last };
+        *value = last;
+    }
+}
+
+fn numbers(mut values: Vec<i64>, nulls: Option<&NullBuffer>) -> Values {
+    fill_nulls(&mut values, nulls);
     let (base, top) =
         values.iter().fold((i64::MAX, i64::MIN), |(low, high), &value| (low.min(value), high.max(value)));
     let offsets = values.iter().map(|value| value.wrapping_sub(base) as u64);
-    let offsets = match top.abs_diff(base) {
-        ..0x100 => Offsets::U8(offsets.map(|offset| offset as u8).collect()),
-        0x100..0x1_0000 => Offsets::U16(offsets.map(|offset| offset as u16).collect()),
-        0x1_0000..0x1_0000_0000 => Offsets::U32(offsets.map(|offset| offset as u32).collect()),
-        _ => Offsets::U64(offsets.collect()),
-    };
-    Values::Numbers { base, offsets }
+    Values::Numbers { base, offsets: Offsets::of(offsets, top.abs_diff(base)) }
 }
 
-fn own_view(array: &StringViewArray, row: usize, data: &mut Vec<u8>) -> u128 {
-    match array.views()[row] {
-        _ if array.is_null(row) => 0,
-        view if view as u32 <= MAX_INLINE_VIEW_LEN => view,
-        view => moved(view, array.value(row).as_bytes(), data),
-    }
-}
-
-fn strings(array: &StringViewArray) -> Values {
-    let mut data = Vec::new();
-    let views = (0..array.len()).map(|row| own_view(array, row, &mut data)).collect();
-    Values::text(None, views, data)
-}
-
-/// It compares views and no text, so it finds only the repeats of short strings.
-fn few_strings(array: &StringViewArray) -> Option<Values> {
-    let most = (array.len() / 2).min(256);
-    let (mut seen, mut views, mut data) = (FxHashMap::default(), Vec::new(), Vec::new());
-    let mut codes = Vec::with_capacity(array.len());
-    for (row, &view) in array.views().iter().enumerate() {
-        codes.push(*seen.entry(if array.is_null(row) { 0 } else { view }).or_insert_with(|| {
-            views.push(own_view(array, row, &mut data));
-            (views.len() - 1) as u8
-        }));
-        if views.len() > most {
-            return None;
-        }
-    }
-    Some(Values::text(Some(Offsets::U8(codes.into())), views.into(), data))
+/// Copies a long string to `data`.
+fn own_view<'a>(view: u128, long: impl Fn(u128) -> &'a [u8], data: &mut Vec<u8>) -> u128 {
+    if view as u32 <= MAX_INLINE_VIEW_LEN { view } else { moved(view, long(view), data) }
 }

@@ -11,7 +11,7 @@ use arrow::datatypes::*;
 use arrow::util::bit_util::get_bit;
 use berth_types::ColumnType;
 
-use crate::decoded::{Decoded, Values, each_width, entry, long_string, moved, number};
+use crate::decoded::{Decoded, Values, each_width, entry, long_string, moved, number, real_as_double};
 use crate::select::Rows;
 
 const FEW_STRINGS: usize = 16;
@@ -57,6 +57,7 @@ impl Gather {
         if let Gathered::Text { data, .. } = &self.values { data.len() } else { 0 }
     }
 
+    /// `rows` are counted from the first that `column` holds.
     pub fn push(&mut self, column: &Decoded, rows: &Rows, rows_before: usize) {
         if let Some(nulls) = &column.nulls {
             self.valid.append_n(rows_before - self.valid.len(), true);
@@ -79,6 +80,9 @@ impl Gather {
             (Gathered::I8(out), Values::Numbers { base, offsets }) => widen!(out, base, offsets),
             (Gathered::I16(out), Values::Numbers { base, offsets }) => widen!(out, base, offsets),
             (Gathered::I32(out), Values::Numbers { base, offsets }) => widen!(out, base, offsets),
+            (Gathered::I64(out), Values::Numbers { base, offsets }) if column.is_real => {
+                each_width!(offsets, slice => widen(out, slice, rows, |bits| real_as_double(number(*base, bits))))
+            }
             (Gathered::I64(out), Values::Numbers { base, offsets }) => widen!(out, base, offsets),
             (Gathered::I128(out), Values::Numbers { base, offsets }) => widen!(out, base, offsets),
             (Gathered::I128(out), Values::Wide(values)) => widen(out, values, rows, |value| value),
@@ -101,7 +105,7 @@ impl Gather {
                     copy_strings(&mut out[start..], data, out_data);
                 }
             }
-            _ => unreachable!("all segments of a table have the same column types"),
+            _ => unreachable!("a column is only ever widened"),
         }
     }
 

@@ -3,7 +3,7 @@
 //! A replica is a set of links, each naming its parent and the segments that it adds. Links and segments
 //! are immutable facts, so the disk may forget any of them: a head is then unreadable, never wrong.
 //! What it cannot read it does not delete, until it holds a good copy of all that it should.
-//! Everything here blocks, except [`Store::read`].
+//! Everything here blocks, except [`Store::read`] and [`Scanner::poll_next`].
 
 mod batches;
 mod bloom;
@@ -13,6 +13,8 @@ mod compact;
 mod contents;
 mod deal;
 mod decoded;
+mod dictionary;
+mod disk;
 mod gather;
 mod log;
 mod merging;
@@ -34,6 +36,7 @@ mod zone;
 
 pub use collect::{Intent, Vote};
 pub use contents::{Contents, Part};
+pub use disk::{DiskAccount, DiskLoad};
 pub use log::files::Temporary;
 pub use log::frame::FORMAT_VERSION;
 pub use part::{Overlap, PartName};

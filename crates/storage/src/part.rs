@@ -28,7 +28,7 @@ pub enum Overlap {
 impl Part {
     pub fn name(&self) -> PartName {
         // Every field is listed, so that whoever adds one has to say whether it changes the rows.
-        let Part { sort_zone: _, rows: _, groups: _, segment } = self;
+        let Part { sort_zone: _, rows: _, groups: _, sorted_by: _, segment } = self;
         PartName { segment: segment.label.id, deleted: 0 }
     }
 
@@ -39,12 +39,12 @@ impl Part {
 
     /// A lower bound on its values in a column of numbers or times, as they are stored.
     pub fn least(&self, column: usize) -> i128 {
-        self.zone(column).least
+        self.segment.known_zone(column).least
     }
 
     /// `range` is of a column of numbers or times: the zones of text are not exact.
     pub fn overlap(&self, range: &ColumnRange) -> Overlap {
-        let (own, range) = (self.zone(range.column), Zone::around(range));
+        let (own, range) = (self.segment.known_zone(range.column), Zone::around(range));
         match own.overlaps(&range) {
             true => {
                 Overlap::Some { low_cuts: own.least < range.least, high_cuts: range.greatest < own.greatest }
@@ -53,14 +53,8 @@ impl Part {
         }
     }
 
-    fn zone(&self, column: usize) -> Zone {
-        let shape = &self.segment.shape;
-        if shape.sort_by.first() == Some(&column) {
-            return self.sort_zone;
-        }
-        if column >= shape.kinds.len() {
-            return Zone::ALL;
-        }
-        self.segment.groups.iter().fold(Zone::NONE, |zone, group| zone.join(group.columns[column].0))
+    #[inline]
+    pub(crate) fn is_sorted_by(&self, column: usize) -> bool {
+        self.sorted_by == Some(column as u32)
     }
 }

@@ -17,12 +17,10 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
 #[inline]
 pub(crate) fn prefetch_rows<T>(column: &[T], row_bytes: usize, rows: &Rows) {
     let at = |row: usize| column.as_ptr().cast::<u8>().wrapping_add(row.wrapping_mul(row_bytes));
-    let span = match rows {
-        _ if row_bytes == 0 => return,
-        Rows::Run(run) => run.clone(),
-        Rows::Picked([]) => return,
-        Rows::Picked(picked) => picked[0] as usize..picked[picked.len() - 1] as usize + 1,
-    };
+    let span = rows.span();
+    if row_bytes == 0 || span.is_empty() {
+        return;
+    }
     let bytes = span.len().wrapping_mul(row_bytes);
     match rows {
         Rows::Picked(picked) if picked.len() <= PICKED_ROWS_MAX && bytes > picked.len() * LINE_BYTES => {

@@ -14,9 +14,6 @@ use crate::sealed::own_files;
 use crate::segment::Summary;
 use crate::store::disk_error;
 
-/// Enough for most summaries, so that one read finds them.
-const SUMMARY_BYTES_GUESS: usize = 1024;
-
 impl Store {
     /// Takes whatever is intact in `directory`. That may include garbage, which is collected again.
     /// It refuses, having changed nothing, if a pack is in another format.
@@ -91,16 +88,11 @@ impl Store {
 }
 
 /// A segment that may be torn is checked in full now, or a link to it would be acknowledged as synced.
-pub(crate) fn read_summary(place: &Place, length: usize, may_be_torn: bool) -> Option<(Summary, usize)> {
-    let read = |length| place.read(0, length).ok();
+fn read_summary(place: &Place, length: usize, may_be_torn: bool) -> Option<Summary> {
     if may_be_torn {
-        return Summary::verify(&read(length)?);
+        return Summary::verify(&place.read(0, length).ok()?);
     }
-    let start = read(length.min(SUMMARY_BYTES_GUESS))?;
-    match Summary::length(&start)? {
-        needed if needed <= start.len() => Summary::parse(&start),
-        needed => Summary::parse(&read(needed.min(length))?),
-    }
+    Summary::read(length as u64, |range| place.read(range.start, (range.end - range.start) as usize).ok())
 }
 
 fn refusal(pack: &Path, sign: Foreign) -> Error {

@@ -16,10 +16,16 @@ pub(crate) fn guess(rows: usize, zone: &Zone, wanted: &Zone) -> Range<usize> {
 }
 
 impl Decoded {
-    /// The rows that may lie in `wanted`, of `rows` that are sorted with NULLs last. Starting from a guess
+    /// Those of its rows that may lie in `wanted`. They are sorted, with NULLs last. Starting from a guess
     /// touches a cache line or two, where halving would touch ten.
-    pub fn search(&self, rows: usize, wanted: &Zone, guess: Range<usize>) -> Range<usize> {
-        let rows = rows - self.nulls.as_ref().map_or(0, |nulls| nulls.count);
+    pub fn search(&self, wanted: &Zone, guess: Range<usize>) -> Range<usize> {
+        let first = self.rows.start;
+        let found = self.search_values(wanted, guess.start - first..guess.end - first);
+        first + found.start..first + found.end
+    }
+
+    fn search_values(&self, wanted: &Zone, guess: Range<usize>) -> Range<usize> {
+        let rows = self.rows.len() - self.nulls.as_ref().map_or(0, |nulls| nulls.count);
         let ranks = (wanted.least, wanted.greatest);
         match &self.values {
             Values::Numbers { base, offsets } => each_width!(offsets, offsets => {

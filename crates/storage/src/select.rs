@@ -10,6 +10,7 @@ pub(crate) enum Rows<'a> {
 }
 
 /// A run of rows, or some of them. Those are listed in `picks`, which the row groups of a window share.
+#[derive(Clone)]
 pub(crate) struct Selection {
     run: Range<usize>,
     picked: Option<Range<usize>>,
@@ -20,6 +21,37 @@ impl<'a> Rows<'a> {
         match self {
             Rows::Run(run) => run.len(),
             Rows::Picked(picked) => picked.len(),
+        }
+    }
+
+    /// From the first to the last.
+    pub fn span(&self) -> Range<usize> {
+        match self {
+            Rows::Run(run) => run.clone(),
+            Rows::Picked([]) => 0..0,
+            Rows::Picked(picked) => picked[0] as usize..picked[picked.len() - 1] as usize + 1,
+        }
+    }
+
+    pub fn has_any_of(&self, rows: &Range<usize>) -> bool {
+        match self {
+            Rows::Run(run) => run.start.max(rows.start) < run.end.min(rows.end),
+            Rows::Picked(picked) => {
+                let next = picked.partition_point(|row| (*row as usize) < rows.start);
+                picked.get(next).is_some_and(|row| (*row as usize) < rows.end)
+            }
+        }
+    }
+
+    /// The same rows, numbered from `first`. Picked ones are listed in `scratch`.
+    pub fn counted_from(&self, first: usize, scratch: &'a mut Vec<u32>) -> Rows<'a> {
+        match self {
+            Rows::Run(run) => Rows::Run(run.start - first..run.end - first),
+            Rows::Picked(picked) => {
+                scratch.clear();
+                scratch.extend(picked.iter().map(|row| row - first as u32));
+                Rows::Picked(scratch)
+            }
         }
     }
 
@@ -60,6 +92,14 @@ impl Selection {
 
     pub fn rows<'a>(&self, picks: &'a [u32]) -> Rows<'a> {
         self.picked.clone().map_or(Rows::Run(self.run.clone()), |picked| Rows::Picked(&picks[picked]))
+    }
+
+    /// Renumbers its rows: row `from` becomes row `to`.
+    pub fn renumber(&mut self, picks: &mut [u32], from: usize, to: usize) {
+        let span = Some(self.rows(picks).span()).filter(|span| !span.is_empty()).unwrap_or(from..from);
+        self.run = span.start - from + to..span.end - from + to;
+        let picked = &mut picks[self.picked.clone().unwrap_or(0..0)];
+        picked.iter_mut().for_each(|row| *row = *row - from as u32 + to as u32);
     }
 
     /// As [`Self::keep`], for a comparison that a processor can make of several `items` at once.

@@ -14,15 +14,15 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use crate::Contents;
 use crate::log::frame::{Label, Listing};
 use crate::log::{Log, Place, Tail};
 use crate::prefetch::prefetch;
 use crate::replica::{Entry, Replica};
 use crate::sealed::own_files;
-use crate::segment::{Shape, Summary};
+use crate::segment::{Outline, Shape, Summary};
 use crate::stored::Segment;
 use crate::stored::cache::Cache;
+use crate::{Contents, DiskLoad};
 
 const READ_TOGETHER: usize = 32;
 
@@ -43,7 +43,7 @@ pub struct Store {
     pub(crate) set_aside_at: Mutex<Instant>,
     /// What [`Store::probe`] writes to.
     pub(crate) probe_file: Mutex<Option<File>>,
-    shapes: Mutex<FxHashMap<TableId, Arc<Shape>>>,
+    shapes: Mutex<FxHashMap<TableId, Vec<Arc<Shape>>>>,
     damaged_segments: AtomicU64,
 }
 
@@ -125,10 +125,28 @@ impl Store {
         }
     }
 
-    pub(crate) fn segment(&self, label: Label, place: &Place, parsed: (Summary, usize)) -> Arc<Segment> {
+    pub(crate) fn segment(&self, label: Label, place: &Place, summary: Summary) -> Arc<Segment> {
+        let shape = self.shared_shape(label.key.table, &summary.shape);
+        Arc::new(Segment::new(label, place.clone(), summary, shape, self.cache.clone()))
+    }
+
+    /// It reads nothing.
+    pub(crate) fn sealed_segment(&self, label: Label, place: &Place, outline: Outline) -> Arc<Segment> {
+        let shape = self.shared_shape(label.key.table, &outline.shape);
+        Arc::new(Segment::outlined(label, place.clone(), outline, shape, self.cache.clone()))
+    }
+
+    fn shared_shape(&self, table: TableId, shape: &Shape) -> Arc<Shape> {
         let mut shapes = self.shapes.lock();
-        let shape = shapes.entry(label.key.table).or_insert_with(|| Arc::new(parsed.0.shape.clone()));
-        Arc::new(Segment::new(label, place.clone(), parsed, shape.clone(), self.cache.clone()))
+        let shapes = shapes.entry(table).or_default();
+        shapes.iter().rfind(|known| ***known == *shape).cloned().unwrap_or_else(|| {
+            shapes.retain(|known| Arc::strong_count(known) > 1);
+            shapes.push_mut(Arc::new(shape.clone())).clone()
+        })
+    }
+
+    pub fn disk_load(&self) -> DiskLoad {
+        self.cache.disk.load()
     }
 
     /// Exactly these heads, in order, or the buckets whose heads it cannot prove. Never waits for the disk.
@@ -395,7 +413,7 @@ impl Store {
     }
 }
 
-type Verified = (Arrival, (Summary, usize));
+type Verified = (Arrival, Summary);
 
 fn verify(segments: Vec<Arrival>) -> Result<Vec<Verified>> {
     let verify = |new: Arrival| match Summary::verify(&new.bytes) {

@@ -67,8 +67,26 @@ impl Zone {
         Zone { least: end(&range.low, 1, i128::MIN), greatest: end(&range.high, -1, i128::MAX) }
     }
 
+    /// For a column of numbers that has this zone: a base, and the greatest offset from it that the cache must hold.
+    /// None if its values do not fit 64 bits.
+    pub fn frame(&self, kind: ColumnType) -> Option<(i64, u64)> {
+        match kind {
+            ColumnType::Real => Some((0, u32::MAX.into())),
+            ColumnType::Double => Some((0, u64::MAX)),
+            _ if self.least > self.greatest => Some((0, 0)),
+            _ => {
+                let (base, top) = (i64::try_from(self.least).ok()?, i64::try_from(self.greatest).ok()?);
+                Some((base, top.abs_diff(base)))
+            }
+        }
+    }
+
     pub fn overlaps(&self, other: &Zone) -> bool {
         self.least.max(other.least) <= self.greatest.min(other.greatest)
+    }
+
+    pub fn holds(&self, rank: i128) -> bool {
+        (self.least..=self.greatest).contains(&rank)
     }
 
     pub fn covers(&self, other: &Zone) -> bool {

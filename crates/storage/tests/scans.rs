@@ -390,8 +390,8 @@ fn lookups(kind: ColumnType, id: impl Fn(u64) -> Value) {
         assert_eq!(found.sum::<usize>(), 1);
         misses.push(store.usage().cache_misses - before);
     }
-    // There are 60 row groups. The first lookup decodes the id of each, and the other column of one.
-    assert_eq!(misses[0], 61);
+    // There are 40 row groups. The first lookup decodes the id of each, and the other column of one.
+    assert_eq!(misses[0], 41);
     assert!(misses[20..].iter().sum::<u64>() < 20 * 6, "{misses:?}");
 }
 

@@ -13,6 +13,7 @@ use berth_protocol::query::{
 use berth_replication::Replicas;
 use berth_rpc::{Network, Router, Server};
 use berth_scheduler::tuning::lease::RENEW_EVERY;
+use berth_storage::DiskAccount;
 use berth_telemetry::gauge;
 use berth_types::{Code, Incarnation, Result};
 use prometheus_client::registry::Registry;
@@ -213,6 +214,7 @@ impl Worker {
             memory_bytes_max,
             memory_lock: registration.shared.memory_lock.clone(),
             account: self.resources.cpu.open_account(run.limits.urgency, registration.shared.cpu_us.clone()),
+            disk: Arc::new(DiskAccount::new(run.limits.urgency.is_background)),
             cancel: registration.cancel.clone(),
             scanned_rows: AtomicU64::new(0),
             streams_us: AtomicU64::new(0),

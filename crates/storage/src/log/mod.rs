@@ -29,7 +29,7 @@ pub(crate) struct Pack {
     /// Of its format.
     version: u8,
     /// Stays readable after it is deleted, for the scans that still hold it.
-    file: Arc<File>,
+    file: File,
     length: AtomicU64,
     synced_bytes: AtomicU64,
     /// A sync failed. The kernel may have dropped the pages, and a second sync would not say so.
@@ -73,16 +73,7 @@ impl Pack {
     fn new(number: u64, version: u8, file: File, length: u64) -> Arc<Pack> {
         let (length, synced_bytes) = (AtomicU64::new(length), AtomicU64::new(length));
         let [tainted, drained, set_aside] = Default::default();
-        Arc::new(Pack {
-            number,
-            version,
-            file: Arc::new(file),
-            length,
-            synced_bytes,
-            tainted,
-            drained,
-            set_aside,
-        })
+        Arc::new(Pack { number, version, file, length, synced_bytes, tainted, drained, set_aside })
     }
 
     pub fn length(&self) -> u64 {
@@ -113,7 +104,7 @@ impl Pack {
 
     /// Makes the next reads come from the disk.
     pub fn drop_cached_pages(&self) -> io::Result<()> {
-        Ok(fadvise(&*self.file, 0, None, Advice::DontNeed)?)
+        Ok(fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
 
     pub fn read(&self, offset: u64, length: usize) -> io::Result<Vec<u8>> {
@@ -139,6 +130,14 @@ impl Pack {
 }
 
 impl Place {
+    /// Gives `work` the file that holds the segment, and the segment's offset in it.
+    pub fn with_file<T>(&self, work: impl FnOnce(&File, u64) -> T) -> io::Result<T> {
+        match self {
+            Place::Pack { pack, offset } => Ok(work(&pack.file, *offset)),
+            Place::File(own) => Ok(work(&own.open()?, 0)),
+        }
+    }
+
     /// `start` counts from the segment's first byte.
     pub fn read(&self, start: u64, length: usize) -> io::Result<Vec<u8>> {
         match self {
@@ -147,15 +146,6 @@ impl Place {
                 let mut bytes = vec![0; length];
                 own.open()?.read_exact_at(&mut bytes, start).map(|()| bytes)
             }
-        }
-    }
-
-    /// The file to read, and the segment's offset in it.
-    #[allow(dead_code)]
-    pub fn open(&self) -> io::Result<(Arc<File>, u64)> {
-        match self {
-            Place::Pack { pack, offset } => Ok((pack.file.clone(), *offset)),
-            Place::File(own) => Ok((Arc::new(own.open()?), 0)),
         }
     }
 

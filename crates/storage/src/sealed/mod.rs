@@ -19,7 +19,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use berth_types::{Code, CommitId, Link, ManifestId, ReplicaKey, Result, SealedFile, SegmentId};
+use berth_types::{Code, CommitId, Error, Link, ManifestId, ReplicaKey, Result, SealedFile, SegmentId};
 use bytes::Bytes;
 
 use crate::log::Place;
@@ -105,7 +105,12 @@ impl Store {
             let cause = format!("bytes {offset} to {end} of a file of {key} cannot be read: {error}");
             self.quarantine(&segment, &Code::Unavailable.error(cause))
         };
-        place.read(offset.into(), length as usize).inspect_err(damaged).ok().map(Bytes::from)
+        self.cache
+            .disk
+            .read_in_background(&place, offset.into()..end.into())
+            .inspect_err(damaged)
+            .ok()
+            .map(Bytes::from)
     }
 
     /// Takes the file from this disk, if it is there and sound after all. Otherwise returns where to write it.
@@ -168,8 +173,6 @@ impl Store {
         own: Arc<OwnFile>,
     ) -> Result<Arc<Segment>> {
         let (label, place) = (Label { key, id: file.id, commit, length: file.length }, Place::File(own));
-        let parsed = crate::replay::read_summary(&place, file.length as usize, false)
-            .ok_or_else(|| Code::Unavailable.error(format!("a file of {key} is damaged")))?;
-        Ok(self.segment(label, &place, parsed))
+        Ok(self.sealed_segment(label, &place, postcard::from_bytes(&file.outline).map_err(Error::internal)?))
     }
 }

@@ -1,14 +1,21 @@
-//! A segment's bytes: a checksummed summary, and then a body of sorted rows. That is a Parquet file, or for a
-//! few rows just their packed columns.
+//! A segment's bytes: sorted rows, and a [summary] of where they are.
 //!
-//! The summary has a zone and a checksum for every column of every row group, so that a reader can skip
-//! or check any part without touching the rest.
+//! A large segment is a plain [Parquet](parquet) file, which any reader opens as it is. A small one is [packed],
+//! since Parquet's metadata would outweigh its rows. Either is cut into row groups, and each of those has a
+//! [directory] of checksummed pages.
 //!
-//! The frame that holds a segment names its version: see [`crate::FORMAT_VERSION`].
+//! A segment's first bytes say which it is, or that it is of the [first] format. So it can be copied between packs
+//! and peers of any version that knows all three.
 
+mod bits;
+mod codec;
+pub(crate) mod directory;
+mod first;
+pub(crate) mod packed;
 pub(crate) mod parquet;
+mod summary;
+mod writer;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
@@ -18,50 +25,17 @@ use berth_types::{ColumnType, Error, Result, Table};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use self::directory::Directory;
+pub use self::summary::damaged_ranges;
+pub(crate) use self::summary::{Extent, Form, GroupSummary, Located, Outline, Summary};
+pub(crate) use self::writer::Writer;
 use crate::zone::Zone;
 
-/// As Arrow. Up to here, setting up Parquet's writer or reader costs more than all the rows. A commit may make
-/// such a segment for every bucket.
-const PACKED_BYTES_MAX: u64 = 64 << 10;
-/// The summary's length and its checksum.
-const PREFIX_BYTES: usize = 8;
-
-/// What all segments of a table have in common.
+/// A segment's columns, and the order of its rows.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Shape {
     pub kinds: Vec<ColumnType>,
     pub sort_by: Vec<usize>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Summary {
-    pub shape: Shape,
-    pub arrow_bytes: u64,
-    /// Parquet's. A packed body has none, and this covers all of it.
-    pub footer: Extent,
-    pub groups: Vec<GroupSummary>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct GroupSummary {
-    pub rows: u32,
-    pub columns: Vec<(Zone, Extent)>,
-}
-
-/// A checksummed part of the body.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Extent {
-    pub start: u32,
-    pub length: u32,
-    pub checksum: u32,
-}
-
-/// A body, and where its parts lie.
-struct Body {
-    bytes: Vec<u8>,
-    /// Each row group's number of rows, and its columns.
-    groups: Vec<(usize, Vec<Range<usize>>)>,
-    footer: Range<usize>,
 }
 
 /// Makes a segment of one bucket's rows, which have the table's column types.
@@ -71,46 +45,23 @@ pub fn encode(table: &Table, rows: &RecordBatch) -> Result<Bytes> {
 }
 
 impl Shape {
-    /// Names and NOT NULL are the catalog's business: here a column is its position.
-    pub fn schema_of(&self, columns: impl Iterator<Item = usize>) -> SchemaRef {
-        let field = |column: usize| Field::new(format!("c{column}"), self.kinds[column].arrow(), true);
-        Arc::new(Schema::new(columns.map(field).collect::<Vec<_>>()))
-    }
-
     pub fn schema(&self) -> SchemaRef {
-        self.schema_of(0..self.kinds.len())
+        schema_of(self.kinds.iter().copied().enumerate())
     }
 
+    /// Sorts the rows first.
     pub fn encode(&self, columns: &[ArrayRef]) -> Result<Bytes> {
-        let rows = RecordBatch::try_new(self.schema(), self.sorted(columns)?).map_err(Error::internal)?;
-        let arrow_bytes = rows.columns().iter().map(arrow_bytes).sum();
-        let body = match arrow_bytes {
-            ..=PACKED_BYTES_MAX => pack(&rows),
-            _ => parquet::write(&rows).map_err(Error::internal)?,
-        };
-        if u32::try_from(body.bytes.len()).is_err() {
+        self.encode_sorted(&self.sorted(columns)?)
+    }
+
+    pub fn encode_sorted(&self, columns: &[ArrayRef]) -> Result<Bytes> {
+        let mut writer = Writer::new(self, columns[0].len() as u64, Vec::new());
+        writer.write(columns)?;
+        let (bytes, _) = writer.finish()?;
+        if u32::try_from(bytes.len()).is_err() {
             return Err(Error::internal("a segment is larger than 4 GiB"));
         }
-
-        let (mut groups, mut first_row) = (Vec::new(), 0);
-        for (count, columns) in body.groups {
-            let part = rows.slice(first_row, count);
-            first_row += count;
-            let columns = columns.into_iter().enumerate().map(|(index, range)| {
-                (Zone::of(self.kinds[index], part.column(index)), Extent::of(&body.bytes, range))
-            });
-            groups.push(GroupSummary { rows: count as u32, columns: columns.collect() });
-        }
-        assert_eq!(first_row, rows.num_rows(), "the row groups hold every row");
-        let summary = Summary {
-            shape: self.clone(),
-            arrow_bytes,
-            footer: Extent::of(&body.bytes, body.footer),
-            groups,
-        };
-        let summary = postcard::to_stdvec(&summary).map_err(Error::internal)?;
-        let (length, checksum) = (summary.len() as u32, crc32fast::hash(&summary));
-        Ok([&length.to_le_bytes()[..], &checksum.to_le_bytes(), &summary, &body.bytes].concat().into())
+        Ok(bytes.into())
     }
 
     fn sorted(&self, columns: &[ArrayRef]) -> Result<Vec<ArrayRef>> {
@@ -123,64 +74,16 @@ impl Shape {
         let order = lexsort_to_indices(&keys, None).map_err(Error::internal)?;
         take_arrays(columns, &order, None).map_err(Error::internal)
     }
-}
 
-impl Summary {
-    /// The length of the prefix and summary that `start` is the beginning of.
-    pub fn length(start: &[u8]) -> Option<usize> {
-        Some(PREFIX_BYTES + u32::from_le_bytes(*start.first_chunk()?) as usize)
-    }
-
-    /// Also says where the body begins.
-    pub fn parse(start: &[u8]) -> Option<(Summary, usize)> {
-        let end = Summary::length(start)?;
-        let summary = start.get(PREFIX_BYTES..end)?;
-        if start[4..PREFIX_BYTES] != crc32fast::hash(summary).to_le_bytes() {
-            return None;
-        }
-        let (summary, rest) = postcard::take_from_bytes(summary).ok()?;
-        rest.is_empty().then_some((summary, end))
-    }
-
-    /// Parses a whole segment, if every checksum in it holds.
-    pub fn verify(segment: &[u8]) -> Option<(Summary, usize)> {
-        let (summary, end) = Summary::parse(segment)?;
-        let holds =
-            |extent: &Extent| segment[end..].get(extent.range()).is_some_and(|bytes| extent.matches(bytes));
-        let mut chunks = summary.groups.iter().flat_map(|group| &group.columns);
-        (holds(&summary.footer) && chunks.all(|(_, extent)| holds(extent))).then_some((summary, end))
+    fn sort_zone(&self, directory: &Directory) -> Zone {
+        self.sort_by.first().map_or(Zone::ALL, |&column| directory.chunks[column].zone)
     }
 }
 
-impl Extent {
-    pub fn range(&self) -> Range<usize> {
-        self.start as usize..self.start as usize + self.length as usize
-    }
-
-    pub fn matches(&self, bytes: &[u8]) -> bool {
-        crc32fast::hash(bytes) == self.checksum
-    }
-
-    /// Whether the segment that has this for its footer is packed.
-    pub fn is_whole_body(&self) -> bool {
-        self.start == 0
-    }
-
-    fn of(body: &[u8], range: Range<usize>) -> Extent {
-        let (start, length) = (range.start as u32, range.len() as u32);
-        Extent { start, length, checksum: crc32fast::hash(&body[range]) }
-    }
-}
-
-fn pack(rows: &RecordBatch) -> Body {
-    let mut bytes = Vec::with_capacity(1024);
-    let columns = rows.columns().iter().map(|column| {
-        let start = bytes.len();
-        berth_packing::write(column, &mut bytes);
-        start..bytes.len()
-    });
-    let groups = (rows.num_rows() > 0).then(|| (rows.num_rows(), columns.collect())).into_iter().collect();
-    Body { footer: 0..bytes.len(), bytes, groups }
+/// Names and NOT NULL are the catalog's business: here a column is its position.
+pub(crate) fn schema_of(columns: impl Iterator<Item = (usize, ColumnType)>) -> SchemaRef {
+    let field = |(column, kind): (usize, ColumnType)| Field::new(format!("c{column}"), kind.arrow(), true);
+    Arc::new(Schema::new(columns.map(field).collect::<Vec<_>>()))
 }
 
 /// Of these rows alone, however large the buffers are that they were cut from.

@@ -1,4 +1,4 @@
-//! Decoded columns, bounded in bytes. They hang off their row groups, so a hit looks nothing up; the cache
+//! Decoded columns and directories, bounded in bytes. They hang off their row groups, so a hit looks nothing up; the cache
 //! itself is only the CLOCK hand that evicts them, and the policy that admits them.
 //!
 //! A full cache admits only one miss in so many (bimodal insertion). A column that dashboards keep reading is in
@@ -8,14 +8,16 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
-use berth_types::Result;
 use berth_types::hash::mix;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 
 use super::Segment;
 use crate::bloom::Bloom;
 use crate::decoded::Decoded;
+use crate::disk::Disk;
 use crate::prefetch::prefetch;
+use crate::segment::Form;
+use crate::segment::directory::Directory;
 
 /// journal/cache-misses.md compares other rates.
 const ADMITS_ONE_IN: u64 = 32;
@@ -24,6 +26,8 @@ pub(crate) struct Cache {
     pub capacity_bytes: usize,
     pub used_bytes: AtomicUsize,
     pub misses: AtomicU64,
+    /// Where a miss goes.
+    pub disk: Arc<Disk>,
     draws: AtomicU64,
     /// Every row group that has anything cached, once.
     ring: Mutex<VecDeque<(Weak<Segment>, usize)>>,
@@ -33,9 +37,10 @@ pub(crate) struct Cache {
 #[derive(Default)]
 pub(crate) struct Slots {
     cached: RwLock<Cached>,
-    /// The columns that were read since the hand last passed, and whether a Bloom filter was.
+    /// The columns that were read since the hand last passed, and whether a Bloom filter or the directory was.
     recent: AtomicU64,
     is_bloom_recent: AtomicBool,
+    is_directory_recent: AtomicBool,
 }
 
 /// Empty exactly while its row group is not in the ring.
@@ -44,6 +49,8 @@ struct Cached {
     /// By position in the table, or none at all.
     columns: Box<[Option<Decoded>]>,
     blooms: Option<Box<Blooms>>,
+    /// Unless it is resident.
+    directory: Option<Arc<Directory>>,
 }
 
 /// Each with its column.
@@ -79,11 +86,12 @@ impl Cached {
     fn bytes(&self) -> usize {
         let blooms = self.blooms().iter().map(|(_, bloom)| bloom.bytes());
         size_of_val(&*self.columns)
+            + self.directory.as_deref().map_or(0, Directory::memory_bytes)
             + self.columns.iter().flatten().map(Decoded::bytes).chain(blooms).sum::<usize>()
     }
 
     fn is_empty(&self) -> bool {
-        self.columns.is_empty() && self.blooms.is_none()
+        self.columns.is_empty() && self.blooms.is_none() && self.directory.is_none()
     }
 }
 
@@ -106,6 +114,14 @@ impl Columns<'_> {
 
     pub fn bloom(&self, column: usize) -> Option<&Bloom> {
         self.cached.blooms().iter().find(|(own, _)| *own == column).map(|(_, bloom)| bloom)
+    }
+
+    pub fn directory(&self) -> Option<&Directory> {
+        self.cached.directory.as_deref()
+    }
+
+    pub fn shared_directory(&self) -> Option<Arc<Directory>> {
+        self.cached.directory.clone()
     }
 
     pub fn add(&mut self, column: usize, decoded: Decoded) {
@@ -154,6 +170,12 @@ impl Slots {
         }
     }
 
+    pub fn touch_directory(&self) {
+        if !self.is_directory_recent.load(Relaxed) {
+            self.is_directory_recent.store(true, Relaxed);
+        }
+    }
+
     /// It reads first, because a write would take the cache line from every other core.
     fn touch_mask(&self, mask: u64) {
         if self.recent.load(Relaxed) & mask != mask {
@@ -170,6 +192,10 @@ impl Wanted {
         Wanted { mask: ascending.iter().fold(0, |mask, &column| mask | bit(column)), ascending }
     }
 
+    pub fn columns(&self) -> impl Iterator<Item = usize> {
+        self.ascending.iter().copied()
+    }
+
     pub fn are_in(&self, columns: &Columns) -> bool {
         self.ascending.iter().all(|&column| columns.is_cached(column))
     }
@@ -177,24 +203,19 @@ impl Wanted {
 
 impl Cache {
     pub fn new(capacity_bytes: usize) -> Cache {
-        let (used_bytes, misses, draws, ring) = Default::default();
-        Cache { capacity_bytes, used_bytes, misses, draws, ring }
+        let (used_bytes, misses, disk, draws, ring) = Default::default();
+        Cache { capacity_bytes, used_bytes, misses, disk, draws, ring }
     }
 
     pub fn has_room(&self, bytes: usize) -> bool {
         self.used_bytes.load(Relaxed) + bytes <= self.capacity_bytes
     }
 
-    /// Decodes a column that is not cached.
-    pub fn miss(&self, segment: &Segment, group: usize, column: usize) -> Result<Decoded> {
-        self.misses.fetch_add(1, Relaxed);
-        segment.decode(group, column)
-    }
-
-    /// Whether to keep a reader's columns although they would evict others.
-    pub fn admits_when_full(&self) -> bool {
+    /// Whether to keep a row group's columns although they would evict others. The fewer of its rows are wanted, the
+    /// less a hit would save, and the more it costs to decode them all.
+    pub fn admits_when_full(&self, rows_wanted: usize, rows: usize) -> bool {
         // Mixed, or a scan that repeats could admit the same row groups every time.
-        mix(self.draws.fetch_add(1, Relaxed)).is_multiple_of(ADMITS_ONE_IN)
+        mix(self.draws.fetch_add(1, Relaxed)) % (ADMITS_ONE_IN * rows as u64) < rows_wanted as u64
     }
 
     /// Hold no row group's columns meanwhile. Those that another reader has put in first are dropped.
@@ -202,7 +223,14 @@ impl Cache {
         if columns.is_empty() {
             return;
         }
-        columns.iter_mut().for_each(|(_, decoded)| decoded.add_fingerprints());
+        for (_, decoded) in &mut columns {
+            assert!(decoded.is_whole(segment.group(group).rows), "only whole columns are cached");
+            // In Parquet, the writer has made a dictionary if one was worth it.
+            if segment.form != Form::Parquet {
+                decoded.compact();
+            }
+            decoded.add_fingerprints();
+        }
         self.change(segment, group, |cached| {
             if cached.columns.is_empty() {
                 cached.columns = segment.shape.kinds.iter().map(|_| None).collect();
@@ -215,7 +243,7 @@ impl Cache {
 
     /// Likewise. A Bloom filter is always admitted: it is small, and spares a whole column.
     pub fn insert_bloom(&self, segment: &Arc<Segment>, group: usize, column: usize, bloom: Bloom) {
-        segment.groups[group].slots.touch_blooms();
+        segment.group(group).slots.touch_blooms();
         self.change(segment, group, |cached| {
             if cached.blooms().iter().all(|(own, _)| *own != column) {
                 cached.blooms.get_or_insert_default().0.push((column, bloom));
@@ -223,8 +251,14 @@ impl Cache {
         });
     }
 
+    /// Likewise, and it too is always admitted.
+    pub fn insert_directory(&self, segment: &Arc<Segment>, group: usize, directory: Arc<Directory>) {
+        segment.group(group).slots.touch_directory();
+        self.change(segment, group, |cached| _ = cached.directory.get_or_insert(directory));
+    }
+
     fn change(&self, segment: &Arc<Segment>, group: usize, add: impl FnOnce(&mut Cached)) {
-        let mut cached = segment.groups[group].slots.cached.write();
+        let mut cached = segment.group(group).slots.cached.write();
         if cached.is_empty() {
             self.ring.lock().push_back((Arc::downgrade(segment), group));
         }
@@ -244,7 +278,7 @@ impl Cache {
             }
             let Some((weak, group)) = self.ring.lock().pop_front() else { return };
             let Some(segment) = weak.upgrade() else { continue };
-            if self.pass(&segment.groups[group].slots) {
+            if self.pass(&segment.group(group).slots) {
                 self.ring.lock().push_back((weak, group));
             }
         }
@@ -266,6 +300,9 @@ impl Cache {
         }
         if !slots.is_bloom_recent.swap(false, Relaxed) {
             cached.blooms = None;
+        }
+        if !slots.is_directory_recent.swap(false, Relaxed) && cached.columns.is_empty() {
+            cached.directory = None;
         }
         self.uncharge(before - cached.bytes());
         !cached.is_empty()

@@ -1,77 +1,138 @@
 //! A segment that this worker holds: where its bytes are, and how they become columns again.
+//!
+//! Little of a large one is in memory. Its [`Outline`] always is, its list of row groups from the first read on, and
+//! their directories and columns only while they are in the [cache].
+//!
+//! The reads here are for upkeep: they block, give way to queries, and leave no columns in the cache.
 
 pub(crate) mod cache;
+pub(crate) mod pages;
 
-use std::sync::Arc;
+use std::ops::{Deref, Range};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 
-use arrow::array::RecordBatch;
-use berth_types::{Code, ColumnType, Error, Result};
+use arrow::array::{ArrayRef, RecordBatch};
+use berth_types::{Code, Error, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
 use self::cache::{Cache, Slots};
+use self::pages::Pages;
 use crate::decoded::Decoded;
 use crate::log::Place;
 use crate::log::frame::Label;
-use crate::segment::{Extent, Shape, Summary, parquet};
+use crate::prefetch::prefetch;
+use crate::segment::directory::Directory;
+use crate::segment::{Extent, Form, GroupSummary, Located, Outline, Shape, Summary};
+use crate::select::Rows;
 use crate::zone::Zone;
 
 pub(crate) struct Segment {
-    pub groups: SmallVec<[Group; 1]>,
+    groups: OnceLock<SmallVec<[Group; 1]>>,
     pub label: Label,
     pub shape: Arc<Shape>,
+    pub form: Form,
     pub rows: u64,
     pub arrow_bytes: u64,
+    pub group_count: u32,
+    /// See [`Summary::digest`].
+    pub digest: u32,
     /// Changes when its pack is rewritten.
     pub place: Mutex<Place>,
     /// It failed a check. It stays on disk until a good copy replaces it, but completes no link.
     pub damaged: AtomicBool,
     pub warmed: AtomicBool,
-    body_start: u64,
-    footer: Extent,
+    sort_zone: Zone,
+    dates: Box<[(usize, Zone)]>,
     cache: Arc<Cache>,
 }
 
 /// One of a segment's row groups.
 pub(crate) struct Group {
     pub rows: usize,
+    /// In the segment.
+    #[allow(dead_code)]
+    pub first_row: usize,
     /// Of the first column that it is sorted by.
     pub sort_zone: Zone,
     pub slots: Slots,
-    pub columns: Box<[(Zone, Extent)]>,
+    pub directory: Located,
+}
+
+/// A directory, for as long as a reader needs it.
+#[derive(Clone)]
+pub(crate) enum Held<'a> {
+    Resident(&'a Directory),
+    Paged(Arc<Directory>),
+}
+
+impl Deref for Held<'_> {
+    type Target = Directory;
+
+    fn deref(&self) -> &Directory {
+        match self {
+            Held::Resident(directory) => directory,
+            Held::Paged(directory) => directory,
+        }
+    }
+}
+
+impl Group {
+    #[inline]
+    pub fn resident_directory(&self) -> Option<&Directory> {
+        if let Located::Here(directory) = &self.directory { Some(directory) } else { None }
+    }
+
+    fn all(summaries: Vec<GroupSummary>) -> SmallVec<[Group; 1]> {
+        let mut rows_before = 0;
+        let group = |GroupSummary { rows, sort_zone, directory }| {
+            let (first_row, rows) = (rows_before, rows as usize);
+            rows_before += rows;
+            Group { rows, first_row, sort_zone, slots: Slots::default(), directory }
+        };
+        summaries.into_iter().map(group).collect()
+    }
 }
 
 impl Segment {
-    pub fn new(
+    /// It reads nothing. `shape` is equal to the outline's, and shared.
+    pub fn outlined(
         label: Label,
         place: Place,
-        parsed: (Summary, usize),
+        outline: Outline,
         shape: Arc<Shape>,
         cache: Arc<Cache>,
     ) -> Segment {
-        let (summary, body_start) = parsed;
-        let groups = summary.groups.into_iter().map(|group| Group {
-            rows: group.rows as usize,
-            sort_zone: shape.sort_by.first().map_or(Zone::ALL, |&column| group.columns[column].0),
-            slots: Slots::default(),
-            columns: group.columns.into(),
-        });
-        let groups: SmallVec<_> = groups.collect();
         Segment {
-            rows: groups.iter().map(|group: &Group| group.rows as u64).sum(),
-            groups,
+            groups: OnceLock::new(),
             label,
             shape,
-            arrow_bytes: summary.arrow_bytes,
+            form: outline.form,
+            rows: outline.rows,
+            arrow_bytes: outline.arrow_bytes,
+            group_count: outline.groups,
+            digest: outline.digest,
             place: Mutex::new(place),
             damaged: AtomicBool::new(false),
             warmed: AtomicBool::new(false),
-            body_start: body_start as u64,
-            footer: summary.footer,
+            sort_zone: outline.sort_zone,
+            dates: outline.dates,
             cache,
         }
+    }
+
+    pub fn new(
+        label: Label,
+        place: Place,
+        summary: Summary,
+        shape: Arc<Shape>,
+        cache: Arc<Cache>,
+    ) -> Segment {
+        let segment = Segment::outlined(label, place, summary.outline(), shape, cache);
+        segment.groups.get_or_init(|| Group::all(summary.groups));
+        segment
     }
 
     pub fn is_sound(&self) -> bool {
@@ -79,69 +140,144 @@ impl Segment {
     }
 
     pub fn sort_zone(&self) -> Zone {
-        self.groups.iter().fold(Zone::NONE, |zone, group| zone.join(group.sort_zone))
+        self.sort_zone
     }
 
-    /// As they are on disk, unchecked.
-    pub fn raw_bytes(&self) -> Result<Bytes> {
-        self.read(0, self.label.length as usize)
-    }
-
-    pub fn checked_bytes(&self) -> Result<Bytes> {
-        let bytes = self.raw_bytes()?;
-        match Summary::verify(&bytes) {
-            Some((summary, _)) if summary.footer.checksum == self.footer.checksum => Ok(bytes),
-            _ => Err(self.damage("a checksum does not match")),
+    /// Holds all of a column's values. It reads nothing, and so may be far too wide.
+    pub fn known_zone(&self, column: usize) -> Zone {
+        let resident = |group: &Group| Some(group.resident_directory()?.chunks.get(column)?.zone);
+        let joined =
+            || self.groups.get()?.iter().try_fold(Zone::NONE, |all, own| Some(all.join(resident(own)?)));
+        match self.dates.iter().find(|(own, _)| *own == column) {
+            _ if self.shape.sort_by.first() == Some(&column) => self.sort_zone,
+            Some((_, zone)) => *zone,
+            None => joined().unwrap_or(Zone::ALL),
         }
     }
 
-    /// Whether its body is packed columns, and not Parquet.
-    pub fn is_packed(&self) -> bool {
-        self.footer.is_whole_body()
+    pub fn prefetch_groups(&self) {
+        prefetch(&self.groups);
     }
 
-    /// Reads one column of one row group from disk.
-    fn decode(&self, group: usize, column: usize) -> Result<Decoded> {
-        let (Group { rows, columns, .. }, kind) = (&self.groups[group], self.shape.kinds[column]);
-        let (zone, extent) = &columns[column];
-        let bytes = self.read(self.body_start + u64::from(extent.start), extent.length as usize)?;
-        if !extent.matches(&bytes) {
-            return Err(self.damage("a checksum does not match"));
-        }
-        match self.is_packed() {
-            true => Ok(Decoded::of(kind, &berth_packing::read(&mut &bytes[..], kind.arrow(), *rows)?)),
-            false => parquet::chunk::decode(bytes, kind, *rows, zone),
-        }
+    /// The first call for an outlined segment waits for the disk.
+    #[inline]
+    pub fn groups(&self) -> Result<&[Group]> {
+        self.groups.get().map_or_else(|| self.read_groups(), |groups| Ok(groups))
     }
 
-    /// All its rows, from disk.
-    pub fn batches(&self) -> Result<Vec<RecordBatch>> {
-        let body = self.checked_bytes()?.slice(self.body_start as usize..);
-        if !self.is_packed() {
-            return parquet::read_all(body, self.shape.schema()).map_err(Error::internal);
-        }
-        let batch = |group: &Group| {
-            let unpack = |(kind, (_, extent)): (&ColumnType, &(Zone, Extent))| {
-                berth_packing::read(&mut &body[extent.range()], kind.arrow(), group.rows)
-            };
-            let columns = self.shape.kinds.iter().zip(&group.columns).map(unpack).collect::<Result<_>>()?;
-            RecordBatch::try_new(self.shape.schema(), columns).map_err(Error::internal)
-        };
-        self.groups.iter().map(batch).collect()
+    /// For those who have had the index from [`Segment::groups`].
+    #[inline]
+    pub fn group(&self, index: usize) -> &Group {
+        &self.groups.get().expect("a row group's index comes from the list of them")[index]
     }
 
-    fn read(&self, start: u64, length: usize) -> Result<Bytes> {
+    #[cold]
+    fn read_groups(&self) -> Result<&[Group]> {
         let place = self.place.lock().clone();
-        place.read(start, length).map(Bytes::from).map_err(|error| self.damage(error))
+        let summary =
+            self.summary(|range| place.read(range.start, (range.end - range.start) as usize).ok())?;
+        Ok(self.groups.get_or_init(|| Group::all(summary.groups)))
     }
 
-    fn damage(&self, cause: impl std::fmt::Display) -> Error {
-        Code::Unavailable.error(format!("a replica of {} is damaged: {cause}", self.label.key))
+    fn summary<B: AsRef<[u8]>>(&self, read: impl Fn(Range<u64>) -> Option<B>) -> Result<Summary> {
+        let summary = Summary::read(self.length(), read).filter(|summary| summary.digest() == self.digest);
+        summary.ok_or_else(|| self.damage(0..self.length(), "its summary cannot be read"))
+    }
+
+    pub fn length(&self) -> u64 {
+        self.label.length.into()
+    }
+
+    /// All of it, in memory.
+    pub fn checked_bytes(&self) -> Result<Bytes> {
+        let bytes = self.read(0..self.length())?;
+        self.check_with(|range| bytes.get(range.start as usize..range.end as usize))?;
+        Ok(bytes.into())
+    }
+
+    fn check_with<B: AsRef<[u8]>>(&self, read: impl Fn(Range<u64>) -> Option<B>) -> Result<()> {
+        match self.summary(&read)?.damaged_ranges(read).into_iter().next() {
+            Some(range) => Err(self.damage(range, "a checksum does not match")),
+            None => Ok(()),
+        }
+    }
+
+    /// One that has to be read stays in the cache.
+    pub fn directory(self: &Arc<Self>, group: usize) -> Result<Held<'_>> {
+        let own = &self.groups()?[group];
+        let extent = match &own.directory {
+            Located::Here(directory) => return Ok(Held::Resident(directory)),
+            Located::At(extent) => extent,
+        };
+        let cached = own.slots.lock().shared_directory();
+        cached
+            .map_or_else(|| self.add_directory(group, extent, &self.read(extent.range())?), Ok)
+            .map(Held::Paged)
+    }
+
+    /// `bytes` are what the disk gave for `extent`. Hold no row group's columns meanwhile.
+    pub fn add_directory(
+        self: &Arc<Self>,
+        group: usize,
+        extent: &Extent,
+        bytes: &[u8],
+    ) -> Result<Arc<Directory>> {
+        let directory =
+            extent.parse(bytes).ok_or_else(|| self.damage(extent.range(), "a checksum does not match"));
+        let directory = Arc::new(directory?);
+        self.cache.insert_directory(self, group, Arc::clone(&directory));
+        Ok(directory)
+    }
+
+    /// Of one row group, in the cache's form.
+    pub fn decode_columns(self: &Arc<Self>, group: usize, columns: &[usize]) -> Result<Vec<Decoded>> {
+        let (directory, pages) = self.fetch(group, columns)?;
+        let all = Rows::Run(0..self.group(group).rows);
+        columns.iter().map(|column| pages.decode(self, &directory, *column, &all)).collect()
+    }
+
+    /// Of one row group, with the segment's own types.
+    pub fn read_columns(self: &Arc<Self>, group: usize, columns: &[usize]) -> Result<Vec<ArrayRef>> {
+        let (directory, pages) = self.fetch(group, columns)?;
+        let rows = self.group(group).rows;
+        columns.iter().map(|column| pages.decode_to_arrow(self, &directory, *column, rows)).collect()
+    }
+
+    pub fn read_group(self: &Arc<Self>, group: usize) -> Result<RecordBatch> {
+        let columns = self.read_columns(group, &Vec::from_iter(0..self.shape.kinds.len()))?;
+        RecordBatch::try_new(self.shape.schema(), columns).map_err(Error::internal)
+    }
+
+    /// All its rows in order, a row group at a time.
+    pub fn batches(self: &Arc<Self>) -> impl Iterator<Item = Result<RecordBatch>> + use<> {
+        let segment = self.clone();
+        (0..self.group_count as usize).map(move |group| segment.read_group(group))
+    }
+
+    fn fetch(self: &Arc<Self>, group: usize, columns: &[usize]) -> Result<(Held<'_>, Pages)> {
+        let (directory, mut pages) = (self.directory(group)?, Pages::default());
+        let all = Rows::Run(0..self.group(group).rows);
+        for run in pages.lacking(self.form, &directory, columns.iter().copied(), &all) {
+            pages.add(self, &directory, run.clone(), self.read(directory.bytes_of(run))?)?;
+        }
+        Ok((directory, pages))
+    }
+
+    /// Unchecked.
+    pub fn read(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let place = self.place.lock().clone();
+        self.cache.disk.read_in_background(&place, range.clone()).map_err(|error| self.damage(range, error))
+    }
+
+    pub fn damage(&self, range: Range<u64>, cause: impl std::fmt::Display) -> Error {
+        let (key, Range { start, end }) = (self.label.key, range);
+        Code::Unavailable
+            .error(format!("a replica of {key} is damaged, in bytes {start} to {end} of a segment: {cause}"))
     }
 }
 
 impl Drop for Segment {
     fn drop(&mut self) {
-        self.groups.iter_mut().for_each(|group| self.cache.release(&mut group.slots));
+        self.groups.get_mut().into_iter().flatten().for_each(|group| self.cache.release(&mut group.slots));
     }
 }

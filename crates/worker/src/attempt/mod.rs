@@ -10,7 +10,7 @@ use std::time::Duration;
 use berth_exchange::{Budget, Buffer, Builder, Storage};
 use berth_exec::{QueryMemory, Reservation};
 use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
-use berth_storage::Contents;
+use berth_storage::{Contents, DiskAccount};
 use berth_telemetry::thread_cpu_time;
 use berth_types::{Assignment, Bucket, Code, Error, Head, Input, Partition, Result, Scan, SplitBy};
 use bytes::Bytes;
@@ -39,6 +39,7 @@ pub struct Attempt {
     pub memory_bytes_max: u64,
     pub memory_lock: Arc<RwLock<()>>,
     pub account: Arc<CpuAccount>,
+    pub disk: Arc<DiskAccount>,
     pub cancel: CancellationToken,
     pub scanned_rows: AtomicU64,
     pub streams_us: AtomicU64,

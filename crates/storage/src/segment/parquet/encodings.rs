@@ -1,50 +1,14 @@
-//! Parquet's two encodings of integers, decoded straight into the width that the cache wants.
+//! Parquet's two encodings of integers, which are decoded straight into the width that the cache wants.
 //!
-//! The `parquet` crate decodes them too, but only into 32 or 64 bits, and dictionary indexes not at all. Both
-//! rest on bit packing: values of one width lie side by side, the first in the lowest bits.
+//! The `parquet` crate decodes them too, but only into 32 or 64 bits, and dictionary indexes not at all.
 
-/// Values are unpacked this many at a time. Every miniblock of deltas has a multiple of it.
-const LANES: usize = 32;
-/// The last value is read as a 128-bit word.
-const OVERREAD_BYTES: usize = 16;
+use crate::segment::bits::{LANES, Narrow, pack, put_signed, put_varint, signed, unpack, varint, width_of};
 
-type Unpack = fn(&[u8], &mut [u64; LANES]);
-
-/// An unsigned integer that keeps the low bits of a wider one.
-pub(crate) trait Narrow: Copy + Default {
-    fn truncate(value: u64) -> Self;
-}
-
-macro_rules! narrow {
-    ($($type:ty),*) => {$(
-        impl Narrow for $type {
-            #[inline(always)]
-            fn truncate(value: u64) -> $type {
-                value as $type
-            }
-        }
-    )*};
-}
-narrow!(u8, u16, u32, u64);
-
-/// Appends `count` values of the RLE/bit-packing hybrid, which holds dictionary indexes and definition levels.
-/// None if the bytes end too soon.
-pub fn hybrid<T: Narrow>(mut bytes: &[u8], width: u8, count: usize, out: &mut Vec<T>) -> Option<()> {
-    let (end, mut lanes) = (out.len() + count, [0; LANES]);
-    while out.len() < end {
-        match run(&mut bytes, width)? {
-            Run::Repeated { value, count } => out.resize(end.min(out.len() + count), T::truncate(value)),
-            Run::Packed { from, count } => {
-                let count = count.min(end - out.len());
-                for first in (0..count).step_by(LANES) {
-                    unpack(&from[first / 8 * usize::from(width)..], width, &mut lanes)?;
-                    out.extend(lanes[..LANES.min(count - first)].iter().map(|value| T::truncate(*value)));
-                }
-            }
-        }
-    }
-    Some(())
-}
+/// A shorter run of equal values stays among the packed ones, which decode faster than many runs.
+const RUN_VALUES_MIN: usize = 32;
+const BLOCK_VALUES: usize = 256;
+const MINIBLOCKS: usize = 4;
+const MINIBLOCK_VALUES: usize = BLOCK_VALUES / MINIBLOCKS;
 
 pub enum Run<'a> {
     Repeated {
@@ -58,7 +22,65 @@ pub enum Run<'a> {
     },
 }
 
-/// The next run of the hybrid encoding.
+/// In the RLE/bit-packing hybrid, which holds dictionary indexes and definition levels.
+pub fn put_hybrid(values: &[u32], width: u8, out: &mut Vec<u8>) {
+    let put_packed = |values: &[u32], out: &mut Vec<u8>| {
+        if !values.is_empty() {
+            let groups = values.len().div_ceil(8);
+            put_varint((groups << 1 | 1) as u64, out);
+            pack(values.iter().map(|value| u64::from(*value)), 8 * groups, width, out);
+        }
+    };
+    // Only the last packed run may be short of a multiple of eight.
+    let (mut packed_from, mut at) = (0, 0);
+    while let Some(next) = values[at..].first_chunk::<RUN_VALUES_MIN>() {
+        if next.iter().fold(0, |differences, value| differences | value ^ next[0]) != 0 {
+            at += 8;
+            continue;
+        }
+        let count = values[at..].iter().take_while(|value| **value == next[0]).count();
+        put_packed(&values[packed_from..at], out);
+        put_repeated(next[0], count, width, out);
+        at += count;
+        packed_from = at;
+    }
+    put_packed(&values[packed_from..], out);
+}
+
+pub fn put_repeated(value: u32, count: usize, width: u8, out: &mut Vec<u8>) {
+    put_varint((count << 1) as u64, out);
+    out.extend_from_slice(&value.to_le_bytes()[..width.div_ceil(8).into()]);
+}
+
+/// Appends `count` values of the hybrid, each through `convert`. None if the bytes end too soon.
+#[inline]
+pub fn hybrid<T: Copy>(
+    mut bytes: &[u8],
+    width: u8,
+    count: usize,
+    convert: impl Fn(u64) -> T,
+    out: &mut Vec<T>,
+) -> Option<()> {
+    let (end, mut lanes) = (out.len() + count, [0; LANES]);
+    while out.len() < end {
+        match run(&mut bytes, width)? {
+            Run::Repeated { value, count } => out.resize(end.min(out.len() + count), convert(value)),
+            Run::Packed { from, count } => {
+                let count = count.min(end - out.len());
+                for first in (0..count).step_by(LANES) {
+                    unpack(&from[first / 8 * usize::from(width)..], width, &mut lanes)?;
+                    match count - first {
+                        LANES.. => out.extend(lanes.iter().map(|value| convert(*value))),
+                        left => out.extend(lanes[..left].iter().map(|value| convert(*value))),
+                    }
+                }
+            }
+        }
+    }
+    Some(())
+}
+
+/// The next run of the hybrid.
 pub fn run<'a>(bytes: &mut &'a [u8], width: u8) -> Option<Run<'a>> {
     let header = usize::try_from(varint(bytes)?).ok()?;
     if header & 1 == 0 {
@@ -71,31 +93,54 @@ pub fn run<'a>(bytes: &mut &'a [u8], width: u8) -> Option<Run<'a>> {
     Some(Run::Packed { from, count: groups.checked_mul(8)? })
 }
 
-/// Appends the values of a DELTA_BINARY_PACKED page, each less `base`. All arithmetic wraps, as the encoder's does.
-pub fn deltas<T: Narrow>(mut bytes: &[u8], base: i64, out: &mut Vec<T>) -> Option<()> {
-    let bytes = &mut bytes;
+/// As DELTA_BINARY_PACKED. The differences wrap at `bits`, which is the size of the column's physical type.
+pub fn put_deltas(values: &[i64], bits: u32, out: &mut Vec<u8>) {
+    [BLOCK_VALUES, MINIBLOCKS, values.len()].into_iter().for_each(|number| put_varint(number as u64, out));
+    put_signed(values.first().copied().unwrap_or(0), out);
+    let (unused_bits, mut deltas) = (i64::BITS - bits, [0; BLOCK_VALUES]);
+    for start in (1..values.len()).step_by(BLOCK_VALUES) {
+        let deltas = &mut deltas[..BLOCK_VALUES.min(values.len() - start)];
+        for ((delta, value), before) in deltas.iter_mut().zip(&values[start..]).zip(&values[start - 1..]) {
+            *delta = value.wrapping_sub(*before).wrapping_shl(unused_bits).wrapping_shr(unused_bits);
+        }
+        let least = deltas.iter().copied().min().expect("a block has values");
+        put_signed(least, out);
+        let widths_at = out.len();
+        out.extend([0; MINIBLOCKS]);
+        for (miniblock, deltas) in deltas.chunks(MINIBLOCK_VALUES).enumerate() {
+            let offsets = deltas.iter().map(|delta| delta.wrapping_sub(least) as u64);
+            let width = width_of(offsets.clone().fold(0, |all, offset| all | offset));
+            out[widths_at + miniblock] = width;
+            pack(offsets, MINIBLOCK_VALUES, width, out);
+        }
+    }
+}
+
+/// Appends the values of DELTA_BINARY_PACKED, each less `base`, and leaves `bytes` after them. All arithmetic wraps.
+pub fn deltas<T: Narrow>(bytes: &mut &[u8], base: i64, out: &mut Vec<T>) -> Option<()> {
     let [block_values, miniblocks, count] =
         [varint(bytes)?, varint(bytes)?, varint(bytes)?].map(|n| n as usize);
     let miniblock_values = block_values.checked_div(miniblocks).filter(|n| *n > 0 && n % LANES == 0)?;
     let (end, mut lanes) = (out.len().checked_add(count)?, [0; LANES]);
-    let mut value = zigzag(varint(bytes)?).wrapping_sub(base as u64);
+    let mut value = signed(bytes)?.wrapping_sub(base) as u64;
     out.extend((count > 0).then_some(T::truncate(value)));
     while out.len() < end {
-        let least_delta = zigzag(varint(bytes)?);
+        let least_delta = signed(bytes)? as u64;
         for &width in bytes.split_off(..miniblocks)? {
-            for _ in 0..miniblock_values / LANES {
-                if out.len() == end {
-                    return Some(());
-                }
-                unpack(bytes, width, &mut lanes)?;
-                bytes.split_off(..LANES / 8 * usize::from(width))?;
+            if out.len() == end {
+                break;
+            }
+            let (from, count) = (*bytes, miniblock_values.min(end - out.len()));
+            bytes.split_off(..miniblock_values / 8 * usize::from(width))?;
+            for first in (0..count).step_by(LANES) {
+                unpack(&from[first / 8 * usize::from(width)..], width, &mut lanes)?;
                 let mut values = [T::default(); LANES];
                 for (out, delta) in values.iter_mut().zip(&lanes) {
                     value = value.wrapping_add(delta.wrapping_add(least_delta));
                     *out = T::truncate(value);
                 }
                 // A copy of a known size is a few instructions.
-                match end - out.len() {
+                match count - first {
                     LANES.. => out.extend_from_slice(&values),
                     left => out.extend_from_slice(&values[..left]),
                 }
@@ -103,59 +148,4 @@ pub fn deltas<T: Narrow>(mut bytes: &[u8], base: i64, out: &mut Vec<T>) -> Optio
         }
     }
     Some(())
-}
-
-fn varint(bytes: &mut &[u8]) -> Option<u64> {
-    let mut value = 0;
-    for shift in (0..u64::BITS).step_by(7) {
-        let byte = *bytes.split_off_first()?;
-        value |= u64::from(byte & 0x7f) << shift;
-        if byte < 0x80 {
-            return Some(value);
-        }
-    }
-    None
-}
-
-fn zigzag(value: u64) -> u64 {
-    (value >> 1) ^ (value & 1).wrapping_neg()
-}
-
-/// Values past the end of `bytes` are zero.
-#[inline]
-fn unpack(bytes: &[u8], width: u8, out: &mut [u64; LANES]) -> Option<()> {
-    macro_rules! by_width {
-        ($($width:literal)*) => { [$(unpack_width::<$width>),*] };
-    }
-    // Compiled once for each width, so that every shift and offset is a constant.
-    const BY_WIDTH: [Unpack; 65] = by_width!(
-        0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32
-        33 34 35 36 37 38 39 40 41 42 43 44 45 46 47 48 49 50 51 52 53 54 55 56 57 58 59 60 61 62 63 64
-    );
-    let unpack = BY_WIDTH.get(usize::from(width))?;
-    if bytes.len() >= LANES / 8 * usize::from(width) + OVERREAD_BYTES {
-        unpack(bytes, out);
-    } else {
-        let mut padded = [0; size_of::<[u64; LANES]>() + OVERREAD_BYTES];
-        padded[..bytes.len()].copy_from_slice(bytes);
-        unpack(&padded, out);
-    }
-    Some(())
-}
-
-fn unpack_width<const WIDTH: usize>(bytes: &[u8], out: &mut [u64; LANES]) {
-    let bytes = &bytes[..LANES / 8 * WIDTH + OVERREAD_BYTES];
-    let mask = ((1u128 << WIDTH) - 1) as u64;
-    // Eight values end on a whole byte.
-    for (group, out) in out.as_chunks_mut::<8>().0.iter_mut().enumerate() {
-        let bytes = &bytes[group * WIDTH..][..WIDTH + OVERREAD_BYTES];
-        for (lane, out) in out.iter_mut().enumerate() {
-            let (from, shift) = (&bytes[lane * WIDTH / 8..], lane * WIDTH % 8);
-            let word = match WIDTH + shift <= 64 {
-                true => u64::from_le_bytes(*from.first_chunk().expect("it is padded")) >> shift,
-                false => (u128::from_le_bytes(*from.first_chunk().expect("it is padded")) >> shift) as u64,
-            };
-            *out = word & mask;
-        }
-    }
 }

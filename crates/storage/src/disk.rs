@@ -1,0 +1,232 @@
+//! The queue of reads for the disk, so that a core never waits for it and short queries go first.
+//!
+//! ```text
+//! scan ─► in the kernel's cache? ── yes ─► the bytes, at once
+//!                 └─ no ─► queue, earliest deadline first ─► reading threads ─► the scan is woken
+//! ```
+//!
+//! A read's deadline is when it was asked for, postponed by how much its query has read from the disk already. So a
+//! dashboard passes a long scan, and yet nothing starves. Upkeep is postponed as far as any scan.
+//!
+//! Invariant: the disk itself is given only a few megabytes at a time. The order is ours only while the rest wait here.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::{self, IoSliceMut};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use futures::channel::oneshot;
+use futures::executor::block_on;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::io::{Errno, ReadWriteFlags, preadv2};
+
+use crate::log::Place;
+
+const THREADS_MAX: usize = 16;
+const THREAD_IDLE_MAX: Duration = Duration::from_secs(10);
+/// Enough to keep a fast disk busy, and 10 ms of a slow one.
+const IN_FLIGHT_BYTES_MAX: u64 = 2 << 20;
+/// Upkeep reads in pieces, between which others can pass.
+const PIECE_BYTES: u64 = 1 << 20;
+/// A query's reads are postponed once it has had this much from the disk, and by this long for each MiB more.
+const SHORT_QUERY_BYTES: u64 = 4 << 20;
+const POSTPONED_FOR_EACH_MIB: Duration = Duration::from_millis(10);
+const POSTPONED_MAX: Duration = Duration::from_millis(200);
+const TMPFS_MAGIC: u64 = 0x0102_1994;
+
+pub(crate) type Reply = oneshot::Receiver<io::Result<Vec<u8>>>;
+
+#[derive(Default)]
+pub(crate) struct Disk {
+    queue: Mutex<Queue>,
+    has_work: Condvar,
+    /// These two are copies, for those who would not take the lock.
+    queued_bytes: AtomicU64,
+    outstanding_bytes: AtomicU64,
+    pub read_bytes: AtomicU64,
+    waited_bytes: AtomicU64,
+    waited_us: AtomicU64,
+    waited_reads: AtomicU64,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// By deadline, and then by number.
+    requests: BTreeMap<(Instant, u64), Request>,
+    last_number: u64,
+    in_flight_bytes: u64,
+    threads: usize,
+    idle_threads: usize,
+}
+
+struct Request {
+    place: Place,
+    range: Range<u64>,
+    asked_at: Instant,
+    reply: oneshot::Sender<io::Result<Vec<u8>>>,
+}
+
+/// How busy the disk is. All but the first count from start-up.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct DiskLoad {
+    /// Asked for, and not yet read.
+    pub outstanding_bytes: u64,
+    /// Whether from the kernel's cache or not.
+    pub read_bytes: u64,
+    /// The reads that went through the queue, their bytes, and the time from asking to having them.
+    pub waited_reads: u64,
+    pub waited_bytes: u64,
+    pub waited_us: u64,
+}
+
+/// One query's claim on a worker's disk, which its scans share.
+#[derive(Debug, Default)]
+pub struct DiskAccount {
+    is_background: bool,
+    waited_bytes: AtomicU64,
+}
+
+impl DiskAccount {
+    pub fn new(is_background: bool) -> DiskAccount {
+        DiskAccount { is_background, waited_bytes: AtomicU64::new(0) }
+    }
+
+    fn postponement(&self) -> Duration {
+        let excess_mib = self.waited_bytes.load(Relaxed).saturating_sub(SHORT_QUERY_BYTES).div_ceil(1 << 20);
+        match self.is_background {
+            true => POSTPONED_MAX,
+            false => POSTPONED_FOR_EACH_MIB.mul_f64(excess_mib as f64).min(POSTPONED_MAX),
+        }
+    }
+}
+
+impl Disk {
+    pub fn load(&self) -> DiskLoad {
+        DiskLoad {
+            outstanding_bytes: self.outstanding_bytes.load(Relaxed),
+            read_bytes: self.read_bytes.load(Relaxed),
+            waited_reads: self.waited_reads.load(Relaxed),
+            waited_bytes: self.waited_bytes.load(Relaxed),
+            waited_us: self.waited_us.load(Relaxed),
+        }
+    }
+
+    /// The bytes, if the kernel has them all. Asking makes it fetch them out of turn, so a reader that is postponed
+    /// does not ask while there is a queue. Any error is left for [`Disk::submit`] to meet.
+    pub fn read_if_cached(
+        &self,
+        place: &Place,
+        range: &Range<u64>,
+        account: &DiskAccount,
+    ) -> Option<Vec<u8>> {
+        if self.queued_bytes.load(Relaxed) > 0 && !account.postponement().is_zero() {
+            return None;
+        }
+        let mut bytes = vec![0; length(range) as usize];
+        let read = |file: &File, offset: u64| read_without_waiting(file, &mut bytes, offset + range.start);
+        (place.with_file(read).ok()?.ok()? == bytes.len()).then_some(bytes)
+    }
+
+    /// Dropping the reply calls the read off.
+    pub fn submit(self: &Arc<Self>, place: Place, range: Range<u64>, account: &DiskAccount) -> Reply {
+        let ((reply, receiver), asked_at, bytes) = (oneshot::channel(), Instant::now(), length(&range));
+        let deadline = asked_at + account.postponement();
+        account.waited_bytes.fetch_add(bytes, Relaxed);
+        let mut queue = self.queue.lock();
+        queue.last_number += 1;
+        let key = (deadline, queue.last_number);
+        queue.requests.insert(key, Request { place, range, asked_at, reply });
+        self.queued_bytes.fetch_add(bytes, Relaxed);
+        self.outstanding_bytes.fetch_add(bytes, Relaxed);
+        self.call_a_thread(&mut queue);
+        receiver
+    }
+
+    /// For upkeep. It blocks, and gives way to queries whenever they are waiting for the disk.
+    pub fn read_in_background(self: &Arc<Self>, place: &Place, range: Range<u64>) -> io::Result<Vec<u8>> {
+        self.read_bytes.fetch_add(length(&range), Relaxed);
+        if self.outstanding_bytes.load(Relaxed) == 0 {
+            return place.read(range.start, length(&range) as usize);
+        }
+        let account = DiskAccount::new(true);
+        if length(&range) <= PIECE_BYTES
+            && let Some(bytes) = self.read_if_cached(place, &range, &account)
+        {
+            return Ok(bytes);
+        }
+        let piece =
+            |start: u64| self.submit(place.clone(), start..range.end.min(start + PIECE_BYTES), &account);
+        let mut bytes = Vec::with_capacity(length(&range) as usize);
+        for reply in Vec::from_iter(range.clone().step_by(PIECE_BYTES as usize).map(piece)) {
+            bytes.extend(block_on(reply).map_err(io::Error::other)??);
+        }
+        Ok(bytes)
+    }
+
+    /// If there is work that may begin.
+    fn call_a_thread(self: &Arc<Self>, queue: &mut Queue) {
+        if !queue.may_begin() || self.has_work.notify_one() {
+            return;
+        }
+        if queue.threads < THREADS_MAX && queue.idle_threads == 0 {
+            let disk = self.clone();
+            match std::thread::Builder::new().name("read".into()).spawn(move || disk.serve()) {
+                Ok(_) => (queue.threads, queue.idle_threads) = (queue.threads + 1, 1),
+                Err(error) => tracing::warn!(%error, "cannot start a thread to read the disk"),
+            }
+        }
+    }
+
+    fn serve(self: Arc<Self>) {
+        let mut queue = self.queue.lock();
+        loop {
+            while !queue.may_begin() {
+                if self.has_work.wait_for(&mut queue, THREAD_IDLE_MAX).timed_out() && !queue.may_begin() {
+                    (queue.threads, queue.idle_threads) = (queue.threads - 1, queue.idle_threads - 1);
+                    return;
+                }
+            }
+            let (_, request) = queue.requests.pop_first().expect("one may begin");
+            let bytes = length(&request.range);
+            self.queued_bytes.fetch_sub(bytes, Relaxed);
+            (queue.in_flight_bytes, queue.idle_threads) =
+                (queue.in_flight_bytes + bytes, queue.idle_threads - 1);
+            self.call_a_thread(&mut queue);
+            MutexGuard::unlocked(&mut queue, || self.answer(request));
+            (queue.in_flight_bytes, queue.idle_threads) =
+                (queue.in_flight_bytes - bytes, queue.idle_threads + 1);
+        }
+    }
+
+    fn answer(&self, Request { place, range, asked_at, reply }: Request) {
+        let bytes = (!reply.is_canceled()).then(|| place.read(range.start, length(&range) as usize));
+        self.outstanding_bytes.fetch_sub(length(&range), Relaxed);
+        if let Some(bytes) = bytes {
+            self.waited_reads.fetch_add(1, Relaxed);
+            self.waited_bytes.fetch_add(length(&range), Relaxed);
+            self.waited_us.fetch_add(asked_at.elapsed().as_micros() as u64, Relaxed);
+            _ = reply.send(bytes);
+        }
+    }
+}
+
+impl Queue {
+    fn may_begin(&self) -> bool {
+        !self.requests.is_empty() && self.in_flight_bytes < IN_FLIGHT_BYTES_MAX
+    }
+}
+
+fn length(range: &Range<u64>) -> u64 {
+    range.end - range.start
+}
+
+fn read_without_waiting(file: &File, bytes: &mut [u8], offset: u64) -> Result<usize, Errno> {
+    let is_in_memory = || rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type as u64 == TMPFS_MAGIC);
+    match preadv2(file, &mut [IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT) {
+        Err(Errno::OPNOTSUPP) if is_in_memory() => rustix::io::pread(file, bytes, offset),
+        outcome => outcome,
+    }
+}

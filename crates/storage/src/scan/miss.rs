@@ -1,0 +1,319 @@
+//! Reads a row group that lacks some wanted column in the cache, by late materialisation.
+//!
+//! A *miss* is one such visit. It goes through these steps, and each reads only the pages that hold the rows which are
+//! still wanted:
+//!
+//! ```text
+//! directory ─► zones, fences ─► the sort column ─► one check's column, then the next ─► the other columns
+//! ```
+//!
+//! A step whose pages are not in the kernel's cache asks the disk for them, and the miss *waits*, while the scan goes on
+//! with other row groups. It holds no lock meanwhile, and takes up the same step again.
+//!
+//! Invariant: a miss's rows only become fewer, so whatever it has decoded holds all the rows that it still wants.
+
+use std::io;
+use std::mem::{swap, take};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
+
+use berth_types::{Error, Result};
+use futures::FutureExt;
+use smallvec::SmallVec;
+
+use super::filter::{Filter, Visit};
+use crate::Part;
+use crate::batches::Batches;
+use crate::bloom::Bloom;
+use crate::decoded::Decoded;
+use crate::disk::{DiskAccount, Reply};
+use crate::segment::Located;
+use crate::segment::directory::Directory;
+use crate::select::{Rows, Selection};
+use crate::stored::Segment;
+use crate::stored::cache::{Cache, Columns};
+use crate::stored::pages::Pages;
+
+/// As Arrow. Commits make such small segments, and dashboards want the newest rows most.
+const ALWAYS_ADMITTED_BYTES: u64 = 64 << 10;
+
+/// What a scan reads with.
+pub(super) struct Reader {
+    pub cache: Arc<Cache>,
+    pub account: Arc<DiskAccount>,
+    /// These two are added to the store's counts now and then, since all cores share those.
+    read_bytes: u64,
+    decoded_columns: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Miss {
+    group: usize,
+    /// Unless it is resident.
+    directory: Option<Arc<Directory>>,
+    pages: Pages,
+    /// Each with the pages that it brings, or with none if it brings the directory.
+    replies: Vec<(Option<Range<usize>>, Reply)>,
+    /// None until the directory has been seen.
+    progress: Option<Progress>,
+    /// While it waits.
+    decoded: Vec<(usize, Decoded)>,
+    picks: Vec<u32>,
+}
+
+struct Progress {
+    rows: Selection,
+    /// Its columns go into the cache, and so are decoded whole.
+    is_admitted: bool,
+    is_narrowed: bool,
+    /// By their numbers.
+    checks_made: SmallVec<[usize; 4]>,
+}
+
+/// A miss, while it runs.
+struct Step<'a> {
+    reader: &'a mut Reader,
+    segment: &'a Segment,
+    directory: &'a Directory,
+    pages: &'a mut Pages,
+    replies: &'a mut Vec<(Option<Range<usize>>, Reply)>,
+    is_admitted: bool,
+}
+
+impl Reader {
+    pub fn new(cache: Arc<Cache>) -> Reader {
+        Reader { cache, account: Arc::default(), read_bytes: 0, decoded_columns: 0 }
+    }
+
+    pub fn report(&mut self) {
+        if self.read_bytes > 0 || self.decoded_columns > 0 {
+            self.cache.disk.read_bytes.fetch_add(take(&mut self.read_bytes), Relaxed);
+            self.cache.misses.fetch_add(take(&mut self.decoded_columns), Relaxed);
+        }
+    }
+
+    /// The bytes, or else the promise of them.
+    pub fn read(&mut self, place: &crate::log::Place, range: Range<u64>) -> Result<Vec<u8>, Reply> {
+        self.read_bytes += range.end - range.start;
+        let disk = &self.cache.disk;
+        disk.read_if_cached(place, &range, &self.account)
+            .ok_or_else(|| disk.submit(place.clone(), range, &self.account))
+    }
+}
+
+impl Miss {
+    pub fn new(group: usize) -> Miss {
+        Miss { group, ..Miss::default() }
+    }
+
+    /// Takes in what the disk has answered, and is ready once that is all.
+    pub fn poll_replies(&mut self, segment: &Arc<Segment>, context: &mut Context) -> Poll<Result<()>> {
+        while let Some((_, reply)) = self.replies.last_mut() {
+            let bytes: io::Result<_> = ready!(reply.poll_unpin(context)).map_err(Error::internal)?;
+            let (run, _) = self.replies.pop().expect("it was just polled");
+            match (run, &segment.group(self.group).directory) {
+                (None, Located::At(extent)) => {
+                    let bytes = bytes.map_err(|error| segment.damage(extent.range(), error))?;
+                    self.directory = Some(segment.add_directory(self.group, extent, &bytes)?);
+                }
+                (run, _) => {
+                    let resident = segment.group(self.group).resident_directory();
+                    let (directory, run) =
+                        resident.or(self.directory.as_deref()).zip(run).expect("it names pages");
+                    let bytes =
+                        bytes.map_err(|error| segment.damage(directory.bytes_of(run.clone()), error))?;
+                    self.pages.add(segment, directory, run, bytes)?;
+                }
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    /// Goes as far as it can, and is pending if it must wait for [`Miss::poll_replies`]. Hold no row group's columns
+    /// meanwhile.
+    pub fn run(
+        &mut self,
+        part: &Part,
+        filter: &mut Filter,
+        batches: &mut Batches,
+        reader: &mut Reader,
+    ) -> Poll<Result<()>> {
+        let (segment, group) = (&part.segment, part.segment.group(self.group));
+        let mut columns = group.slots.lock();
+        if self.progress.is_none() && filter.is_ruled_out_by_bloom(group, &columns) {
+            return Poll::Ready(Ok(()));
+        }
+        if let (Located::At(extent), None) = (&group.directory, &self.directory) {
+            group.slots.touch_directory();
+            self.directory = columns.shared_directory();
+            if self.directory.is_none() {
+                drop(columns);
+                let read = reader.read(&segment.place.lock(), extent.range());
+                let Ok(bytes) = read.map_err(|reply| self.replies.push((None, reply))) else {
+                    return Poll::Pending;
+                };
+                self.directory = Some(segment.add_directory(self.group, extent, &bytes)?);
+                columns = group.slots.lock();
+            }
+        }
+        let directory = group.resident_directory().or(self.directory.as_deref()).expect("it has been read");
+        let mut progress = match self.progress.take() {
+            Some(progress) => progress,
+            None if !filter.may_match(directory, true) => return Poll::Ready(Ok(())),
+            None => {
+                let rows = filter.fenced(part, group, directory);
+                filter.begin_window();
+                let is_admitted = filter.admits(&reader.cache, segment, group.rows, rows.len());
+                Progress {
+                    rows: Selection::of(rows),
+                    is_admitted,
+                    is_narrowed: false,
+                    checks_made: SmallVec::new(),
+                }
+            }
+        };
+        if !self.decoded.is_empty() || !self.picks.is_empty() {
+            swap(&mut self.picks, &mut filter.picks);
+            take(&mut self.decoded).into_iter().for_each(|(column, decoded)| columns.add(column, decoded));
+        }
+
+        let mut visit = Visit { part, group, columns, rows: progress.rows.clone() };
+        let (pages, replies, is_admitted) = (&mut self.pages, &mut self.replies, progress.is_admitted);
+        let mut step = Step { reader, segment, directory, pages, replies, is_admitted };
+        let Poll::Ready(lacked_keys) = step.select_and_copy(&mut visit, &mut progress, filter, batches)?
+        else {
+            self.progress = Some(Progress { rows: visit.rows, ..progress });
+            (self.decoded, self.picks) = (visit.columns.into_own(), take(&mut filter.picks));
+            return Poll::Pending;
+        };
+        keep(&reader.cache, segment, self.group, visit.columns, lacked_keys, is_admitted);
+        Poll::Ready(Ok(()))
+    }
+}
+
+impl Filter {
+    /// `rows` of the row group's are wanted.
+    fn admits(&self, cache: &Cache, segment: &Segment, group_rows: usize, rows: usize) -> bool {
+        segment.arrow_bytes <= ALWAYS_ADMITTED_BYTES && cache.capacity_bytes > 0
+            || cache.has_room(self.share_of(segment, segment.arrow_bytes) as usize)
+            || cache.admits_when_full(rows, group_rows)
+    }
+}
+
+impl Step<'_> {
+    /// If a search for a few keys left no rows, returns its column.
+    fn select_and_copy(
+        &mut self,
+        visit: &mut Visit,
+        progress: &mut Progress,
+        filter: &mut Filter,
+        batches: &mut Batches,
+    ) -> Poll<Result<Option<usize>>> {
+        // Unless its column is wanted in the cache, a test that every row passes needs none.
+        let skips = !self.is_admitted;
+        if !progress.is_narrowed && visit.rows.len() > 0 {
+            let searched =
+                filter.searched_column().filter(|_| !(skips && filter.search_keeps_all(self.directory)));
+            let first: SmallVec<[usize; 4]> = searched.into_iter().chain(filter.dealt_by()).collect();
+            ready!(self.load(visit, filter, first.iter().copied()))?;
+            filter.narrow(visit, searched.is_some());
+            progress.is_narrowed = true;
+        }
+        for turn in 0..filter.checks.len() {
+            let (check, column) = (&filter.checks[turn], filter.checks[turn].column);
+            let chunk = self.directory.chunks.get(column);
+            if visit.rows.len() == 0
+                || progress.checks_made.contains(&check.number)
+                || skips && chunk.is_some_and(|chunk| check.keeps_all(chunk))
+            {
+                continue;
+            }
+            ready!(self.load(visit, filter, [column].into_iter()))?;
+            let check = &mut filter.checks[turn];
+            if check.reads_fingerprints() {
+                visit.columns.add_fingerprints(column);
+            }
+            check.apply(visit.columns.get(column), chunk, &mut visit.rows, &mut filter.picks);
+            progress.checks_made.push(check.number);
+            if visit.rows.len() == 0 && check.few_keys().is_some() {
+                return Poll::Ready(Ok(Some(column)));
+            }
+        }
+        if visit.rows.len() > 0 {
+            ready!(self.load(visit, filter, batches.columns()))?;
+            batches.push(&visit.columns, visit.rows.rows(&filter.picks));
+        }
+        Poll::Ready(Ok(None))
+    }
+
+    /// Makes the visit's rows of these columns readable.
+    fn load(
+        &mut self,
+        visit: &mut Visit,
+        filter: &Filter,
+        columns: impl Iterator<Item = usize> + Clone,
+    ) -> Poll<Result<()>> {
+        let Step { segment, directory, .. } = *self;
+        let rows =
+            if self.is_admitted { Rows::Run(0..visit.group.rows) } else { visit.rows.rows(&filter.picks) };
+        let is_stored = |column: usize| column < directory.chunks.len();
+        let lacking =
+            columns.clone().filter(|column| is_stored(*column) && visit.columns.find(*column).is_none());
+        for run in self.pages.lacking(segment.form, directory, lacking, &rows) {
+            let read = self.reader.read(&segment.place.lock(), directory.bytes_of(run.clone()));
+            match read {
+                Ok(bytes) => self.pages.add(segment, directory, run, bytes)?,
+                Err(reply) => self.replies.push((Some(run), reply)),
+            }
+        }
+        if !self.replies.is_empty() {
+            return Poll::Pending;
+        }
+        for column in columns {
+            if visit.columns.find(column).is_none() {
+                self.reader.decoded_columns += u64::from(is_stored(column));
+                let decoded = match is_stored(column) {
+                    true => self.pages.decode(segment, directory, column, &rows)?,
+                    false => filter.missing(column, rows.span())?,
+                };
+                visit.columns.add(column, decoded);
+            }
+            if self.is_admitted || visit.columns.is_cached(column) {
+                visit.group.slots.touch(column);
+            }
+        }
+        Poll::Ready(Ok(()))
+    }
+}
+
+/// Leaves in the cache what is worth it.
+fn keep(
+    cache: &Cache,
+    segment: &Arc<Segment>,
+    group: usize,
+    columns: Columns,
+    lacked_keys: Option<usize>,
+    is_admitted: bool,
+) {
+    let is_stored = |column: &usize| *column < segment.shape.kinds.len();
+    // While the cache has room, the column itself is better: it also serves the lookups that find something.
+    let bloom = lacked_keys.filter(|column| {
+        is_stored(column)
+            && columns.bloom(*column).is_none()
+            && !(is_admitted && cache.has_room(columns.own_bytes()))
+            && columns.get(*column).is_whole(segment.group(group).rows)
+    });
+    let bloom = bloom.and_then(|column| Some((column, Bloom::of(columns.get(column))?)));
+    let mut decoded = columns.into_own();
+    match bloom {
+        Some((column, bloom)) => cache.insert_bloom(segment, group, column, bloom),
+        None if is_admitted => {
+            // What an added column has in older rows is the definition's business, and that may yet be rolled back.
+            decoded.retain(|(column, _)| is_stored(column));
+            cache.insert(segment, group, decoded)
+        }
+        None => {}
+    }
+}

@@ -1,0 +1,135 @@
+//! Writes a segment as its rows come, and holds only one row group of them.
+//!
+//! Invariant: the bytes depend on the rows and on `expected_rows`, and not on how the rows were cut into batches.
+//! So replicas that write the same rows get the same file.
+
+use std::io::Write;
+
+use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN};
+use arrow::compute::concat;
+use berth_types::{ColumnType, Error, Result};
+
+use super::{Outline, Shape, packed, parquet};
+use crate::store::disk_error;
+
+/// As Arrow. Up to here a range of sorted rows is quicker to get from one packed page than from a page of each column.
+const PACKED_BYTES_MAX: u64 = 512 << 10;
+/// Unsorted rows are read a column at a time, so they are packed only while Parquet's metadata would outweigh them.
+const UNSORTED_PACKED_BYTES_MAX: u64 = 64 << 10;
+/// A row group's column is cached as one. With several, the newest rows can be there without the rest.
+const GROUPS: u64 = 8;
+const GROUP_ROWS_MIN: u64 = 4096;
+const GROUP_ROWS_MAX: u64 = 32_768;
+/// As Arrow. A scan holds a few copies of one, which no query has reserved.
+const GROUP_BYTES_MAX: u64 = 16 << 20;
+
+pub(crate) struct Writer<'a, W> {
+    shape: &'a Shape,
+    file: parquet::File<W>,
+    group_rows_max: usize,
+    /// The next row group so far, each batch with all the columns.
+    batches: Vec<Vec<ArrayRef>>,
+    rows: usize,
+    group_bytes: u64,
+    /// As Arrow, of all the row groups before it.
+    earlier_bytes: u64,
+}
+
+impl<'a, W: Write> Writer<'a, W> {
+    /// `expected_rows` only sizes the row groups.
+    pub fn new(shape: &'a Shape, expected_rows: u64, out: W) -> Writer<'a, W> {
+        let groups = (expected_rows / GROUP_ROWS_MIN).clamp(1, GROUPS);
+        let group_rows_max = expected_rows.div_ceil(groups).clamp(GROUP_ROWS_MIN, GROUP_ROWS_MAX) as usize;
+        let (batches, rows, group_bytes, earlier_bytes) = Default::default();
+        Writer {
+            shape,
+            file: parquet::File::new(out),
+            group_rows_max,
+            batches,
+            rows,
+            group_bytes,
+            earlier_bytes,
+        }
+    }
+
+    /// The rows must be in the shape's order, and follow those before.
+    pub fn write(&mut self, columns: &[ArrayRef]) -> Result<()> {
+        let is_of_kind = |(column, kind): (&ArrayRef, &ColumnType)| *column.data_type() == kind.arrow();
+        let rows = columns.first().map_or(0, |column| column.len());
+        if columns.len() != self.shape.kinds.len()
+            || !columns.iter().zip(&self.shape.kinds).all(is_of_kind)
+            || columns.iter().any(|column| column.len() != rows)
+        {
+            return Err(Error::internal("some rows do not have their segment's shape"));
+        }
+        let mut start = 0;
+        for (row, bytes) in row_bytes(columns, rows).into_iter().enumerate() {
+            if self.rows == self.group_rows_max || self.rows > 0 && self.group_bytes + bytes > GROUP_BYTES_MAX
+            {
+                self.batches.push(columns.iter().map(|column| column.slice(start, row - start)).collect());
+                self.write_group()?;
+                start = row;
+            }
+            self.rows += 1;
+            self.group_bytes += bytes;
+        }
+        self.batches.push(match start {
+            0 => columns.to_vec(),
+            _ => columns.iter().map(|column| column.slice(start, rows - start)).collect(),
+        });
+        Ok(())
+    }
+
+    /// Written so far.
+    pub fn bytes(&self) -> u64 {
+        self.file.length()
+    }
+
+    pub fn finish(mut self) -> Result<(W, Outline)> {
+        let packed_bytes_max =
+            if self.shape.sort_by.is_empty() { UNSORTED_PACKED_BYTES_MAX } else { PACKED_BYTES_MAX };
+        if self.bytes() == 0 && self.group_bytes <= packed_bytes_max {
+            let (bytes, outline) = packed::write(self.shape, &self.take_group()?, self.earlier_bytes);
+            let mut out = self.file.into_inner();
+            return out.write_all(&bytes).map(|()| (out, outline)).map_err(disk_error);
+        }
+        self.write_group()?;
+        self.file.finish(self.shape, self.earlier_bytes)
+    }
+
+    fn write_group(&mut self) -> Result<()> {
+        let columns = self.take_group()?;
+        self.file.write_group(self.shape, &columns)
+    }
+
+    /// No columns if there are no rows.
+    fn take_group(&mut self) -> Result<Vec<ArrayRef>> {
+        let mut batches = std::mem::take(&mut self.batches);
+        batches.retain(|batch| !batch[0].is_empty());
+        self.earlier_bytes += self.group_bytes;
+        (self.rows, self.group_bytes) = (0, 0);
+        if batches.len() <= 1 {
+            return Ok(batches.pop().unwrap_or_default());
+        }
+        let column = |column: usize| concat(&Vec::from_iter(batches.iter().map(|batch| &*batch[column])));
+        (0..self.shape.kinds.len()).map(column).collect::<Result<_, _>>().map_err(Error::internal)
+    }
+}
+
+/// As Arrow.
+fn row_bytes(columns: &[ArrayRef], rows: usize) -> Vec<u64> {
+    let width = |column: &ArrayRef| match column.as_string_view_opt() {
+        Some(_) => size_of::<u128>(),
+        None => column.data_type().primitive_width().unwrap_or(1),
+    };
+    let mut bytes = vec![columns.iter().map(width).sum::<usize>() as u64; rows];
+    let texts = columns.iter().filter_map(|column| column.as_string_view_opt());
+    for text in texts.filter(|text| !text.data_buffers().is_empty()) {
+        for (row, (bytes, view)) in bytes.iter_mut().zip(text.views()).enumerate() {
+            if *view as u32 > MAX_INLINE_VIEW_LEN && text.is_valid(row) {
+                *bytes += u64::from(*view as u32);
+            }
+        }
+    }
+    bytes
+}

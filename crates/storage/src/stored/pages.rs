@@ -1,0 +1,143 @@
+//! The pages of one row group that one reader has fetched, and the columns that it decodes from them.
+//!
+//! Invariant: every page here has passed its checksum.
+
+use std::ops::Range;
+
+use arrow::array::ArrayRef;
+use berth_types::{Error, Result};
+use smallvec::SmallVec;
+
+use super::Segment;
+use crate::decoded::Decoded;
+use crate::gather::Gather;
+use crate::segment::directory::Directory;
+use crate::segment::parquet::decode::Piece;
+use crate::segment::{Form, packed, parquet};
+use crate::select::Rows;
+
+/// To read and check this much that nobody wants costs about as much as one more system call.
+const GAP_BYTES_MAX: u64 = 4 << 10;
+/// A longer read would hold up others, and leave the disk's other channels idle.
+const READ_BYTES_MAX: u64 = 1 << 20;
+
+/// Runs of neighbouring pages, by their positions in the directory.
+pub(crate) type Runs = SmallVec<[Range<usize>; 4]>;
+
+#[derive(Default)]
+pub(crate) struct Pages(SmallVec<[(Range<usize>, Vec<u8>); 2]>);
+
+impl Pages {
+    /// What to read before `rows` of these columns can be decoded.
+    pub fn lacking(
+        &self,
+        form: Form,
+        directory: &Directory,
+        columns: impl Iterator<Item = usize>,
+        rows: &Rows,
+    ) -> Runs {
+        let mut pages = SmallVec::<[usize; 16]>::new();
+        // A packed page has every column.
+        for column in columns.take(if form == Form::Packed { 1 } else { usize::MAX }) {
+            let data = directory.data_pages(column, rows.span());
+            let data =
+                data.filter(|(_, own)| form == Form::Packed || rows.has_any_of(own)).map(|(page, _)| page);
+            pages.extend(
+                directory
+                    .dictionary_page(column)
+                    .into_iter()
+                    .chain(data)
+                    .filter(|page| self.run_of(*page).is_none()),
+            );
+        }
+        pages.sort_unstable();
+        pages.dedup();
+        let bytes = |pages: Range<usize>| Some(directory.bytes_of(pages)).map_or(0, |it| it.end - it.start);
+        let mut runs = Runs::new();
+        for page in pages {
+            match runs.last_mut() {
+                Some(last)
+                    if bytes(last.end..page) <= GAP_BYTES_MAX
+                        && bytes(last.start..page + 1) <= READ_BYTES_MAX =>
+                {
+                    last.end = page + 1
+                }
+                _ => runs.push(page..page + 1),
+            }
+        }
+        runs
+    }
+
+    /// `bytes` are what the disk gave for `run`.
+    pub fn add(
+        &mut self,
+        segment: &Segment,
+        directory: &Directory,
+        run: Range<usize>,
+        bytes: Vec<u8>,
+    ) -> Result<()> {
+        let start = directory.bytes_of(run.clone()).start;
+        let mut pages = run.clone().map(|page| directory.extent(page));
+        if let Some(damaged) = pages.find(|page| !page.matches_in(&bytes, start)) {
+            return Err(segment.damage(damaged.range(), "a checksum does not match"));
+        }
+        self.0.push((run, bytes));
+        Ok(())
+    }
+
+    /// At least `rows` of a column. It may give other rows around them too, and any values in between.
+    pub fn decode(
+        &self,
+        segment: &Segment,
+        directory: &Directory,
+        column: usize,
+        rows: &Rows,
+    ) -> Result<Decoded> {
+        let (kind, chunk) = (segment.shape.kinds[column], &directory.chunks[column]);
+        let pages = directory.data_pages(column, rows.span());
+        let whole =
+            || pages.clone().map(|(_, own)| own).reduce(|all, next| all.start..next.end).unwrap_or(0..0);
+        let decoded = match segment.form {
+            Form::Packed => {
+                let pages = pages.map(|(page, own)| (self.get(directory, page), own));
+                packed::decode(pages, (column, kind), &chunk.zone, rows.span())
+            }
+            Form::Parquet => {
+                let dictionary =
+                    directory.dictionary_page(column).map(|page| Piece::Pages(self.get(directory, page)));
+                let data = pages.clone().map(|(page, own)| match rows.has_any_of(&own) {
+                    true => Piece::Pages(self.get(directory, page)),
+                    false => Piece::Skipped(own.len()),
+                });
+                parquet::decode::decode(dictionary.into_iter().chain(data), kind, chunk, whole())
+            }
+            Form::FirstPacked => {
+                let mut bytes = self.get(directory, chunk.pages.start as usize);
+                Some(Decoded::of(kind, &berth_packing::read(&mut bytes, kind.arrow(), whole().len())?))
+            }
+        };
+        decoded.ok_or_else(|| Error::internal("a column is not encoded as this build would have"))
+    }
+
+    pub fn decode_to_arrow(
+        &self,
+        segment: &Segment,
+        directory: &Directory,
+        column: usize,
+        rows: usize,
+    ) -> Result<ArrayRef> {
+        let (all, mut gather) = (Rows::Run(0..rows), Gather::new(segment.shape.kinds[column], rows));
+        gather.push(&self.decode(segment, directory, column, &all)?, &all, 0);
+        Ok(gather.finish(rows))
+    }
+
+    fn run_of(&self, page: usize) -> Option<&(Range<usize>, Vec<u8>)> {
+        self.0.iter().find(|(run, _)| run.contains(&page))
+    }
+
+    fn get(&self, directory: &Directory, page: usize) -> &[u8] {
+        let (run, bytes) = self.run_of(page).expect("a page is fetched before it is decoded");
+        let (start, own) = (directory.bytes_of(run.clone()).start, directory.bytes_of(page..page + 1));
+        &bytes[(own.start - start) as usize..(own.end - start) as usize]
+    }
+}
