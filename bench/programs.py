@@ -63,7 +63,15 @@ class Node:
         return sum(values)
 
     def connect(self) -> psycopg.Connection:
-        return psycopg.connect(self.url, autocommit=True, connect_timeout=10)
+        """With the query cache off, since a benchmark repeats its queries to time them."""
+        connection = psycopg.connect(self.url, autocommit=True, connect_timeout=10)
+        try:
+            connection.execute("SET berth.query_cache = off")
+        except psycopg.Error as error:
+            # An earlier build has no such cache.
+            if "no such setting" not in str(error):
+                raise
+        return connection
 
 
 @dataclass

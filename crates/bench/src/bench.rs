@@ -28,6 +28,9 @@ pub struct Common {
     /// NAME=VALUE, set in every session.
     #[arg(long, value_parser = setting)]
     pub set: Vec<(String, String)>,
+    /// Let Berth cache partial aggregates and run identical queries once, which a headline figure must not.
+    #[arg(long)]
+    pub query_cache: bool,
     /// Only the queries with these names or classes.
     #[arg(long, value_delimiter = ',')]
     pub only: Vec<String>,
@@ -53,7 +56,13 @@ impl Common {
     pub fn bench(&self) -> Result<Bench> {
         let cluster = self.cluster.cluster()?;
         let timeout = Duration::from_secs(self.timeout);
-        let target = Target { urls: cluster.urls, settings: self.set.clone(), timeout, http: Http::new() };
+        let target = Target {
+            urls: cluster.urls,
+            settings: self.set.clone(),
+            query_cache: self.query_cache,
+            timeout,
+            http: Http::new(),
+        };
         let (data, workload): (_, Arc<dyn Workload>) = match self.data.workload {
             Name::Freight => {
                 let freight = Freight::read(self.answers.as_ref().context("freight needs --answers")?)?;

@@ -34,6 +34,7 @@ pub struct Target {
     pub urls: Vec<String>,
     /// Names and values that each session sets.
     pub settings: Vec<(String, String)>,
+    pub query_cache: bool,
     pub timeout: Duration,
     pub http: Http,
 }
@@ -119,6 +120,13 @@ impl Client {
             return Ok(self.session.insert(session));
         }
         let session = connect(&self.target.urls[self.url]).await?;
+        if !self.target.query_cache
+            && let Err(error) = session.batch_execute("SET berth.query_cache = off").await
+            // An earlier build has no such cache.
+            && !error.as_db_error().is_some_and(|error| error.message().contains("no such setting"))
+        {
+            return Err(error.into());
+        }
         for (name, value) in &self.target.settings {
             session.batch_execute(&format!("SET {name} = '{}'", value.replace('\'', "''"))).await?;
         }

@@ -12,6 +12,7 @@ pub fn tables(report: &Report) {
         None => format!("{} waiting clients", setup.waiting_clients),
     };
     println!("\nScale {}, seed {}, {traffic}, for {} s", setup.data.scale, setup.data.seed, setup.duration_s);
+    println!("The cache of partial aggregates is {}", on_or_off(setup.query_cache));
     latencies("query", &report.queries);
     latencies("class", &report.classes);
     latencies("meanwhile", &report.background);
@@ -63,7 +64,7 @@ pub fn key_figures(report: &Report) {
         rows.iter().map(|row| format!(" {prefix}{}_p95_ms={:.0}", row.name, row.p95_ms)).collect()
     };
     println!(
-        "{}qps={:.1}{}{} failed={} wrong={} worker_cpu_ms={:.1} coordinator_cpu_ms={:.1} messages={:.0} busiest={:.2}",
+        "{}qps={:.1}{}{} failed={} wrong={} worker_cpu_ms={:.1} coordinator_cpu_ms={:.1} messages={:.0} busiest={:.2} query_cache={}",
         report.setup.arrivals_per_s.map(|rate| format!("rate={rate} ")).unwrap_or_default(),
         report.queries_per_s,
         p95s("", &report.classes),
@@ -74,5 +75,10 @@ pub fn key_figures(report: &Report) {
         report.per_query.coordinator_cpu_ms,
         report.per_query.messages,
         report.busiest_worker_over_mean,
+        on_or_off(report.setup.query_cache),
     );
+}
+
+fn on_or_off(is_on: bool) -> &'static str {
+    if is_on { "on" } else { "off" }
 }

@@ -122,6 +122,7 @@ pub struct Setup {
     pub idle_connections: usize,
     pub only: Vec<String>,
     pub settings: Vec<(String, String)>,
+    pub query_cache: bool,
     pub duration_s: f64,
     pub began_unix_s: f64,
 }

@@ -162,6 +162,7 @@ impl Bench {
             idle_connections: options.idle,
             only: options.common.only.clone(),
             settings: options.common.set.clone(),
+            query_cache: options.common.query_cache,
             duration_s: recorder.duration_s,
             began_unix_s: recorder.began_unix_s,
         }

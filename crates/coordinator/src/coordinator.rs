@@ -20,6 +20,7 @@ use tokio::runtime::Handle;
 
 use crate::admission::Admission;
 use crate::client_memory::{Quota, Quotas};
+use crate::coalescing::Flights;
 use crate::fleet::Fleet;
 use crate::health_check::HealthCheck;
 use crate::history::History;
@@ -27,6 +28,7 @@ use crate::metrics::Metrics;
 use crate::planners::Planners;
 use crate::plans::Plans;
 use crate::records::Records;
+use crate::repeats::Repeats;
 use crate::sessions::Sessions;
 
 /// Decoding and running a fragment plan recurse over it.
@@ -79,6 +81,8 @@ pub struct Coordinator {
     pub(crate) limits: Limits,
     pub(crate) planners: Arc<Planners>,
     pub(crate) plans: Plans,
+    pub(crate) repeats: Repeats,
+    pub(crate) flights: Flights,
     health_check: Arc<HealthCheck>,
     pub(crate) records: Arc<Records>,
     pub(crate) history: History,
@@ -118,6 +122,7 @@ impl Coordinator {
         let planners =
             Planners::new(program, threads, (memory.clone(), memory_bytes), limits.admission.wait_max);
         let (fleet, admission) = (Fleet::new(network.clone()), Admission::new(limits.admission.clone()));
+        let flights = Flights::new(limits.admission.waiting_max);
         let controller = Controller::new(catalog.clone(), network.clone(), incarnation, controller);
         let mut registry = berth_telemetry::registry();
         register_gauges(&mut registry, &fleet, &admission, &controller, &catalog);
@@ -133,6 +138,8 @@ impl Coordinator {
             address: advertise,
             writer: Writer::new(catalog.clone(), network.clone(), writer),
             records: Records::new(name.clone(), incarnation, Metrics::new(&mut registry)),
+            repeats: Repeats::new(),
+            flights,
             plans: Plans::new(planners.clone(), compute.clone()),
             health_check: HealthCheck::start(planners.clone(), compute.clone()),
             quotas: Quotas::new(memory.clone(), memory_bytes),

@@ -9,7 +9,7 @@ use berth_catalog::Snapshot;
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, FragmentRecord};
 use berth_scheduler::placement::{Reason, Solution};
 use berth_scheduler::supervisor::{Preview, Supervisor};
-use berth_types::{Fragment, FragmentId, Graph, Input, Output, Version, WorkerId};
+use berth_types::{Fragment, FragmentId, Graph, Input, Output, PartialCounts, Version, WorkerId};
 use futures::{StreamExt, stream};
 
 use crate::Answer;
@@ -55,6 +55,7 @@ pub fn analysis(graph: &Graph, live: &Live, snapshot: &Snapshot) -> Answer {
         } else {
             lines.push(format!("  {}", noted.placement));
             lines.extend(measures(&attempts, noted.streams, snapshot).map(|line| format!("  {line}")));
+            lines.extend(cached_partials(&attempts));
         }
         lines.extend(operators(fragment));
     }
@@ -160,6 +161,17 @@ fn measures(attempts: &[&AttemptRecord], streams: u64, snapshot: &Snapshot) -> [
         )
     });
     [assignments_on_workers(assignments.collect(), snapshot), totals, slowest]
+}
+
+fn cached_partials(attempts: &[&AttemptRecord]) -> Option<String> {
+    let mut counts = PartialCounts::default();
+    attempts
+        .iter()
+        .filter(|attempt| attempt.state == AttemptState::Done)
+        .for_each(|done| counts += done.usage.partials);
+    let PartialCounts { hits, misses, hit_rows, .. } = counts;
+    (hits + misses > 0)
+        .then(|| format!("  cached partials: {hits} hits for {hit_rows} rows, {misses} misses"))
 }
 
 pub fn name(worker: WorkerId, snapshot: &Snapshot) -> String {

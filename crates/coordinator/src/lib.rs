@@ -3,6 +3,7 @@
 
 mod admission;
 mod client_memory;
+mod coalescing;
 mod coordinator;
 mod costs;
 mod execution;
@@ -20,6 +21,7 @@ mod query;
 mod recent;
 mod records;
 mod renewal;
+mod repeats;
 mod request;
 mod sessions;
 mod settings;

@@ -16,6 +16,7 @@ pub struct Metrics {
     instances: Counter,
     retries: Counter,
     hedges: Counter,
+    coalesced: Counter,
 }
 
 impl Metrics {
@@ -27,6 +28,7 @@ impl Metrics {
             instances: Counter::default(),
             retries: Counter::default(),
             hedges: Counter::default(),
+            coalesced: Counter::default(),
         };
         registry.register("berth_queries", "Queries that have ended, by SQLSTATE", metrics.queries.clone());
         registry.register(
@@ -38,6 +40,11 @@ impl Metrics {
         registry.register("berth_placed_instances", "First attempts", metrics.instances.clone());
         registry.register("berth_retries", "Attempts that retried lost work", metrics.retries.clone());
         registry.register("berth_hedges", "Attempts that hedged a slow one", metrics.hedges.clone());
+        registry.register(
+            "berth_coalesced_queries",
+            "Queries that took the rows of an identical one",
+            metrics.coalesced.clone(),
+        );
         metrics
     }
 
@@ -52,5 +59,6 @@ impl Metrics {
         self.instances.inc_by(ended.totals.instances.into());
         self.retries.inc_by(ended.totals.retries.into());
         self.hedges.inc_by(ended.totals.hedges.into());
+        self.coalesced.inc_by(ended.totals.is_coalesced.into());
     }
 }

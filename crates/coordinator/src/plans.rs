@@ -1,6 +1,7 @@
 //! Plans that are ready to send, kept for as long as their tables stay much the same.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use berth_catalog::Snapshot;
@@ -17,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::Source;
 use crate::costs::{Costs, QueryShapes};
 use crate::planners::{Job, Planners};
+use crate::repeats::Fingerprint;
 
 const CACHE_BYTES: u64 = 256 << 20;
 /// A decoded plan is about this many times the size of its encoding.
@@ -33,6 +35,9 @@ pub struct Planned {
     /// The result fragment's plan, if a coordinator may run it.
     pub merge: Option<Arc<FragmentPlan>>,
     pub costs: Costs,
+    /// For each fragment, if it has partial aggregates to cache.
+    pub fingerprints: Vec<Option<Fingerprint>>,
+    pub has_run: AtomicBool,
     /// The tables that it reads, with the rows that each had when it was planned.
     tables: Vec<(Arc<Table>, u64)>,
     is_reusable: bool,
@@ -46,7 +51,7 @@ pub struct Plans {
 }
 
 #[derive(Clone, PartialEq, Eq, Hash)]
-struct Key {
+pub struct Key {
     source: Source,
     /// Values are equal whatever their time zones, and plans are not.
     parameter_types: Vec<DataType>,
@@ -55,6 +60,16 @@ struct Key {
 
 #[derive(Clone)]
 struct ByBytes;
+
+impl Key {
+    pub fn new(source: &Source, options: Options) -> Key {
+        let parameter_types = match source {
+            Source::Sql { parameters, .. } => parameters.iter().map(|value| value.data_type()).collect(),
+            Source::Plan(_) => Vec::new(),
+        };
+        Key { source: source.clone(), parameter_types, options }
+    }
+}
 
 impl Plans {
     pub fn new(planners: Arc<Planners>, compute: Handle) -> Plans {
@@ -92,12 +107,7 @@ impl Plans {
         options: &Options,
         snapshot: Arc<Snapshot>,
     ) -> Result<Arc<Planned>> {
-        let parameter_types = match source {
-            Source::Sql { parameters, .. } => parameters.iter().map(|value| value.data_type()).collect(),
-            Source::Plan(_) => Vec::new(),
-        };
-        let options = Options { workers: snapshot.workers.len().max(1), ..options.clone() };
-        let key = Key { source: source.clone(), parameter_types, options };
+        let key = Key::new(source, Options { workers: snapshot.workers.len().max(1), ..options.clone() });
         if let Some(planned) = self.cache.get(&key).filter(|planned| planned.is_still_good(&snapshot)) {
             return Ok(planned);
         }
@@ -143,9 +153,17 @@ impl Planned {
                 .collect(),
             is_reusable: plan.reusable,
             costs: shapes.costs(text, &graph),
+            fingerprints: graph.fragments.iter().map(Fingerprint::of).collect(),
+            has_run: AtomicBool::new(false),
             insert_into: plan.insert_into,
             graph: Arc::new(graph),
         })
+    }
+
+    /// Whether any two runs at one version may as well give the same rows.
+    pub fn may_be_shared(&self) -> bool {
+        let is_volatile = self.graph.fragments.iter().any(|fragment| fragment.is_volatile);
+        self.is_reusable && !is_volatile && self.insert_into.is_none() && self.names_tables()
     }
 
     pub fn names_tables(&self) -> bool {
@@ -176,6 +194,7 @@ impl Planned {
         Sizes {
             tables: named.chain(of_groups).map(|state| (state.table.id, state.clone())).collect(),
             ns_per_row,
+            affinities: Default::default(),
         }
     }
 }

@@ -10,7 +10,7 @@ use berth_planner::{Description, Tables};
 use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Result, batch_bytes};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, stream};
@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::coalescing::{Flight, Role, Shared};
 use crate::execution::{Pages, QueryExecution, Rows};
 use crate::planners::{Job, described};
 use crate::plans::Planned;
@@ -60,7 +61,13 @@ impl Coordinator {
             if matches!(request.mode, Mode::Explain | Mode::Export) {
                 return Ok((self.explain(&request).await?, None));
             }
-            let mut admitted = self.admit(&request, &live).await?;
+            let planned = self.plan(&request, &live).await?;
+            let flight = match self.flights.join(&request, &planned.0, &self.catalog).await? {
+                Role::Leader(flight) => Some(flight),
+                Role::Served(shared) => return Ok((self.served(shared, &request, &live)?, None)),
+                Role::Alone => None,
+            };
+            let mut admitted = self.admit(&request, &live, planned, flight.as_ref()).await?;
             let Rows { first, mut rest, charge } = admitted.execution.run().await?;
             drop(admitted.pinned.take());
             live.record().totals.rows = first.iter().map(|batch| batch.num_rows() as u64).sum();
@@ -72,6 +79,13 @@ impl Coordinator {
                     live.record().totals.rows += batch.num_rows() as u64;
                 }
                 return Ok((explain::analysis(&planned.graph, &live, snapshot), None));
+            }
+            if let Some(flight) = flight.filter(|_| rest.is_none()) {
+                flight.share(Shared {
+                    schema: planned.schema.clone(),
+                    version: snapshot.version,
+                    batches: first.clone(),
+                });
             }
             let batches = stream::iter(first).map(Ok).boxed();
             let (schema, insert_into) = (planned.schema.clone(), planned.insert_into.clone());
@@ -152,14 +166,43 @@ impl Coordinator {
         Ok(explain::preview(&planned, &mut self.workers(snapshot, settings)))
     }
 
-    /// Plans the query, waits for admission, and pins the version that it will read.
-    async fn admit(self: &Arc<Self>, request: &Request, live: &Arc<Live>) -> Result<Admitted> {
+    /// The query counts as queued from then on.
+    async fn plan(&self, request: &Request, live: &Live) -> Result<(Arc<Planned>, Arc<Snapshot>)> {
         let Request { source, settings, user, edits, .. } = request;
         let plan = |snapshot: Arc<Snapshot>| async move {
             let planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
             Ok((planned, snapshot))
         };
-        let (mut planned, mut snapshot): (Arc<Planned>, _) = self.with_fresh_names(edits, plan).await?;
+        let planned = self.with_fresh_names(edits, plan).await?;
+        let mut record = live.record();
+        (record.state, record.planned_us) = (QueryState::Queued, live.elapsed_us());
+        Ok(planned)
+    }
+
+    /// The answer of a query that has followed an identical one.
+    fn served(
+        &self,
+        Shared { schema, version, batches }: Shared,
+        request: &Request,
+        live: &Live,
+    ) -> Result<Answer> {
+        let charge = Some(self.quota(&request.user).charge(batches.iter().map(batch_bytes).sum())?);
+        let mut record = live.record();
+        (record.version, record.totals.is_coalesced) = (Some(version), true);
+        record.totals.rows = batches.iter().map(|batch| batch.num_rows() as u64).sum();
+        let batches = stream::iter(batches).map(Ok).boxed();
+        Ok(Answer { schema, batches, reading: Arc::default(), charge, insert_into: None, version })
+    }
+
+    /// Waits for admission, and pins the version that the query will read.
+    async fn admit(
+        self: &Arc<Self>,
+        request: &Request,
+        live: &Arc<Live>,
+        (mut planned, mut snapshot): (Arc<Planned>, Arc<Snapshot>),
+        flight: Option<&Flight<'_>>,
+    ) -> Result<Admitted> {
+        let Request { source, settings, user, edits, .. } = request;
         let estimate_us = |ns_per_row| {
             let (sizes, workers) = (planned.sizes(&snapshot, ns_per_row), snapshot.workers.len());
             berth_scheduler::supervisor::estimate_us(&planned.graph, &sizes, FIXED_COST_US.into(), workers)
@@ -169,13 +212,10 @@ impl Coordinator {
             likely_us: estimate_us(planned.costs.ns_per_row()),
             scans: planned.graph.fragments.iter().any(|fragment| fragment.program.scans().next().is_some()),
         };
-        let planned_us = live.elapsed_us();
-        {
-            let mut record = live.record();
-            (record.state, record.planned_us) = (QueryState::Queued, planned_us);
-        }
+        let planned_us = live.record().planned_us;
         let permit = self.admission.enter(live.id.sequence, user, estimate).await;
         live.record().queued_us = live.elapsed_us() - planned_us;
+        flight.inspect(|flight| flight.leaves_queue(permit.as_ref().err()));
         let permit = permit?;
         live.record().state = QueryState::Running;
 
@@ -187,6 +227,7 @@ impl Coordinator {
                 planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
             }
         }
+        flight.inspect(|flight| flight.runs_at(snapshot.version));
         {
             let mut record = live.record();
             record.version = Some(snapshot.version);

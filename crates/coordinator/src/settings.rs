@@ -1,4 +1,4 @@
-//! What a session can set. All but the timeout and the memory limit are baselines and overrides for tests.
+//! What a session can set. All but the timeout, the memory limit and the cache's switch are baselines and overrides for tests.
 
 use std::str::FromStr;
 use std::time::Duration;
@@ -17,6 +17,7 @@ pub struct Settings {
     pub(crate) placement: Policy,
     pub(crate) supervisor: berth_scheduler::supervisor::Options,
     pub(crate) never_hedge: bool,
+    pub(crate) without_cache: bool,
 }
 
 const TIME_UNITS_US: &[(&str, f64)] =
@@ -51,6 +52,11 @@ const ALL: &[Setting] = &[
         name: "berth.query_memory",
         set: |all, value| unless_auto(value, size_bytes).map(|bytes| all.query_memory_bytes = bytes),
         show: |all| or_auto(all.query_memory_bytes),
+    },
+    Setting {
+        name: "berth.query_cache",
+        set: |all, value| switch(value).map(|on| all.without_cache = !on),
+        show: |all| word_for(!all.without_cache, SWITCH),
     },
     Setting {
         name: "berth.join",
@@ -121,7 +127,25 @@ impl Settings {
 
     /// An override can make a query cost forty times as much, so only admins may set one.
     pub fn is_override(name: &str) -> bool {
-        name != "berth.query_memory" && name.starts_with("berth.")
+        !["berth.query_memory", "berth.query_cache"].contains(&name) && name.starts_with("berth.")
+    }
+
+    /// Whether a query may take the rows of an identical one, which must be planned with the same options. A memory
+    /// limit or an override is there to see the query itself run in some way.
+    pub(crate) fn let_queries_share(&self) -> bool {
+        let Settings {
+            statement_timeout: _,
+            planner: _,
+            query_memory_bytes,
+            placement,
+            supervisor,
+            never_hedge,
+            without_cache,
+        } = *self;
+        !without_cache
+            && !never_hedge
+            && query_memory_bytes.is_none()
+            && (placement, supervisor) == Default::default()
     }
 
     pub fn time_zone(&self) -> &Zone {

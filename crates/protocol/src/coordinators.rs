@@ -135,6 +135,8 @@ pub struct Totals {
     pub instances: u32,
     pub retries: u32,
     pub hedges: u32,
+    /// It took the rows of an identical query.
+    pub is_coalesced: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use berth_types::{
-    Assignment, AttemptId, Bucket, Error, FragmentId, Head, Incarnation, Partition, QueryId, SplitBy,
-    WorkerId,
+    Assignment, AttemptId, Bucket, Caching, Error, FragmentId, Head, Incarnation, PartialCounts, Partition,
+    QueryId, SplitBy, WorkerId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ pub struct Run {
     /// One for each of the program's inputs.
     pub input_sources: Vec<InputSource>,
     pub cost_us: u64,
+    pub caching: Caching,
     pub limits: AttemptLimits,
 }
 call!(1, Control, Run => Report);
@@ -110,6 +111,7 @@ pub struct Usage {
     pub wall_us: u64,
     pub scanned_rows: u64,
     pub drivers: u32,
+    pub partials: PartialCounts,
 }
 
 /// Why an attempt failed, by what the supervisor should do about it.

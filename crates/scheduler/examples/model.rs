@@ -41,8 +41,18 @@ impl Cluster {
     fn place(&self, work: &[Work], workers: &[WorkerView], policy: Policy, seed: u64) -> Solution {
         let home = Home::Replicas { map: &self.map, read_replicas: &self.read_replicas };
         let fixed_cost_us = FIXED_US;
-        place(&Problem { work, home, workers, avoid: &[], reread: Some(0.1), fixed_cost_us, policy, seed })
-            .unwrap()
+        place(&Problem {
+            work,
+            home,
+            workers,
+            avoid: &[],
+            reread: Some(0.1),
+            affinity: None,
+            fixed_cost_us,
+            policy,
+            seed,
+        })
+        .unwrap()
     }
 
     /// Gives read replicas to the buckets that would have them after five seconds of such bursts.

@@ -44,7 +44,17 @@ impl Case {
         };
         let Case { work, workers, avoid, reread, policy, seed, .. } = self;
         let (reread, policy, seed) = (*reread, *policy, *seed);
-        place(&Problem { work, home, workers, avoid, reread, fixed_cost_us: 500.0, policy, seed })
+        place(&Problem {
+            work,
+            home,
+            workers,
+            avoid,
+            reread,
+            affinity: None,
+            fixed_cost_us: 500.0,
+            policy,
+            seed,
+        })
     }
 
     fn place(&self) -> Vec<Instance> {

@@ -142,7 +142,7 @@ impl Coordinator {
         self.next_sequence += 1;
         network.positions.insert(id, position);
         let ns_per_row = model.graph.fragments.iter().map(|fragment| fragment.cost_ns_per_row).collect();
-        let sizes = Sizes { tables: scenario.data.states.clone(), ns_per_row };
+        let sizes = Sizes { tables: scenario.data.states.clone(), ns_per_row, ..Sizes::default() };
         let supervisor = Supervisor::new(model.graph.clone(), sizes, model.options);
         let (calls, inline, touched) = Default::default();
         let query = Query {

@@ -4,7 +4,7 @@
 //! assignments that cover its partitions exactly once, in any number of runs, gives the right output.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
@@ -37,6 +37,8 @@ pub struct Fragment {
     /// It neither joins nor generates rows, so its work is bounded by its input. A coordinator may run
     /// such a fragment itself, if that input is small.
     pub merges_only: bool,
+    /// It calls something like `random()`, so that two runs may differ.
+    pub is_volatile: bool,
     /// The planner's guess at the CPU time for each row of its partitions, until one has been observed.
     pub cost_ns_per_row: f64,
     /// Likewise, what each skew split of a partition spends on finding its own rows among the partition's.
@@ -79,6 +81,20 @@ pub struct Program {
     pub output: Output,
     /// `None` if no partition may be divided.
     pub split: Option<Split>,
+    /// The aggregates whose partial results may be cached.
+    pub decomposable: Vec<Decomposable>,
+}
+
+/// An aggregate whose states over any division of one scan's rows merge into its states over them all, and depend
+/// on nothing but the rows of its inputs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Decomposable {
+    /// That scan, among [`Program::inputs`].
+    pub scan: usize,
+    /// All the inputs below the aggregate, `scan` too. None is a shuffle.
+    pub inputs: Range<usize>,
+    /// Which of the scan's ranges is likely to slide. It is of times or numbers.
+    pub window: Option<usize>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

@@ -12,6 +12,7 @@ pub mod hash;
 mod ids;
 mod link;
 mod manifest;
+mod partials;
 mod runtime_filter;
 mod table;
 mod text;
@@ -22,8 +23,8 @@ pub use bucket_map::BucketMap;
 pub use column::{Column, ColumnType, Constant, UTC};
 pub use error::{Code, Error, Result};
 pub use graph::{
-    BucketSet, ColumnRange, Fragment, Graph, HASH_PARTITIONS, Input, Output, Partitioning, Program, Scan,
-    Split, SplitBy, Value,
+    BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, Output, Partitioning,
+    Program, Scan, Split, SplitBy, Value,
 };
 pub use ids::{
     AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, ManifestId, QueryId,
@@ -31,6 +32,7 @@ pub use ids::{
 };
 pub use link::{Depth, Link, SegmentId};
 pub use manifest::{Manifest, SealedFile, Seals};
+pub use partials::{Caching, PartialCounts, UNIT_ROWS_MIN};
 pub use runtime_filter::{Cutoff, KeySet, RuntimeFilter, Test, TextTest};
 pub use table::{BucketState, ColumnStats, Layout, Table, TableState};
 pub use text::{fingerprint, same_bytes, text_hash, text_hashes};

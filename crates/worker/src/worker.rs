@@ -249,6 +249,7 @@ impl Worker {
             wall_us: began.elapsed().as_micros() as u64,
             scanned_rows,
             drivers: drivers as u32,
+            partials: Default::default(),
         };
         Ok(Done { output_stats, inline, usage })
     }

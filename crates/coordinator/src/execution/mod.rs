@@ -4,6 +4,7 @@ mod delivery;
 mod forward;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use berth_exchange::Selection;
@@ -17,7 +18,9 @@ use berth_scheduler::supervisor::{
     Action, Cause, Event, HedgeReason, Order, Role, Sizes, Sources, Supervisor, Task,
 };
 use berth_scheduler::tuning::FIXED_COST_US;
-use berth_types::{Assignment, AttemptId, FragmentId, Head, Input, Result, Scan, SplitBy, WorkerId};
+use berth_types::{
+    Assignment, AttemptId, Caching, FragmentId, Head, Input, PartialCounts, Result, Scan, SplitBy, WorkerId,
+};
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -68,6 +71,8 @@ pub struct QueryExecution {
     quota: Quota,
     supervisor: Supervisor,
     sizes: Sizes,
+    /// For each fragment.
+    caching: Vec<Caching>,
     /// Kept until the last row has been read.
     permit: Permit,
     admitted: Instant,
@@ -85,7 +90,8 @@ impl QueryExecution {
         permit: Permit,
         quota: Quota,
     ) -> QueryExecution {
-        let sizes = planned.sizes(&workers.snapshot, planned.costs.ns_per_row());
+        let mut sizes = planned.sizes(&workers.snapshot, planned.costs.ns_per_row());
+        let caching = advise_on_caching(&workers, &planned, &mut sizes);
         QueryExecution {
             supervisor: Supervisor::new(planned.graph.clone(), sizes.clone(), workers.settings.supervisor),
             workers,
@@ -94,6 +100,7 @@ impl QueryExecution {
             forwarder: Forwarder::new(quota.empty_charge()),
             quota,
             sizes,
+            caching,
             permit,
             admitted: Instant::now(),
             calls: FuturesUnordered::new(),
@@ -153,6 +160,7 @@ impl QueryExecution {
             assignment: task.assignment.clone(),
             input_sources,
             cost_us: task.cost_us,
+            caching: self.caching[task.fragment.index()],
             limits: AttemptLimits {
                 inline_bytes_max,
                 memory_bytes_max: self.workers.settings.query_memory_bytes,
@@ -327,6 +335,7 @@ impl QueryExecution {
         const FIXED_INSIDE_US: f64 = 0.4 * FIXED_COST_US as f64;
         let mut estimated_and_observed_us = vec![(0.0, 0.0); self.sizes.ns_per_row.len()];
         let mut samples = vec![Vec::new(); self.sizes.ns_per_row.len()];
+        let mut partials = vec![PartialCounts::default(); self.sizes.ns_per_row.len()];
         let query = self.live.record();
         for attempt in
             query.attempts.iter().filter(|attempt| attempt.state == AttemptState::Done && !attempt.is_relay)
@@ -335,7 +344,9 @@ impl QueryExecution {
             *estimated_us += (attempt.cost_us as f64 - f64::from(FIXED_COST_US)).max(0.0);
             let cpu_us = attempt.usage.cpu_us.saturating_sub(attempt.usage.streams_us) as f64;
             *observed_us += (cpu_us - FIXED_INSIDE_US).max(cpu_us / 4.0);
-            if attempt.skew_splits == 0 {
+            partials[attempt.fragment.index()] += attempt.usage.partials;
+            // Hits and misses say nothing of a processor's speed.
+            if attempt.skew_splits == 0 && attempt.usage.partials.hits == 0 {
                 let sample =
                     SpeedSample { worker: attempt.worker, cost_us: attempt.cost_us, cpu_us: cpu_us as u64 };
                 samples[attempt.fragment.index()].push(sample);
@@ -346,12 +357,34 @@ impl QueryExecution {
         }
         for (fragment, (estimated_us, observed_us)) in (0..).map(FragmentId).zip(estimated_and_observed_us) {
             if estimated_us >= 1.0 {
-                self.planned
-                    .costs
-                    .learn(fragment, self.sizes.ns_per_row[fragment.index()] * observed_us / estimated_us);
+                let index = fragment.index();
+                let ns_per_row = self.sizes.ns_per_row[index] * observed_us / estimated_us;
+                self.planned.costs.learn(fragment, ns_per_row);
+                if let Some(fingerprint) = self.planned.fingerprints[index] {
+                    self.workers.coordinator.repeats.learn(
+                        fingerprint,
+                        self.caching[index],
+                        partials[index],
+                        ns_per_row,
+                    );
+                }
             }
         }
     }
+}
+
+/// How each fragment is to use the cache of partials. Their affinities go into `sizes`.
+fn advise_on_caching(workers: &Workers, planned: &Planned, sizes: &mut Sizes) -> Vec<Caching> {
+    let has_run = !workers.settings.without_cache && planned.has_run.swap(true, Relaxed);
+    let advise = |(index, fingerprint): (usize, &Option<_>)| {
+        let Some(fingerprint) = fingerprint.filter(|_| !workers.settings.without_cache) else {
+            return Caching::Off;
+        };
+        let advice = workers.coordinator.repeats.advise(fingerprint, has_run, sizes.ns_per_row[index]);
+        sizes.affinities.extend(advice.affinity.map(|affinity| (FragmentId(index as u16), affinity)));
+        advice.caching
+    };
+    planned.fingerprints.iter().enumerate().map(advise).collect()
 }
 
 impl Drop for QueryExecution {

@@ -61,10 +61,17 @@ impl Blueprint<'_> {
             schema: nullable(&plan.schema()),
             outline: outline::of(root, &inputs, earlier, columns),
             merges_only: operators.iter().all(|node| merges_only(&node.op)),
+            is_volatile,
             cost_ns_per_row: cost_ns_per_row(&operators),
             reread_ns_per_row: split.as_ref().map_or(0.0, |split| reread_ns_per_row(&leaves(root), split)),
             estimated_rows: root.rows(),
-            program: Arc::new(Program { plan: encode(plan)?, inputs, output, split }),
+            program: Arc::new(Program {
+                plan: encode(plan)?,
+                inputs,
+                output,
+                split,
+                decomposable: Vec::new(),
+            }),
         };
         Ok((fragment, is_volatile))
     }

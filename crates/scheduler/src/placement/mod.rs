@@ -13,7 +13,9 @@ mod skew;
 mod width;
 
 pub use policy::{Choice, Policy, SkewSplitting, Width};
-pub use problem::{Health, Home, Instance, Problem, Reason, Solution, Unplaceable, Work, WorkerView};
+pub use problem::{
+    Affinity, Health, Home, Instance, Problem, Reason, Solution, Unplaceable, Work, WorkerView,
+};
 pub use read_replicas::ReadReplicas;
 
 /// Gives every part of `problem.work` to exactly one worker.

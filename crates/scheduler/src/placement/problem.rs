@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use berth_types::hash::mix;
 use berth_types::{Assignment, Bucket, BucketMap, Partition, SkewSplit, WorkerId, Zone};
 
 use crate::placement::Policy;
@@ -20,10 +21,21 @@ pub struct Problem<'a> {
     pub avoid: &'a [WorkerId],
     /// The part of a partition's cost that each of its skew splits repeats. None if no partition may be split.
     pub reread: Option<f32>,
+    pub affinity: Option<Affinity>,
     /// The CPU time that one more instance costs, whatever its assignment.
     pub fixed_cost_us: f32,
     pub policy: Policy,
     pub seed: u64,
+}
+
+/// For work that leaves partial aggregates on its worker, and so had better return there. It ranks zones and workers
+/// alike on every coordinator, and differently for each fragment, so that dashboards spread over a bucket's replicas.
+/// Such work is not divided into skew splits, which leave nothing.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Affinity {
+    pub seed: u64,
+    /// How many times its usual cost the work has on a worker with none of its partials.
+    pub miss_factor: f32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -121,6 +133,18 @@ impl Problem<'_> {
 
     pub(crate) fn total_cost_us(&self) -> f32 {
         self.work.iter().map(|work| work.cost_us).sum()
+    }
+}
+
+impl Affinity {
+    /// The greatest is preferred.
+    pub(crate) fn of_zone(&self, zone: Zone) -> u64 {
+        mix(self.seed ^ u64::from(zone.0))
+    }
+
+    /// Likewise, among the voters of `bucket`.
+    pub(crate) fn of_voter(&self, bucket: Bucket, voter: WorkerId, zone: Zone) -> (u64, u64) {
+        (self.of_zone(zone), mix(self.seed ^ u64::from(bucket) << 32 ^ u64::from(voter.0)))
     }
 }
 

@@ -17,7 +17,9 @@ use crate::placement::schedule::{Schedule, Slot, largest_first};
 use crate::placement::score::Penalty;
 use crate::placement::skew::SkewSplitter;
 use crate::placement::width::{self, Span};
-use crate::placement::{Choice, Health, Problem, Reason, Solution, Unplaceable, Width, Work, WorkerView};
+use crate::placement::{
+    Affinity, Choice, Health, Problem, Reason, Solution, Unplaceable, Width, Work, WorkerView,
+};
 use crate::tuning::placement::{
     LARGE_FOR_A_READ_REPLICA, OUTLIER, OVERLOAD, PAYBACK, RELIEVED_ONE_IN, SICK_SLOWDOWN,
 };
@@ -155,13 +157,26 @@ impl Solver<'_> {
         let work = &self.problem.work[position];
         let voters = self.map.voters(work.partition);
         let salt = u64::from(work.partition);
-        let slot = if work.cost_us <= self.notable_us {
+        let slot = if let Some(affinity) = self.problem.affinity {
+            self.schedule.best(self.copies_by_affinity(work, affinity).into_iter(), work.cost_us, salt)
+        } else if work.cost_us <= self.notable_us {
             self.schedule.best(voters.iter().map(|voter| (*voter, Penalty::default())), work.cost_us, salt)
         } else {
             self.schedule.best(self.copies_with_penalties(work).into_iter(), work.cost_us, salt)
         };
         self.schedule.give(position, slot.ok_or(Unplaceable { partition: Some(work.partition) })?);
         Ok(())
+    }
+
+    /// The bucket's copies. All but the preferred voter that is up are taken to have none of its partials.
+    fn copies_by_affinity(&self, work: &Work, affinity: Affinity) -> SmallVec<[(WorkerId, Penalty); 8]> {
+        let up =
+            self.map.voters(work.partition).iter().filter(|voter| self.problem.health(**voter) == Health::Up);
+        let zone = |voter: WorkerId| self.problem.workers[voter.index()].zone;
+        let warm = up.copied().max_by_key(|voter| affinity.of_voter(work.partition, *voter, zone(*voter)));
+        let cold = Penalty { cold_cache_us: affinity.miss_factor * work.cost_us, recent_load_us: 0.0 };
+        let penalty = |copy| if Some(copy) == warm { Penalty::default() } else { cold };
+        self.copies(work.partition).into_iter().map(|copy| (copy, penalty(copy))).collect()
     }
 
     /// The copies of a bucket that stands out, each with what speaks against it besides its queue.

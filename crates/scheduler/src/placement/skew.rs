@@ -47,6 +47,7 @@ impl<'a> SkewSplitter<'a> {
     pub fn threshold_us(&self) -> f32 {
         match self.problem.policy.skew_splitting {
             _ if self.problem.reread.is_none() => f32::INFINITY,
+            SkewSplitting::Auto if self.problem.affinity.is_some() => f32::INFINITY,
             SkewSplitting::Auto => 1.25 * self.fair_us,
             SkewSplitting::Off => f32::INFINITY,
             SkewSplitting::Always => f32::NEG_INFINITY,

@@ -60,13 +60,20 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
         zones[zone].add(problem, worker);
         all.add(problem, worker);
     }
+    let usable = (0..zones.len()).filter(|zone| zones[*zone].workers > 0);
+    let warm = problem
+        .affinity
+        .and_then(|affinity| usable.clone().max_by_key(|zone| affinity.of_zone(Zone(*zone as u16))));
     let finish_us = |zone: usize| {
         let tie_break = (berth_types::hash::mix(!problem.seed ^ zone as u64) >> 54) as f32 / 1024.0;
         let pool = &zones[zone];
         let handicap_us = pool.recent_load_us / pool.workers as f32 + tie_break * problem.fixed_cost_us;
-        pool.wait_us() + pool.run_us(cost_us) + handicap_us
+        let miss_us = problem
+            .affinity
+            .filter(|_| warm != Some(zone))
+            .map_or(0.0, |affinity| affinity.miss_factor * cost_us);
+        pool.wait_us() + pool.run_us(cost_us + miss_us) + handicap_us
     };
-    let usable = (0..zones.len()).filter(|zone| zones[*zone].workers > 0);
     let Some(zone) = usable.min_by(|a, b| finish_us(*a).total_cmp(&finish_us(*b))) else {
         return Span::All(all);
     };
@@ -74,7 +81,7 @@ pub fn span(problem: &Problem, cost_us: f32) -> Span {
     let saved_us = pool.run_us(cost_us) - all.run_us(cost_us);
     let price_us = problem.fixed_cost_us * (PAYBACK + SERIAL_PART * (all.workers - pool.workers) as f32);
     let narrow = match (problem.policy.choice, problem.policy.width) {
-        (Choice::Tracked, Width::Auto) => saved_us <= price_us + all.wait_us(),
+        (Choice::Tracked, Width::Auto) => problem.affinity.is_some() || saved_us <= price_us + all.wait_us(),
         (Choice::Tracked, Width::Narrowest) => true,
         _ => false,
     };

@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_types::{
-    Assignment, BucketSet, Fragment, HASH_PARTITIONS, Partition, Partitioning, TableId, TableState,
+    Assignment, BucketSet, Fragment, FragmentId, HASH_PARTITIONS, Partition, Partitioning, TableId,
+    TableState,
 };
 
-use crate::placement::Work;
+use crate::placement::{Affinity, Work};
 
 /// What is known of a query's size before it runs.
 #[derive(Debug, Clone, Default)]
@@ -16,6 +17,8 @@ pub struct Sizes {
     pub tables: BTreeMap<TableId, Arc<TableState>>,
     /// For each fragment, the CPU time for a row of its partitions.
     pub ns_per_row: Vec<f64>,
+    /// For the fragments that are expected to find their partial aggregates cached.
+    pub affinities: BTreeMap<FragmentId, Affinity>,
 }
 
 /// The rows that partitioned exchanges bring to a fragment.

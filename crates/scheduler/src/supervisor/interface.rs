@@ -8,7 +8,9 @@ use std::time::Duration;
 use berth_protocol::query::{Failure, OutputStats};
 use berth_types::{Assignment, AttemptId, BucketMap, Error, FragmentId, GroupId, WorkerId, Zone};
 
-use crate::placement::{Home, Policy, Problem, ReadReplicas, Solution, Unplaceable, Work, WorkerView, place};
+use crate::placement::{
+    Affinity, Home, Policy, Problem, ReadReplicas, Solution, Unplaceable, Work, WorkerView, place,
+};
 use crate::tuning::FIXED_COST_US;
 
 /// The workers as they are now, with every other query's load.
@@ -32,6 +34,7 @@ pub struct PlacementRequest<'a> {
     pub avoid: &'a [WorkerId],
     /// As in [`crate::placement::Problem`].
     pub reread: Option<f32>,
+    pub affinity: Option<Affinity>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -158,13 +161,23 @@ impl PlacementRequest<'_> {
         policy: Policy,
         seed: u64,
     ) -> Result<Solution, Unplaceable> {
-        let PlacementRequest { work, group, prefer, avoid, reread } = *self;
+        let PlacementRequest { work, group, prefer, avoid, reread, affinity } = *self;
         let none = BTreeMap::new();
         let home = group.map_or(Home::Anywhere { prefer }, |group| Home::Replicas {
             map: map(group),
             read_replicas: if policy.uses_read_replicas { read_replicas.of(group) } else { &none },
         });
-        place(&Problem { work, home, workers, avoid, reread, fixed_cost_us: FIXED_COST_US, policy, seed })
+        place(&Problem {
+            work,
+            home,
+            workers,
+            avoid,
+            reread,
+            affinity,
+            fixed_cost_us: FIXED_COST_US,
+            policy,
+            seed,
+        })
     }
 }
 

@@ -1,6 +1,6 @@
 //! What a query would cost and where it would run, from estimates alone.
 
-use berth_types::{BucketSet, Fragment, Graph, Input, WorkerId};
+use berth_types::{BucketSet, Fragment, FragmentId, Graph, Input, WorkerId};
 
 use crate::placement::{Solution, Unplaceable, Work};
 use crate::supervisor::cost::{self, Shuffled};
@@ -15,7 +15,7 @@ pub enum Preview {
 /// One for each fragment. A real run places each one later, when its inputs' sizes are known.
 pub fn preview(graph: &Graph, sizes: &Sizes, cluster: &mut dyn Cluster) -> Vec<Preview> {
     let mut previews: Vec<Preview> = Vec::new();
-    for (fragment, ns_per_row) in graph.fragments.iter().zip(&sizes.ns_per_row) {
+    for (id, fragment) in (0..).map(FragmentId).zip(&graph.fragments) {
         if query::may_merge(fragment) {
             previews.push(Preview::Merged);
             continue;
@@ -32,8 +32,8 @@ pub fn preview(graph: &Graph, sizes: &Sizes, cluster: &mut dyn Cluster) -> Vec<P
         let widest: Vec<WorkerId> =
             fragment.program.inputs.iter().map(workers_of).max_by_key(Vec::len).unwrap_or_default();
         let shuffled = Shuffled { rows: shuffled_rows(graph, fragment), ..Shuffled::default() };
-        let work: Vec<Work> = cost::work(fragment, *ns_per_row, sizes, &shuffled);
-        previews.push(Preview::Placed(cluster.place(&query::demand(fragment, *ns_per_row, &work, &widest))));
+        let work: Vec<Work> = cost::work(fragment, sizes.ns_per_row[id.index()], sizes, &shuffled);
+        previews.push(Preview::Placed(cluster.place(&query::demand(fragment, id, sizes, &work, &widest))));
     }
     previews
 }

@@ -125,7 +125,14 @@ impl Builder<'_> {
         self.fragments.push(Fragment {
             name: self.fragments.len().to_string(),
             partitioning,
-            program: Arc::new(Program { plan: Default::default(), inputs, output, split }),
+            program: Arc::new(Program {
+                plan: Default::default(),
+                inputs,
+                output,
+                split,
+                decomposable: Vec::new(),
+            }),
+            is_volatile: false,
             schema: Arc::new(Schema::empty()),
             merges_only: self.random.random_bool(0.6),
             reread_ns_per_row: 2_000.0,

@@ -130,7 +130,7 @@ impl Supervisor {
         let work = cost::work(fragment, ns_per_row, &self.sizes, &shuffled);
         let former_workers = &self.stages[id.index()].former_workers;
         let first_choice = if former_workers.is_empty() { &prefer } else { former_workers };
-        let solution = match self.place(&demand(fragment, ns_per_row, &work, first_choice), cluster) {
+        let solution = match self.place(&demand(fragment, id, &self.sizes, &work, first_choice), cluster) {
             Ok(solution) => solution,
             Err(unplaceable) => return self.wait_for_workers(id, unplaceable),
         };
@@ -309,7 +309,8 @@ pub(crate) fn may_merge(fragment: &Fragment) -> bool {
 
 pub(crate) fn demand<'a>(
     fragment: &Fragment,
-    ns_per_row: f64,
+    id: FragmentId,
+    sizes: &Sizes,
     work: &'a [Work],
     prefer: &'a [WorkerId],
 ) -> PlacementRequest<'a> {
@@ -317,6 +318,7 @@ pub(crate) fn demand<'a>(
         Partitioning::Buckets { group, .. } if !work.is_empty() => Some(group),
         _ => None,
     };
+    let (ns_per_row, affinity) = (sizes.ns_per_row[id.index()], sizes.affinities.get(&id).copied());
     let reread = fragment.program.split.as_ref().map(|_| (fragment.reread_ns_per_row / ns_per_row) as f32);
-    PlacementRequest { work, group, prefer, avoid: &[], reread }
+    PlacementRequest { work, group, prefer, avoid: &[], reread, affinity }
 }

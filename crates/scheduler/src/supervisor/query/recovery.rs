@@ -208,15 +208,17 @@ impl Supervisor {
         let stage = &self.stages[task.fragment.index()];
         let Role::Relay { input, row, column, .. } = task.role else {
             let work = cost::work_in(&stage.work, &task.assignment);
-            let (fragment, ns_per_row) =
-                (self.graph.fragment(task.fragment), self.sizes.ns_per_row[task.fragment.index()]);
-            let demand =
-                PlacementRequest { avoid, ..query::demand(fragment, ns_per_row, &work, &stage.prefer) };
+            let fragment = self.graph.fragment(task.fragment);
+            let demand = PlacementRequest {
+                avoid,
+                ..query::demand(fragment, task.fragment, &self.sizes, &work, &stage.prefer)
+            };
             return Ok(self.place(&demand, cluster)?.instances);
         };
         // The other worker at its crossing already has connections to the same sources and readers.
         let prefer = &stage.summary.grids[input].expect("a relay's input has a grid").crossing(row, column);
-        let anywhere = PlacementRequest { work: &[], group: None, prefer, avoid, reread: None };
+        let anywhere =
+            PlacementRequest { work: &[], group: None, prefer, avoid, reread: None, affinity: None };
         let worker = self.place(&anywhere, cluster)?.instances[0].worker;
         Ok(vec![Instance { worker, assignment: task.assignment.clone(), cost_us: task.cost_us }])
     }

@@ -66,7 +66,8 @@ impl Supervisor {
     }
 
     fn relay_site(&self, prefer: &[WorkerId], cluster: &mut dyn Cluster) -> Option<WorkerId> {
-        let anywhere = PlacementRequest { work: &[], group: None, prefer, avoid: &[], reread: None };
+        let anywhere =
+            PlacementRequest { work: &[], group: None, prefer, avoid: &[], reread: None, affinity: None };
         Some(self.place(&anywhere, cluster).ok()?.instances[0].worker)
     }
 

@@ -1,0 +1,173 @@
+//! Identical queries that arrive together run once.
+//!
+//! The first is the *leader*, and runs as any query does. A *follower* waits for the leader's rows within its own
+//! timeout, and can be cancelled by itself. If the leader fails, is cancelled, or has too large a result to hold,
+//! its followers run by themselves. They share only a refusal by admission, whose queue they have stood in together.
+//!
+//! Invariant: a follower's rows are of a version that has every commit confirmed before the follower arrived. Either
+//! the leader had yet to begin reading its version, or the follower reads the newest version too, and compares.
+//!
+//! ```text
+//!  leader      queued ───────┤ reads version 7 ├─ runs ──────────────────► rows
+//!  follower A     └ joins                           │          commit 8
+//!  follower B                                       └ reads 7, joins   │
+//!  follower C                                                          └ reads 8, and leads another flight
+//! ```
+
+use std::collections::HashMap;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
+use berth_catalog::Catalog;
+use berth_types::{Error, Result, Version};
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+
+use crate::plans::{Key as PlanKey, Planned};
+use crate::{Mode, Request};
+
+/// A query follows at most so many leaders that give it nothing.
+const LEADERS_MAX: usize = 2;
+
+/// The queries that may be followed.
+pub struct Flights {
+    leaders: Mutex<HashMap<Key, watch::Receiver<Progress>>>,
+    /// Followers wait outside admission's queue, so they have a bound of their own. More go through that queue.
+    followers: Semaphore,
+}
+
+/// Users are kept apart, since each has its own place in the queue and its own memory.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Key {
+    plan: PlanKey,
+    user: String,
+}
+
+#[derive(Clone)]
+enum Progress {
+    Queued,
+    Refused(Error),
+    ReadingVersion,
+    Running(Version),
+    Done(Shared),
+}
+
+/// A whole result.
+#[derive(Clone)]
+pub struct Shared {
+    pub schema: SchemaRef,
+    pub version: Version,
+    pub batches: Vec<RecordBatch>,
+}
+
+pub enum Role<'a> {
+    Leader(Flight<'a>),
+    Served(Shared),
+    Alone,
+}
+
+/// Dropping it sends its followers on their own way.
+pub struct Flight<'a> {
+    flights: &'a Flights,
+    key: Key,
+    progress: watch::Sender<Progress>,
+}
+
+impl Flights {
+    pub fn new(followers_max: usize) -> Flights {
+        Flights {
+            leaders: Mutex::default(),
+            followers: Semaphore::new(followers_max.min(Semaphore::MAX_PERMITS)),
+        }
+    }
+
+    /// Returns at once, unless there is a leader to wait for.
+    pub async fn join(&self, request: &Request, planned: &Planned, catalog: &Catalog) -> Result<Role<'_>> {
+        if !may_share(request) || !planned.may_be_shared() {
+            return Ok(Role::Alone);
+        }
+        let key = Key {
+            plan: PlanKey::new(&request.source, request.settings.planner.clone()),
+            user: request.user.clone(),
+        };
+        let (mut newest, mut followed) = (None, 0);
+        while followed < LEADERS_MAX {
+            let leader = {
+                let mut flights = self.leaders.lock();
+                match flights.get(&key).map(|leader| (leader.borrow().is_fresh_for(newest), leader)) {
+                    Some((Some(true), leader)) => Some(leader.clone()),
+                    Some((None, _)) => None,
+                    None | Some((Some(false), _)) => {
+                        let (progress, followers) = watch::channel(Progress::Queued);
+                        flights.insert(key.clone(), followers);
+                        return Ok(Role::Leader(Flight { flights: self, key, progress }));
+                    }
+                }
+            };
+            let Some(mut leader) = leader else {
+                newest = Some(catalog.latest().await?.version);
+                continue;
+            };
+            let Ok(_following) = self.followers.try_acquire() else { break };
+            let is_decided = |progress: &Progress| {
+                matches!(progress, Progress::Done(_)) || progress.is_fresh_for(newest) == Some(false)
+            };
+            match leader.wait_for(is_decided).await.as_deref() {
+                Ok(done @ Progress::Done(shared)) if done.is_fresh_for(newest) != Some(false) => {
+                    return Ok(Role::Served(shared.clone()));
+                }
+                Ok(Progress::Refused(error)) => return Err(error.clone()),
+                _ => followed += 1,
+            }
+        }
+        Ok(Role::Alone)
+    }
+}
+
+/// A transaction's own changes are its alone, and an override is there to see a query run in some way.
+fn may_share(request: &Request) -> bool {
+    // Every field is listed, so that whoever adds one has to say whether it changes the rows.
+    let Request { source: _, mode, user: _, settings, cancel: _, edits } = request;
+    *mode == Mode::Run && edits.is_empty() && settings.let_queries_share()
+}
+
+impl Progress {
+    /// Whether a query that arrives now may follow, if it has read that the `newest` version is this. `None` if it
+    /// has to read that first.
+    fn is_fresh_for(&self, newest: Option<Version>) -> Option<bool> {
+        match self {
+            Progress::Queued => Some(true),
+            Progress::Refused(_) => Some(false),
+            // For now: it is checked again once the leader has its version.
+            Progress::ReadingVersion => newest.map(|_| true),
+            Progress::Running(version) | Progress::Done(Shared { version, .. }) => {
+                newest.map(|newest| newest <= *version)
+            }
+        }
+    }
+}
+
+impl Flight<'_> {
+    /// Call it before the read of the version begins.
+    pub fn leaves_queue(&self, refusal: Option<&Error>) {
+        self.progress.send_replace(refusal.cloned().map_or(Progress::ReadingVersion, Progress::Refused));
+    }
+
+    pub fn runs_at(&self, version: Version) {
+        self.progress.send_replace(Progress::Running(version));
+    }
+
+    pub fn share(self, shared: Shared) {
+        self.progress.send_replace(Progress::Done(shared));
+    }
+}
+
+impl Drop for Flight<'_> {
+    fn drop(&mut self) {
+        let mut flights = self.flights.leaders.lock();
+        // A later leader may have taken its place.
+        if flights.get(&self.key).is_some_and(|listed| listed.same_channel(&self.progress.subscribe())) {
+            flights.remove(&self.key);
+        }
+    }
+}

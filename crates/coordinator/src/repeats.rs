@@ -1,0 +1,128 @@
+//! What a coordinator remembers of the fragments that have cacheable aggregates, and what follows for their next run.
+//!
+//! A fragment is known by its *fingerprint*: its plan and inputs, less the ends of its window of time. So "the last
+//! 90 days" is one fragment from day to day. Nothing here decides an answer: workers make their own keys.
+//!
+//! A fragment's first run fills no cache, so traffic that never repeats costs the workers nothing. From the second,
+//! it is not divided into skew splits, whose rows no partial describes, unless the cache has proved of little use.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use berth_scheduler::placement::Affinity;
+use berth_types::{Caching, Fragment, PartialCounts};
+use quick_cache::sync::Cache;
+
+const FRAGMENTS_MAX: usize = 65_536;
+/// A fragment that the cache did little for is tried whole again once in so many runs.
+const TRIAL_EVERY: u32 = 16;
+
+/// Of one fragment of one plan.
+#[derive(Debug, Clone, Copy)]
+pub struct Fingerprint {
+    any_window: u64,
+    window: u64,
+}
+
+pub struct Repeats(Cache<u64, Memory>);
+
+#[derive(Clone, Copy)]
+struct Memory {
+    /// That of its last run.
+    window: u64,
+    /// Since the cache last had or admitted most of its rows.
+    poor_runs: u32,
+    /// As observed in its last run that had no hit.
+    cold_ns_per_row: f64,
+}
+
+/// How one run of a fragment uses the cache.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct CacheUse {
+    pub caching: Caching,
+    pub affinity: Option<Affinity>,
+}
+
+impl Fingerprint {
+    /// `None` if it has nothing to cache.
+    pub fn of(fragment: &Fragment) -> Option<Fingerprint> {
+        let program = &fragment.program;
+        let all = || program.decomposable.iter();
+        let inputs: Vec<_> = all().map(|each| each.inputs_for_any_window(program)).collect();
+        let buckets: Vec<_> = program.scans().map(|scan| &scan.buckets).collect();
+        let windows: Vec<_> = all().map(|each| each.window_in(program)).collect();
+        (!inputs.is_empty()).then(|| Fingerprint {
+            any_window: hash(&(&program.plan, inputs, buckets)),
+            window: hash(&windows),
+        })
+    }
+}
+
+fn hash(value: &impl serde::Serialize) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    postcard::to_stdvec(value).expect("a program can be encoded").hash(&mut hasher);
+    hasher.finish()
+}
+
+impl Repeats {
+    pub fn new() -> Repeats {
+        Repeats(Cache::new(FRAGMENTS_MAX))
+    }
+
+    /// `has_run` if this very plan has, whatever other windows have been asked for since.
+    pub fn advise(&self, fingerprint: Fingerprint, has_run: bool, ns_per_row: f64) -> CacheUse {
+        let Some(memory) = self.0.get(&fingerprint.any_window) else {
+            self.0.insert(
+                fingerprint.any_window,
+                Memory { window: fingerprint.window, poor_runs: 0, cold_ns_per_row: 0.0 },
+            );
+            return CacheUse { caching: Caching::FirstSight, affinity: None };
+        };
+        let is_same = has_run || memory.window == fingerprint.window;
+        let miss_factor = (memory.cold_ns_per_row / ns_per_row).max(1.0) as f32;
+        CacheUse {
+            caching: if is_same { Caching::Repeated } else { Caching::Sliding },
+            // One poor run may only have met a change.
+            affinity: (memory.poor_runs % TRIAL_EVERY <= 1)
+                .then_some(Affinity { seed: fingerprint.any_window, miss_factor }),
+        }
+    }
+
+    pub fn learn(&self, fingerprint: Fingerprint, caching: Caching, counts: PartialCounts, ns_per_row: f64) {
+        let Some(mut memory) = self.0.peek(&fingerprint.any_window) else { return };
+        memory.window = fingerprint.window;
+        if counts.hits == 0 {
+            memory.cold_ns_per_row = ns_per_row;
+        }
+        if matches!(caching, Caching::Sliding | Caching::Repeated) {
+            let is_poor = counts.hit_rows + counts.admitted_rows <= counts.unkept_rows;
+            memory.poor_runs = if is_poor { memory.poor_runs.wrapping_add(1) } else { 0 };
+        }
+        self.0.insert(fingerprint.any_window, memory);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_fragment_fills_from_its_second_run_and_is_split_again_while_that_does_not_help() {
+        let repeats = Repeats::new();
+        let run = |window, hit_rows| {
+            let fingerprint = Fingerprint { any_window: 7, window };
+            let usage = repeats.advise(fingerprint, false, 1.0);
+            repeats.learn(
+                fingerprint,
+                usage.caching,
+                PartialCounts { hit_rows, unkept_rows: 10, ..Default::default() },
+                1.0,
+            );
+            (usage.caching, usage.affinity.is_some())
+        };
+        assert_eq!(run(1, 0), (Caching::FirstSight, false));
+        assert_eq!(run(1, 100), (Caching::Repeated, true));
+        assert_eq!(run(2, 100), (Caching::Sliding, true));
+        let kept_whole: Vec<u32> = (0..20).filter(|_| run(2, 0).1).collect();
+        assert_eq!(kept_whole, [0, 1, 16, 17]);
+    }
+}
