@@ -28,6 +28,12 @@ def db(cluster):
 
 
 @pytest.fixture
+def uncached(monkeypatch):
+    """For a test whose point is that many identical queries each do their own work."""
+    monkeypatch.setenv("PGOPTIONS", "-c berth.query_cache=off")
+
+
+@pytest.fixture
 def start_cluster(tmp_path):
     """Starts clusters of one test's own, taking `Cluster`'s arguments, and stops them when it ends."""
     numbers, started = itertools.count(), []

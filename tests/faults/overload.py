@@ -4,6 +4,7 @@ scripts/faults overload DIR
 """
 
 import asyncio
+import os
 import random
 import shutil
 import sys
@@ -89,6 +90,8 @@ async def _measure(cluster, seconds=45, warm_up_s=10):
 
 
 def main(folder):
+    # Or the flood would run as one query.
+    os.environ["PGOPTIONS"] = "-c berth.query_cache=off"
     with Cluster(folder, workers=4, coordinators=2, flags=FLAGS) as cluster:
         create(cluster)
         asyncio.run(_measure(cluster))

@@ -182,6 +182,7 @@ def test_what_multiplies_each_row_keeps_to_the_limits_and_stops_at_its_timeout(s
         assert node.is_running() and peak_mib(node) < limit_mib(node), node.name
 
 
+@pytest.mark.usefixtures("uncached")
 def test_many_threads_that_take_and_free_long_texts_keep_to_the_limits(start_cluster):
     memory_mib, clients = 768, 12
     settings = [f"memory={memory_mib}MiB", f"cache={CACHE_MIB}MiB", "threads=8"]
@@ -200,6 +201,7 @@ def test_many_threads_that_take_and_free_long_texts_keep_to_the_limits(start_clu
 
 
 @pytest.mark.parametrize("case", ENDLESS)
+@pytest.mark.usefixtures("uncached")
 def test_others_are_answered_beside_it_and_a_cancel_frees_the_cores(cluster, case):
     clients = 3 if case == "catalog" else 5
     with contextlib.ExitStack() as stack, ThreadPoolExecutor(clients) as pool:

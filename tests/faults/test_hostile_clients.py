@@ -124,6 +124,7 @@ def test_only_admins_set_overrides(cluster):
         psycopg.connect(cluster.coordinators[0].reader_url, options="-c berth.routing=direct")
 
 
+@pytest.mark.usefixtures("uncached")
 def test_a_query_waits_for_memory_that_others_hold(start_cluster):
     cluster = start_cluster(workers=1, flags=["--worker-set", "memory=64MiB", "--worker-set", "threads=8"])
     cluster.sql("CREATE TABLE t (id BIGINT, body TEXT) WITH (buckets = 1)")

@@ -78,6 +78,7 @@ def test_other_work_spills_or_is_refused(cluster, reference, name):
     assert answer_or_refusal(cluster, MAY_REFUSE[name]) in (reference[name], "53200")
 
 
+@pytest.mark.usefixtures("uncached")
 def test_the_limit_is_for_all_queries_together(cluster, reference):
     names = ["shuffle_join", "many_groups", "colocated_join"] * 2
     with ThreadPoolExecutor(len(names)) as pool:

@@ -2,6 +2,8 @@
 
 import asyncio
 
+import pytest
+
 import abandon
 import overload
 from cluster import wait_until
@@ -9,6 +11,7 @@ from cluster import wait_until
 OVERHEAD_MIB = 256
 
 
+@pytest.mark.usefixtures("uncached")
 def test_too_many_queries_end_in_answers_or_busy(start_cluster):
     limits = ["--coordinator-set", "waiting-max=32", "--coordinator-set", "wait-max=5s"]
     cluster = start_cluster(workers=3, coordinators=2, flags=overload.FLAGS + limits)
