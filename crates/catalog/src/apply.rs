@@ -55,6 +55,8 @@ impl Snapshot {
                 self.lock_queue.drain(..self.lock_queue.len().saturating_sub(LOCK_QUEUE_MAX));
             }
             Change::Watermark(watermark) => self.raise_watermark(*watermark)?,
+            Change::BeginSeals { table, buckets, purges } => self.begin_seals(*table, buckets, *purges)?,
+            Change::PublishSeals { table, sealed } => self.publish_seals(*table, sealed)?,
             Change::Forget(tables) => self.forget(|table, _| tables.contains(&table)),
         }
         self.drop_abandoned_drafts();

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use berth_types::hash::mix;
 use berth_types::{
-    Bucket, BucketMap, Code, CommitId, Error, GroupId, Result, Table, TableId, Version, WorkerId, WriterId,
+    Bucket, BucketMap, Code, CommitId, Error, GroupId, Result, Sealed, Table, TableId, Version, WorkerId,
+    WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -64,6 +65,18 @@ pub enum Change {
     },
     /// Dropped tables that no query reads, though some read versions from before their creation.
     Forget(Vec<TableId>),
+    /// Takes these buckets' heads for the bases of their next seals.
+    BeginSeals {
+        table: TableId,
+        buckets: Vec<Bucket>,
+        /// Whether to rewrite every file that has a deleted row.
+        purges: bool,
+    },
+    /// A majority of each bucket's voters hold these files, which now take the place of all up to the base.
+    PublishSeals {
+        table: TableId,
+        sealed: Vec<(Bucket, Sealed)>,
+    },
 }
 
 /// One step of a transaction's DDL.

@@ -157,6 +157,7 @@ impl Snapshot {
             written_at: self.version,
             history: History::new(vec![Head::EMPTY; buckets as usize]),
             columns: Arc::new(vec![ColumnSummary::default(); table.columns.len()]),
+            seals: Arc::default(),
             dropped: None,
         };
         self.retained.insert(table.id, retained);

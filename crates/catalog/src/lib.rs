@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `log`, `store`, `format` | the log and its checkpoints, in etcd or in one file |
 //! | `apply`, `ddl` | the state machine: what each change does, and when it is refused |
+//! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
 //! | `lock_queue` | fairness among those who keep losing the CAS |
 
@@ -21,6 +22,7 @@ mod history;
 mod lock_queue;
 mod log;
 mod pins;
+mod seals;
 mod sessions;
 mod snapshot;
 mod store;
@@ -34,6 +36,6 @@ pub use lock_queue::LockWaiter;
 pub use log::CasOutcome;
 pub use pins::VersionGuard;
 pub use sessions::{Presence, SessionId, SessionList};
-pub use snapshot::{Group, Member, MemberState, Registration, Snapshot};
+pub use snapshot::{Group, Member, MemberState, Registration, SealState, Snapshot};
 pub use store::{EtcdConfig, Tls, has_intact_values};
 pub use summary::ColumnSummary;

@@ -6,8 +6,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use berth_types::{
-    Bucket, BucketMap, ClusterId, CommitId, GroupId, Head, TableId, TableState, Version, WorkerId, WriterId,
-    Zone,
+    Bucket, BucketMap, BucketState, ClusterId, CommitId, GroupId, Head, ManifestId, TableId, TableState,
+    Version, WorkerId, WriterId, Zone,
 };
 use serde::{Deserialize, Serialize};
 
@@ -52,9 +52,32 @@ pub(crate) struct Retained {
     #[serde(default)]
     pub written_at: Version,
     pub history: History,
+    /// By bucket. Empty until its first seal.
+    #[serde(default)]
+    pub seals: Arc<Vec<SealState>>,
     pub columns: Arc<Vec<ColumnSummary>>,
     /// When it was dropped, and what it held then.
     pub dropped: Option<(Version, Arc<TableState>)>,
+}
+
+/// How far one bucket is sealed. Its fields' names are short because a checkpoint repeats them for every bucket.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct SealState {
+    #[serde(rename = "g")]
+    pub(crate) generation: u32,
+    #[serde(rename = "h")]
+    pub(crate) base: Head,
+    #[serde(rename = "m")]
+    pub(crate) manifest: ManifestId,
+    /// Of the rows at the base, as Arrow in memory.
+    #[serde(rename = "b")]
+    pub bytes: u64,
+    /// The bucket as it was when the next seal began.
+    #[serde(rename = "n")]
+    pub(crate) next: Option<BucketState>,
+    /// The last seal to begin rewrites every file that has a deleted row.
+    #[serde(rename = "p")]
+    pub purges: bool,
 }
 
 /// Tables whose buckets lie, and move, together.
@@ -113,7 +136,7 @@ impl Snapshot {
         self.visible_table(id).or_else(|| Some(&self.drafts.get(&id)?.state))
     }
 
-    pub(crate) fn visible_table(&self, id: TableId) -> Option<&Arc<TableState>> {
+    pub fn visible_table(&self, id: TableId) -> Option<&Arc<TableState>> {
         self.tables.get(&self.retained.get(&id)?.name).filter(|state| state.table.id == id)
     }
 

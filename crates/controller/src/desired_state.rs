@@ -30,7 +30,7 @@ impl DesiredStates {
                 bucket,
                 head: state.buckets[bucket as usize].head,
                 watermark: watermark_heads[bucket as usize],
-                seals: Default::default(),
+                seals: snapshot.seal_state(state.table.id, bucket).seals(),
             };
             let replicas = index.buckets.get(&worker).into_iter().flatten().map(replica).collect();
             DesiredTable { table: Table::clone(&state.table), replicas }

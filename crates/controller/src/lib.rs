@@ -1,4 +1,4 @@
-//! The cluster's control loops: membership, failure detection, rebalancing and garbage collection.
+//! The cluster's control loops: membership, failure detection, rebalancing, sealing and garbage collection.
 //!
 //! Every coordinator answers heartbeats. Only the *leader*, the live coordinator whose name sorts first, runs the other
 //! loops. There is no election: if two believe that they lead, the catalog's compare-and-swap still validates each
@@ -13,6 +13,7 @@ mod heartbeat;
 mod moves;
 mod promotion;
 mod rebalancer;
+mod sealing;
 mod witnesses;
 
 use std::sync::Arc;
@@ -31,6 +32,10 @@ pub struct Config {
     pub moving_buckets_max: usize,
     /// How many bytes of one group may be on their way to one worker. One bucket always may.
     pub moving_bytes_per_worker: u64,
+    /// A bucket is sealed when its tail is this large, as Arrow in memory.
+    pub seal_bytes: u64,
+    /// Or when it has had one for this long.
+    pub seal_after: Duration,
     /// The cluster has had workers, so a catalog without any has lost its disk.
     pub is_established: bool,
 }
@@ -41,6 +46,8 @@ impl Default for Config {
             replace_after: Duration::from_secs(60),
             moving_buckets_max: 1024,
             moving_bytes_per_worker: 256 << 20,
+            seal_bytes: 16 << 20,
+            seal_after: Duration::from_secs(3600),
             is_established: false,
         }
     }
@@ -85,7 +92,8 @@ impl Controller {
             self.membership.admit_joiners(),
             self.collect_garbage(),
             self.watch_workers(),
-            self.move_buckets()
+            self.move_buckets(),
+            self.seal_buckets()
         );
     }
 

@@ -4,6 +4,7 @@ pub mod coordinators;
 pub mod data;
 pub mod members;
 pub mod query;
+pub mod seals;
 
 /// Gives a message its number on the wire, its channel and the type of its reply.
 macro_rules! call {

@@ -41,6 +41,10 @@ impl Current {
         })
     }
 
+    pub fn is_sealing(&self, key: ReplicaKey) -> bool {
+        self.vote(key).is_some_and(|vote| vote.seals.next_base.is_some())
+    }
+
     fn table(&self, table: TableId) -> Option<&berth_protocol::members::DesiredTable> {
         let tables = &self.desired_state.tables;
         Some(&tables[tables.binary_search_by_key(&table, |desired| desired.table.id).ok()?])

@@ -11,7 +11,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use rustc_hash::FxHashSet;
 
 use crate::Replicas;
-use crate::pull::SEGMENTS_PER_PAGE_MAX;
+use crate::transfer::SEGMENTS_PER_PAGE_MAX;
 
 /// After fetching for this long the worker replies. The coordinator asks again if the quorum needs it.
 const FILL_FOR: Duration = Duration::from_secs(1);

@@ -8,6 +8,8 @@
 //! | `commit`, `gaps` | stages and links a coordinator's commits |
 //! | `heartbeat`, `desired_state` | learns which heads it should have |
 //! | `repair`, `pull` | anti-entropy: fetches the heads that it lacks from its peers |
+//! | `sealing` | builds, copies and installs sealed files |
+//! | `transfer` | moves segments and files between workers |
 //! | `maintenance`, `disk` | compaction, garbage collection, scrubbing, and the disk's health |
 //!
 //! Invariant: a read gets exactly the heads that it names, or is refused. So a replica that is behind, or whose disk
@@ -24,6 +26,8 @@ mod maintenance;
 mod metrics;
 mod pull;
 mod repair;
+mod sealing;
+mod transfer;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -37,7 +41,7 @@ use berth_storage::{Contents, Scanner, Store};
 use berth_types::{Bucket, ClusterId, Code, Error, Head, ReplicaKey, Result, Scan, TableId, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 
 use crate::commit::LogWriter;
 use crate::desired_state::Current;
@@ -45,6 +49,8 @@ use crate::disk::Fault;
 use crate::identity::Identity;
 use crate::metrics::Counters;
 use crate::pull::{KEYS_PER_PULL, Pulls};
+use crate::sealing::Sealer;
+use crate::transfer::PAGES_SERVED_MAX;
 
 /// How long a query waits for heads that are being fetched.
 const READ_WAIT: Duration = Duration::from_secs(10);
@@ -71,6 +77,9 @@ pub struct Replicas {
     identity: Identity,
     log_writer: LogWriter,
     pulls: Pulls,
+    sealer: Sealer,
+    /// Pages and ranges that are being read for peers.
+    serving: Semaphore,
     current: watch::Sender<Option<Current>>,
     /// The one that last answered a heartbeat.
     coordinator: Mutex<Option<SocketAddr>>,
@@ -89,6 +98,8 @@ impl Replicas {
         let identity = Identity::open(&config.data_dir, &config.name)?;
         let store = Store::open(&config.data_dir.join(folder::PACKS), config.cache_bytes)?;
         Ok(Arc::new(Replicas {
+            sealer: Sealer::new(&config),
+            serving: Semaphore::new(PAGES_SERVED_MAX),
             config,
             network,
             runtime: tokio::runtime::Handle::current(),
@@ -109,6 +120,8 @@ impl Replicas {
     pub fn route(self: &Arc<Self>, router: &mut Router) {
         self.route_commits(router);
         self.route_pulls(router);
+        self.route_transfers(router);
+        self.route_seals(router);
         self.route_versions(router);
     }
 
@@ -118,6 +131,7 @@ impl Replicas {
             self.keep_sending_heartbeats(),
             self.keep_repairing(),
             self.keep_salvaging(),
+            self.keep_installing_seals(),
             self.keep_compacting(),
             self.keep_scrubbing(),
             self.keep_probing(),

@@ -51,7 +51,8 @@ impl Collector for Metrics {
             ),
             ("berth_links", "Commits not yet compacted, and one for each replica", usage.links),
             ("berth_segments", "Segments held, staged ones too", usage.segments),
-            ("berth_disk_bytes", "Size of the packs, garbage too", usage.disk_bytes),
+            ("berth_sealed_files", "Sealed files that are not in a pack", usage.files),
+            ("berth_disk_bytes", "Size of the packs and sealed files, garbage too", usage.disk_bytes),
             (
                 "berth_set_aside_bytes",
                 "Size of the packs kept for their unreadable parts",
@@ -77,6 +78,8 @@ impl Collector for Metrics {
             ("berth_disk_wait_microseconds", "Their time, in the queue and on the disk", disk.waited_us),
             ("berth_segments_damaged", "Segments that failed a check", usage.damaged_segments),
             ("berth_segment_merges", "Merges done by compaction", usage.merges),
+            ("berth_seals", "Published seals that replicas here have installed", usage.seals),
+            ("berth_written_bytes", "Bytes written to packs and sealed files", usage.written_bytes),
             (
                 "berth_replicas_repaired",
                 "Lagging replicas brought up to date",

@@ -3,15 +3,13 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use berth_protocol::data::{Describe, FetchSegments};
+use berth_protocol::data::Describe;
 use berth_protocol::members::Locate;
 use berth_rpc::{Call, Router};
-use berth_storage::{Arrival, Intent, Shortfall};
-use berth_types::{ClusterId, Code, CommitId, Depth, Head, Link, ReplicaKey, Result, SegmentId};
-use bytes::Bytes;
+use berth_storage::Intent;
+use berth_types::{Code, Depth, Head, ReplicaKey, Result};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -20,10 +18,8 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::Replicas;
 use crate::desired_state::Current;
+use crate::transfer::Urgency;
 
-/// A page holds this much, and one more segment.
-const PAGE_BYTES: usize = 4 << 20;
-pub(crate) const SEGMENTS_PER_PAGE_MAX: usize = 4096;
 pub(crate) const KEYS_PER_PULL: usize = 256;
 /// A peer may compact, or find its own copy damaged, between describing a head and sending it. And the voters of a
 /// replicated table may be slow to answer all the workers that want it at once.
@@ -31,17 +27,7 @@ const ROUNDS: usize = 3;
 const TIMEOUT: Duration = Duration::from_secs(3);
 /// For a peer that answers probes while its disk hangs.
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
-const BACKGROUND_BYTES_PER_SECOND: f64 = 100e6;
 const AWAITED_PULLS_MAX: usize = 4;
-const PAGES_SERVED_MAX: usize = 4;
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Urgency {
-    /// A query or a commit waits for it.
-    Awaited,
-    /// One pull at a time, at a bounded rate.
-    Background,
-}
 
 pub(crate) struct Pulls {
     /// Notified after every write, and every pull.
@@ -49,8 +35,8 @@ pub(crate) struct Pulls {
     /// Replicas that a pull has taken on, so that 150 queries fetch a bucket once.
     claimed: Mutex<FxHashSet<ReplicaKey>>,
     awaited: Semaphore,
+    /// One at a time.
     background: Semaphore,
-    serving: Semaphore,
 }
 
 impl Default for Pulls {
@@ -60,7 +46,6 @@ impl Default for Pulls {
             claimed: Mutex::default(),
             awaited: Semaphore::new(AWAITED_PULLS_MAX),
             background: Semaphore::new(1),
-            serving: Semaphore::new(PAGES_SERVED_MAX),
         }
     }
 }
@@ -80,30 +65,6 @@ impl Replicas {
             let chains = || heads.iter().map(|&(key, head)| this.store.chain(key, head, depth)).collect();
             std::future::ready(this.check_cluster(cluster).and(this.check_disk_answers()).map(|()| chains()))
         });
-        let this = self.clone();
-        router.on(move |fetch: FetchSegments| this.clone().serve_page(fetch));
-    }
-
-    async fn serve_page(
-        self: Arc<Self>,
-        FetchSegments { cluster, segments }: FetchSegments,
-    ) -> Result<Vec<Option<Bytes>>> {
-        self.check_cluster(cluster)?;
-        self.check_disk_answers()?;
-        let _permit = self.pulls.serving.acquire().await;
-        self.on_disk(move |store| {
-            let (mut page, mut bytes) = (Vec::new(), 0);
-            for (key, id) in segments {
-                let segment = store.export(key, id);
-                bytes += segment.as_ref().map_or(0, Bytes::len);
-                page.push(segment);
-                if bytes >= PAGE_BYTES {
-                    break;
-                }
-            }
-            page
-        })
-        .await
     }
 
     /// The other workers that have any of `keys`, each with those that it has.
@@ -232,7 +193,9 @@ impl Pull {
                 continue;
             }
             may_get_more = true;
-            match self.copy(cluster, peer, offers, depth).await {
+            let shortfalls =
+                offers.into_iter().map(|(key, chain)| (key, store.shortfall(key, chain, depth))).collect();
+            match self.replicas.transfer(cluster, peer, self.urgency).copy(shortfalls).await {
                 Err(error) if error.code == Code::DiskFull => return Err(error),
                 Err(error) => tracing::debug!(%error, %peer, "cannot fetch from a peer"),
                 Ok(()) => {}
@@ -240,54 +203,6 @@ impl Pull {
             lacking = store.lacking(lacking).into_iter().collect();
         }
         Ok(may_get_more && !lacking.is_empty())
-    }
-
-    async fn copy(
-        &self,
-        cluster: ClusterId,
-        peer: SocketAddr,
-        offers: Vec<(ReplicaKey, Vec<Link>)>,
-        depth: Depth,
-    ) -> Result<()> {
-        let (mut links, mut missing) = (Vec::new(), Vec::<(ReplicaKey, CommitId, SegmentId)>::new());
-        for (key, chain) in offers {
-            let Shortfall { links: new_links, segments: new_segments, .. } =
-                self.replicas.store.shortfall(key, chain, depth);
-            links.extend(new_links.into_iter().map(|link| (key, link)));
-            missing.extend(new_segments.into_iter().map(|(commit, id)| (key, commit, id)));
-        }
-        let (mut rest, mut spoiled, mut arrivals) = (&missing[..], FxHashSet::default(), Vec::new());
-        while !rest.is_empty() {
-            if !arrivals.is_empty() {
-                self.adopt(std::mem::take(&mut arrivals), Vec::new()).await?;
-            }
-            let segments = rest.iter().take(SEGMENTS_PER_PAGE_MAX).map(|&(key, _, id)| (key, id)).collect();
-            let page = self.replicas.call(peer, &FetchSegments { cluster, segments }).await?;
-            let Some((answered, later)) = rest.split_at_checked(page.len()).filter(|_| !page.is_empty())
-            else {
-                return Err(Code::Unavailable.error(format!("{peer} sent a malformed page")));
-            };
-            for (&(key, commit, id), bytes) in answered.iter().zip(page) {
-                match bytes {
-                    Some(bytes) => arrivals.push(Arrival { key, id, commit, bytes }),
-                    None => spoiled.extend([key]),
-                }
-            }
-            rest = later;
-        }
-        links.retain(|(key, _)| !spoiled.contains(key));
-        self.replicas.counters.pulled_links.fetch_add(links.len() as u64, Relaxed);
-        self.adopt(arrivals, links).await
-    }
-
-    async fn adopt(&self, segments: Vec<Arrival>, links: Vec<(ReplicaKey, Link)>) -> Result<()> {
-        let bytes: usize = segments.iter().map(|segment| segment.bytes.len()).sum();
-        self.replicas.write(bytes, |store| store.adopt(segments, links)).await?;
-        self.replicas.counters.pulled_bytes.fetch_add(bytes as u64, Relaxed);
-        if self.urgency == Urgency::Background {
-            tokio::time::sleep(Duration::from_secs_f64(bytes as f64 / BACKGROUND_BYTES_PER_SECOND)).await;
-        }
-        Ok(())
     }
 }
 

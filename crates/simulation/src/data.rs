@@ -30,8 +30,15 @@ impl Data {
         let tables: Vec<Vec<Vec<Row>>> = (0..2).map(|_| (0..buckets).map(&mut bucket).collect()).collect();
         let state = |(id, rows): (TableId, &Vec<Vec<Row>>)| {
             let layout = Layout::Bucketed { key: vec![0], buckets };
-            let table =
-                Table { id, name: id.to_string(), columns: vec![], group: GROUP, layout, sort_by: vec![] };
+            let table = Table {
+                id,
+                name: id.to_string(),
+                columns: vec![],
+                group: GROUP,
+                layout,
+                sort_by: vec![],
+                partitioning: None,
+            };
             let count = |rows: &Vec<Row>| BucketState { head: Head(1), rows: rows.len() as u64, bytes: 0 };
             let buckets: Vec<_> = rows.iter().map(count).collect();
             let rows = buckets.iter().map(|bucket| bucket.rows).sum();

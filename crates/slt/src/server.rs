@@ -91,8 +91,10 @@ impl AsyncDB for Server {
 /// PostgreSQL has no buckets, and a table's layout changes no answer.
 fn without_table_options(sql: &str) -> Cow<'_, str> {
     static OPTIONS: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"\sWITH \((bucket_by|buckets|replicas|colocate_with|sort_by|replicated) =[^)]*\)")
-            .unwrap()
+        Regex::new(
+            r"\sWITH \((bucket_by|buckets|replicas|colocate_with|sort_by|partition_by|replicated) =[^)]*\)",
+        )
+        .unwrap()
     });
     OPTIONS.replace_all(sql, "")
 }

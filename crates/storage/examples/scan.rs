@@ -30,6 +30,7 @@ fn table() -> Table {
         group: GroupId(0),
         layout: Layout::Replicated,
         sort_by: vec![DAY],
+        partitioning: None,
     }
 }
 

@@ -42,4 +42,5 @@ pub use log::frame::FORMAT_VERSION;
 pub use part::{Overlap, PartName};
 pub use reclaim::ScrubCursor;
 pub use scan::Scanner;
+pub use sealed::{Built, SealLimits};
 pub use store::{Arrival, Shortfall, Store, Usage};

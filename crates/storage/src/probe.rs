@@ -9,7 +9,7 @@ use berth_types::{Code, Result};
 use rustix::fs::{Access, Advice, access, fadvise};
 
 use crate::Store;
-use crate::store::disk_error;
+use crate::log::disk_error;
 
 const BLOCK_BYTES: usize = 4096;
 

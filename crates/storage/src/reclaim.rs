@@ -11,9 +11,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
 use crate::log::frame::Listing;
-use crate::log::{Pack, Place};
+use crate::log::{Pack, Place, disk_error};
 use crate::replica::Replica;
-use crate::store::disk_error;
 use crate::stored::Segment;
 
 /// Less garbage than this is not worth a new file and its syncs.

@@ -7,12 +7,11 @@ use std::sync::atomic::Ordering::SeqCst;
 use berth_types::{Code, Error, Link, ReplicaKey, Result};
 
 use crate::Store;
+use crate::log::files::own_files;
 use crate::log::frame::{self, FORMAT_VERSION, Foreign};
-use crate::log::{Log, Pack, Place};
+use crate::log::{Log, Pack, Place, disk_error};
 use crate::replica::Replica;
-use crate::sealed::own_files;
 use crate::segment::Summary;
-use crate::store::disk_error;
 
 impl Store {
     /// Takes whatever is intact in `directory`. That may include garbage, which is collected again.

@@ -12,8 +12,7 @@ use std::time::{Duration, Instant};
 use berth_types::{Depth, Head, ReplicaKey, Result};
 use rustc_hash::FxHashSet;
 
-use crate::log::{Log, Pack};
-use crate::store::disk_error;
+use crate::log::{Log, Pack, disk_error};
 use crate::{Arrival, Shortfall, Store, Vote};
 
 /// A commit that was acknowledged before a pack was set aside may win after. Votes from this much later tell of it.

@@ -1,7 +1,6 @@
 //! All of a worker's replicas: reading them and adding to them.
 
 use std::fs::File;
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
@@ -14,11 +13,11 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use crate::log::files::own_files;
 use crate::log::frame::{Label, Listing};
-use crate::log::{Log, Place, Tail};
+use crate::log::{Log, Place, Tail, disk_error};
 use crate::prefetch::prefetch;
 use crate::replica::{Entry, Replica};
-use crate::sealed::own_files;
 use crate::segment::{Outline, Shape, Summary};
 use crate::stored::Segment;
 use crate::stored::cache::Cache;
@@ -98,15 +97,6 @@ pub struct Usage {
     pub merges: u64,
     pub seals: u64,
     pub written_bytes: u64,
-}
-
-pub(crate) fn disk_error(error: io::Error) -> Error {
-    match error.kind() {
-        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
-            Code::DiskFull.error("a worker's disk is full: free some space, drop a table or add workers")
-        }
-        _ => Code::Unavailable.error(format!("a worker's disk failed: {error}")),
-    }
 }
 
 impl Store {

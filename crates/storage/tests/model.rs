@@ -33,6 +33,7 @@ fn encode(values: &[i64]) -> bytes::Bytes {
         group: GroupId(0),
         layout: Layout::Replicated,
         sort_by: vec![0],
+        partitioning: None,
     };
     let rows =
         RecordBatch::try_new(table.schema(), vec![Arc::new(Int64Array::from(values.to_vec()))]).unwrap();

@@ -115,6 +115,7 @@ fn table(columns: Vec<Column>, sort_by: Vec<usize>) -> Table {
         group: GroupId(0),
         layout: Layout::Replicated,
         sort_by,
+        partitioning: None,
     }
 }
 

@@ -45,7 +45,15 @@ struct Disk {
 fn arrival(key: ReplicaKey, commit: CommitId, rows: i64) -> Arrival {
     let columns = vec![Column::new("n", ColumnType::BigInt).not_null()];
     let (group, layout) = (GroupId(0), Layout::Replicated);
-    let table = Table { id: key.table, name: "t".into(), columns, group, layout, sort_by: Vec::new() };
+    let table = Table {
+        id: key.table,
+        name: "t".into(),
+        columns,
+        group,
+        layout,
+        sort_by: Vec::new(),
+        partitioning: None,
+    };
     let values = Int64Array::from_iter_values((0..rows).map(|row| hash::mix(row as u64) as i64));
     let rows = RecordBatch::try_new(table.schema(), vec![Arc::new(values)]).unwrap();
     Arrival { key, id: SegmentId::staged(commit, 0), commit, bytes: segment::encode(&table, &rows).unwrap() }

@@ -13,7 +13,9 @@ mod ids;
 mod link;
 mod manifest;
 mod partials;
+mod partitioning;
 mod runtime_filter;
+mod segment_id;
 mod table;
 mod text;
 
@@ -30,9 +32,11 @@ pub use ids::{
     AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, ManifestId, QueryId,
     ReplicaKey, TableId, Version, WorkerId, WriterId, Zone,
 };
-pub use link::{Depth, Link, SegmentId};
-pub use manifest::{Manifest, SealedFile, Seals};
+pub use link::{Depth, Link};
+pub use manifest::{Manifest, Sealed, SealedFile, Seals};
 pub use partials::{Caching, PartialCounts, UNIT_ROWS_MIN};
+pub use partitioning::{PartitionInterval, Retention, TimePartitions};
 pub use runtime_filter::{Cutoff, KeySet, RuntimeFilter, Test, TextTest};
+pub use segment_id::SegmentId;
 pub use table::{BucketState, ColumnStats, Layout, Table, TableState};
 pub use text::{fingerprint, same_bytes, text_hash, text_hashes};

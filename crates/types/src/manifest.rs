@@ -1,7 +1,5 @@
 //! A bucket's sealed files: what the catalog knows of them, and what replicas tell each other.
 
-use std::ops::RangeInclusive;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -28,10 +26,7 @@ pub struct SealedFile {
     /// The hash of its bytes.
     pub id: SegmentId,
     pub length: u32,
-    /// The least and the greatest value of the partition column, as days or microseconds. None if the table has no
-    /// such column, or if it is NULL in all of these rows.
-    pub times: Option<RangeInclusive<i64>>,
-    /// What a reader knows of it without touching it, in storage's own encoding.
+    /// What a reader knows of it without touching it, such as its range of dates, in storage's own encoding.
     pub outline: Bytes,
     /// Which of its rows were deleted at the base, likewise. Empty if none were.
     pub deleted: Bytes,
@@ -47,4 +42,19 @@ pub struct Seals {
     pub manifest: ManifestId,
     /// The base of one that has begun.
     pub next_base: Option<Head>,
+}
+
+/// What the catalog is told of a [`Manifest`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sealed {
+    pub generation: u32,
+    pub manifest: ManifestId,
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+impl Manifest {
+    pub fn sealed(&self) -> Sealed {
+        Sealed { generation: self.generation, manifest: self.id, rows: self.rows, bytes: self.bytes }
+    }
 }

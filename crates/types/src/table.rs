@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Error, GroupId, Head, Result, TableId};
+use crate::{Column, Error, GroupId, Head, Result, TableId, TimePartitions};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
@@ -19,6 +19,8 @@ pub struct Table {
     pub layout: Layout,
     /// The columns that each segment is sorted by, ascending with NULLs last.
     pub sort_by: Vec<usize>,
+    #[serde(default)]
+    pub partitioning: Option<TimePartitions>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

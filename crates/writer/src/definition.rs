@@ -2,7 +2,10 @@
 
 use berth_catalog::{Group, NewGroup, Snapshot};
 use berth_scheduler::placement::layout;
-use berth_types::{Code, Column, ColumnType, Error, GroupId, Layout, Result, Table};
+use berth_types::{
+    Code, Column, ColumnType, Error, GroupId, Layout, PartitionInterval, Result, Retention, Table,
+    TimePartitions,
+};
 
 const COLUMNS_MAX: usize = 1600;
 const BUCKETS_MAX: u32 = 65_536;
@@ -23,6 +26,9 @@ pub struct TableSpec {
     pub colocate_with: Option<String>,
     pub sort_by: Vec<String>,
     pub replicated: bool,
+    pub partition_by: Option<String>,
+    pub partition_interval: Option<PartitionInterval>,
+    pub retention: Option<Retention>,
 }
 
 pub(crate) struct Definition {
@@ -44,7 +50,11 @@ impl TableSpec {
         }
         self.check_columns()?;
         self.check_options()?;
-        let sort_by = self.positions("sort_by", &self.sort_by)?;
+        let partitioning = self.partitioning()?;
+        let mut sort_by = self.positions("sort_by", &self.sort_by)?;
+        if sort_by.is_empty() {
+            sort_by.extend(partitioning.map(|partitioning| partitioning.column));
+        }
         let key =
             if self.bucket_by.is_empty() { vec![0] } else { self.positions("bucket_by", &self.bucket_by)? };
         let (group, new_group) = match self.colocate_with.as_ref().and_then(|name| snapshot.group_named(name))
@@ -82,6 +92,7 @@ impl TableSpec {
                 Layout::Bucketed { key, buckets: map.buckets() }
             },
             sort_by,
+            partitioning,
         };
         Ok(Definition { table, group: new_group, notices: Vec::from_iter(notice) })
     }
@@ -122,6 +133,26 @@ impl TableSpec {
             }
         }
         Ok(())
+    }
+
+    fn partitioning(&self) -> Result<Option<TimePartitions>> {
+        let Some(&column) = self.positions("partition_by", self.partition_by.as_slice())?.first() else {
+            return match self.partition_interval.is_some() || self.retention.is_some() {
+                true => Err(invalid("partition_interval and retention need partition_by".into())),
+                false => Ok(None),
+            };
+        };
+        let Column { name, kind, .. } = &self.columns[column];
+        if !matches!(kind, ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz) {
+            return Err(invalid(format!(
+                "partition_by names \"{name}\", which is no DATE, TIMESTAMP or TIMESTAMPTZ"
+            )));
+        }
+        Ok(Some(TimePartitions {
+            column,
+            interval: self.partition_interval.unwrap_or_default(),
+            retention: self.retention,
+        }))
     }
 
     fn positions(&self, option: &str, names: &[String]) -> Result<Vec<usize>> {

@@ -46,6 +46,12 @@ pub struct Args {
     /// How long a worker may be away before its buckets are copied to others
     #[arg(long, default_value_t = berth_controller::Config::default().replace_after.into())]
     replace_after: Span,
+    /// A bucket is sealed when its recent commits have this many bytes, as they are in memory
+    #[arg(long, default_value = "16MiB", value_parser = settings::bytes)]
+    seal_bytes: usize,
+    /// Or when the oldest of them is this old
+    #[arg(long, default_value_t = berth_controller::Config::default().seal_after.into())]
+    seal_after: Span,
     /// The cluster has had workers, so an empty catalog is a lost one. Set it once the first worker has joined
     #[arg(long)]
     established: bool,
@@ -79,6 +85,8 @@ impl Args {
             replace_after: Duration::from(self.replace_after),
             moving_buckets_max: self.moving_buckets_max.get(),
             moving_bytes_per_worker: self.moving_bytes_per_worker as u64,
+            seal_bytes: self.seal_bytes as u64,
+            seal_after: Duration::from(self.seal_after),
             is_established: self.established,
         }
     }

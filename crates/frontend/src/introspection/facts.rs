@@ -101,6 +101,11 @@ fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
         }
     };
     options.extend((!table.sort_by.is_empty()).then(|| format!("sort_by={}", names(&table.sort_by))));
+    if let Some(partitioning) = table.partitioning {
+        options.push(format!("partition_by={}", names(&[partitioning.column])));
+        options.push(format!("partition_interval={}", partitioning.interval));
+        options.extend(partitioning.retention.map(|retention| format!("retention={retention}")));
+    }
     options
 }
 

@@ -119,14 +119,20 @@ fn option(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
     match name.as_str() {
         "bucket_by" => spec.bucket_by = columns(&value, &spec.columns)?,
         "sort_by" => spec.sort_by = columns(&value, &spec.columns)?,
+        "partition_by" => match <[String; 1]>::try_from(columns(&value, &spec.columns)?) {
+            Ok([column]) => spec.partition_by = Some(column),
+            Err(_) => return Err(Code::InvalidDefinition.error("partition_by names one column")),
+        },
+        "partition_interval" => spec.partition_interval = Some(value.parse()?),
+        "retention" => spec.retention = Some(value.parse()?),
         "buckets" => spec.buckets = Some(count()?),
         "replicas" => spec.replicas = Some(count()?),
         "colocate_with" => spec.colocate_with = Some(value),
         "replicated" => spec.replicated = boolean(&name, &value)?,
         _ => {
             return Err(Code::InvalidDefinition.error(format!(
-                "unknown table option {name}: there are bucket_by, buckets, replicas, colocate_with, sort_by \
-                 and replicated"
+                "unknown table option {name}: there are bucket_by, buckets, replicas, colocate_with, sort_by, \
+                 partition_by, partition_interval, retention and replicated"
             )));
         }
     }

@@ -53,7 +53,15 @@ pub struct Cluster {
 fn table() -> Table {
     let columns = vec![Column::new("n", ColumnType::BigInt).not_null()];
     let layout = Layout::Bucketed { key: vec![0], buckets: BUCKETS };
-    Table { id: TableId(0), name: "t".into(), columns, group: GroupId(0), layout, sort_by: vec![0] }
+    Table {
+        id: TableId(0),
+        name: "t".into(),
+        columns,
+        group: GroupId(0),
+        layout,
+        sort_by: vec![0],
+        partitioning: None,
+    }
 }
 
 pub fn keys() -> impl Iterator<Item = ReplicaKey> {

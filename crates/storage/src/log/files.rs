@@ -15,13 +15,18 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use berth_types::{ReplicaKey, SegmentId, TableId};
+use berth_types::{Link, ReplicaKey, Result, SealedFile, SegmentId, TableId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+
+use super::disk_error;
 
 /// A file is synced as it grows, or a commit's sync could have to wait for all of it.
 const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
 const HASHED_AT_ONCE_BYTES: usize = 1 << 20;
+
+/// A smaller sealed file lies in a pack, where thousands share one write and one sync.
+pub(crate) const OWN_FILE_BYTES_MIN: u32 = 128 << 10;
 
 pub(crate) type FileName = (ReplicaKey, SegmentId);
 
@@ -51,8 +56,22 @@ pub struct Temporary {
     unsynced_bytes: AtomicU64,
 }
 
+/// Those of a link's segments that are files of their own.
+pub(crate) fn own_files(link: &Link) -> impl Iterator<Item = &SealedFile> {
+    link.manifest.iter().flat_map(|manifest| &manifest.files).filter(|file| file.length >= OWN_FILE_BYTES_MIN)
+}
+
+/// An id's last bits are no part of the hash. They number the files of one manifest that have the same bytes, as those
+/// of a load that was repeated may.
+const TWIN_BITS: u128 = 0xffff;
+
 pub(crate) fn id_of(hash: blake3::Hash) -> SegmentId {
-    SegmentId(u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+    SegmentId(u128::from_be_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")) & !TWIN_BITS)
+}
+
+/// The ids that a file with this hash may have.
+pub(crate) fn twins(hash: SegmentId) -> impl Iterator<Item = SegmentId> {
+    (0..=TWIN_BITS).map(move |twin| SegmentId(hash.0 | twin))
 }
 
 impl OwnFile {
@@ -66,7 +85,7 @@ impl OwnFile {
 
     /// Reads all of it.
     pub fn hashes_to(&self, id: SegmentId) -> bool {
-        self.open().and_then(|file| hash(&file)).is_ok_and(|found| found == id)
+        self.open().and_then(|file| hashes_to(&file, id)).unwrap_or(false)
     }
 }
 
@@ -103,7 +122,7 @@ impl Files {
     }
 
     /// Gives a file its name, durably. One that had the name is replaced: it is the same, or damaged.
-    pub fn keep(&self, name: FileName, length: u32, temporary: Temporary) -> io::Result<Arc<OwnFile>> {
+    pub fn keep(&self, name: FileName, length: u32, temporary: &Temporary) -> io::Result<Arc<OwnFile>> {
         temporary.file.sync_all()?;
         let (ReplicaKey { table, bucket }, id) = name;
         let path = self.directory.join(format!("{}-{bucket}-{:032x}.parquet", table.0, id.0));
@@ -168,13 +187,12 @@ impl Known {
 
 impl Temporary {
     /// Ranges may come in any order, and from several threads.
-    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)?;
-        self.sync_if_due(bytes.len())
+    pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
+        self.file.write_all_at(bytes, offset).and_then(|()| self.sync_if_due(bytes.len())).map_err(disk_error)
     }
 
-    pub(crate) fn hash(&self) -> io::Result<SegmentId> {
-        hash(&self.file)
+    pub(crate) fn hashes_to(&self, id: SegmentId) -> io::Result<bool> {
+        hashes_to(&self.file, id)
     }
 
     fn sync_if_due(&self, written: usize) -> io::Result<()> {
@@ -204,11 +222,11 @@ impl Drop for Temporary {
     }
 }
 
-fn hash(file: &File) -> io::Result<SegmentId> {
+fn hashes_to(file: &File, id: SegmentId) -> io::Result<bool> {
     let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; HASHED_AT_ONCE_BYTES]);
     loop {
         match file.read_at(&mut buffer, hasher.count())? {
-            0 => return Ok(id_of(hasher.finalize())),
+            0 => return Ok(id_of(hasher.finalize()).0 == id.0 & !TWIN_BITS),
             read => hasher.update(&buffer[..read]),
         };
     }

@@ -12,11 +12,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 
+use berth_types::{Code, Error};
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{Advice, fadvise};
 
-use self::files::{Files, OwnFile};
+use self::files::{Files, OwnFile, Temporary};
 use self::frame::{FORMAT_VERSION, Label, Listing};
 
 /// A pack ends at a sixteenth of the store, within these bounds: few open files, and little to rewrite at once.
@@ -67,6 +68,15 @@ pub(crate) struct Tail {
     /// Never a pack from an earlier run, whose end may be torn.
     active: Option<Arc<Pack>>,
     next_number: u64,
+}
+
+pub(crate) fn disk_error(error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded | io::ErrorKind::FileTooLarge => {
+            Code::DiskFull.error("a worker's disk is full: free some space, drop a table or add workers")
+        }
+        _ => Code::Unavailable.error(format!("a worker's disk failed: {error}")),
+    }
 }
 
 impl Pack {
@@ -215,6 +225,11 @@ impl Log {
             ));
         }
         Ok(())
+    }
+
+    pub fn create_temporary(&self) -> io::Result<Temporary> {
+        self.check_directory()?;
+        self.files.create()
     }
 
     /// Oldest first.

@@ -166,6 +166,16 @@ impl Filter {
         self.search_in(part).is_none_or(|(_, zone)| zone.overlaps(sort_zone))
     }
 
+    /// Prunes partitions by what the manifest says of their files. A small part is not worth a cache miss here.
+    #[inline]
+    pub fn may_have_dates(&self, part: &Part) -> bool {
+        const ROWS_MIN: u32 = 2048;
+        let overlaps = |(column, zone): &(usize, Zone)| {
+            part.segment.date_zone(*column).is_none_or(|own| zone.overlaps(&own))
+        };
+        part.rows < ROWS_MIN || self.limits.iter().all(overlaps)
+    }
+
     /// About how many of a part's row groups the search leaves. It depends on nothing that may have to be read.
     pub fn groups_searched(&self, part: &Part) -> usize {
         match self.search_in(part) {

@@ -233,7 +233,7 @@ impl Position {
             ahead(WINDOW_GROUPS).and_then(|layer| layer.below.top()).map(prefetch);
             let row_bytes = batches.row_bytes().unwrap_or_else(|| bucket.bytes() / bucket.rows().max(1));
             for part in bucket.parts().skip(self.part) {
-                if filter.may_search(part, &part.sort_zone) {
+                if filter.may_search(part, &part.sort_zone) && filter.may_have_dates(part) {
                     part.segment.prefetch_groups();
                     while self.group < part.groups as usize {
                         if window.len() == WINDOW_GROUPS || bytes >= WINDOW_BYTES {

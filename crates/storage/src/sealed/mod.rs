@@ -14,33 +14,32 @@
 //! Invariant: no shortcut passes over a base. The catalog takes a bucket's newest head for the base, so whoever has
 //! heard of a later head has heard of the base too. And a replica gives up its own segments only when it has the files.
 
+mod build;
+mod layout;
+mod merge;
+mod output;
+mod plan;
+
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use berth_types::{Code, CommitId, Error, Link, ManifestId, ReplicaKey, Result, SealedFile, SegmentId};
+use berth_types::{
+    Code, CommitId, Error, Link, ManifestId, ReplicaKey, Result, Sealed, SealedFile, SegmentId,
+};
 use bytes::Bytes;
 
-use crate::log::Place;
 use crate::log::files::{OwnFile, Temporary};
 use crate::log::frame::{Label, Listing};
+use crate::log::{Place, disk_error};
 use crate::replica::Replica;
-use crate::store::{Shortfall, disk_error};
+use crate::store::Shortfall;
 use crate::stored::Segment;
 use crate::{Store, Vote};
 
-/// A smaller sealed file lies in a pack, where thousands share one write and one sync.
-const OWN_FILE_BYTES_MIN: u32 = 128 << 10;
-
-pub(crate) fn is_own_file(file: &SealedFile) -> bool {
-    file.length >= OWN_FILE_BYTES_MIN
-}
-
-/// Those of a link's segments that are files of their own.
-pub(crate) fn own_files(link: &Link) -> impl Iterator<Item = &SealedFile> {
-    link.manifest.iter().flat_map(|manifest| &manifest.files).filter(|file| is_own_file(file))
-}
+pub use self::build::Built;
+pub use self::plan::SealLimits;
 
 impl Store {
     /// The link with this manifest, published or not, if all of its files are here. Never waits for the disk.
@@ -50,11 +49,30 @@ impl Store {
         seals.find(|link| link.manifest.as_ref().is_some_and(|manifest| manifest.id == id)).cloned()
     }
 
+    /// The seals of this generation whose files are all here. Never waits for the disk.
+    pub fn sealed(&self, key: ReplicaKey, generation: u32) -> Vec<Sealed> {
+        let replicas = self.replicas.read();
+        let manifests =
+            replicas.get(&key).into_iter().flat_map(Replica::whole_seals).flat_map(|link| &link.manifest);
+        manifests
+            .filter(|manifest| manifest.generation == generation)
+            .map(|manifest| manifest.sealed())
+            .collect()
+    }
+
     /// Keeps peers' seals as candidates, and says what must be fetched for each.
     pub fn propose(&self, seals: Vec<(ReplicaKey, Link)>) -> Result<Vec<(ReplicaKey, Shortfall)>> {
         self.add_candidates(seals.clone(), Vec::new())?;
         let (replicas, absent) = (self.replicas.read(), Replica::default());
-        let shortfall = |(key, link)| (key, Shortfall::of(replicas.get(&key).unwrap_or(&absent), vec![link]));
+        let shortfall = |(key, link)| {
+            (
+                key,
+                Shortfall {
+                    links: Vec::new(),
+                    ..Shortfall::of(replicas.get(&key).unwrap_or(&absent), vec![link])
+                },
+            )
+        };
         Ok(seals.into_iter().map(shortfall).collect())
     }
 
@@ -123,23 +141,22 @@ impl Store {
         if self.recover_file(key, commit, file) {
             return Ok(None);
         }
-        self.create_temporary().map(Some)
+        self.log.create_temporary().map(Some).map_err(disk_error)
     }
 
-    /// Checks what was downloaded against its name, and syncs it.
+    /// Keeps what was downloaded, synced, if it matches its name, and says whether it does.
     pub fn finish_download(
         &self,
         key: ReplicaKey,
         commit: CommitId,
         file: &SealedFile,
-        bytes: Temporary,
-    ) -> Result<()> {
-        if bytes.hash().map_err(disk_error)? != file.id {
-            return Err(Code::Unavailable.error(format!("a file of {key} arrived damaged")));
+        bytes: &Temporary,
+    ) -> Result<bool> {
+        if !bytes.hashes_to(file.id).map_err(disk_error)? {
+            return Ok(false);
         }
-        let own = self.keep_file(key, file, bytes)?;
-        self.adopt_file(self.own_segment(key, commit, file, own)?);
-        Ok(())
+        self.adopt_file(self.keep_file(key, commit, file, bytes)?);
+        Ok(true)
     }
 
     pub(crate) fn recover_file(&self, key: ReplicaKey, commit: CommitId, file: &SealedFile) -> bool {
@@ -154,15 +171,17 @@ impl Store {
         self.add_segments(vec![segment]);
     }
 
-    fn create_temporary(&self) -> Result<Temporary> {
-        self.log.check_directory().and_then(|()| self.log.files.create()).map_err(disk_error)
-    }
-
-    fn keep_file(&self, key: ReplicaKey, file: &SealedFile, bytes: Temporary) -> Result<Arc<OwnFile>> {
+    fn keep_file(
+        &self,
+        key: ReplicaKey,
+        commit: CommitId,
+        file: &SealedFile,
+        bytes: &Temporary,
+    ) -> Result<Arc<Segment>> {
         self.log.check_directory().map_err(disk_error)?;
         let own = self.log.files.keep((key, file.id), file.length, bytes).map_err(disk_error)?;
         self.log.written_bytes.fetch_add(file.length.into(), Relaxed);
-        Ok(own)
+        self.own_segment(key, commit, file, own)
     }
 
     pub(crate) fn own_segment(

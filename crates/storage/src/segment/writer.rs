@@ -10,7 +10,7 @@ use arrow::compute::concat;
 use berth_types::{ColumnType, Error, Result};
 
 use super::{Outline, Shape, packed, parquet};
-use crate::store::disk_error;
+use crate::log::disk_error;
 
 /// As Arrow. Up to here a range of sorted rows is quicker to get from one packed page than from a page of each column.
 const PACKED_BYTES_MAX: u64 = 512 << 10;

@@ -148,11 +148,16 @@ impl Segment {
         let resident = |group: &Group| Some(group.resident_directory()?.chunks.get(column)?.zone);
         let joined =
             || self.groups.get()?.iter().try_fold(Zone::NONE, |all, own| Some(all.join(resident(own)?)));
-        match self.dates.iter().find(|(own, _)| *own == column) {
+        match self.date_zone(column) {
             _ if self.shape.sort_by.first() == Some(&column) => self.sort_zone,
-            Some((_, zone)) => *zone,
+            Some(zone) => zone,
             None => joined().unwrap_or(Zone::ALL),
         }
+    }
+
+    /// If its outline has one for the column.
+    pub fn date_zone(&self, column: usize) -> Option<Zone> {
+        self.dates.iter().find(|(own, _)| *own == column).map(|(_, zone)| *zone)
     }
 
     pub fn prefetch_groups(&self) {

@@ -27,7 +27,7 @@ use super::codec::Codec;
 use super::directory::{Chunk, Directory, Fences, Page};
 use super::summary::PARQUET_MAGIC;
 use super::{Extent, Form, GroupSummary, Located, Outline, Shape, Summary};
-use crate::store::disk_error;
+use crate::log::disk_error;
 use crate::zone::Zone;
 
 const FENCE_ROWS: usize = 512;

@@ -1,0 +1,67 @@
+//! Which buckets to seal: those whose tail is large, or old.
+
+use std::time::Instant;
+
+use berth_catalog::{Change, SealState, Snapshot};
+use berth_types::{Bucket, BucketState, TableId};
+use rustc_hash::FxHashMap;
+
+use crate::Config;
+
+/// Seals under way in the whole cluster. It bounds every message about them.
+const SEALS_MAX: usize = 2048;
+/// A tail as large as its bucket's files is sealed at this fraction of the usual size, so that a first load is.
+const SMALL_BUCKET_DIVISOR: u64 = 16;
+
+/// Since when each bucket has had a tail, as far as this coordinator has seen.
+#[derive(Default)]
+pub(super) struct Tails(FxHashMap<TableId, Vec<Option<Instant>>>);
+
+impl Tails {
+    /// The buckets that are due, by table.
+    pub fn due(&mut self, snapshot: &Snapshot, config: &Config, now: Instant) -> Vec<(TableId, Vec<Bucket>)> {
+        self.0.retain(|table, _| snapshot.table(*table).is_some());
+        let (mut due, mut under_way) = (Vec::new(), 0);
+        for state in snapshot.tables.values() {
+            let table = state.table.id;
+            let ages = self.0.entry(table).or_insert_with(|| vec![None; state.buckets.len()]);
+            let seals = snapshot.seal_states(table);
+            for (bucket, ((since, contents), seal)) in
+                (0..).zip(ages.iter_mut().zip(&state.buckets).zip(seals))
+            {
+                let seals = seal.seals();
+                under_way += usize::from(seals.next_base.is_some());
+                if contents.head == seals.base || seals.next_base.is_some() {
+                    *since = None;
+                } else if now >= *since.get_or_insert(now) + config.seal_after
+                    || is_large(contents, &seal, config)
+                {
+                    due.push((*since, table, bucket));
+                }
+            }
+        }
+        // Those that have waited longest go first, so that no table starves another.
+        due.sort_unstable();
+        let mut by_table: FxHashMap<TableId, Vec<Bucket>> = FxHashMap::default();
+        for (_, table, bucket) in due.into_iter().take(SEALS_MAX.saturating_sub(under_way)) {
+            by_table.entry(table).or_default().push(bucket);
+        }
+        by_table.into_iter().collect()
+    }
+}
+
+fn is_large(bucket: &BucketState, seal: &SealState, config: &Config) -> bool {
+    bucket.bytes.saturating_sub(seal.bytes)
+        >= seal.bytes.clamp(config.seal_bytes / SMALL_BUCKET_DIVISOR, config.seal_bytes)
+}
+
+/// Leaves out what another coordinator has begun meanwhile.
+pub(super) fn beginning(snapshot: &Snapshot, table: TableId, buckets: &[Bucket]) -> Option<Change> {
+    let state = snapshot.visible_table(table)?;
+    let has_tail = |bucket: &Bucket| {
+        let seals = snapshot.seal_state(table, *bucket).seals();
+        seals.next_base.is_none() && seals.base != state.buckets[*bucket as usize].head
+    };
+    let buckets: Vec<Bucket> = buckets.iter().copied().filter(has_tail).collect();
+    (!buckets.is_empty()).then_some(Change::BeginSeals { table, buckets, purges: false })
+}

@@ -1,0 +1,71 @@
+//! Has buckets sealed: begins the seals that are due, has the voters prepare them, and publishes them.
+//!
+//! A round costs one call to each worker that has something to do, and two changes to the catalog for each table,
+//! however many buckets it is about.
+
+mod due;
+mod progress;
+
+use std::time::{Duration, Instant};
+
+use berth_catalog::Snapshot;
+use berth_protocol::data::Addressee;
+use berth_protocol::seals::{PrepareSeals, SealOrder, SealProgress};
+use berth_types::{Result, Table, WorkerId};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+
+use self::due::Tails;
+use self::progress::Progress;
+use crate::Controller;
+
+const ROUND_EVERY: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_secs(2);
+/// For a worker that answers probes while its disk hangs. It goes on with what it was asked.
+const DEADLINE: Duration = Duration::from_secs(10);
+
+impl Controller {
+    pub(crate) async fn seal_buckets(&self) {
+        let (mut tails, mut progress) = (Tails::default(), Progress::default());
+        loop {
+            sleep(ROUND_EVERY).await;
+            if self.is_leader()
+                && let Err(error) = self.seal_once(&mut tails, &mut progress).await
+            {
+                tracing::debug!(%error, "sealing must wait");
+            }
+        }
+    }
+
+    async fn seal_once(&self, tails: &mut Tails, progress: &mut Progress) -> Result<()> {
+        for (table, buckets) in tails.due(&self.catalog.cached(), &self.config, Instant::now()) {
+            self.change_if_due(|snapshot| due::beginning(snapshot, table, &buckets)).await?;
+        }
+        let snapshot = self.catalog.cached();
+        let calls = progress.orders(&snapshot, Instant::now()).into_iter().map(async |(worker, orders)| {
+            (worker, self.prepare_seals(&snapshot, worker, orders.clone()).await, orders)
+        });
+        for (worker, replies, orders) in join_all(calls).await {
+            progress.hear(worker, &orders, replies, Instant::now());
+        }
+        for state in snapshot.tables.values() {
+            self.change_if_due(|snapshot| progress.publication(snapshot, state.table.id)).await?;
+        }
+        Ok(())
+    }
+
+    async fn prepare_seals(
+        &self,
+        snapshot: &Snapshot,
+        worker: WorkerId,
+        orders: Vec<SealOrder>,
+    ) -> Option<Vec<SealProgress>> {
+        let tables = orders
+            .chunk_by(|a, b| a.key.table == b.key.table)
+            .filter_map(|orders| snapshot.table(orders[0].key.table));
+        let tables = tables.map(|state| Table::clone(&state.table)).collect();
+        let call = PrepareSeals { to: Addressee { cluster: snapshot.cluster, worker }, tables, orders };
+        let peer = self.network.peer(snapshot.workers[worker.index()].address);
+        timeout(DEADLINE, peer.call(&call, TIMEOUT)).await.ok()?.ok()?.ok()
+    }
+}

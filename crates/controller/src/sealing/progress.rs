@@ -1,0 +1,161 @@
+//! What is known of the seals under way, and whom to ask next, without I/O.
+//!
+//! ```text
+//! one voter builds ─► the others copy ─► a majority holds it: publish
+//!    ▲    └─ it fails      └─ they keep failing
+//!    └───────────┴──────────────────┘   the next voter builds
+//! ```
+//!
+//! None of it has to last. A new leader asks again, and a voter that has built a seal still has it.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use berth_catalog::{Change, Snapshot};
+use berth_protocol::seals::{SealOrder, SealProgress};
+use berth_types::hash::mix;
+use berth_types::{BucketMap, ReplicaKey, Sealed, TableId, WorkerId};
+
+/// A worker that has not answered is not asked for this long.
+const UNREACHABLE_FOR: Duration = Duration::from_secs(5);
+/// After a failure a seal rests, twice as long each time, since a full disk or a lost majority may last.
+const REST_MIN: Duration = Duration::from_millis(250);
+const REST_MAX: Duration = Duration::from_secs(30);
+const FAILED_COPIES_MAX: u32 = 4;
+
+#[derive(Default)]
+pub(super) struct Progress {
+    seals: BTreeMap<ReplicaKey, Seal>,
+    unreachable_until: BTreeMap<WorkerId, Instant>,
+}
+
+#[derive(Default)]
+struct Seal {
+    generation: u32,
+    /// Picks the builder among the voters.
+    turn: usize,
+    built: Option<Sealed>,
+    holders: Vec<WorkerId>,
+    failures: u32,
+    rests_until: Option<Instant>,
+}
+
+impl Progress {
+    /// Follows the catalog, and says what to ask of each worker.
+    pub fn orders(&mut self, snapshot: &Snapshot, now: Instant) -> BTreeMap<WorkerId, Vec<SealOrder>> {
+        self.unreachable_until.retain(|_, until| now < *until);
+        let is_reachable = |worker: &WorkerId| !self.unreachable_until.contains_key(worker);
+        let (mut known, mut orders) = (std::mem::take(&mut self.seals), BTreeMap::<_, Vec<_>>::new());
+        for state in snapshot.tables.values() {
+            let (table, map) = (state.table.id, &snapshot.groups[&state.table.group].map);
+            let buckets = (0..map.buckets()).zip(snapshot.seal_states(table));
+            for (bucket, seal_state) in buckets.filter(|(_, it)| it.seals().next_base.is_some()) {
+                let (key, seals) = (ReplicaKey { table, bucket }, seal_state.seals());
+                let generation = seals.generation + 1;
+                let mut seal =
+                    known.remove(&key).filter(|seal| seal.generation == generation).unwrap_or_else(|| {
+                        let turn = mix(u64::from(bucket) << 32 | u64::from(generation)) as u16;
+                        Seal { generation, turn: turn.into(), ..Seal::default() }
+                    });
+                let built = seal.built.map(|built| built.manifest);
+                for worker in seal.asked(map.voters(bucket), is_reachable, now) {
+                    orders.entry(worker).or_default().push(SealOrder {
+                        key,
+                        seals,
+                        purges: seal_state.purges,
+                        built,
+                    });
+                }
+                self.seals.insert(key, seal);
+            }
+        }
+        orders
+    }
+
+    /// `replies` is None if the worker gave none.
+    pub fn hear(
+        &mut self,
+        worker: WorkerId,
+        orders: &[SealOrder],
+        replies: Option<Vec<SealProgress>>,
+        now: Instant,
+    ) {
+        let Some(replies) = replies else {
+            self.unreachable_until.insert(worker, now + UNREACHABLE_FOR);
+            return;
+        };
+        for (order, reply) in orders.iter().zip(replies) {
+            let is_current = |seal: &&mut Seal| {
+                seal.generation == order.seals.generation + 1
+                    && seal.built.map(|built| built.manifest) == order.built
+            };
+            let Some(seal) = self.seals.get_mut(&order.key).filter(is_current) else { continue };
+            match reply {
+                SealProgress::Working => {}
+                SealProgress::Held(sealed) => {
+                    assert!(
+                        *seal.built.get_or_insert(sealed) == sealed,
+                        "a worker holds the seal that it was asked for"
+                    );
+                    if !seal.holders.contains(&worker) {
+                        seal.holders.push(worker);
+                    }
+                }
+                SealProgress::Failed => seal.fail(now),
+            }
+        }
+    }
+
+    /// Of the table's seals that a majority of their voters at `snapshot` hold.
+    pub fn publication(&self, snapshot: &Snapshot, table: TableId) -> Option<Change> {
+        let map = &snapshot.groups[&snapshot.visible_table(table)?.table.group].map;
+        let seals =
+            self.seals.range(ReplicaKey { table, bucket: 0 }..=ReplicaKey { table, bucket: u32::MAX });
+        let ready = seals.filter_map(|(key, seal)| {
+            let is_next = snapshot.seal_state(table, key.bucket).seals().generation + 1 == seal.generation;
+            Some((key.bucket, seal.built.filter(|_| is_next && seal.has_majority(map, key))?))
+        });
+        let sealed: Vec<_> = ready.collect();
+        (!sealed.is_empty()).then_some(Change::PublishSeals { table, sealed })
+    }
+}
+
+impl Seal {
+    fn asked(
+        &mut self,
+        voters: &[WorkerId],
+        is_reachable: impl Fn(&WorkerId) -> bool,
+        now: Instant,
+    ) -> Vec<WorkerId> {
+        if self.rests_until.is_some_and(|until| now < until) {
+            return Vec::new();
+        }
+        if !self.holders.iter().any(|holder| voters.contains(holder) && is_reachable(holder)) {
+            (self.built, self.holders) = (None, Vec::new());
+        }
+        if self.built.is_some() {
+            return voters
+                .iter()
+                .copied()
+                .filter(|voter| !self.holders.contains(voter) && is_reachable(voter))
+                .collect();
+        }
+        let builder = |turn: usize| voters[turn % voters.len()];
+        let turn = (self.turn..self.turn + voters.len()).find(|turn| is_reachable(&builder(*turn)));
+        self.turn = turn.unwrap_or(self.turn);
+        Vec::from_iter(turn.map(builder))
+    }
+
+    fn fail(&mut self, now: Instant) {
+        self.failures += 1;
+        self.rests_until =
+            Some(now + REST_MAX.min(REST_MIN * (1 << self.failures.min(16).saturating_sub(1))));
+        if self.built.is_none() || self.failures.is_multiple_of(FAILED_COPIES_MAX) {
+            (self.turn, self.built, self.holders) = (self.turn + 1, None, Vec::new());
+        }
+    }
+
+    fn has_majority(&self, map: &BucketMap, key: &ReplicaKey) -> bool {
+        map.voters(key.bucket).iter().filter(|voter| self.holders.contains(voter)).count() >= map.majority()
+    }
+}

@@ -1,0 +1,56 @@
+//! Sealing: a coordinator has one voter build a bucket's files, and the others copy them.
+
+use berth_types::{ClusterId, Link, ManifestId, ReplicaKey, Result, Sealed, Seals, SegmentId, Table};
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::call;
+use crate::data::Addressee;
+
+/// Asks a voter to hold the next seal of each of these buckets. It is asked again until it does.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PrepareSeals {
+    pub to: Addressee,
+    /// Those of the orders.
+    pub tables: Vec<Table>,
+    pub orders: Vec<SealOrder>,
+}
+call!(40, Bulk, PrepareSeals => Result<Vec<SealProgress>>);
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct SealOrder {
+    pub key: ReplicaKey,
+    pub seals: Seals,
+    /// Whether to rewrite every file that has a deleted row.
+    pub purges: bool,
+    /// What another voter has built, and this one is to copy. Without it, this one builds.
+    pub built: Option<ManifestId>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum SealProgress {
+    Working,
+    /// Its link and all of its files are synced.
+    Held(Sealed),
+    /// The worker tries again if it is asked again.
+    Failed,
+}
+
+/// The reply has the link of each manifest whose files the peer has.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct DescribeSeals {
+    pub cluster: ClusterId,
+    pub manifests: Vec<(ReplicaKey, ManifestId)>,
+}
+call!(41, Bulk, DescribeSeals => Result<Vec<Option<Link>>>);
+
+/// Part of a sealed file. Every replica that has the file gives the same bytes.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct FetchRange {
+    pub cluster: ClusterId,
+    pub key: ReplicaKey,
+    pub id: SegmentId,
+    pub offset: u32,
+    pub length: u32,
+}
+call!(42, Bulk, FetchRange => Result<Option<Bytes>>);

@@ -1,0 +1,244 @@
+//! A worker's side of sealing: it builds a bucket's files or copies them, and installs them once they are published.
+//!
+//! The work outlasts the calls that ask for it. A coordinator asks again and again, and is told how far it has come.
+//!
+//! Invariant: a seal is reported as held only if it was whole before a sync that has since succeeded.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use berth_protocol::seals::{DescribeSeals, PrepareSeals, SealOrder, SealProgress};
+use berth_rpc::Router;
+use berth_storage::{Built, SealLimits, Store, Vote};
+use berth_types::{ManifestId, ReplicaKey, Result, Sealed, Table};
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::Semaphore;
+
+use crate::pull::KEYS_PER_PULL;
+use crate::transfer::Urgency;
+use crate::{Config, Replicas};
+
+/// Small buckets are done by then, and need no second call.
+const REPLY_AFTER: Duration = Duration::from_millis(500);
+/// Buckets that one thread builds in a row. The small files among them are written together.
+const KEYS_PER_BUILD: usize = 64;
+const FRAME_BYTES: usize = 4 << 20;
+/// Building takes a quarter of the cores, up to this many.
+const BUILDERS_MAX: usize = 4;
+const COPIES_MAX: usize = 2;
+
+pub(crate) struct Sealer {
+    /// The buckets that are queued or under way, and those whose failure is yet to be reported.
+    jobs: Mutex<FxHashMap<ReplicaKey, SealProgress>>,
+    builders: Semaphore,
+    copiers: Semaphore,
+    limits: SealLimits,
+}
+
+/// Buckets that a task has taken on. When it ends, those that it was to report on and has not finished have failed.
+struct Job {
+    replicas: Arc<Replicas>,
+    orders: Vec<SealOrder>,
+}
+
+impl Sealer {
+    pub fn new(config: &Config) -> Sealer {
+        let builders = (config.cores as usize / 4).clamp(1, BUILDERS_MAX);
+        Sealer {
+            jobs: Mutex::default(),
+            builders: Semaphore::new(builders),
+            copiers: Semaphore::new(COPIES_MAX),
+            limits: SealLimits::within(config.cache_bytes / 4 / builders),
+        }
+    }
+}
+
+impl Replicas {
+    pub(crate) fn route_seals(self: &Arc<Self>, router: &mut Router) {
+        let this = self.clone();
+        router.on(move |prepare: PrepareSeals| this.clone().prepare_seals(prepare));
+        let this = self.clone();
+        router.on(move |DescribeSeals { cluster, manifests }| {
+            let links = || manifests.iter().map(|&(key, id)| this.store.seal(key, id)).collect();
+            std::future::ready(this.check_cluster(cluster).and(this.check_disk_answers()).map(|()| links()))
+        });
+    }
+
+    async fn prepare_seals(
+        self: Arc<Self>,
+        PrepareSeals { to, tables, orders }: PrepareSeals,
+    ) -> Result<Vec<SealProgress>> {
+        self.check_addressee(to)?;
+        let new = self.claim(orders.iter().copied().filter(|order| self.held(order).is_none()));
+        let (copies, builds): (Vec<_>, Vec<_>) = new.into_iter().partition(|order| order.built.is_some());
+        let tables: Arc<[Table]> = tables.into();
+        let job = |orders: &[SealOrder]| Job { replicas: self.clone(), orders: orders.to_vec() };
+        let builds =
+            builds.chunks(KEYS_PER_BUILD).map(|orders| self.runtime.spawn(job(orders).build(tables.clone())));
+        let copies = copies.chunks(KEYS_PER_PULL).map(|orders| self.runtime.spawn(job(orders).copy()));
+        let tasks: FuturesUnordered<_> = builds.chain(copies).collect();
+        let _ = tokio::time::timeout(REPLY_AFTER, tasks.count()).await;
+
+        let progress: Vec<_> = orders.iter().map(|order| self.report(order)).collect();
+        if progress.iter().any(|progress| matches!(progress, SealProgress::Held(_))) {
+            self.sync().await?;
+        }
+        Ok(progress)
+    }
+
+    /// Those that no job has.
+    fn claim(&self, orders: impl Iterator<Item = SealOrder>) -> Vec<SealOrder> {
+        let (mut orders, mut jobs) = (Vec::from_iter(orders), self.sealer.jobs.lock());
+        orders.retain(|order| {
+            !jobs.contains_key(&order.key) && jobs.insert(order.key, SealProgress::Working).is_none()
+        });
+        orders
+    }
+
+    fn held(&self, order: &SealOrder) -> Option<Sealed> {
+        let mut held = self.store.sealed(order.key, order.seals.generation + 1).into_iter();
+        held.find(|sealed| order.built.is_none_or(|built| built == sealed.manifest))
+    }
+
+    fn report(&self, order: &SealOrder) -> SealProgress {
+        let held = self.held(order);
+        let mut jobs = self.sealer.jobs.lock();
+        let has_failed = jobs.get(&order.key) == Some(&SealProgress::Failed);
+        if has_failed {
+            jobs.remove(&order.key);
+        }
+        match held {
+            Some(sealed) => SealProgress::Held(sealed),
+            None if has_failed => SealProgress::Failed,
+            None => SealProgress::Working,
+        }
+    }
+
+    /// Never returns. It brings in the seals that were published without this worker.
+    pub(crate) async fn keep_installing_seals(self: &Arc<Self>) {
+        let mut desired_states = self.current.subscribe();
+        let mut done_stamp = None;
+        while desired_states.changed().await.is_ok() {
+            let Some(current) = desired_states.borrow_and_update().clone() else { continue };
+            let state = Some((current.desired_state.stamp, self.store.damaged_segments()));
+            if state == done_stamp {
+                continue;
+            }
+            let votes: Vec<_> = current.votes().filter(|(_, vote)| vote.seals.generation > 0).collect();
+            // A failure that nobody came back for.
+            self.sealer
+                .jobs
+                .lock()
+                .retain(|key, job| *job == SealProgress::Working || current.is_sealing(*key));
+            match self.install_seals(votes).await {
+                Ok(is_done) => done_stamp = state.filter(|_| is_done && self.lagging.lock().is_empty()),
+                Err(error) => tracing::debug!(%error, "cannot install seals yet"),
+            }
+        }
+    }
+
+    /// Says whether it has them all now.
+    async fn install_seals(self: &Arc<Self>, votes: Vec<(ReplicaKey, Vote)>) -> Result<bool> {
+        let votes: Arc<[_]> = votes.into();
+        let install = async || {
+            let votes = votes.clone();
+            self.on_disk(move |store| store.install_seals(&votes)).await?
+        };
+        let mut missing = install().await?;
+        if missing.is_empty() {
+            return Ok(true);
+        }
+        // One that a job is copying already is installed next time.
+        missing.retain(|(key, _)| self.sealer.jobs.lock().get(key) != Some(&SealProgress::Working));
+        for manifests in missing.chunks(KEYS_PER_PULL) {
+            self.copy_seals(manifests).await?;
+        }
+        Ok(install().await?.is_empty())
+    }
+
+    /// Takes each from the first voter that offers it and can send it.
+    async fn copy_seals(self: &Arc<Self>, manifests: &[(ReplicaKey, ManifestId)]) -> Result<()> {
+        let _permit = self.sealer.copiers.acquire().await;
+        let mut wanted: FxHashMap<_, _> = manifests.iter().copied().collect();
+        let coordinator = *self.coordinator.lock();
+        let (Some(cluster), Some(coordinator)) = (self.identity.cluster(), coordinator) else {
+            return Ok(());
+        };
+        let peers = self.locate(coordinator, wanted.keys().copied().collect()).await?;
+        let ask = |(peer, keys): (_, Vec<ReplicaKey>)| {
+            let describe =
+                DescribeSeals { cluster, manifests: keys.iter().map(|key| (*key, wanted[key])).collect() };
+            async move { (peer, keys, self.call(peer, &describe).await) }
+        };
+        let mut replies: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
+        while !wanted.is_empty()
+            && let Some((peer, keys, links)) = replies.next().await
+        {
+            let offers =
+                keys.into_iter().zip(links.unwrap_or_default()).filter_map(|(key, link)| Some((key, link?)));
+            let offers: Vec<_> = offers.filter(|(key, _)| wanted.contains_key(key)).collect();
+            if offers.is_empty() {
+                continue;
+            }
+            let shortfalls = self.write(0, |store| store.propose(offers)).await?;
+            if let Err(error) = self.transfer(cluster, peer, Urgency::Background).copy(shortfalls).await {
+                tracing::debug!(%error, %peer, "cannot copy a seal from a peer");
+            }
+            wanted.retain(|key, id| self.store.seal(*key, *id).is_none());
+        }
+        Ok(())
+    }
+}
+
+impl Job {
+    async fn copy(self) {
+        let manifests: Vec<_> =
+            self.orders.iter().filter_map(|order| Some((order.key, order.built?))).collect();
+        if let Err(error) = self.replicas.copy_seals(&manifests).await {
+            tracing::warn!(%error, "cannot copy sealed files");
+        }
+    }
+
+    async fn build(self, tables: Arc<[Table]>) {
+        let _permit = self.replicas.sealer.builders.acquire().await;
+        let base = |order: &SealOrder| Some((order.key, order.seals.next_base?));
+        self.replicas.obtain_in_background(&self.orders.iter().filter_map(base).collect::<Vec<_>>()).await;
+        // Without the seal before, it would rewrite the whole bucket.
+        let vote = |order: &SealOrder| (order.key, Vote { seals: order.seals, ..Vote::default() });
+        let installed = self.replicas.install_seals(self.orders.iter().map(vote).collect()).await;
+        let (orders, limits) = (self.orders.clone(), self.replicas.sealer.limits);
+        let built = self.replicas.on_disk(move |store| build(store, &tables, &orders, limits)).await;
+        if let Err(error) = installed.and(built.flatten()) {
+            tracing::warn!(%error, "cannot build sealed files");
+        }
+    }
+}
+
+/// One bucket's failure does not stop the others.
+fn build(store: &Store, tables: &[Table], orders: &[SealOrder], limits: SealLimits) -> Result<()> {
+    let (mut done, mut outcome) = (Vec::<Built>::new(), Ok(()));
+    for SealOrder { key, seals, purges, .. } in orders {
+        let Some(table) = tables.iter().find(|table| table.id == key.table) else { continue };
+        match store.build_seal(table, key.bucket, seals, *purges, limits) {
+            Ok(built) => done.push(built),
+            Err(error) => outcome = Err(error),
+        }
+        if done.iter().map(Built::bytes).sum::<usize>() >= FRAME_BYTES {
+            store.keep_built(std::mem::take(&mut done))?;
+        }
+    }
+    store.keep_built(done).and(outcome)
+}
+
+impl Drop for Job {
+    fn drop(&mut self) {
+        for order in &self.orders {
+            match self.replicas.held(order) {
+                Some(_) => self.replicas.sealer.jobs.lock().remove(&order.key),
+                None => self.replicas.sealer.jobs.lock().insert(order.key, SealProgress::Failed),
+            };
+        }
+    }
+}

@@ -1,0 +1,283 @@
+//! Builds a seal: the files of the seal before, and the tail up to the new base, as one list of files.
+//!
+//! The tail is sorted a chunk at a time. Each chunk's rows are dealt to new files by partition, and those are merged
+//! on the way with the old files that [`plan`](super::plan) picks. So memory does not depend on the size of the bucket.
+//!
+//! Invariant: the files have exactly the base's live rows. They are counted, since the tail will be deleted for them.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::{concat_batches, take_record_batch};
+use berth_types::{
+    Bucket, Code, Error, Head, Link, Manifest, ManifestId, ReplicaKey, Result, SealedFile, Seals, Table,
+};
+use bytes::Bytes;
+
+use super::layout::Layout;
+use super::merge::{BATCH_ROWS, Run, merge};
+use super::output::{Output, Written};
+use super::plan::{SealLimits, Span};
+use crate::log::disk_error;
+use crate::log::files::{id_of, twins};
+use crate::segment::{Writer, arrow_bytes};
+use crate::stored::Segment;
+use crate::zone::Zone;
+use crate::{Arrival, Contents, Part, Store};
+
+/// A seal that is not recorded yet.
+pub struct Built {
+    key: ReplicaKey,
+    link: Link,
+    small: Vec<Arrival>,
+    /// Of their own, and on disk already.
+    large: Vec<Arc<Segment>>,
+}
+
+struct Builder<'a> {
+    store: &'a Store,
+    key: ReplicaKey,
+    /// The link that the seal will replace.
+    base: Link,
+    layout: &'a Layout,
+    limits: SealLimits,
+    files: Vec<File>,
+}
+
+struct File {
+    described: SealedFile,
+    /// Its size is that of its live rows.
+    span: Span,
+    live_rows: u64,
+    body: Body,
+}
+
+enum Body {
+    Old(Part),
+    Large(Arc<Segment>),
+    Small(Bytes),
+}
+
+impl Built {
+    /// What it holds in memory.
+    pub fn bytes(&self) -> usize {
+        self.small.iter().map(|small| small.bytes.len()).sum()
+    }
+}
+
+impl Store {
+    /// The seal of `seals.next_base`. With `purges`, no file of it has a deleted row.
+    pub fn build_seal(
+        &self,
+        table: &Table,
+        bucket: Bucket,
+        seals: &Seals,
+        purges: bool,
+        limits: SealLimits,
+    ) -> Result<Built> {
+        let key = ReplicaKey { table: table.id, bucket };
+        let lacking = || Code::Unavailable.error(format!("this replica of {key} lacks the head to seal"));
+        let (base, contents, before) = self.base(key, seals).ok_or_else(lacking)?;
+        let layout = Layout::new(table, contents.parts().map(|part| &*part.segment.shape))?;
+        let mut builder = Builder { store: self, key, base, layout: &layout, limits, files: Vec::new() };
+
+        let before = before.iter().flat_map(|manifest| &manifest.files);
+        let before: BTreeMap<_, _> = before.map(|file| (file.id, file)).collect();
+        let mut tail = Vec::new();
+        for part in contents.parts() {
+            match before.get(&part.segment.label.id) {
+                Some(file) if part.segment.shape.sort_by == layout.shape.sort_by => {
+                    builder.carry(part, file, purges)?
+                }
+                _ => tail.push(part),
+            }
+        }
+        tail.reverse();
+        if layout.is_sorted_by_time() {
+            tail.sort_by_key(|part| part.sort_zone.least);
+        }
+        builder.add_tail(&tail)?;
+        builder.finish(seals.generation + 1, contents.rows())
+    }
+
+    /// The base's link, its contents, and the manifest that those stand on.
+    fn base(&self, key: ReplicaKey, seals: &Seals) -> Option<(Link, Contents, Option<Arc<Manifest>>)> {
+        let replicas = self.replicas.read();
+        let (replica, head) = (replicas.get(&key)?, seals.next_base?);
+        let before = replica.chain(head).last()?.link.manifest.clone();
+        Some((replica.entry(head)?.link.clone(), replica.contents(head)?, before))
+    }
+
+    /// Records them as candidates, unsynced.
+    pub fn keep_built(&self, built: Vec<Built>) -> Result<()> {
+        let links = built.iter().map(|built| (built.key, built.link.clone())).collect();
+        self.add_candidates(links, built.iter().flat_map(|built| built.large.clone()).collect())?;
+        self.stage(built.into_iter().flat_map(|built| built.small).collect())
+    }
+}
+
+impl<'a> Builder<'a> {
+    /// Takes over a file of the seal before.
+    fn carry(&mut self, part: &Part, described: &SealedFile, _purges: bool) -> Result<()> {
+        let outline = postcard::from_bytes(&described.outline).map_err(Error::internal)?;
+        let live_rows = u64::from(part.rows);
+        let span = Span { partitions: self.layout.partitions_of(&outline), bytes: part.segment.arrow_bytes };
+        self.files.push(File {
+            described: described.clone(),
+            span,
+            live_rows,
+            body: Body::Old(part.clone()),
+        });
+        Ok(())
+    }
+
+    fn add_tail(&mut self, parts: &[&Part]) -> Result<()> {
+        let (mut chunk, mut bytes) = (Vec::new(), 0);
+        for part in parts {
+            for batch in self.read(Part::clone(part)) {
+                let batch = batch?;
+                bytes += batch.columns().iter().map(arrow_bytes).sum::<u64>();
+                chunk.push(batch);
+                if bytes >= self.limits.chunk_bytes {
+                    self.add_chunk(std::mem::take(&mut chunk))?;
+                    bytes = 0;
+                }
+            }
+        }
+        self.add_chunk(chunk)
+    }
+
+    fn add_chunk(&mut self, mut chunk: Vec<RecordBatch>) -> Result<()> {
+        if chunk.is_empty() {
+            return Ok(());
+        }
+        let absorbed = self.limits.absorbed(&self.spans(), self.spans_of(&chunk)?);
+        for file in self.take(absorbed) {
+            chunk.extend(self.open(file)?.collect::<Result<Vec<_>>>()?);
+        }
+        let new = self.spans_of(&chunk)?;
+        let rows = concat_batches(&self.layout.schema, &chunk).map_err(Error::internal)?;
+        drop(chunk);
+
+        let (files, file_of) = self.limits.deal(&new);
+        let (partitions, mut picks) = (self.layout.partitions(&rows)?, vec![Vec::new(); files.len()]);
+        for row in self.layout.sort(&rows)? {
+            let partition = new.partition_point(|span| *span.partitions.start() < partitions[row as usize]);
+            picks[file_of[partition]].push(row);
+        }
+        for (span, picks) in files.iter().zip(picks) {
+            let take = |picks: &[u32]| {
+                take_record_batch(&rows, &UInt32Array::from(picks.to_vec())).map_err(Error::internal)
+            };
+            let merged = self.limits.merged(&self.spans(), span);
+            let merged = self.take(merged);
+            self.write(merged, Some((Box::new(picks.chunks(BATCH_ROWS).map(take)), picks.len() as u64)))?;
+        }
+        Ok(())
+    }
+
+    fn spans(&self) -> Vec<Span> {
+        self.files.iter().map(|file| file.span.clone()).collect()
+    }
+
+    /// One for each partition, ascending.
+    fn spans_of(&self, batches: &[RecordBatch]) -> Result<Vec<Span>> {
+        let mut counts = BTreeMap::new();
+        batches.iter().try_for_each(|batch| self.layout.count(batch, &mut counts))?;
+        let bytes: u64 = batches.iter().flat_map(RecordBatch::columns).map(arrow_bytes).sum();
+        let rows: u64 = counts.values().sum();
+        let span = |(partition, count): (i64, u64)| Span {
+            partitions: partition..=partition,
+            bytes: bytes * count / rows,
+        };
+        Ok(counts.into_iter().map(span).collect())
+    }
+
+    fn take(&mut self, mut positions: Vec<usize>) -> Vec<File> {
+        positions.sort_unstable();
+        positions.into_iter().rev().map(|position| self.files.remove(position)).collect()
+    }
+
+    fn open(&self, File { described, body, .. }: File) -> Result<Run<'a>> {
+        let segment = match body {
+            Body::Old(part) => return Ok(self.read(part)),
+            Body::Large(segment) => segment,
+            // Of an earlier chunk. No manifest will list it, so it goes with the next collection.
+            Body::Small(bytes) => {
+                let mut temporary = self.store.log.create_temporary().map_err(disk_error)?;
+                temporary.write_all(&bytes).map_err(disk_error)?;
+                self.store.keep_file(self.key, self.base.commit, &described, &temporary)?
+            }
+        };
+        Ok(self.read(Contents::default().with([segment].into_iter()).parts().next().unwrap().clone()))
+    }
+
+    /// Its live rows, in the layout's columns.
+    fn read(&self, part: Part) -> Run<'a> {
+        let (store, layout) = (self.store, self.layout);
+        Box::new(part.segment.batches().map(move |batch| {
+            layout.conform(&batch.inspect_err(|error| store.quarantine(&part.segment, error))?)
+        }))
+    }
+
+    /// Makes one file of `old` ones and of a `new` run, which comes with its number of rows.
+    fn write(&mut self, old: Vec<File>, new: Option<(Run, u64)>) -> Result<()> {
+        let Layout { shape, schema, order, .. } = self.layout;
+        let expected_rows =
+            old.iter().map(|file| file.live_rows).chain(new.as_ref().map(|new| new.1)).sum::<u64>();
+        let mut runs: Vec<Run> = old.into_iter().map(|file| self.open(file)).collect::<Result<_>>()?;
+        runs.extend(new.map(|(run, _)| run));
+
+        let mut writer = Writer::new(shape, expected_rows, Output::new(&self.store.log));
+        let mut times = Zone::NONE;
+        merge(runs, schema, order, |batch| {
+            times = times.join(self.layout.times(&batch));
+            writer.write(batch.columns())
+        })?;
+        let (output, mut outline) = writer.finish()?;
+        self.layout.note_times(&mut outline, times);
+        let (written, hash, length) = output.finish().map_err(disk_error)?;
+        let id = twins(hash).find(|id| self.files.iter().all(|file| file.described.id != *id));
+        let id = id.ok_or_else(|| Error::internal("too many files have the same bytes"))?;
+
+        let outlined = postcard::to_stdvec(&outline).map_err(Error::internal)?;
+        let described = SealedFile { id, length, outline: outlined.into(), deleted: Bytes::new() };
+        let body = match written {
+            Written::Small(bytes) => Body::Small(bytes),
+            Written::Large(file) => {
+                Body::Large(self.store.keep_file(self.key, self.base.commit, &described, &file)?)
+            }
+        };
+        let span = Span { partitions: self.layout.partitions_of(&outline), bytes: outline.arrow_bytes };
+        self.files.push(File { described, span, live_rows: outline.rows, body });
+        Ok(())
+    }
+
+    fn finish(self, generation: u32, rows: u64) -> Result<Built> {
+        let Builder { key, base, mut files, .. } = self;
+        if files.iter().map(|file| file.live_rows).sum::<u64>() != rows {
+            return Err(Error::internal("a seal would not keep its bucket's rows"));
+        }
+        files.sort_by_key(|file| (*file.span.partitions.start(), file.described.id));
+        let bytes = files.iter().map(|file| file.span.bytes).sum();
+        let (mut described, mut small, mut large) = (Vec::new(), Vec::new(), Vec::new());
+        for file in files {
+            match file.body {
+                Body::Old(_) => {}
+                Body::Large(segment) => large.push(segment),
+                Body::Small(bytes) => {
+                    small.push(Arrival { key, id: file.described.id, commit: base.commit, bytes })
+                }
+            }
+            described.push(file.described);
+        }
+        let digest = postcard::to_stdvec(&(base.head, generation, &described)).map_err(Error::internal)?;
+        let id = ManifestId((id_of(blake3::hash(&digest)).0 >> 64) as u64);
+        let segments = described.iter().map(|file| file.id).collect();
+        let manifest = Some(Arc::new(Manifest { id, generation, rows, bytes, files: described }));
+        let link = Link { parent: Head::EMPTY, compacted: false, segments, manifest, ..base };
+        Ok(Built { key, link, small, large })
+    }
+}

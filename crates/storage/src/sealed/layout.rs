@@ -1,0 +1,121 @@
+//! The columns, the order and the partitions of the files that one seal writes.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use arrow::array::{AsArray, RecordBatch};
+use arrow::compute::{SortColumn, cast, lexsort_to_indices};
+use arrow::datatypes::{DataType, Int64Type, SchemaRef};
+use berth_types::{Column, Error, Result, Table, TimePartitions};
+
+use super::merge::ORDER;
+use super::plan::NO_TIME;
+use crate::segment::{Outline, Shape};
+use crate::zone::Zone;
+
+pub(super) struct Layout {
+    pub shape: Shape,
+    pub schema: SchemaRef,
+    /// The shape's order, and then the primary key's.
+    pub order: Vec<usize>,
+    columns: Vec<Column>,
+    partitioning: Option<TimePartitions>,
+}
+
+impl Layout {
+    /// Only as wide as the widest of `shapes`, and not as the table is by now: queries of versions from before an
+    /// ALTER TABLE will read the files too.
+    pub fn new<'a>(table: &Table, shapes: impl Iterator<Item = &'a Shape>) -> Result<Layout> {
+        let mut shape = Shape { kinds: Vec::new(), sort_by: Vec::new() };
+        for Shape { kinds, sort_by } in shapes {
+            if shape.kinds.is_empty() {
+                shape.sort_by.clone_from(sort_by);
+            }
+            for (widest, kind) in
+                shape.kinds.iter_mut().zip(kinds).filter(|(widest, kind)| widest.widens_to(**kind))
+            {
+                *widest = *kind;
+            }
+            shape.kinds.extend(kinds.iter().skip(shape.kinds.len()));
+        }
+        if shape.kinds.len() > table.columns.len() {
+            return Err(Error::internal("a bucket has more columns than its table"));
+        }
+        let columns =
+            table.columns.iter().zip(&shape.kinds).map(|(column, &kind)| Column { kind, ..column.clone() });
+        Ok(Layout {
+            schema: shape.schema(),
+            order: shape.sort_by.clone(),
+            columns: columns.collect(),
+            partitioning: table.partitioning.filter(|partitioning| partitioning.column < shape.kinds.len()),
+            shape,
+        })
+    }
+
+    /// Whether rows that arrive in order of time are also in the order of the files.
+    pub fn is_sorted_by_time(&self) -> bool {
+        self.partitioning.is_none_or(|partitioning| self.order.first() == Some(&partitioning.column))
+    }
+
+    /// Fills in and widens the columns of an older shape.
+    pub fn conform(&self, rows: &RecordBatch) -> Result<RecordBatch> {
+        let columns = self.columns.iter().enumerate();
+        let columns =
+            columns.map(|(index, column)| column.conform(rows.columns().get(index), rows.num_rows()));
+        RecordBatch::try_new(self.schema.clone(), columns.collect::<Result<_>>()?).map_err(Error::internal)
+    }
+
+    /// The positions of `rows`, in order.
+    pub fn sort(&self, rows: &RecordBatch) -> Result<Vec<u32>> {
+        if self.order.is_empty() {
+            return Ok((0..rows.num_rows() as u32).collect());
+        }
+        let key = |&column: &usize| SortColumn { values: rows.column(column).clone(), options: Some(ORDER) };
+        let sorted = lexsort_to_indices(&Vec::from_iter(self.order.iter().map(key)), None);
+        Ok(sorted.map_err(Error::internal)?.values().to_vec())
+    }
+
+    /// The partition of each row.
+    pub fn partitions(&self, rows: &RecordBatch) -> Result<Vec<i64>> {
+        let Some(partitioning) = self.partitioning else { return Ok(vec![NO_TIME; rows.num_rows()]) };
+        let times = cast(rows.column(partitioning.column), &DataType::Int64).map_err(Error::internal)?;
+        let times = times.as_primitive::<Int64Type>().iter();
+        Ok(times.map(|time| time.map_or(NO_TIME, |time| self.partition(time))).collect())
+    }
+
+    /// Adds to `counts` how many of `rows` each partition has.
+    pub fn count(&self, rows: &RecordBatch, counts: &mut BTreeMap<i64, u64>) -> Result<()> {
+        for run in self.partitions(rows)?.chunk_by(|a, b| a == b) {
+            *counts.entry(run[0]).or_default() += run.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// The zone of the partition column.
+    pub fn times(&self, rows: &RecordBatch) -> Zone {
+        self.partitioning
+            .map_or(Zone::NONE, |it| Zone::of(self.shape.kinds[it.column], rows.column(it.column)))
+    }
+
+    /// The outline of a packed segment has no zones of its own.
+    pub fn note_times(&self, outline: &mut Outline, times: Zone) {
+        if let Some(TimePartitions { column, .. }) = self.partitioning
+            && outline.dates.iter().all(|(own, _)| *own != column)
+        {
+            outline.dates = outline.dates.iter().copied().chain([(column, times)]).collect();
+        }
+    }
+
+    pub fn partitions_of(&self, segment: &Outline) -> RangeInclusive<i64> {
+        let zone =
+            self.partitioning.and_then(|it| segment.dates.iter().find(|(column, _)| *column == it.column));
+        match zone.filter(|(_, zone)| *zone != Zone::NONE) {
+            Some((_, zone)) => self.partition(zone.least as i64)..=self.partition(zone.greatest as i64),
+            None => NO_TIME..=NO_TIME,
+        }
+    }
+
+    fn partition(&self, time: i64) -> i64 {
+        self.partitioning.map_or(NO_TIME, |it| it.number(self.shape.kinds[it.column], time))
+    }
+}
