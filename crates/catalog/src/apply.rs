@@ -70,6 +70,9 @@ impl Snapshot {
         self.check_unchanged(&commit.edits)?;
         commit.tables.iter().try_for_each(|delta| self.add_rows(commit, delta))?;
         commit.edits.iter().try_for_each(|edit| self.edit(edit))?;
+        if !commit.edits.is_empty() {
+            self.settle_views()?;
+        }
         let writer = self.writers.get_mut(&commit.id.writer).expect("it could still win");
         writer.lowest_open = writer.lowest_open.max(commit.lowest_open);
         self.release_lock(commit.id.into(), &tables);
@@ -77,7 +80,7 @@ impl Snapshot {
     }
 
     fn add_rows(&mut self, commit: &Commit, delta: &TableDelta) -> Result<()> {
-        require(self.table(delta.table).is_some(), "no such table")?;
+        self.table(delta.table).ok_or_else(|| conflict("no such table"))?.table.check_writable()?;
         require(delta.buckets.is_sorted_by(|a, b| a.bucket < b.bucket), "buckets are out of order")?;
         let retained = self.retained.get_mut(&delta.table).expect("a live table is retained");
         let state = Arc::make_mut(match self.drafts.get_mut(&delta.table) {

@@ -17,9 +17,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_types::{
-    BucketState, Code, ColumnStats, CommitId, GroupId, Head, Result, Table, TableId, TableState, Version,
-};
+use berth_types::{Code, CommitId, GroupId, Head, Result, Table, TableId, TableState, Version};
 
 use crate::change::{conflict, require};
 use crate::history::History;
@@ -45,6 +43,9 @@ impl Snapshot {
                 Edit::Alter { ref before, ref after } => Arc::make_mut(&mut view).alter(before, after)?,
                 Edit::Unchanged { .. } => {}
             }
+        }
+        if !edits.is_empty() {
+            Arc::make_mut(&mut view).settle_views()?;
         }
         Ok(view)
     }
@@ -162,13 +163,7 @@ impl Snapshot {
         };
         self.retained.insert(table.id, retained);
         self.next_table.0 += 1;
-        Ok(Arc::new(TableState {
-            table: Arc::new(table.clone()),
-            buckets: vec![BucketState::default(); buckets as usize],
-            rows: 0,
-            bytes: 0,
-            columns: vec![ColumnStats::default(); table.columns.len()],
-        }))
+        Ok(Arc::new(TableState::empty(Arc::new(table.clone()))))
     }
 
     pub(crate) fn publish(&mut self, state: Arc<TableState>) -> Result<()> {

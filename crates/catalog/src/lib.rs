@@ -27,6 +27,7 @@ mod sessions;
 mod snapshot;
 mod store;
 mod summary;
+mod views;
 
 pub use catalog::{Catalog, Pinned, Trust, coordinators_in};
 pub use change::{

@@ -33,6 +33,9 @@ pub struct Snapshot {
     pub(crate) retained: BTreeMap<TableId, Retained>,
     pub(crate) drafts: BTreeMap<TableId, Draft>,
     pub(crate) lock_queue: Vec<(Version, LockRequest)>,
+    /// Derived from `tables`, so that a cached plan can tell at once whether its tables have other views.
+    #[serde(default)]
+    pub(crate) views_by_fact_table: Arc<BTreeMap<String, Vec<TableId>>>,
 }
 
 /// A table that a transaction has created and not committed.

@@ -33,7 +33,7 @@ pub fn create_table(joined: &Snapshot) -> Change {
         group: GROUP,
         layout: Layout::Bucketed { key: vec![0], buckets: BUCKETS },
         sort_by: Vec::new(),
-        partitioning: None,
+        ..Table::default()
     };
     let group = Some(NewGroup { name: None, replicas_wanted: 3, map: layout::deal(BUCKETS, 3, &members, 0) });
     Change::CreateTable { table, group }

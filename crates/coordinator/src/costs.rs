@@ -38,7 +38,12 @@ impl QueryShapes {
         let mut shape = DefaultHasher::new();
         words(text).for_each(|word| word.hash(&mut shape));
         for fragment in &graph.fragments {
-            fragment.program.scans().map(|scan| scan.table).collect::<Vec<_>>().hash(&mut shape);
+            fragment
+                .program
+                .scans()
+                .map(|scan| (scan.table, scan.view.as_ref().map(|view| view.rollup)))
+                .collect::<Vec<_>>()
+                .hash(&mut shape);
         }
         let guesses = graph.fragments.iter().map(|fragment| fragment.cost_ns_per_row);
         self.costs_of(shape.finish(), guesses.collect())

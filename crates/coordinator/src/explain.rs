@@ -40,11 +40,12 @@ pub fn preview(planned: &Planned, workers: &mut Workers) -> Answer {
         }
         lines.extend(operators(fragment));
     }
+    lines.extend(planned.notes.iter().cloned());
     answer(lines, snapshot.version)
 }
 
-pub fn analysis(graph: &Graph, live: &Live, snapshot: &Snapshot) -> Answer {
-    let record = live.record();
+pub fn analysis(planned: &Planned, live: &Live, snapshot: &Snapshot) -> Answer {
+    let (graph, record) = (&planned.graph, live.record());
     let mut lines = Vec::new();
     for (index, (fragment, noted)) in graph.fragments.iter().zip(&record.fragments).enumerate() {
         let attempts: Vec<&AttemptRecord> =
@@ -59,6 +60,7 @@ pub fn analysis(graph: &Graph, live: &Live, snapshot: &Snapshot) -> Answer {
         }
         lines.extend(operators(fragment));
     }
+    lines.extend(planned.notes.iter().cloned());
     lines.push(format!(
         "Total: {} rows at version {} in {} (planning {}, queued {}), {} of CPU on workers",
         record.totals.rows,

@@ -26,6 +26,7 @@ mod request;
 mod sessions;
 mod settings;
 mod system;
+mod views;
 mod workers;
 
 pub use berth_planner::Description;

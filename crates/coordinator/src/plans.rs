@@ -8,7 +8,7 @@ use berth_catalog::Snapshot;
 use berth_exec::FragmentPlan;
 use berth_planner::{Options, Plan};
 use berth_scheduler::supervisor::Sizes;
-use berth_types::{Error, Graph, Partitioning, Result, Table};
+use berth_types::{Error, Graph, Partitioning, Result, Table, TableId};
 use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -40,6 +40,10 @@ pub struct Planned {
     pub has_run: AtomicBool,
     /// The tables that it reads, with the rows that each had when it was planned.
     tables: Vec<(Arc<Table>, u64)>,
+    /// The views that each of those had.
+    views: Vec<Vec<TableId>>,
+    /// For EXPLAIN.
+    pub notes: Vec<String>,
     is_reusable: bool,
 }
 
@@ -151,6 +155,8 @@ impl Planned {
                 .chain(&plan.insert_into)
                 .map(|table| (table.clone(), rows(table)))
                 .collect(),
+            views: plan.tables.iter().map(|table| snapshot.views_of(&table.name).to_vec()).collect(),
+            notes: plan.notes,
             is_reusable: plan.reusable,
             costs: shapes.costs(text, &graph),
             fingerprints: graph.fragments.iter().map(Fingerprint::of).collect(),
@@ -180,7 +186,10 @@ impl Planned {
     fn is_still_good(&self, snapshot: &Snapshot) -> bool {
         let has_doubled =
             |(table, rows): &(Arc<Table>, u64)| snapshot.tables[&table.name].rows > 2 * rows + 1000;
-        self.is_valid(snapshot) && !self.tables.iter().any(has_doubled)
+        let mut views = self.tables.iter().zip(&self.views);
+        self.is_valid(snapshot)
+            && !self.tables.iter().any(has_doubled)
+            && views.all(|((table, _), views)| snapshot.views_of(&table.name) == views)
     }
 
     /// Its tables in `snapshot`, where it must be valid, with one of the estimates of [`Costs`].

@@ -10,7 +10,7 @@ use berth_planner::{Description, Tables};
 use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
-use berth_types::{Code, Error, Result, batch_bytes};
+use berth_types::{Code, Error, Result, View, batch_bytes};
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, stream};
@@ -78,7 +78,7 @@ impl Coordinator {
                 {
                     live.record().totals.rows += batch.num_rows() as u64;
                 }
-                return Ok((explain::analysis(&planned.graph, &live, snapshot), None));
+                return Ok((explain::analysis(planned, &live, snapshot), None));
             }
             if let Some(flight) = flight.filter(|_| rest.is_none()) {
                 flight.share(Shared {
@@ -114,6 +114,20 @@ impl Coordinator {
             described(self.planners.run(user, job, &snapshot.tables).await?)
         };
         self.with_fresh_names(edits, describe).await
+    }
+
+    /// Checks that `sql` can be a materialized view. Gives the view, and its columns.
+    pub async fn define_view(
+        &self,
+        user: &str,
+        sql: &str,
+        settings: &Settings,
+        edits: &[Edit],
+    ) -> Result<(View, Description)> {
+        let tables = &self.catalog.latest().await?.as_edited(edits)?.tables;
+        let define = Job::DefineView { sql: sql.into(), options: settings.planner.clone() };
+        let view = self.planners.run(user, &define, tables).await?.decode()?;
+        Ok((view, described(self.planners.run(user, &Job::Describe { sql: sql.to_owned() }, tables).await?)?))
     }
 
     pub async fn describe_plan(&self, user: &str, json: &str, edits: &[Edit]) -> Result<Description> {

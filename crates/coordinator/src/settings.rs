@@ -59,6 +59,11 @@ const ALL: &[Setting] = &[
         show: |all| word_for(!all.without_cache, SWITCH),
     },
     Setting {
+        name: "berth.view_rewrite",
+        set: |all, value| switch(value).map(|on| all.planner.view_rewrite = on),
+        show: |all| word_for(all.planner.view_rewrite, SWITCH),
+    },
+    Setting {
         name: "berth.join",
         set: |all, value| unless_auto(value, parse).map(|join| all.planner.join = join),
         show: |all| or_auto(all.planner.join),
@@ -127,7 +132,8 @@ impl Settings {
 
     /// An override can make a query cost forty times as much, so only admins may set one.
     pub fn is_override(name: &str) -> bool {
-        !["berth.query_memory", "berth.query_cache"].contains(&name) && name.starts_with("berth.")
+        !["berth.query_memory", "berth.query_cache", "berth.view_rewrite"].contains(&name)
+            && name.starts_with("berth.")
     }
 
     /// Whether a query may take the rows of an identical one, which must be planned with the same options. A memory

@@ -10,6 +10,7 @@ use berth_protocol::coordinators::{AttemptRecord, Detail, QueryRecord, QueryStat
 use berth_types::{BucketState, Code, ReplicaKey, Result, Table, UTC, WorkerId};
 
 use crate::fleet::WorkerStatus;
+use crate::views::ViewRow;
 use crate::{Coordinator, explain};
 
 pub fn system_schema(name: &str) -> Option<SchemaRef> {
@@ -18,6 +19,7 @@ pub fn system_schema(name: &str) -> Option<SchemaRef> {
         "instances" => instances(&[]),
         "workers" => workers(&[]),
         "replicas" => replicas(&[]),
+        "views" => views(&[]),
         _ => return None,
     };
     Some(empty.schema())
@@ -49,8 +51,10 @@ impl Coordinator {
                 let snapshot = self.catalog.latest().await?;
                 Ok(replicas(&all_replicas(&snapshot, &self.lagging().await)))
             }
-            _ => Err(Code::UndefinedTable
-                .error(format!("there is no system.{name}: try queries, instances, workers or replicas"))),
+            "views" => Ok(views(&self.view_rows(&*self.catalog.latest().await?).await)),
+            _ => Err(Code::UndefinedTable.error(format!(
+                "there is no system.{name}: try queries, instances, workers, replicas or views"
+            ))),
         }
     }
 }
@@ -142,7 +146,7 @@ struct Replica<'a> {
 
 fn all_replicas<'a>(snapshot: &'a Snapshot, lagging: &HashSet<(WorkerId, ReplicaKey)>) -> Vec<Replica<'a>> {
     let mut rows = Vec::new();
-    for contents in snapshot.tables.values() {
+    for contents in snapshot.tables.values().filter(|state| state.table.view.is_none()) {
         let table = &*contents.table;
         for (bucket, &state) in (0..).zip(&contents.buckets) {
             rows.extend(snapshot.groups[&table.group].map.voters(bucket).iter().map(|&worker| Replica {
@@ -166,6 +170,19 @@ fn replicas(rows: &[Replica]) -> RecordBatch {
         ("state", texts(rows, |row| Some(if row.is_lagging { "lagging" } else { "ok" }))),
         ("rows", counts(rows, |row| Some(row.state.rows))),
         ("bytes", counts(rows, |row| Some(row.state.bytes))),
+    ])
+}
+
+fn views(rows: &[ViewRow]) -> RecordBatch {
+    table([
+        ("name", texts(rows, |row| Some(row.name))),
+        ("table_name", texts(rows, |row| Some(row.fact_table))),
+        ("built", Arc::new(Float64Array::from_iter_values(rows.iter().map(|row| row.built_fraction)))),
+        ("source_rows", counts(rows, |row| Some(row.total.built_source_rows))),
+        ("rows", counts(rows, |row| Some(row.total.rows))),
+        ("bytes", counts(rows, |row| Some(row.total.bytes))),
+        ("error", texts(rows, |row| row.total.error.as_ref())),
+        ("sql", texts(rows, |row| Some(row.sql))),
     ])
 }
 

@@ -8,6 +8,7 @@ mod prune;
 mod split;
 pub mod submitted;
 mod tree;
+pub mod views;
 
 use std::sync::Arc;
 
@@ -33,15 +34,18 @@ pub struct Plan {
     pub insert_into: Option<Arc<Table>>,
     /// False if it holds a value that is only good for one run, such as that of `now()`.
     pub reusable: bool,
+    /// For EXPLAIN: which materialized views it uses, and why it does not use others.
+    pub notes: Vec<String>,
 }
 
 /// Plans a query or an INSERT.
 pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, options: &Options) -> Result<Plan> {
     berth_sql::parse::with_statement(sql, |statement| {
-        let Distributed { bound, columns, root, result } =
+        let Distributed { bound, columns, root, result, notes } =
             distributed(statement, parameters, tables, options)?;
         let graph = fragment::graph(&root, &result, &columns)?;
-        Ok(Plan { graph, tables: bound.tables, insert_into: bound.insert_into, reusable: bound.reusable })
+        let Bound { tables, insert_into, reusable, .. } = bound;
+        Ok(Plan { graph, tables, insert_into, reusable, notes })
     })
 }
 
@@ -59,6 +63,7 @@ struct Distributed {
     root: distribute::Placed,
     /// The answer's columns, with their names.
     result: Vec<(Col, String)>,
+    notes: Vec<String>,
 }
 
 fn distributed(
@@ -67,13 +72,22 @@ fn distributed(
     tables: &Tables,
     options: &Options,
 ) -> Result<Distributed> {
-    let bound = bind::bind(statement, parameters, Provider::new(tables).in_zone(&options.time_zone))
+    let mut bound = bind::bind(statement, parameters, Provider::new(tables).in_zone(&options.time_zone))
         .map_err(planning_error)?;
     let mut columns = Columns::default();
     let Relation { tree, columns: result } =
-        import(&bound, &mut columns, &|_, _| None).map_err(planning_error)?;
+        import(&bound, &mut columns, &|_, _| None, Some(tables)).map_err(planning_error)?;
+    let is_named = |table: &Table| bound.tables.iter().any(|named| named.id == table.id);
+    let usable = tables.values().map(|state| &*state.table);
+    let usable = usable.filter(|table| !options.for_export && (options.view_rewrite || is_named(table)));
+    let mut rewriter = views::Rewriter::new(usable, &mut columns);
+    let (tree, notes) = (rewriter.rewritten(&tree), rewriter.notes);
+    let sources = bound.tables.iter().filter_map(|table| table.view.as_ref()).flat_map(|view| &view.sources);
+    let sources: Vec<_> =
+        sources.filter_map(|source| Some(tables.get(&source.table.name)?.table.clone())).collect();
+    bound.tables.extend(sources);
     let root = distribute::distribute(&tree, &result, &mut columns, options);
     let names =
         bound.plan.schema().fields().iter().map(|field| berth_sql::column_name(field.name()).to_owned());
-    Ok(Distributed { result: result.into_iter().zip(names).collect(), bound, columns, root })
+    Ok(Distributed { result: result.into_iter().zip(names).collect(), bound, columns, root, notes })
 }

@@ -19,6 +19,8 @@ pub struct Options {
     pub join_filters: Option<bool>,
     /// The bodies will be written as SQL, which has no way to name buckets.
     pub for_export: bool,
+    /// Whether materialized views may answer a query that does not name them.
+    pub view_rewrite: bool,
     /// The session's.
     pub time_zone: Zone,
 }
@@ -31,6 +33,7 @@ impl Default for Options {
             always_split: false,
             join_filters: None,
             for_export: false,
+            view_rewrite: true,
             time_zone: Zone::default(),
         }
     }

@@ -92,6 +92,8 @@ fn of_operator(node: &Node, columns: &Columns) -> Vec<Candidate> {
     let untraced =
         || Vec::from_iter(best_of(input()).map(|candidate| Candidate { follows: vec![], ..candidate }));
     match &node.op {
+        // Replicas differ in which segments have a rollup, and so in the rows that they would deal out.
+        Op::Scan(scan) if scan.view.is_some() => vec![],
         Op::Scan(scan) => match &scan.state.table.layout {
             Layout::Bucketed { key, .. } => {
                 let all: Vec<Col> = scan.columns.iter().map(|column| column.0).collect();

@@ -93,6 +93,25 @@ pub struct Locate {
 }
 call!(31, Control, Locate => Result<Vec<Vec<SocketAddr>>>);
 
+/// Asks a worker how far it has built each materialized view that it knows of.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ListViews;
+call!(39, Bulk, ListViews => Vec<ViewStatus>);
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub struct ViewStatus {
+    pub view: berth_types::TableId,
+    /// Those of its fact table that are in segments large enough to have a rollup.
+    pub source_rows: u64,
+    /// Of those, the ones whose segments have it.
+    pub built_source_rows: u64,
+    /// Of the rollups, on disk.
+    pub rows: u64,
+    pub bytes: u64,
+    /// Why some segment's rollup could not be built.
+    pub error: Option<String>,
+}
+
 impl Fences {
     pub fn may_still_win(&self, commit: berth_types::CommitId) -> bool {
         commit.writer >= self.next_writer

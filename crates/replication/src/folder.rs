@@ -6,6 +6,7 @@
 //! cluster-ID         its cluster, and inside, the highest version of the catalog that it has seen
 //! worker.lock
 //! packs/N.v2.pack    links and segments
+//! rollups/           of materialized views: derived from the rest, and built again if lost
 //! spill/             emptied at every start
 //! ```
 //!
@@ -18,6 +19,7 @@ use std::path::Path;
 use berth_storage::FORMAT_VERSION;
 
 pub(crate) const PACKS: &str = "packs";
+pub(crate) const ROLLUPS: &str = "rollups";
 pub(crate) const CLUSTER_PREFIX: &str = "cluster-";
 const FORMAT_PREFIX: &str = "worker-format-";
 const NAME_PREFIX: &str = "worker-name-";

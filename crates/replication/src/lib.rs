@@ -11,6 +11,7 @@
 //! | `sealing` | builds, copies and installs sealed files |
 //! | `transfer` | moves segments and files between workers |
 //! | `maintenance`, `disk` | compaction, garbage collection, scrubbing, and the disk's health |
+//! | `views` | which rows it keeps materialized views' rollups of |
 //!
 //! Invariant: a read gets exactly the heads that it names, or is refused. So a replica that is behind, or whose disk
 //! was wiped or restored, can cost time but cannot give a wrong answer.
@@ -28,6 +29,7 @@ mod pull;
 mod repair;
 mod sealing;
 mod transfer;
+mod views;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -37,7 +39,7 @@ use std::time::Duration;
 
 use berth_protocol::data::Addressee;
 use berth_rpc::{Call, Network, Router};
-use berth_storage::{Contents, Scanner, Store};
+use berth_storage::{Contents, Rollups, Scanner, Store};
 use berth_types::{Bucket, ClusterId, Code, Error, Head, ReplicaKey, Result, Scan, TableId, WorkerId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -51,6 +53,7 @@ use crate::metrics::Counters;
 use crate::pull::{KEYS_PER_PULL, Pulls};
 use crate::sealing::Sealer;
 use crate::transfer::PAGES_SERVED_MAX;
+pub use crate::views::HeldView;
 
 /// How long a query waits for heads that are being fetched.
 const READ_WAIT: Duration = Duration::from_secs(10);
@@ -74,6 +77,7 @@ pub struct Replicas {
     /// Where calls are made and answered, whichever thread reads.
     runtime: tokio::runtime::Handle,
     store: Arc<Store>,
+    rollups: Rollups,
     identity: Identity,
     log_writer: LogWriter,
     pulls: Pulls,
@@ -100,6 +104,7 @@ impl Replicas {
         Ok(Arc::new(Replicas {
             sealer: Sealer::new(&config),
             serving: Semaphore::new(PAGES_SERVED_MAX),
+            rollups: Rollups::new(store.clone(), config.data_dir.join(folder::ROLLUPS)),
             config,
             network,
             runtime: tokio::runtime::Handle::current(),

@@ -37,7 +37,7 @@ impl Data {
                 group: GROUP,
                 layout,
                 sort_by: vec![],
-                partitioning: None,
+                ..Table::default()
             };
             let count = |rows: &Vec<Row>| BucketState { head: Head(1), rows: rows.len() as u64, bytes: 0 };
             let buckets: Vec<_> = rows.iter().map(count).collect();

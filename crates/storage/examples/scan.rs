@@ -30,7 +30,7 @@ fn table() -> Table {
         group: GroupId(0),
         layout: Layout::Replicated,
         sort_by: vec![DAY],
-        partitioning: None,
+        ..Table::default()
     }
 }
 
@@ -129,6 +129,7 @@ fn main() {
                 columns: columns.into(),
                 buckets: BucketSet::All,
                 ranges,
+                view: None,
             };
             store
                 .scan(store.read(table.id, &heads).unwrap(), &scan)

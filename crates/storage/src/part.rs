@@ -53,6 +53,11 @@ impl Part {
         }
     }
 
+    /// Greater for a part with later rows, if its table is sorted by time.
+    pub fn recency(&self) -> i128 {
+        self.sort_zone.greatest
+    }
+
     #[inline]
     pub(crate) fn is_sorted_by(&self, column: usize) -> bool {
         self.sorted_by == Some(column as u32)

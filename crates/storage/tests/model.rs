@@ -33,7 +33,7 @@ fn encode(values: &[i64]) -> bytes::Bytes {
         group: GroupId(0),
         layout: Layout::Replicated,
         sort_by: vec![0],
-        partitioning: None,
+        ..Table::default()
     };
     let rows =
         RecordBatch::try_new(table.schema(), vec![Arc::new(Int64Array::from(values.to_vec()))]).unwrap();
@@ -51,6 +51,7 @@ fn values(store: &Arc<Store>, bucket: usize, head: Head) -> Option<Vec<i64>> {
         columns: vec![0],
         buckets: BucketSet::All,
         ranges: Vec::new(),
+        view: None,
     };
     let mut values = Vec::new();
     for batch in store.scan(contents, &scan) {
@@ -450,6 +451,7 @@ fn a_read_replica_copy_goes_only_when_idle_and_decided() {
         columns: vec![0],
         buckets: BucketSet::All,
         ranges: Vec::new(),
+        view: None,
     };
     assert_eq!(store.scan(pinned, &scan).next().unwrap().unwrap().num_rows(), 1);
 }

@@ -115,7 +115,7 @@ fn table(columns: Vec<Column>, sort_by: Vec<usize>) -> Table {
         group: GroupId(0),
         layout: Layout::Replicated,
         sort_by,
-        partitioning: None,
+        ..Table::default()
     }
 }
 
@@ -129,6 +129,7 @@ fn scan_of(table: &Table, columns: Vec<usize>, ranges: Vec<ColumnRange>) -> Scan
         columns,
         buckets: BucketSet::All,
         ranges,
+        view: None,
     }
 }
 

@@ -52,7 +52,7 @@ fn arrival(key: ReplicaKey, commit: CommitId, rows: i64) -> Arrival {
         group,
         layout,
         sort_by: Vec::new(),
-        partitioning: None,
+        ..Table::default()
     };
     let values = Int64Array::from_iter_values((0..rows).map(|row| hash::mix(row as u64) as i64));
     let rows = RecordBatch::try_new(table.schema(), vec![Arc::new(values)]).unwrap();

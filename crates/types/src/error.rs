@@ -42,6 +42,8 @@ pub enum Code {
     InvalidSetting,
     UndefinedObject,
     BadCopyFormat,
+    WrongObjectType,
+    DependentObjects,
     // The client's session is in the wrong state for it.
     BadLogin,
     ProtocolViolation,
@@ -98,6 +100,8 @@ impl Code {
             Code::InvalidSetting => "22023",
             Code::UndefinedObject => "42704",
             Code::BadCopyFormat => "22P04",
+            Code::WrongObjectType => "42809",
+            Code::DependentObjects => "2BP01",
             Code::BadLogin => "28P01",
             Code::ProtocolViolation => "08P01",
             Code::UndefinedStatement => "26000",

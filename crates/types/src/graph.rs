@@ -11,7 +11,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Column, Error, FragmentId, GroupId, Result, TableId};
+use crate::{Bucket, Column, Error, FragmentId, GroupId, Result, RollupId, TableId};
 
 /// Rows are hashed to this many partitions however wide the exchange is, so that its width can be chosen
 /// after its bytes are known. It divides evenly by most widths up to 600.
@@ -124,6 +124,18 @@ pub struct Scan {
     /// Of each column that it reads or has a range on, by position. An older segment may lack the column, or have it
     /// narrower: see [`Column::conform`].
     pub definitions: BTreeMap<usize, Column>,
+    /// If the plan wants a materialized view's rollup of these rows, and not the rows themselves.
+    pub view: Option<Box<ViewScan>>,
+}
+
+/// Makes a [`Scan`] give a rollup's rows in place of its table's.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct ViewScan {
+    pub rollup: RollupId,
+    /// What to read of the segments' rollups. Its positions are those of the rollup's columns.
+    pub stored: Scan,
+    /// For the segments that have no rollup: an encoded plan that makes the same columns from the table's scan.
+    pub computed: Bytes,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

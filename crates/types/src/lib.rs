@@ -26,7 +26,7 @@ pub use column::{Column, ColumnType, Constant, UTC};
 pub use error::{Code, Error, Result};
 pub use graph::{
     BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, Output, Partitioning,
-    Program, Scan, Split, SplitBy, Value,
+    Program, Scan, Split, SplitBy, Value, ViewScan,
 };
 pub use ids::{
     AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, ManifestId, QueryId,
@@ -38,5 +38,6 @@ pub use partials::{Caching, PartialCounts, UNIT_ROWS_MIN};
 pub use partitioning::{PartitionInterval, Retention, TimePartitions};
 pub use runtime_filter::{Cutoff, KeySet, RuntimeFilter, Test, TextTest};
 pub use segment_id::SegmentId;
+pub use table::view::{RollupId, View, ViewSource};
 pub use table::{BucketState, ColumnStats, Layout, Table, TableState};
 pub use text::{fingerprint, same_bytes, text_hash, text_hashes};

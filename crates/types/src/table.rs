@@ -1,5 +1,7 @@
 //! What a table is, and the few numbers that the catalog keeps about its contents.
 
+pub(crate) mod view;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -7,9 +9,10 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use serde::{Deserialize, Serialize};
 
+use self::view::View;
 use crate::{Column, Error, GroupId, Head, Result, TableId, TimePartitions};
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Table {
     pub id: TableId,
     pub name: String,
@@ -21,11 +24,18 @@ pub struct Table {
     pub sort_by: Vec<usize>,
     #[serde(default)]
     pub partitioning: Option<TimePartitions>,
+    /// If it is a materialized view. It then has no rows of its own, and its layout means nothing.
+    #[serde(default)]
+    pub view: Option<Box<View>>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Layout {
-    Bucketed { key: Vec<usize>, buckets: u32 },
+    Bucketed {
+        key: Vec<usize>,
+        buckets: u32,
+    },
+    #[default]
     Replicated,
 }
 
@@ -97,6 +107,19 @@ impl Table {
         match self.layout {
             Layout::Bucketed { buckets, .. } => buckets,
             Layout::Replicated => 1,
+        }
+    }
+}
+
+impl TableState {
+    pub fn empty(table: Arc<Table>) -> TableState {
+        let buckets = vec![BucketState::default(); table.buckets() as usize];
+        TableState {
+            buckets,
+            rows: 0,
+            bytes: 0,
+            columns: vec![ColumnStats::default(); table.columns.len()],
+            table,
         }
     }
 }

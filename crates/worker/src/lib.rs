@@ -12,6 +12,7 @@ mod queries;
 mod resources;
 mod run_queue;
 mod slowdown;
+mod views;
 mod worker;
 
 pub use worker::{Config, Worker};

@@ -29,13 +29,17 @@ impl PlanCache {
 
     pub fn prepare(&self, encoded_program: &[u8]) -> Result<Prepared> {
         let program: Program = postcard::from_bytes(encoded_program).map_err(Error::internal)?;
-        if let Some(plan) = self.0.get(&program.plan) {
-            return Ok(Prepared { program, plan });
+        Ok(Prepared { plan: self.plan(&program.plan)?, program })
+    }
+
+    pub fn plan(&self, encoded: &Bytes) -> Result<Arc<FragmentPlan>> {
+        if let Some(plan) = self.0.get(encoded) {
+            return Ok(plan);
         }
-        let plan = Arc::new(FragmentPlan::decode(&program.plan)?);
-        if program.plan.len() <= PLAN_BYTES_MAX {
-            self.0.insert(program.plan.clone(), plan.clone());
+        let plan = Arc::new(FragmentPlan::decode(encoded)?);
+        if encoded.len() <= PLAN_BYTES_MAX {
+            self.0.insert(encoded.clone(), plan.clone());
         }
-        Ok(Prepared { program, plan })
+        Ok(plan)
     }
 }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use berth_exec::Memory;
+use berth_protocol::members::ListViews;
 use berth_protocol::query::{
     Abort, Done, Failure, Fetch, Page, Release, Renew, Report, Run, Usage, WorkerLoad,
 };
@@ -27,6 +28,7 @@ use crate::metrics::Metrics;
 use crate::plan_cache::PlanCache;
 use crate::queries::{Materialized, Queries, Registration};
 use crate::resources::Resources;
+use crate::views::Views;
 
 /// Admission keeps the count far below this.
 const LISTED_MAX: usize = 20_000;
@@ -52,6 +54,7 @@ pub struct Worker {
     pub(crate) listing: Arc<Listing>,
     pub(crate) registry: Registry,
     queries: Arc<Queries>,
+    views: Arc<Views>,
     memory: Arc<Memory>,
     memory_bytes: u64,
     is_draining: AtomicBool,
@@ -64,6 +67,7 @@ impl Worker {
         tokio::spawn(server.serve(worker.router()));
         tokio::spawn(worker.resources.replicas.clone().maintain());
         tokio::spawn(worker.clone().expire_leases());
+        tokio::spawn(worker.views.clone().keep_building());
         Ok(worker)
     }
 
@@ -125,6 +129,7 @@ impl Worker {
         gauge(&mut registry, "berth_slowdown", "Busy time over CPU time", move || meter.slowdown().into());
 
         let (plan_cache, spill_directory) = (PlanCache::new(), spill_directory.into());
+        let views = Arc::new(Views::new(replicas.clone(), memory.clone(), memory_bytes, threads));
         let resources = Resources {
             name,
             network,
@@ -141,6 +146,7 @@ impl Worker {
             listing,
             registry,
             queries: Queries::new(),
+            views,
             memory,
             memory_bytes: memory_bytes as u64,
             is_draining: AtomicBool::new(false),
@@ -169,6 +175,11 @@ impl Worker {
             let load = worker.load(renew.coordinator);
             worker.queries.renew(renew);
             async move { load }
+        });
+        let views = self.views.clone();
+        router.on(move |_: ListViews| {
+            let views = views.clone();
+            async { tokio::task::spawn_blocking(move || views.statuses()).await.unwrap_or_default() }
         });
         router
     }

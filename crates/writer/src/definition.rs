@@ -4,7 +4,7 @@ use berth_catalog::{Group, NewGroup, Snapshot};
 use berth_scheduler::placement::layout;
 use berth_types::{
     Code, Column, ColumnType, Error, GroupId, Layout, PartitionInterval, Result, Retention, Table,
-    TimePartitions,
+    TimePartitions, View,
 };
 
 const COLUMNS_MAX: usize = 1600;
@@ -29,6 +29,7 @@ pub struct TableSpec {
     pub partition_by: Option<String>,
     pub partition_interval: Option<PartitionInterval>,
     pub retention: Option<Retention>,
+    pub view: Option<View>,
 }
 
 pub(crate) struct Definition {
@@ -73,7 +74,7 @@ impl TableSpec {
             Some(new) => (&new.map, new.replicas_wanted),
             None => (&snapshot.groups[&group].map, snapshot.groups[&group].replicas_wanted),
         };
-        let notice = (map.replicas() < wanted).then(|| {
+        let notice = (map.replicas() < wanted && self.view.is_none()).then(|| {
             format!(
                 "table \"{}\" has only {} of its {wanted} replicas, one on each worker; it gains the others \
                  as workers join",
@@ -93,6 +94,7 @@ impl TableSpec {
             },
             sort_by,
             partitioning,
+            view: self.view.clone().map(Box::new),
         };
         Ok(Definition { table, group: new_group, notices: Vec::from_iter(notice) })
     }

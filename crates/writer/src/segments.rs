@@ -184,7 +184,7 @@ mod tests {
             group: GroupId(0),
             layout,
             sort_by: vec![0],
-            partitioning: None,
+            ..Table::default()
         })
     }
 

@@ -19,7 +19,7 @@ pub fn set_up(buckets: u32) -> [Change; 3] {
         group: GroupId(0),
         layout: Layout::Bucketed { key: vec![0], buckets },
         sort_by: Vec::new(),
-        partitioning: None,
+        ..Table::default()
     };
     let map = BucketMap::new(3, (0..buckets * 3).map(|index| WorkerId(index % 3)).collect());
     let group = Some(NewGroup { name: Some("all".into()), replicas_wanted: 3, map });

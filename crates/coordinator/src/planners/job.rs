@@ -24,6 +24,8 @@ pub enum Job {
     Submitted { json: Arc<str>, options: Options },
     /// Gives the JSON of a plan.
     Export { sql: Arc<str>, options: Options },
+    /// Gives a [`berth_types::View`].
+    DefineView { sql: Arc<str>, options: Options },
     /// Gives what [`described`] reads.
     Describe { sql: String },
     /// Gives the bytes of [`Introspector::query`].
@@ -71,7 +73,7 @@ impl Job {
 
     pub fn text(&self) -> &str {
         match self {
-            Job::Plan { sql, .. } | Job::Export { sql, .. } => sql,
+            Job::Plan { sql, .. } | Job::Export { sql, .. } | Job::DefineView { sql, .. } => sql,
             Job::Describe { sql } | Job::Introspect { sql, .. } | Job::DescribeIntrospection { sql, .. } => {
                 sql
             }
@@ -79,7 +81,8 @@ impl Job {
         }
     }
 
-    /// At least those tables that it names, found without parsing it.
+    /// At least those tables that it names, found without parsing it. With a view come its tables, and with a table its
+    /// views.
     pub(super) fn may_name(&self, tables: &Tables) -> Tables {
         /// A longer word may be cut short to make a name.
         const NAME_BYTES_MAX: usize = 63;
@@ -97,6 +100,16 @@ impl Job {
         let mut named = Tables::new();
         for (name, state) in words.filter_map(|word| tables.get_key_value(word)).chain(hidden) {
             if !named.contains_key(name) {
+                named.insert(name.clone(), state.clone());
+            }
+        }
+        let sources =
+            named.values().filter_map(|state| state.table.view.as_ref()).flat_map(|view| &view.sources);
+        let sources =
+            sources.filter_map(|source| tables.get_key_value(&source.table.name)).collect::<Vec<_>>();
+        named.extend(sources.into_iter().map(|(name, state)| (name.clone(), state.clone())));
+        for (name, state) in tables {
+            if state.table.view.as_ref().is_some_and(|view| named.contains_key(&view.fact_table().name)) {
                 named.insert(name.clone(), state.clone());
             }
         }
@@ -119,6 +132,9 @@ impl Job {
             }
             Job::Export { sql, options } => {
                 message(&runtime.block_on(submitted::export(&sql, tables, &options)))
+            }
+            Job::DefineView { sql, options } => {
+                message(&berth_planner::views::define(&sql, tables, &options.time_zone))
             }
             Job::Describe { sql } => {
                 message(&runtime.block_on(berth_planner::describe(&sql, tables)).map(Described::of))

@@ -17,7 +17,7 @@ fn table() -> Arc<Table> {
         group: GroupId(1),
         layout,
         sort_by: Vec::new(),
-        partitioning: None,
+        ..Table::default()
     })
 }
 

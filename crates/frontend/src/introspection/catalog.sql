@@ -8,7 +8,8 @@ SELECT r.oid, r.name AS relname, s.oid AS relnamespace, 0::int AS reltype, 0::in
        10::int AS relowner, 0::int AS relam, 0::int AS relfilenode, 0::int AS reltablespace,
        0::int AS relpages, r.row_count::real AS reltuples, 0::int AS relallvisible, 0::int AS reltoastrelid,
        false AS relhasindex, false AS relisshared, 'p' AS relpersistence,
-       CASE WHEN r.is_table THEN 'r' ELSE 'v' END AS relkind, r.column_count::smallint AS relnatts,
+       CASE WHEN r.is_table THEN 'r' WHEN r.definition IS NOT NULL THEN 'm' ELSE 'v' END AS relkind,
+       r.column_count::smallint AS relnatts,
        0::smallint AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass,
        false AS relrowsecurity, false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident,
        false AS relispartition, NULL::text[] AS relacl, r.options AS reloptions, NULL::text AS relpartbound
@@ -48,8 +49,13 @@ SELECT schema_name AS schemaname, name AS tablename, pg_get_userbyid(10) AS tabl
 FROM facts.relations WHERE is_table;
 
 CREATE VIEW pg_catalog.pg_views AS
-SELECT schema_name AS schemaname, name AS viewname, pg_get_userbyid(10) AS viewowner, NULL::text AS definition
-FROM facts.relations WHERE NOT is_table;
+SELECT schema_name AS schemaname, name AS viewname, pg_get_userbyid(10) AS viewowner, definition
+FROM facts.relations WHERE NOT is_table AND definition IS NULL;
+
+CREATE VIEW pg_catalog.pg_matviews AS
+SELECT schema_name AS schemaname, name AS matviewname, pg_get_userbyid(10) AS matviewowner,
+       NULL::text AS "tablespace", false AS hasindexes, true AS ispopulated, definition
+FROM facts.relations WHERE definition IS NOT NULL;
 
 CREATE VIEW pg_catalog.pg_indexes AS
 SELECT '' AS schemaname, '' AS tablename, '' AS indexname, '' AS "tablespace", '' AS indexdef WHERE false;
@@ -66,12 +72,12 @@ CREATE VIEW information_schema.tables AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
        CASE WHEN is_table THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
        CASE WHEN is_table THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
-FROM facts.relations;
+FROM facts.relations WHERE definition IS NULL;
 
 CREATE VIEW information_schema.views AS
 SELECT current_database() AS table_catalog, schema_name AS table_schema, name AS table_name,
        NULL::text AS view_definition
-FROM facts.relations WHERE NOT is_table;
+FROM facts.relations WHERE NOT is_table AND definition IS NULL;
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.name AS table_name,

@@ -22,7 +22,7 @@ pub const DATABASE: &str = "berth";
 pub static POSTGRES: LazyLock<Arc<PgCatalogStaticTables>> =
     LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are compiled in")));
 
-const SYSTEM_TABLES: [&str; 4] = ["instances", "queries", "replicas", "workers"];
+const SYSTEM_TABLES: &[&str] = &["instances", "queries", "replicas", "workers", "views"];
 pub const SCHEMAS: [(i32, &str); 4] =
     [(11, "pg_catalog"), (2200, "public"), (13_000, "information_schema"), (15_000, "system")];
 /// PostgreSQL keeps the ids below this for itself.
@@ -48,8 +48,10 @@ pub struct Relation {
     pub columns: SchemaRef,
     pub rows: u64,
     pub bytes: u64,
-    /// As in CREATE TABLE's WITH. None for a system table.
+    /// As in CREATE TABLE's WITH. None for a system table or a materialized view.
     pub options: Option<Vec<String>>,
+    /// A materialized view's query.
+    pub definition: Option<String>,
 }
 
 impl Relation {
@@ -67,9 +69,10 @@ pub fn relations(snapshot: &Snapshot) -> Vec<Relation> {
         columns: state.table.schema(),
         rows: state.rows,
         bytes: state.bytes,
-        options: Some(options(&state.table, snapshot)),
+        options: state.table.view.is_none().then(|| options(&state.table, snapshot)),
+        definition: state.table.view.as_ref().map(|view| view.sql.clone()),
     });
-    let system = (15_001..).zip(SYSTEM_TABLES).filter_map(|(oid, name)| {
+    let system = (15_001..).zip(SYSTEM_TABLES.iter().copied()).filter_map(|(oid, name)| {
         let columns = system_schema(name)?;
         Some(Relation {
             oid,
@@ -79,6 +82,7 @@ pub fn relations(snapshot: &Snapshot) -> Vec<Relation> {
             rows: 0,
             bytes: 0,
             options: None,
+            definition: None,
         })
     });
     users.chain(system).collect()
@@ -151,6 +155,7 @@ impl Facts {
             ("schema_name", texts(rows, |row| row.schema.clone())),
             ("name", texts(rows, |row| row.name.clone())),
             ("is_table", booleans(rows, Relation::is_table)),
+            ("definition", Arc::new(rows.iter().map(|row| row.definition.as_ref()).collect::<StringArray>())),
             ("column_count", integers(rows, |row| row.columns.fields().len() as i32)),
             ("row_count", Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.rows as i64)))),
             ("options", Arc::new(options.finish())),

@@ -30,7 +30,7 @@ const BOOLEAN: DataType = DataType::Boolean;
 const HAS_PRIVILEGE: &str = "has_table_privilege has_any_column_privilege has_column_privilege \
     has_schema_privilege has_database_privilege";
 /// They describe what Berth does not have.
-const ALWAYS_NULL: &str = "obj_description col_description shobj_description pg_get_expr pg_get_viewdef \
+const ALWAYS_NULL: &str = "obj_description col_description shobj_description pg_get_expr \
     pg_get_constraintdef pg_get_indexdef pg_get_partkeydef pg_get_serial_sequence";
 
 /// Names apart by spaces, what they return, how many arguments they need, and the body.
@@ -53,6 +53,9 @@ const FUNCTIONS: &[(&str, DataType, usize, Body)] = &[
     ("pg_type_is_visible pg_function_is_visible pg_collation_is_visible", BOOLEAN, 1, |_, _| some(true)),
     ("pg_table_size pg_relation_size pg_total_relation_size", DataType::Int64, 1, |facts, arguments| {
         Ok(relation(facts, arguments[0]).map(|found| found.bytes.to_string()))
+    }),
+    ("pg_get_viewdef", TEXT, 1, |facts, arguments| {
+        Ok(relation(facts, arguments[0]).and_then(|found| found.definition.clone()))
     }),
     ("pg_size_pretty", TEXT, 1, |_, arguments| Ok(arguments[0].parse().ok().map(pretty_size))),
     (ALWAYS_NULL, TEXT, 1, |_, _| Ok(None)),

@@ -9,6 +9,7 @@ mod prepared;
 mod set;
 mod tables;
 mod transaction;
+mod views;
 
 use std::sync::Arc;
 
@@ -121,7 +122,10 @@ impl Session {
                 let rows = self.rows(query, parameters, cancel).await?;
                 self.create_table_as(spec.clone(), *if_not_exists, rows).await?
             }
-            Statement::DropTables { names, if_exists } => self.drop_tables(names, *if_exists).await?,
+            Statement::DropTables { names, if_exists, cascade } => {
+                self.drop_tables(names, *if_exists, *cascade).await?
+            }
+            Statement::View(statement) => self.view_statement(statement).await?,
             Statement::CopyFrom { table, columns, format } => {
                 let zone = self.settings.time_zone().clone();
                 Outcome::CopyIn(CopyIn::new(self.table_to_write(table).await?, columns, format, zone)?)
@@ -204,6 +208,7 @@ impl Session {
             Statement::CopyFrom { .. } => "COPY FROM",
             Statement::CreateTable { .. } => "CREATE TABLE",
             Statement::DropTables { .. } => "DROP TABLE",
+            Statement::View(statement) => statement.tag(),
             Statement::DrainWorker(_) => "DRAIN WORKER",
             _ => return Ok(()),
         };

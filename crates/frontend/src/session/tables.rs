@@ -29,7 +29,8 @@ impl Session {
     pub(super) async fn table_to_write(&self, name: &str) -> Result<Arc<Table>> {
         let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
         let missing = || Code::UndefinedTable.error(format!("table \"{name}\" does not exist"));
-        snapshot.tables.get(name).map(|state| state.table.clone()).ok_or_else(missing)
+        let table = &snapshot.tables.get(name).ok_or_else(missing)?.table;
+        table.check_writable().map(|()| table.clone())
     }
 
     /// None if it was there already.
@@ -67,15 +68,26 @@ impl Session {
         Ok(Outcome::Done { tag: "SELECT", rows: Some(self.insert(&table, rows).await?) })
     }
 
-    pub(super) async fn drop_tables(&mut self, names: &[String], if_exists: bool) -> Result<Outcome> {
+    pub(super) async fn drop_tables(
+        &mut self,
+        names: &[String],
+        if_exists: bool,
+        cascade: bool,
+    ) -> Result<Outcome> {
         for name in names {
             let table = match self.table_to_write(name).await {
                 Err(error) if error.code == Code::UndefinedTable && if_exists => {
                     self.notices.push(format!("table \"{name}\" does not exist, skipping"));
                     continue;
                 }
+                Err(error) if error.code == Code::WrongObjectType => {
+                    return Err(error
+                        .code
+                        .error(format!("\"{name}\" is not a table: use DROP MATERIALIZED VIEW")));
+                }
                 found => found?,
             };
+            self.drop_views_of(&table, cascade)?;
             self.writes().drop_table(table.id);
         }
         Ok(done("DROP TABLE"))

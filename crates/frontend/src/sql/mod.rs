@@ -6,6 +6,7 @@ mod parse;
 mod query;
 mod reader;
 pub mod relations;
+mod views;
 
 use berth_coordinator::Mode;
 use berth_sql::parse::skim;
@@ -33,7 +34,10 @@ pub enum Statement {
     DropTables {
         names: Vec<String>,
         if_exists: bool,
+        /// The views that read them go too.
+        cascade: bool,
     },
+    View(ViewStatement),
     CopyFrom {
         table: String,
         columns: Vec<String>,
@@ -71,6 +75,22 @@ pub enum Statement {
     DiscardAll,
     DrainWorker(String),
     CancelQuery(String),
+}
+
+#[derive(Debug, Clone)]
+pub enum ViewStatement {
+    /// `columns` are the names of its first ones.
+    Create {
+        name: String,
+        columns: Vec<String>,
+        if_not_exists: bool,
+        sql: String,
+    },
+    Drop {
+        names: Vec<String>,
+        if_exists: bool,
+    },
+    Refresh(String),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]

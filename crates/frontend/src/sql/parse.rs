@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::query::{query, starts_query};
 use super::reader::{Reader, boolean, unsupported};
-use super::{Control, Query, Reads, Statement, copy, create};
+use super::{Control, Query, Reads, Statement, copy, create, views};
 
 /// Statements that PostgreSQL has and Berth lacks, by their first word.
 const ABSENT: &str = "alter analyze call checkpoint cluster comment do execute grant import listen load lock notify \
@@ -42,6 +42,9 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
     }
     let verb = reader.name().map_err(|_| reader.expected("a statement"))?;
     Ok(match verb.as_str() {
+        "create" if reader.eat("materialized view") => views::create(reader)?,
+        "drop" if reader.eat("materialized view") => views::drop(reader)?,
+        "refresh" if reader.eat("materialized view") => views::refresh(reader)?,
         "create" => create::table(reader)?,
         "drop" => drop_tables(reader)?,
         "copy" => copy::statement(reader)?,
@@ -127,9 +130,8 @@ fn drop_tables(reader: &mut Reader) -> Result<Statement> {
     }
     let if_exists = reader.eat("if exists");
     let names = reader.list(Reader::table_name)?;
-    // Nothing can depend on a table, so the two mean the same.
-    reader.eat_any(&["cascade", "restrict"]);
-    Ok(Statement::DropTables { names, if_exists })
+    let cascade = !reader.eat("restrict") && reader.eat("cascade");
+    Ok(Statement::DropTables { names, if_exists, cascade })
 }
 
 fn explain(reader: &mut Reader) -> Result<Query> {

@@ -45,7 +45,7 @@ pub fn load(generator: &Generator) -> Vec<Loaded> {
             group: GroupId(groups.iter().position(|other| *other == group).unwrap() as u32),
             layout,
             sort_by: sort_by.map(position).into_iter().collect(),
-            partitioning: None,
+            ..Table::default()
         };
         let part = |index| {
             let part = generator.part(source, index);

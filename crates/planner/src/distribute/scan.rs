@@ -61,6 +61,9 @@ impl Distributor<'_> {
 
     /// Those with many rows to read, and more than half of what any one run has to do.
     fn large_buckets(&self, scan: &Scan) -> BucketSet {
+        if scan.view.is_some() {
+            return NONE;
+        }
         if self.options.always_split {
             return BucketSet::All;
         }

@@ -14,13 +14,14 @@ use berth_exec::FragmentPlan;
 use berth_sql::error;
 use berth_types::{
     BucketSet, Code, Fragment, FragmentId, Graph, HASH_PARTITIONS, Input, Layout, Output, Partitioning,
-    Program, Result, Split, SplitBy,
+    Program, Result, Split, SplitBy, ViewScan,
 };
 use datafusion::physical_plan::ExecutionPlan;
 
-use crate::distribute::Placed;
+use crate::distribute::{self, Placed};
+use crate::prune;
 use crate::split::{self, LeafSplitBy};
-use crate::tree::{Col, Columns, Distribution, Node, Op, Route, Scan, Space, Tree, intersect};
+use crate::tree::{Col, Columns, Distribution, Node, Op, RollupScan, Route, Scan, Space, Tree, intersect};
 
 pub const FRAGMENTS_MAX: usize = 1000;
 
@@ -131,6 +132,9 @@ impl Fragmenter<'_> {
 
     fn input(&mut self, leaf: &Node, partitioning: &Partitioning) -> Result<Input> {
         match &leaf.op {
+            Op::Scan(scan) if let Some(rollup) = &scan.view => {
+                rollup_input(scan, rollup, partitioning, self.columns)
+            }
             Op::Scan(scan) => Ok(scan_input(scan, partitioning)),
             Op::Exchange { from: distribution, route } => {
                 let source = &leaf.inputs[0];
@@ -177,7 +181,40 @@ pub fn scan_input(scan: &Scan, partitioning: &Partitioning) -> Input {
         buckets,
         ranges,
         definitions,
+        view: None,
     })
+}
+
+/// A scan of the fact table that gives the rows of `scan`, which is of its rollup.
+fn rollup_input(
+    scan: &Scan,
+    rollup: &RollupScan,
+    partitioning: &Partitioning,
+    columns: &Columns,
+) -> Result<Input> {
+    let computed = prune::filter(rollup.computed.clone(), scan.enforced.clone(), columns);
+    let wanted: Vec<Col> = scan.columns.iter().map(|(column, _)| *column).collect();
+    let Program { plan, mut inputs, .. } = over_one_scan(&computed, &wanted, &mut columns.clone())?;
+    let (Some(Input::Scan(rows)), Input::Scan(stored)) = (inputs.pop(), scan_input(scan, partitioning))
+    else {
+        unreachable!("both are scans")
+    };
+    let buckets = stored.buckets.clone();
+    let view = Some(Box::new(ViewScan { rollup: rollup.id, stored, computed: plan }));
+    Ok(Input::Scan(berth_types::Scan { buckets, bucket_key: None, view, ..rows }))
+}
+
+/// A program that gives `result`, for a worker that has all the rows of the tree's one scan.
+pub fn over_one_scan(tree: &Tree, result: &[Col], columns: &mut Columns) -> Result<Program> {
+    let root = distribute::in_place(tree, result, columns);
+    let [Node { op: Op::Scan(scan), .. }] = leaves(&root)[..] else { unreachable!("it has one scan") };
+    let named: Vec<_> =
+        result.iter().enumerate().map(|(index, column)| (*column, format!("r{index}"))).collect();
+    let partitioning = Partitioning::Single;
+    let (name, inputs) = (String::new(), vec![scan_input(scan, &partitioning)]);
+    let (named, output) = (Some(&named[..]), Output::Gather);
+    let blueprint = Blueprint { name, root: &root, named, inputs, output, split: None, partitioning };
+    Ok(Arc::unwrap_or_clone(blueprint.build(&[], columns)?.0.program))
 }
 
 /// The scans and exchanges of the fragment at `root`, from left to right.
@@ -267,8 +304,11 @@ fn cost_ns_per_row(operators: &[&Node]) -> f64 {
         let taken: f64 = node.inputs.iter().map(|input| input.rows()).sum();
         work_ns += match &node.op {
             Op::Scan(scan) => {
-                partition_rows +=
-                    if scan.state.table.layout == Layout::Replicated { 0.0 } else { scan.rows() };
+                // The scheduler knows only the rows of tables.
+                let table = scan.view.as_ref().map_or(&scan.state, |rollup| &rollup.source);
+                let rows =
+                    Scan { buckets: scan.buckets.clone(), ..Scan::whole(table.clone(), vec![]) }.rows();
+                partition_rows += if table.table.layout == Layout::Replicated { 0.0 } else { rows };
                 scan.rows() * (0.1 + scan.fraction_read() * (1.0 + scan.columns.len() as f64))
             }
             Op::Exchange { route, .. } => {

@@ -2,13 +2,11 @@
 
 use std::fmt::Write;
 
-use arrow::datatypes::DataType;
 use berth_types::{BucketSet, Fragment, Input};
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{Column, JoinType};
-use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+use datafusion::common::JoinType;
+use datafusion::logical_expr::{Expr, LogicalPlan};
 
-use crate::tree::{Aggregate, Col, Columns, Join, Node, Op, Phase, Scan, SortKey, substitute};
+use crate::tree::{Aggregate, Col, Columns, Join, Node, Op, Phase, Scan, SortKey};
 
 const LONGEST_LINE: usize = 240;
 
@@ -76,11 +74,12 @@ impl Outline<'_> {
             BucketSet::All => format!("{0} of {0} buckets", table.buckets()),
             BucketSet::Only(buckets) => format!("{} of {} buckets", buckets.len(), table.buckets()),
         };
+        let (verb, input) = input.view.as_ref().map_or(("scan", input), |view| ("scan view", &view.stored));
         let names = |positions: &mut dyn Iterator<Item = usize>| {
             list(positions.map(|at| table.columns[at].name.clone()))
         };
         let mut line =
-            format!("scan {} ({}), {buckets}", table.name, names(&mut input.columns.iter().copied()));
+            format!("{verb} {} ({}), {buckets}", table.name, names(&mut input.columns.iter().copied()));
         if !scan.enforced.is_empty() {
             line += &format!(", where {}", self.conditions(&scan.enforced));
         } else if !input.ranges.is_empty() {
@@ -133,16 +132,7 @@ impl Outline<'_> {
     }
 
     fn expr(&self, expr: &Expr) -> String {
-        let labelled =
-            substitute(expr, |column| Expr::Column(Column::new_unqualified(self.columns.label(column))));
-        // DataFusion would show a timestamp as a count of microseconds.
-        let readable = labelled.transform_up(|part| match &part {
-            Expr::Literal(value, _) if matches!(value.data_type(), DataType::Timestamp(..)) => Ok(value
-                .cast_to(&DataType::Utf8)
-                .map_or(Transformed::no(part.clone()), |text| Transformed::yes(lit(text)))),
-            _ => Ok(Transformed::no(part)),
-        });
-        readable.map(|expr| expr.data.human_display().to_string()).unwrap_or_default()
+        self.columns.show(expr)
     }
 
     fn conditions(&self, conditions: &[Expr]) -> String {

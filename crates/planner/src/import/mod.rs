@@ -9,11 +9,15 @@ use std::collections::HashMap;
 use self::domain::Outer;
 use arrow::compute::SortOptions;
 use berth_exec::InputNode;
-use berth_sql::bind::{Bound, Source};
+use berth_sql::Tables;
+use berth_sql::bind::{self, Bound, Source};
 use berth_sql::rewrite::{Fence, Lateral, SharedRef, SubqueryCall, has_call};
 use berth_sql::search::{recurses, takes_rows_in_order};
+use berth_types::View;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, JoinType, NullEquality, Result, internal_err, not_impl_err};
+use datafusion::common::{
+    DFSchema, DataFusionError, JoinType, NullEquality, Result, internal_err, not_impl_err,
+};
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
 use datafusion::logical_expr::{
     self as logical, Expr, FetchType, GroupingSet, LogicalPlan, LogicalPlanBuilder, Operator, SkipType,
@@ -33,8 +37,14 @@ pub struct Relation {
 /// Makes the leaf for a scan of something that is neither a table nor a table function.
 type OtherLeaf<'a> = &'a dyn Fn(&logical::TableScan, &mut Columns) -> Option<Relation>;
 
-pub fn import(bound: &Bound, columns: &mut Columns, other_leaf: OtherLeaf) -> Result<Relation> {
-    let mut importer = Importer { columns, other_leaf, shared: Vec::new(), outer: Vec::new() };
+/// Without `tables`, a materialized view is refused.
+pub fn import(
+    bound: &Bound,
+    columns: &mut Columns,
+    other_leaf: OtherLeaf,
+    tables: Option<&Tables>,
+) -> Result<Relation> {
+    let mut importer = Importer { columns, other_leaf, tables, shared: Vec::new(), outer: Vec::new() };
     for plan in &bound.shared {
         let relation = importer.relation(plan)?;
         importer.shared.push(relation);
@@ -45,6 +55,8 @@ pub fn import(bound: &Bound, columns: &mut Columns, other_leaf: OtherLeaf) -> Re
 struct Importer<'a> {
     columns: &'a mut Columns,
     other_leaf: OtherLeaf<'a>,
+    /// As they are now. A view is bound to its tables as they once were.
+    tables: Option<&'a Tables>,
     shared: Vec<Relation>,
     /// One for each subquery that is being imported, outermost first.
     outer: Vec<Outer>,
@@ -198,14 +210,28 @@ impl Importer<'_> {
         }
         let columns = self.number(&scan.projected_schema);
         let positions = scan.projection.clone().unwrap_or_else(|| (0..columns.len()).collect());
-        let scan = Scan {
-            state: state.clone(),
-            columns: columns.iter().copied().zip(positions).collect(),
-            buckets: berth_types::BucketSet::All,
-            ranges: Vec::new(),
-            enforced: Vec::new(),
+        let columns_at = columns.iter().copied().zip(positions).collect();
+        if let Some(view) = &state.table.view {
+            return Ok(Relation { tree: self.view(view, columns_at)?, columns });
+        }
+        let state = self.tables.and_then(|tables| tables.get(&state.table.name)).unwrap_or(state);
+        Ok(Relation { tree: Node::new(Op::Scan(Scan::whole(state.clone(), columns_at)), vec![]), columns })
+    }
+
+    /// The view's query, giving each of `wanted` the value of the output at its position.
+    fn view(&mut self, view: &View, wanted: Vec<(Col, usize)>) -> Result<Tree> {
+        let Some(tables) = self.tables else {
+            return not_impl_err!("a materialized view in a fragmented plan");
         };
-        Ok(Relation { tree: Node::new(Op::Scan(scan), vec![]), columns })
+        let imported =
+            bind::with_view(view, |bound| Ok(import(&bound, self.columns, self.other_leaf, Some(tables))));
+        let Relation { tree, columns } =
+            imported.map_err(|error| DataFusionError::External(error.into()))??;
+        let value = |&(column, position): &(Col, usize)| {
+            (column, self.columns.cast(columns[position].expr(), self.columns.kind(column)))
+        };
+        let tree = Node::compute(tree.unsorted(), wanted.iter().map(value).collect());
+        Ok(tree.keep(&wanted.iter().map(|(column, _)| *column).collect()))
     }
 
     /// Conditions without subqueries go first, so that they stay next to the scan that they prune.

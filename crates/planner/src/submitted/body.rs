@@ -105,7 +105,7 @@ fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, 
     }
     let mut columns = Columns::default();
     let leaf = |scan: &TableScan, columns: &mut Columns| exchange(scan, columns, &context.fragments);
-    let Relation { tree, columns: result } = import(bound, &mut columns, &leaf).map_err(error)?;
+    let Relation { tree, columns: result } = import(bound, &mut columns, &leaf, None).map_err(error)?;
     let mut root = distribute::in_place(&tree, &result, &mut columns);
     let by_input =
         spec.split.as_ref().map(|split| split::apply(split, &mut root, &mut columns, &context.fragments));

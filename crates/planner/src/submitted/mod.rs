@@ -37,7 +37,13 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
     tables.sort_by_key(|table| table.id);
     tables.dedup_by_key(|table| table.id);
     let reusable = built.iter().all(|built| built.reusable);
-    Ok(Plan { graph: without_unread(Graph { fragments }), tables, insert_into: None, reusable })
+    Ok(Plan {
+        graph: without_unread(Graph { fragments }),
+        tables,
+        insert_into: None,
+        reusable,
+        notes: Vec::new(),
+    })
 }
 
 /// A body's inputs only show as it is bound. When it stops at one that is not built yet, that goes first.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, FieldRef, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, ExprSchema, Result, internal_datafusion_err};
-use datafusion::logical_expr::{Expr, ExprSchemable};
+use datafusion::logical_expr::{Expr, ExprSchemable, cast, lit};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Col(u32);
@@ -14,10 +14,19 @@ pub struct Col(u32);
 pub type ColSet = BTreeSet<Col>;
 
 /// Each column's type, and its name for EXPLAIN.
-#[derive(Debug, Default)]
+#[derive(Debug, Clone, Default)]
 pub struct Columns(Vec<FieldRef>);
 
 impl Col {
+    /// The one that was added to its [`Columns`] after `number` others.
+    pub fn numbered(number: usize) -> Col {
+        Col(number as u32)
+    }
+
+    pub fn number(self) -> usize {
+        self.0 as usize
+    }
+
     pub fn expr(self) -> Expr {
         Expr::Column(Column::new_unqualified(self.0.to_string()))
     }
@@ -86,13 +95,44 @@ impl Columns {
 
     /// The column whose values `expr` has, perhaps in a wider type. Such values hash alike.
     pub fn unchanged(&self, expr: &Expr) -> Option<Col> {
-        match expr {
-            Expr::Cast(cast) => {
-                let column = self.unchanged(&cast.expr)?;
-                is_lossless(&cast.expr.get_type(self).ok()?, cast.field.data_type()).then_some(column)
-            }
-            other => Col::of(other),
+        Col::of(self.uncast(expr))
+    }
+
+    /// `expr` without the casts around it that keep every value or fail.
+    pub fn uncast<'e>(&self, expr: &'e Expr) -> &'e Expr {
+        self.under_casts(expr, is_lossless)
+    }
+
+    /// `expr` without the casts around it that make a number wider, and so never fail.
+    pub fn unwidened<'e>(&self, expr: &'e Expr) -> &'e Expr {
+        self.under_casts(expr, is_widening)
+    }
+
+    fn under_casts<'e>(&self, mut expr: &'e Expr, is_passed: fn(&DataType, &DataType) -> bool) -> &'e Expr {
+        while let Expr::Cast(cast) = expr
+            && self.kind_of(&cast.expr).is_some_and(|from| is_passed(&from, cast.field.data_type()))
+        {
+            expr = &cast.expr;
         }
+        expr
+    }
+
+    /// `expr` as a value of `kind`, with a cast only if it needs one.
+    pub fn cast(&self, expr: Expr, kind: &DataType) -> Expr {
+        if self.kind_of(&expr).as_ref() == Some(kind) { expr } else { cast(expr, kind.clone()) }
+    }
+
+    /// `expr` in words, for EXPLAIN.
+    pub fn show(&self, expr: &Expr) -> String {
+        let labelled = substitute(expr, |column| Expr::Column(Column::new_unqualified(self.label(column))));
+        // DataFusion would show a timestamp as a count of microseconds.
+        let readable = labelled.transform_up(|part| match &part {
+            Expr::Literal(value, _) if matches!(value.data_type(), DataType::Timestamp(..)) => Ok(value
+                .cast_to(&DataType::Utf8)
+                .map_or(Transformed::no(part.clone()), |text| Transformed::yes(lit(text)))),
+            _ => Ok(Transformed::no(part)),
+        });
+        readable.map(|expr| expr.data.human_display().to_string()).unwrap_or_default()
     }
 }
 
@@ -101,6 +141,18 @@ impl ExprSchema for Columns {
         let field = column.name.parse().ok().and_then(|index: usize| self.0.get(index));
         field.ok_or_else(|| internal_datafusion_err!("column {column} was never numbered"))
     }
+}
+
+fn is_widening(from: &DataType, to: &DataType) -> bool {
+    let whole_digits = |kind: &DataType| match *kind {
+        DataType::Int16 => Some(5),
+        DataType::Int32 => Some(10),
+        DataType::Int64 => Some(19),
+        DataType::Decimal128(precision, scale) => Some(i16::from(precision) - i16::from(scale)),
+        _ => None,
+    };
+    let fits = whole_digits(from).zip(whole_digits(to)).is_some_and(|(from, to)| from <= to);
+    from.is_numeric() && is_lossless(from, to) && (fits || to.is_floating())
 }
 
 /// Whether the cast keeps every value or fails. It must never round, nor move an instant.

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use arrow::compute::SortOptions;
 use berth_sql::search::ignores_order;
-use berth_types::{BucketSet, ColumnRange, TableState};
+use berth_types::{BucketSet, ColumnRange, RollupId, TableState};
 use datafusion::common::JoinType;
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Unnest};
 
@@ -91,6 +91,23 @@ pub struct Scan {
     pub ranges: Vec<ColumnRange>,
     /// Conditions that the ranges enforce exactly, so that no filter has to.
     pub enforced: Vec<Expr>,
+    /// If it reads a view's rollup, which `state` then describes as if it were a table.
+    pub view: Option<Rc<RollupScan>>,
+}
+
+#[derive(Debug)]
+pub struct RollupScan {
+    pub id: RollupId,
+    /// The fact table.
+    pub source: Arc<TableState>,
+    /// The same columns from a scan of that table, for the segments that have no rollup.
+    pub computed: Tree,
+}
+
+impl Scan {
+    pub fn whole(state: Arc<TableState>, columns: Vec<(Col, usize)>) -> Scan {
+        Scan { state, columns, buckets: BucketSet::All, ranges: Vec::new(), enforced: Vec::new(), view: None }
+    }
 }
 
 /// Once it is placed, its left input is the build side.

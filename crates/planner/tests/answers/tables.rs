@@ -45,7 +45,7 @@ impl Data {
                 group: GroupId(group),
                 layout,
                 sort_by: vec![1],
-                partitioning: None,
+                ..Table::default()
             };
             let values = kinds.map(|(_, kind, most)| values(&mut rng, kind, rows, most));
             let batch = RecordBatch::try_new(table.schema(), values.to_vec()).unwrap();

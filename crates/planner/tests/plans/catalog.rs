@@ -27,7 +27,7 @@ fn table(id: TableId, block: &str) -> TableState {
             .map_or(Layout::Replicated, |key| Layout::Bucketed { key: vec![position(key)], buckets: 8192 }),
         sort_by: setting(head, "sorted").map(position).into_iter().collect(),
         columns,
-        partitioning: None,
+        ..Table::default()
     };
     let mean = rows / u64::from(table.buckets());
     let mut buckets = vec![BucketState { rows: mean, ..Default::default() }; table.buckets() as usize];

@@ -60,7 +60,7 @@ fn table() -> Table {
         group: GroupId(0),
         layout,
         sort_by: vec![0],
-        partitioning: None,
+        ..Table::default()
     }
 }
 
@@ -257,6 +257,7 @@ impl Cluster {
             columns: vec![0],
             buckets: BucketSet::All,
             ranges: Vec::new(),
+            view: None,
         };
         for bucket in contents {
             let mut values = Vec::<i64>::new();

@@ -191,5 +191,6 @@ fn scan(table: u32, buckets: &BucketSet) -> Input {
         columns: vec![0],
         buckets,
         ranges: Vec::new(),
+        view: None,
     })
 }

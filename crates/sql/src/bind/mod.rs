@@ -11,7 +11,7 @@ mod provider;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
-use berth_types::Table;
+use berth_types::{Table, TableState, View, ViewSource};
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::error::DataFusionError;
@@ -25,6 +25,7 @@ use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
 use datafusion::sql::sqlparser::ast;
 
 use self::insert::InsertedQuery;
+use crate::literals::Zone;
 use crate::repair::{frame_bounds, labels, repair};
 use crate::resolve::{column_name, resolve_names};
 use crate::rewrite::subquery::Hider;
@@ -52,6 +53,24 @@ pub fn bind(statement: Statement, parameters: &[ScalarValue], provider: Provider
         plan = coerce_plan_expr_for_schema(plan, &table.schema().try_into()?)?;
     }
     optimise(plan, insert_into, provider)
+}
+
+/// Binds a materialized view's query as it was meant, and calls `work` with it. What `work` returns must not be deep.
+///
+/// Its tables have no rows, and the columns that they had when it was created. Any of those may be NULL by now.
+pub fn with_view<T>(
+    view: &View,
+    work: impl FnOnce(Bound) -> berth_types::Result<T>,
+) -> berth_types::Result<T> {
+    let as_it_was = |source: &ViewSource| {
+        let mut table = source.table.clone();
+        table.columns.iter_mut().for_each(|column| column.nullable = true);
+        (table.name.clone(), Arc::new(TableState::empty(Arc::new(table))))
+    };
+    let (tables, zone) = (view.sources.iter().map(as_it_was).collect(), Zone::of_session(&view.time_zone)?);
+    crate::parse::with_statement(&view.sql, |statement| {
+        work(bind(statement, &[], Provider::new(&tables).in_zone(&zone)).map_err(crate::planning_error)?)
+    })
 }
 
 /// `provider` is the one that `plan` was resolved with.
@@ -116,6 +135,7 @@ fn resolve(
     match bind(*statement)? {
         LogicalPlan::Dml(dml) => match (&dml.op, dml.target.downcast_ref::<Source>()) {
             (WriteOp::Insert(InsertOp::Append), Some(Source(state))) => {
+                state.table.check_writable().map_err(ours)?;
                 let rows = match inserted {
                     Some(query) => query.into_rows_of(&state.table)?,
                     None => with_nullable_values(Arc::unwrap_or_clone(dml.input))?,

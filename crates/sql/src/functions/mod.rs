@@ -30,6 +30,8 @@ use datetime::{extract, interval_order, intervals, time, truncate, zone};
 use number::{arithmetic, bits, digits, quotient};
 use text::{bytea, concatenation, patterns, print, quoting, reading, regex, templates};
 
+pub use datetime::extract::period_of_part;
+pub use datetime::time::period_around;
 pub use number::arithmetic::decimal::add_small;
 pub use number::floats::with_one_nan;
 pub use only_row::only_row;

@@ -256,12 +256,17 @@ impl Drivers {
                     _ => batches.boxed(),
                 }
             }
+            (LocalInput::View(input), Input::Scan(scan @ Scan { view: Some(view), .. })) => {
+                assert!(assignment.skew_splits.is_empty() || *program.split_by(index) == SplitBy::Repeat);
+                let wanted = buckets_to_read(&view.stored, assignment, is_everything, &runtime_filters);
+                input.read(&self.attempt, (scan, view), wanted, runtime_filters)
+            }
             (LocalInput::Rows(rows), input) if input.is_partitioned() => {
                 let selection = (!is_everything).then(|| Selection::new(assignment, program.split_by(index)));
                 stream::iter(rows.clone().read(selection)).map_ok(berth_exchange::without_partitions).boxed()
             }
             (LocalInput::Rows(rows), _) => stream::iter(rows.clone().read(None)).boxed(),
-            (LocalInput::Buckets(..), Input::Exchange { .. }) => {
+            (LocalInput::Buckets(..) | LocalInput::View(_), _) => {
                 unreachable!("buckets are read for scans alone")
             }
         }

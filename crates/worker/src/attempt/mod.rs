@@ -2,6 +2,7 @@
 
 mod division;
 mod drivers;
+mod view;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -18,6 +19,7 @@ use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
 
 use self::division::Estimates;
+use self::view::ViewInput;
 use crate::cpu::CpuAccount;
 use crate::fetch;
 use crate::listing::Listed;
@@ -61,6 +63,7 @@ pub enum AttemptOutput {
 enum LocalInput {
     /// Ascending, and what each holds.
     Buckets(Vec<Bucket>, Arc<[Contents]>),
+    View(ViewInput),
     Rows(Arc<Buffer>),
 }
 
@@ -123,7 +126,11 @@ impl Attempt {
     async fn read(&self, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<LocalInput> {
         match self.worker.replicas.read(self.run.coordinator, scan.table, heads).await {
             Ok(contents) => {
-                Ok(LocalInput::Buckets(heads.iter().map(|(bucket, _)| *bucket).collect(), contents.into()))
+                let buckets = heads.iter().map(|(bucket, _)| *bucket).collect();
+                match &scan.view {
+                    Some(view) => ViewInput::new(self, scan, view, buckets, &contents).map(LocalInput::View),
+                    None => Ok(LocalInput::Buckets(buckets, contents.into())),
+                }
             }
             Err(missing) => Err(Code::Unavailable.error(format!(
                 "{} cannot get {} buckets of {} at the query's version, such as {}",
@@ -208,9 +215,7 @@ impl Attempt {
             threads: cpu.idle_threads() + 1,
         };
         let partitioned = || inputs.iter().zip(ready).filter(|(input, _)| input.is_partitioned());
-        let rows = |partition| {
-            partitioned().filter_map(|(_, ready)| ready.bucket(partition)).map(Contents::rows).sum()
-        };
+        let rows = |partition| partitioned().filter_map(|(_, ready)| ready.rows_of(partition)).sum();
         division::divide(&self.run.assignment, &estimates, rows)
     }
 }
@@ -227,16 +232,25 @@ impl LocalInput {
                 let rows: u64 = contents.iter().map(Contents::rows).sum();
                 rows * scan.columns.len().max(1) as u64 * BYTES_FOR_EACH_VALUE
             }
+            (LocalInput::View(view), Input::Scan(scan)) => {
+                view.rows() * scan.columns.len().max(1) as u64 * BYTES_FOR_EACH_VALUE
+            }
             (LocalInput::Rows(rows), _) => rows.bytes(),
-            (LocalInput::Buckets(..), Input::Exchange { .. }) => {
+            (LocalInput::Buckets(..) | LocalInput::View(_), Input::Exchange { .. }) => {
                 unreachable!("buckets are read for scans alone")
             }
         }
     }
 
-    fn bucket(&self, partition: Partition) -> Option<&Contents> {
-        let LocalInput::Buckets(buckets, contents) = self else { return None };
-        Some(&contents[buckets.binary_search(&partition).ok()?])
+    /// If it is a scan that has this bucket.
+    fn rows_of(&self, partition: Partition) -> Option<u64> {
+        match self {
+            LocalInput::Buckets(buckets, contents) => {
+                Some(contents[buckets.binary_search(&partition).ok()?].rows())
+            }
+            LocalInput::View(view) => view.rows_of(partition),
+            LocalInput::Rows(_) => None,
+        }
     }
 }
 

@@ -55,6 +55,16 @@ pub(crate) enum Part {
     Offset(Unit),
 }
 
+/// The longest period within which the part with this name never changes, if that is a minute or more.
+pub fn period_of_part(name: &str) -> Option<Unit> {
+    match Part::named(name)? {
+        Part::Of(unit) if unit >= Unit::Minute => Some(unit),
+        Part::DayOfWeek | Part::IsoDayOfWeek | Part::DayOfYear => Some(Unit::Day),
+        Part::IsoYear => Some(Unit::Week),
+        _ => None,
+    }
+}
+
 impl Part {
     pub fn named(name: &str) -> Option<Part> {
         let name = name.trim_matches(['\'', '"']);

@@ -222,7 +222,7 @@ fn uncast(expr: &Expr) -> &Expr {
 }
 
 /// The start of the period that holds an instant, and of the next.
-fn period_around(unit: Unit, micros: i64) -> Option<(i64, i64)> {
+pub fn period_around(unit: Unit, micros: i64) -> Option<(i64, i64)> {
     let start = truncate::start(unit, micros);
     let end = match unit.months() {
         Some(months) => Date::of(start / DAY_US).plus_months(months).days().checked_mul(DAY_US)?,

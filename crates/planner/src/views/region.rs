@@ -1,0 +1,153 @@
+//! A *region* is an aggregate, with the operators between it and one scan below it.
+//!
+//! ```text
+//!  aggregate     by month, segment: sum(total)            groups, and the aggregate's calls
+//!    join        on merchant_id, with a scan of merchants  steps
+//!      filter    status = 'paid'                           conditions
+//!        scan    orders                                    scan
+//! ```
+//!
+//! Values that are computed on the way are written out in full wherever they are used, so each expression is over
+//! the scan's columns and those of the joins' other sides.
+//!
+//! Invariant: each row of the scan passes every step by itself, whatever the other rows are, and is never replaced by
+//! NULLs. So rows that agree in all that the steps look at can pass as one.
+
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::Expr;
+
+use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Scan, Side, Tree, substitute};
+
+/// Values that use each other grow exponentially when they are written out.
+const EXPRESSION_NODES_MAX: usize = 20_000;
+
+#[derive(Clone)]
+pub struct Region {
+    pub scan: Scan,
+    /// Those that need only the scan's columns.
+    pub conditions: Vec<Expr>,
+    /// From the scan upwards.
+    pub steps: Vec<Step>,
+    /// The value of each of the aggregate's groups.
+    pub groups: Vec<(Col, Expr)>,
+    pub aggregate: Aggregate,
+}
+
+#[derive(Clone)]
+pub enum Step {
+    Filter(Vec<Expr>),
+    /// The scan is under the input with number `side`.
+    Join {
+        join: Join,
+        side: usize,
+        other: Tree,
+    },
+}
+
+impl Region {
+    /// Those of `node`, if it is an aggregate: one for each scan that is `wanted`.
+    pub fn all(node: &Node, wanted: &dyn Fn(&Scan) -> bool) -> Vec<Region> {
+        let Op::Aggregate(aggregate) = &node.op else { return Vec::new() };
+        let mut regions = Vec::new();
+        let mut pending = vec![vec![(node, 0)]];
+        while let Some(path) = pending.pop() {
+            let (parent, side) = path[path.len() - 1];
+            let below = &*parent.inputs[side];
+            let down = |side| [&path[..], &[(below, side)]].concat();
+            match &below.op {
+                Op::Scan(scan) if scan.view.is_none() && wanted(scan) => {
+                    regions.extend(Region::along(aggregate, &path[1..], scan))
+                }
+                Op::Filter(_) | Op::Compute(_) => pending.push(down(0)),
+                Op::Join(join) => {
+                    let passes =
+                        |side: &usize| join.gives_side(*side) && !Side::of(join.kind)[*side].null_extended;
+                    pending.extend([1, 0].into_iter().filter(passes).map(down))
+                }
+                _ => {}
+            }
+        }
+        regions
+    }
+
+    /// `path` leads down to the scan: each operator, and which of its inputs comes next.
+    fn along(aggregate: &Aggregate, path: &[(&Node, usize)], scan: &Scan) -> Option<Region> {
+        let own: ColSet = scan.columns.iter().map(|(column, _)| *column).collect();
+        let (mut values, mut conditions, mut steps) = (Values::default(), Vec::new(), Vec::new());
+        for &(node, side) in path.iter().rev() {
+            match &node.op {
+                Op::Compute(computed) => values.0.extend(values.named(computed)?),
+                Op::Filter(filters) => {
+                    let (early, late): (Vec<_>, Vec<_>) = values
+                        .each(filters)?
+                        .into_iter()
+                        .partition(|each| Col::used_by([each]).is_subset(&own));
+                    conditions.extend(early);
+                    steps.extend((!late.is_empty()).then_some(Step::Filter(late)));
+                }
+                Op::Join(join) => {
+                    let keys = join.keys.iter().map(|(left, right)| values.one(left).zip(values.one(right)));
+                    let (keys, conditions) = (keys.collect::<Option<_>>()?, values.each(&join.conditions)?);
+                    let join = Join { keys, conditions, ..join.clone() };
+                    steps.push(Step::Join { join, side, other: node.inputs[1 - side].clone() });
+                }
+                _ => unreachable!("a path has only these"),
+            }
+        }
+        let groups: Vec<_> = aggregate.groups.iter().map(|group| (*group, group.expr())).collect();
+        let aggregate = Aggregate { calls: values.named(&aggregate.calls)?, ..aggregate.clone() };
+        Some(Region { scan: scan.clone(), conditions, steps, groups: values.named(&groups)?, aggregate })
+    }
+
+    pub fn scanned(&self) -> ColSet {
+        self.scan.columns.iter().map(|(column, _)| *column).collect()
+    }
+
+    /// All that the steps and the grouping look at.
+    pub fn looked_at(&self) -> Vec<&Expr> {
+        let mut all: Vec<&Expr> = self.groups.iter().map(|(_, value)| value).collect();
+        for step in &self.steps {
+            match step {
+                Step::Filter(conditions) => all.extend(conditions),
+                Step::Join { join, .. } => all
+                    .extend(join.keys.iter().flat_map(|(left, right)| [left, right]).chain(&join.conditions)),
+            }
+        }
+        all
+    }
+}
+
+/// The columns that have been computed so far, written out.
+#[derive(Default)]
+struct Values(Vec<(Col, Expr)>);
+
+impl Values {
+    /// None if it is volatile, or would be too large.
+    fn one(&self, expr: &Expr) -> Option<Expr> {
+        let value = |column: Col| self.0.iter().find(|(known, _)| *known == column).map(|(_, value)| value);
+        let mut nodes = 0;
+        let counted = expr.apply(|part| {
+            nodes += Col::of(part).and_then(value).map_or(1, size);
+            Ok(TreeNodeRecursion::Continue)
+        });
+        (counted.is_ok() && nodes <= EXPRESSION_NODES_MAX && !expr.is_volatile())
+            .then(|| substitute(expr, |column| value(column).cloned().unwrap_or_else(|| column.expr())))
+    }
+
+    fn each(&self, exprs: &[Expr]) -> Option<Vec<Expr>> {
+        exprs.iter().map(|expr| self.one(expr)).collect()
+    }
+
+    fn named(&self, exprs: &[(Col, Expr)]) -> Option<Vec<(Col, Expr)>> {
+        exprs.iter().map(|(column, expr)| Some((*column, self.one(expr)?))).collect()
+    }
+}
+
+fn size(expr: &Expr) -> usize {
+    let mut nodes = 0;
+    let _ = expr.apply(|_| {
+        nodes += 1;
+        Ok(TreeNodeRecursion::Continue)
+    });
+    nodes
+}

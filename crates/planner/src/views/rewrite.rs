@@ -1,0 +1,185 @@
+//! Puts a rollup in the place of a region's scan.
+//!
+//! ```text
+//!  aggregate: sum(total)           aggregate: sum(sums)
+//!    join                            join
+//!      filter                          union all
+//!        scan orders                     filter, scan of the rollup
+//!                                        compute sums = total, filter, scan orders      for each ragged end
+//! ```
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use berth_sql::literals::calendar::DAY_US;
+use berth_types::{BucketSet, ColumnStats, ColumnType, TableState};
+use datafusion::logical_expr::Expr;
+
+use super::conditions::select;
+use super::definition::Compiled;
+use super::matching::{Lack, Matcher};
+use super::region::{Region, Step};
+use super::rollup::{Key, Rollup};
+use crate::prune;
+use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, RollupScan, Scan, Tree};
+
+pub struct Rewritten {
+    pub tree: Tree,
+    /// Guesses at what it reads, of the rollup and of the table.
+    pub rollup_rows: f64,
+    pub ragged_rows: f64,
+    pub ragged_ends: usize,
+}
+
+/// The region's aggregate, from the rollup of the view called `name`.
+pub fn rewrite(
+    region: &Region,
+    name: &str,
+    compiled: &Compiled,
+    columns: &mut Columns,
+) -> Result<Rewritten, Lack> {
+    // The rollup may use columns that the query does not.
+    let mut scan = Scan::whole(region.scan.state.clone(), region.scan.columns.clone());
+    let rollup = compiled.rollup.mapped(|column| {
+        let position = column.number();
+        scan.columns.iter().find(|(_, own)| *own == position).map(|(column, _)| *column).unwrap_or_else(
+            || {
+                let definition = &scan.state.table.columns[position];
+                scan.columns.push((columns.add(&definition.name, &definition.kind.arrow()), position));
+                scan.columns[scan.columns.len() - 1].0
+            },
+        )
+    });
+    let stored_column = |(index, column): (usize, &berth_types::Column)| match rollup.keys.get(index) {
+        Some(Key::Value(value)) if let Some(own) = Col::of(value) => own,
+        _ => columns.add(&column.name, &column.kind.arrow()),
+    };
+    let stored: Vec<Col> = compiled.columns.iter().enumerate().map(stored_column).collect();
+    let never_null =
+        scan.columns.iter().filter(|(_, position)| !scan.state.table.columns[*position].nullable);
+    let mut matcher = Matcher {
+        rollup: &rollup,
+        stored: &stored,
+        scanned: scan.columns.iter().map(|(column, _)| *column).collect(),
+        never_null: never_null.map(|(column, _)| *column).collect(),
+        columns,
+    };
+
+    let groups = region.groups.iter().map(|(group, value)| Ok((*group, matcher.over_keys(value)?)));
+    let mut groups = groups.collect::<Result<Vec<_>, Lack>>()?;
+    let steps = region.steps.iter().map(|step| over_keys(step, &matcher)).collect::<Result<Vec<_>, _>>()?;
+    let selection = select(&matcher, &scan, &region.conditions)?;
+    let (mut calls, mut results) = (Vec::new(), Vec::new());
+    for (column, call) in &region.aggregate.calls {
+        let kind = matcher.columns.kind(*column).clone();
+        results.push((*column, matcher.call(call, &kind, &mut calls)?));
+    }
+    let above = Region { steps, groups: groups.clone(), ..region.clone() };
+    let mut used = Col::used_by(above.looked_at());
+    used.extend(Col::used_by(calls.iter().map(|(_, call)| call).chain(&selection.stored)));
+
+    let arms = Arms { scan: &scan, rollup: &rollup, stored: &stored, used: &used, columns };
+    let rows = arms.computed(selection.rows);
+    let leaf = Scan {
+        view: Some(Rc::new(RollupScan { id: compiled.id, computed: rows, source: scan.state.clone() })),
+        ..Scan::whole(arms.state(compiled, name), arms.positions().collect())
+    };
+    // A condition on the bucket key need not be one of the rollup's, if the view has it too.
+    let leaf = Node::new(Op::Scan(Scan { buckets: region.scan.buckets.clone(), ..leaf }), vec![]);
+    let mut all = vec![prune::filter(leaf, selection.stored, columns)];
+    all.extend(selection.ragged_ends.into_iter().map(|conditions| arms.computed(conditions)));
+    let (rollup_rows, ragged_rows) = (rows_read(&all[0]), all[1..].iter().map(|end| rows_read(end)).sum());
+    let ragged_ends = all.len() - 1;
+    let mut tree = if ragged_ends == 0 { all.remove(0) } else { Node::new(Op::Union, all) };
+
+    for step in above.steps {
+        tree = match step {
+            Step::Filter(conditions) => Node::new(Op::Filter(conditions), vec![tree]),
+            Step::Join { join, side: 0, other } => Node::new(Op::Join(join), vec![tree, other]),
+            Step::Join { join, other, .. } => Node::new(Op::Join(join), vec![other, tree]),
+        };
+    }
+    groups.retain(|(group, value)| Col::of(value) != Some(*group));
+    let aggregate = Aggregate { calls, ..region.aggregate.clone() };
+    let tree = Node::compute(Node::new(Op::Aggregate(aggregate), vec![Node::compute(tree, groups)]), results);
+    Ok(Rewritten { tree, rollup_rows, ragged_rows, ragged_ends })
+}
+
+/// A guess at the rows that the one scan under `tree` cannot skip.
+pub fn rows_read(tree: &Node) -> f64 {
+    match &tree.op {
+        Op::Scan(scan) => scan.rows() * scan.fraction_read(),
+        _ => rows_read(&tree.inputs[0]),
+    }
+}
+
+fn over_keys(step: &Step, matcher: &Matcher) -> Result<Step, Lack> {
+    let each =
+        |exprs: &[Expr]| exprs.iter().map(|expr| matcher.over_keys(expr)).collect::<Result<Vec<_>, _>>();
+    Ok(match step {
+        Step::Filter(conditions) => Step::Filter(each(conditions)?),
+        Step::Join { join, side, other } => {
+            let keys = join
+                .keys
+                .iter()
+                .map(|(left, right)| Ok((matcher.over_keys(left)?, matcher.over_keys(right)?)));
+            let (keys, conditions) = (keys.collect::<Result<_, Lack>>()?, each(&join.conditions)?);
+            Step::Join { join: Join { keys, conditions, ..join.clone() }, side: *side, other: other.clone() }
+        }
+    })
+}
+
+/// Makes the inputs that give the rollup's columns.
+struct Arms<'a> {
+    /// Of the table.
+    scan: &'a Scan,
+    rollup: &'a Rollup,
+    stored: &'a [Col],
+    used: &'a ColSet,
+    columns: &'a Columns,
+}
+
+impl Arms<'_> {
+    /// The rollup's columns that the query uses.
+    fn positions(&self) -> impl Iterator<Item = (Col, usize)> {
+        self.stored.iter().copied().zip(0..).filter(|(column, _)| self.used.contains(column))
+    }
+
+    /// The table's rows that pass `conditions`, each as a group of its own.
+    fn computed(&self, conditions: Vec<Expr>) -> Tree {
+        let rows = prune::filter(Node::new(Op::Scan(self.scan.clone()), vec![]), conditions, self.columns);
+        let values =
+            self.positions().map(|(column, index)| (column, self.rollup.of_one_row(index, self.columns)));
+        let values = values.filter(|(column, value)| Col::of(value) != Some(*column)).collect();
+        Node::compute(rows, values).keep(&self.positions().map(|(column, _)| column).collect())
+    }
+
+    /// The rollup as a table, with guesses at its size.
+    fn state(&self, compiled: &Compiled, name: &str) -> Arc<TableState> {
+        let fact = &*self.scan.state;
+        let mut state = TableState::empty(Arc::new(compiled.table(&fact.table, name)));
+        let all = Node::new(Op::Scan(Scan { buckets: BucketSet::All, ..self.scan.clone() }), vec![]);
+        let mut groups = 1.0;
+        for (index, stats) in state.columns.iter_mut().enumerate().take(self.rollup.keys.len()) {
+            let values = all.estimate.value(&self.rollup.of_one_row(index, self.columns));
+            let is_time =
+                matches!(compiled.columns[index].kind, ColumnType::Timestamp | ColumnType::TimestampTz);
+            let scale = if is_time { DAY_US as f64 } else { 1.0 };
+            let range = values.range.map(|(low, high)| (low * scale, high * scale));
+            *stats = ColumnStats { range, distinct: values.distinct as u64, nulls: 0 };
+            groups *= values.distinct;
+        }
+        // Each bucket has all the groups, unless they tell the buckets apart.
+        if state.table.columns.len() == compiled.columns.len() {
+            groups /= fact.buckets.len() as f64;
+        }
+        for (own, source) in state.buckets.iter_mut().zip(&fact.buckets) {
+            let rows = source.rows as f64;
+            own.rows = (rows * groups / (rows + groups)).ceil() as u64;
+            own.bytes = source.bytes / source.rows.max(1) * own.rows;
+        }
+        state.rows = state.buckets.iter().map(|bucket| bucket.rows).sum();
+        state.bytes = state.buckets.iter().map(|bucket| bucket.bytes).sum();
+        Arc::new(state)
+    }
+}

@@ -1,0 +1,301 @@
+//! What a rollup holds, and the least one that can answer a region.
+
+use arrow::datatypes::DataType;
+use berth_sql::literals::Unit;
+use berth_sql::session::SESSION;
+use berth_types::{Column, ColumnType};
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{Expr, lit, when};
+
+use super::period::Period;
+use super::region::Region;
+use crate::tree::{Col, ColSet, Columns, substitute};
+
+/// `SELECT keys, measures FROM table WHERE filters GROUP BY keys`. Its columns are the keys and then the measures.
+#[derive(Debug, Clone)]
+pub struct Rollup {
+    pub filters: Vec<Expr>,
+    /// Periods come first, since rows are sorted by the keys.
+    pub keys: Vec<Key>,
+    /// The first counts the rows.
+    pub measures: Vec<Measure>,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Key {
+    Period(Period),
+    Value(Expr),
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Measure {
+    pub function: Function,
+    pub argument: Expr,
+}
+
+/// The aggregates whose value for many rows follows from their values for parts of those rows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Function {
+    Count,
+    Sum,
+    Min,
+    Max,
+    All,
+    Any,
+}
+
+/// What an aggregate call needs of a rollup.
+pub enum Call {
+    Measure(Measure),
+    /// A sum and a count of this.
+    Average(Expr),
+    /// A row counts once however often it comes, so all that the call looks at must follow from the keys.
+    OfDistinctRows,
+}
+
+impl Function {
+    const ALL: [Function; 6] =
+        [Function::Count, Function::Sum, Function::Min, Function::Max, Function::All, Function::Any];
+
+    pub fn name(self) -> &'static str {
+        ["count", "sum", "min", "max", "bool_and", "bool_or"][self as usize]
+    }
+
+    pub fn call(self, argument: Expr) -> Expr {
+        SESSION.aggregate_functions()[self.name()].call(vec![argument])
+    }
+}
+
+impl Call {
+    /// Fails with the name of a function that no rollup can answer.
+    pub fn of(call: &Expr, columns: &Columns) -> Result<Call, String> {
+        let Expr::AggregateFunction(AggregateFunction { func, params }) = call else {
+            return Err(call.variant_name().to_owned());
+        };
+        let name = func.name();
+        let function = Function::ALL.into_iter().find(|function| function.name() == name);
+        let ignores_copies = matches!(name, "approx_distinct" | "bit_and" | "bit_or");
+        if ignores_copies || params.distinct {
+            return Ok(Call::OfDistinctRows);
+        }
+        let [argument] = &params.args[..] else { return Err(name.to_owned()) };
+        let mut argument = match argument.as_literal() {
+            Some(value) if function == Some(Function::Count) && !value.is_null() => Measure::rows().argument,
+            _ => columns.unwidened(argument).clone(),
+        };
+        if let Some(filter) = &params.filter {
+            argument = when(filter.as_ref().clone(), argument).end().map_err(|_| name.to_owned())?;
+        }
+        match function {
+            Some(function) => Ok(Call::Measure(Measure { function, argument })),
+            None if name == "avg" => Ok(Call::Average(argument)),
+            None => Err(name.to_owned()),
+        }
+    }
+}
+
+impl Measure {
+    pub fn rows() -> Measure {
+        Measure { function: Function::Count, argument: lit(1i64) }
+    }
+
+    /// None if no column can hold it.
+    pub fn kind(&self, columns: &Columns) -> Option<ColumnType> {
+        match self.function {
+            Function::Count => Some(ColumnType::BigInt),
+            Function::Sum => ColumnType::from_arrow(&sum_kind(&columns.kind_of(&self.argument)?)?),
+            _ => stored_kind(&columns.kind_of(&self.argument)?),
+        }
+    }
+
+    /// Its value for a group of one row.
+    pub fn of_one_row(&self, columns: &Columns) -> Expr {
+        let kind = self.kind(columns).expect("a rollup's measures can be stored").arrow();
+        match self.function {
+            _ if *self == Measure::rows() => self.argument.clone(),
+            Function::Count => columns.cast(self.argument.clone().is_not_null(), &kind),
+            _ => columns.cast(self.argument.clone(), &kind),
+        }
+    }
+}
+
+impl Key {
+    pub fn kind(&self, columns: &Columns) -> Option<ColumnType> {
+        match self {
+            Key::Period(period) => Some(period.kind()),
+            Key::Value(value) => stored_kind(&columns.kind_of(value)?),
+        }
+    }
+
+    pub fn of_one_row(&self, columns: &Columns) -> Expr {
+        match self {
+            Key::Period(period) => period.start(columns),
+            Key::Value(value) => columns
+                .cast(value.clone(), &self.kind(columns).expect("a rollup's keys can be stored").arrow()),
+        }
+    }
+}
+
+impl Rollup {
+    /// The least that answers `region`, for its own conditions alone. Fails with the reason why none can.
+    pub fn answering(region: &Region, columns: &Columns) -> Result<Rollup, String> {
+        let rollup =
+            Rollup { filters: region.conditions.clone(), keys: vec![], measures: vec![Measure::rows()] };
+        let mut builder = Builder { rollup, scanned: region.scanned(), columns };
+        region.looked_at().into_iter().for_each(|expr| builder.add_keys(expr));
+        for (_, call) in &region.aggregate.calls {
+            let unfit = |name| format!("{name} cannot be computed from the results for parts of a table");
+            match Call::of(call, columns).map_err(unfit)? {
+                Call::Measure(measure) => builder.add_measure(measure.function, &measure.argument)?,
+                Call::Average(argument) => {
+                    builder.add_measure(Function::Sum, &argument)?;
+                    builder.add_measure(Function::Count, &argument)?
+                }
+                Call::OfDistinctRows => children(call).into_iter().for_each(|part| builder.add_keys(part)),
+            }
+        }
+        Ok(builder.rollup)
+    }
+
+    /// Leaves out a period that follows from another key.
+    pub fn add_key(&mut self, key: Key) {
+        let follows = |key: &Key, from: &Key| match (key, from) {
+            (Key::Period(coarse), Key::Period(fine)) => fine.refines(coarse),
+            (Key::Period(period), Key::Value(value)) => Col::of(value) == Some(period.column),
+            _ => key == from,
+        };
+        if !self.keys.iter().any(|known| follows(&key, known)) {
+            self.keys.retain(|known| !follows(known, &key));
+            self.keys.push(key);
+            self.keys.sort_by_key(|key| matches!(key, Key::Value(_)));
+        }
+    }
+
+    /// The same over other columns.
+    pub fn mapped(&self, mut with: impl FnMut(Col) -> Col) -> Rollup {
+        let mut map = |expr: &Expr| substitute(expr, |column| with(column).expr());
+        let filters = self.filters.iter().map(&mut map).collect();
+        let key = |key: &Key| match key {
+            Key::Value(value) => Key::Value(map(value)),
+            Key::Period(period) => {
+                let column = Col::of(&map(&period.column.expr())).expect("a column becomes a column");
+                Key::Period(Period { column, ..period.clone() })
+            }
+        };
+        let keys = self.keys.iter().map(key).collect();
+        let measure = |measure: &Measure| Measure { argument: map(&measure.argument), ..*measure };
+        Rollup { filters, keys, measures: self.measures.iter().map(measure).collect() }
+    }
+
+    /// Named for EXPLAIN.
+    pub fn columns(&self, columns: &Columns) -> Vec<Column> {
+        let key = |key: &Key| match key {
+            Key::Period(period) => format!("{}({})", period.unit_name(), columns.label(period.column)),
+            Key::Value(value) => columns.show(value),
+        };
+        let keys = self.keys.iter().map(|each| (key(each), each.kind(columns)));
+        let measures = self.measures.iter().map(|measure| (measure.show(columns), measure.kind(columns)));
+        keys.chain(measures).map(|(name, kind)| Column::new(name, kind.expect("it can be stored"))).collect()
+    }
+
+    /// Each column's value for a group of one row.
+    pub fn of_one_row(&self, index: usize, columns: &Columns) -> Expr {
+        match self.keys.get(index) {
+            Some(key) => key.of_one_row(columns),
+            None => self.measures[index - self.keys.len()].of_one_row(columns),
+        }
+    }
+}
+
+impl Measure {
+    pub fn show(&self, columns: &Columns) -> String {
+        let argument = if *self == Measure::rows() { "*".to_owned() } else { columns.show(&self.argument) };
+        format!("{}({argument})", self.function.name())
+    }
+}
+
+struct Builder<'a> {
+    rollup: Rollup,
+    scanned: ColSet,
+    columns: &'a Columns,
+}
+
+impl Builder<'_> {
+    /// Whether it uses the scan's columns, and no others.
+    fn is_own(&self, expr: &Expr) -> bool {
+        let used = Col::used_by([expr]);
+        !used.is_empty() && used.is_subset(&self.scanned)
+    }
+
+    /// Adds keys from which `expr` follows: itself, if it can be one and is more than a function of periods.
+    fn add_keys(&mut self, expr: &Expr) {
+        let value = Key::Value(self.columns.unwidened(expr).clone());
+        let parts = self.columns_and_periods(expr);
+        let has_column = parts.iter().any(|part| matches!(part, Key::Value(_)));
+        match has_column && self.is_own(expr) && value.kind(self.columns).is_some() {
+            true => self.rollup.add_key(value),
+            false => parts.into_iter().for_each(|key| self.rollup.add_key(key)),
+        }
+    }
+
+    /// Those of the scan that `expr` uses. No other part of it is safe to compute for all rows: it may be under a CASE.
+    fn columns_and_periods(&self, expr: &Expr) -> Vec<Key> {
+        let mut keys = Vec::new();
+        let _ = expr.apply(|part| {
+            let period = Period::rounded_by(part, self.columns).map(|(period, _)| period);
+            match period.filter(|period| self.scanned.contains(&period.column) && period.unit >= Unit::Second)
+            {
+                Some(period) => keys.push(Key::Period(period)),
+                None if Col::of(part).is_some() && self.is_own(part) => keys.push(Key::Value(part.clone())),
+                None => return Ok(TreeNodeRecursion::Continue),
+            }
+            Ok(TreeNodeRecursion::Jump)
+        });
+        keys
+    }
+
+    fn add_measure(&mut self, function: Function, argument: &Expr) -> Result<(), String> {
+        let measure = Measure { function, argument: self.columns.unwidened(argument).clone() };
+        if self.is_own(argument) {
+            let unfit = || format!("no column type can hold {}", measure.show(self.columns));
+            measure.kind(self.columns).ok_or_else(unfit)?;
+            if !self.rollup.measures.contains(&measure) {
+                self.rollup.measures.push(measure);
+            }
+        } else if let Expr::Case(case) = &measure.argument {
+            let conditions = case.when_then_expr.iter().map(|(condition, _)| condition);
+            case.expr.iter().chain(conditions).for_each(|condition| self.add_keys(condition));
+            for branch in case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr) {
+                self.add_measure(function, branch)?;
+            }
+        } else {
+            self.add_keys(argument);
+        }
+        Ok(())
+    }
+}
+
+fn children(expr: &Expr) -> Vec<&Expr> {
+    let mut children = Vec::new();
+    let _ = expr.apply_children(|child| {
+        children.push(child);
+        Ok(TreeNodeRecursion::Continue)
+    });
+    children
+}
+
+fn stored_kind(kind: &DataType) -> Option<ColumnType> {
+    if kind.is_string() { Some(ColumnType::Text) } else { ColumnType::from_arrow(kind) }
+}
+
+/// A type that holds the sum of any segment's values of `kind`, if a table's sum can be held at all.
+pub fn sum_kind(kind: &DataType) -> Option<DataType> {
+    Some(match *kind {
+        DataType::Int16 | DataType::Int32 => DataType::Int64,
+        DataType::Int64 => DataType::Decimal128(30, 0),
+        DataType::Decimal128(precision, scale) => DataType::Decimal128((precision + 10).min(38), scale),
+        DataType::Float32 | DataType::Float64 => DataType::Float64,
+        _ => return None,
+    })
+}

@@ -1,0 +1,179 @@
+//! The rollups of materialized views: for a part and a view, one derived segment in a file of its own.
+//!
+//! ```text
+//! rollups/ROLLUP-TABLE-BUCKET-SEGMENT-DELETED
+//! ```
+//!
+//! A file's name says all that its rows follow from, so it is never out of date: a part that has changed has another
+//! name, and no rollup yet. Any file may be lost, and none is copied between workers.
+//!
+//! Invariant: a rollup is read only in place of the very part that it was made from.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use berth_types::{Bucket, CommitId, ReplicaKey, Result, RollupId, Scan, Table, TableId, WriterId};
+use parking_lot::RwLock;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::log::Place;
+use crate::log::disk_error;
+use crate::log::files::OwnFile;
+use crate::log::frame::Label;
+use crate::segment::{self, Summary};
+use crate::{Contents, Overlap, Part, PartName, Store};
+
+/// A part with fewer rows is read about as fast as its rollup would be.
+const PART_ROWS_MIN: u64 = 256;
+/// What a rollup's segment is labelled with, so that damage to it is put down to no replica.
+const NO_TABLE: TableId = TableId(u32::MAX);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct RollupKey {
+    rollup: RollupId,
+    replica: ReplicaKey,
+    part: PartName,
+}
+
+pub struct Rollups {
+    store: Arc<Store>,
+    directory: PathBuf,
+    opened: RwLock<FxHashMap<RollupKey, Part>>,
+}
+
+/// What one rollup takes.
+#[derive(Debug, Clone, Copy)]
+pub struct RollupSize {
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+impl RollupKey {
+    /// None if the part is too small to have one.
+    pub fn of(rollup: RollupId, part: &Part) -> Option<RollupKey> {
+        (part.stored_rows() >= PART_ROWS_MIN).then(|| RollupKey {
+            rollup,
+            replica: part.segment.label.key,
+            part: part.name(),
+        })
+    }
+
+    fn file_name(&self) -> String {
+        let (ReplicaKey { table, bucket }, PartName { segment, deleted }) = (self.replica, self.part);
+        format!("{:032x}-{}-{bucket}-{:x}-{deleted:x}", self.rollup.0, table.0, segment.0)
+    }
+}
+
+impl Rollups {
+    pub fn new(store: Arc<Store>, directory: PathBuf) -> Rollups {
+        Rollups { store, directory, opened: RwLock::default() }
+    }
+
+    /// For each bucket, the rollups of those of its parts that have one, and its other parts. Together they stand for
+    /// all the rows that `scan` wants. Never waits for the disk.
+    pub fn divide(&self, rollup: RollupId, buckets: &[Contents], scan: &Scan) -> [Arc<[Contents]>; 2] {
+        let opened = self.opened.read();
+        let times =
+            || scan.ranges.iter().filter(|range| scan.definitions[&range.column].kind.arrow().is_temporal());
+        let divide = |contents: &Contents| {
+            let (mut stored, mut others) = (Vec::new(), Vec::new());
+            for part in
+                contents.parts().filter(|part| times().all(|range| part.overlap(range) != Overlap::None))
+            {
+                let found = RollupKey::of(rollup, part).and_then(|key| opened.get(&key));
+                match found.filter(|found| found.segment.is_sound()) {
+                    Some(found) => stored.extend((found.rows > 0).then(|| found.clone())),
+                    None => others.push(part.clone()),
+                }
+            }
+            (Contents::of(stored), Contents::of(others))
+        };
+        let (stored, others): (Vec<_>, Vec<_>) = buckets.iter().map(divide).unzip();
+        [stored.into(), others.into()]
+    }
+
+    /// None unless it is open and sound.
+    pub fn size(&self, key: &RollupKey) -> Option<RollupSize> {
+        let opened = self.opened.read();
+        let part = opened.get(key).filter(|part| part.segment.is_sound())?;
+        Some(RollupSize { rows: part.stored_rows(), bytes: part.segment.label.length.into() })
+    }
+
+    /// Takes up the file that an earlier run left, if it is there. Damage in it is found when it is read.
+    pub fn reopen(&self, key: &RollupKey) -> bool {
+        !self.opened.read().contains_key(key) && self.open(key).is_ok()
+    }
+
+    /// `rows` have the columns of `table`.
+    pub fn write(&self, key: &RollupKey, table: &Table, rows: &RecordBatch) -> Result<()> {
+        let (bytes, path) = (segment::encode(table, rows)?, self.directory.join(key.file_name()));
+        let write = || {
+            fs::create_dir_all(&self.directory)?;
+            let temporary = path.with_extension("tmp");
+            let mut file = File::create(&temporary)?;
+            file.write_all(&bytes).and_then(|()| file.sync_data())?;
+            fs::rename(temporary, &path)?;
+            self.open(key)
+        };
+        write().map_err(disk_error)
+    }
+
+    fn open(&self, key: &RollupKey) -> io::Result<()> {
+        let path = self.directory.join(key.file_name());
+        let length = u32::try_from(fs::metadata(&path)?.len()).map_err(io::Error::other)?;
+        let place = Place::File(Arc::new(OwnFile::at(path)));
+        let read = |range: Range<u64>| place.read(range.start, (range.end - range.start) as usize).ok();
+        let summary = Summary::read(length.into(), read).ok_or(io::ErrorKind::InvalidData)?;
+        let (replica, commit) =
+            (ReplicaKey { table: NO_TABLE, ..key.replica }, CommitId { writer: WriterId(0), sequence: 0 });
+        let segment =
+            self.store.segment(Label { key: replica, id: key.part.segment, commit, length }, &place, summary);
+        let contents = Contents::default().with([segment].into_iter());
+        self.opened.write().extend(contents.parts().map(|part| (*key, part.clone())));
+        Ok(())
+    }
+
+    /// Deletes all but those that are `wanted` or being read. Call it while none is being written.
+    pub fn keep_only(&self, wanted: &FxHashSet<RollupKey>) -> io::Result<()> {
+        let mut unwanted: Vec<RollupKey> =
+            self.opened.read().keys().filter(|key| !wanted.contains(key)).copied().collect();
+        let mut opened = self.opened.write();
+        unwanted.retain(|key| Arc::strong_count(&opened[key].segment) == 1 && opened.remove(key).is_some());
+        drop(opened);
+        unwanted.iter().try_for_each(|key| remove(&self.directory.join(key.file_name())))
+    }
+
+    /// Deletes the files that are not open: those of an earlier run that nothing has taken up, and half-written ones.
+    /// Call it while none is being written.
+    pub fn sweep(&self) -> io::Result<()> {
+        let known: FxHashSet<String> = self.opened.read().keys().map(RollupKey::file_name).collect();
+        for entry in fs::read_dir(&self.directory).into_iter().flatten() {
+            let entry = entry?;
+            if entry.file_name().to_str().is_none_or(|name| !known.contains(name)) {
+                remove(&entry.path())?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Store {
+    /// The newest rows that it has of each bucket of a table.
+    pub fn newest(&self, table: TableId) -> Vec<(Bucket, Contents)> {
+        let replicas = self.replicas.read();
+        let own = replicas.iter().filter(|(key, _)| key.table == table);
+        own.filter_map(|(key, replica)| {
+            Some((key.bucket, replica.entries.iter().rev().find_map(|entry| entry.contents.clone())?))
+        })
+        .collect()
+    }
+}
+
+fn remove(path: &Path) -> io::Result<()> {
+    fs::remove_file(path)
+        .or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+}

@@ -1,0 +1,80 @@
+//! What the catalog keeps of a materialized view.
+//!
+//! A view has no rows of its own. It has a *rollup*: the rows of its *fact table*, filtered and grouped, which each
+//! replica keeps for each of its large segments. `planner/src/views` says what a rollup holds.
+
+use serde::{Deserialize, Serialize};
+
+use super::Table;
+use crate::{Code, Result};
+
+/// A materialized view's definition.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    pub sql: String,
+    /// That of the session which created it.
+    pub time_zone: String,
+    /// Its fact table, and then the others that it reads.
+    pub sources: Vec<ViewSource>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewSource {
+    /// As it was when the view was created, so that the SQL keeps its meaning when columns are added. It stands for
+    /// whichever table has its name.
+    pub table: Table,
+    /// The positions of the columns that the view reads.
+    pub columns: Vec<usize>,
+}
+
+/// Names what a rollup holds: a digest of its view's SQL, and of the filters, keys and measures derived from that.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct RollupId(pub u128);
+
+impl View {
+    pub fn fact_table(&self) -> &Table {
+        &self.sources[0].table
+    }
+
+    pub fn reads(&self, table: &str) -> bool {
+        self.sources.iter().any(|source| source.table.name == table)
+    }
+}
+
+impl Table {
+    /// Fails if it is a view.
+    pub fn check_writable(&self) -> Result<()> {
+        match self.view {
+            None => Ok(()),
+            Some(_) => Err(Code::WrongObjectType
+                .error(format!("cannot change materialized view \"{}\": it follows its tables", self.name))),
+        }
+    }
+}
+
+impl ViewSource {
+    /// Fails unless `now` has all that the view called `view` reads.
+    pub fn check(&self, view: &str, now: Option<&Table>) -> Result<()> {
+        let table = &self.table.name;
+        let lacks = |what: String| {
+            Err(Code::DependentObjects.error(format!(
+                "materialized view \"{view}\" depends on {what}, which cannot be dropped, renamed or changed: drop \
+                 the view first"
+            )))
+        };
+        let Some(now) = now.filter(|now| now.view.is_none() && now.name == *table) else {
+            return lacks(format!("table \"{table}\""));
+        };
+        for &position in &self.columns {
+            let then = &self.table.columns[position];
+            if now
+                .columns
+                .get(position)
+                .is_none_or(|now| now.is_dropped || (&now.name, now.kind) != (&then.name, then.kind))
+            {
+                return lacks(format!("column \"{}\" of table \"{table}\"", then.name));
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! A scan of a materialized view's rollup: the stored rollups of some parts, and the same columns computed from the
+//! rows of all others.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use berth_exec::{Batches, FragmentPlan, Request, RunContext};
+use berth_storage::Contents;
+use berth_types::{Bucket, Result, RuntimeFilter, Scan, ViewScan};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::Attempt;
+
+/// Divided once for an attempt, so that a driver that is run again reads what it read before.
+pub struct ViewInput {
+    /// Ascending. The two lists that follow have an entry for each.
+    buckets: Vec<Bucket>,
+    stored: Arc<[Contents]>,
+    others: Arc<[Contents]>,
+    computed: Arc<FragmentPlan>,
+}
+
+impl ViewInput {
+    pub fn new(
+        attempt: &Attempt,
+        scan: &Scan,
+        view: &ViewScan,
+        buckets: Vec<Bucket>,
+        contents: &[Contents],
+    ) -> Result<ViewInput> {
+        let [stored, others] = attempt.worker.replicas.rollups().divide(view.rollup, contents, scan);
+        Ok(ViewInput { buckets, stored, others, computed: attempt.worker.plan_cache.plan(&view.computed)? })
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.stored.iter().chain(&*self.others).map(Contents::rows).sum()
+    }
+
+    pub fn rows_of(&self, bucket: Bucket) -> Option<u64> {
+        let position = self.buckets.binary_search(&bucket).ok()?;
+        Some(self.stored[position].rows() + self.others[position].rows())
+    }
+
+    /// The rows of the `wanted` buckets, or of all.
+    pub fn read(
+        &self,
+        attempt: &Arc<Attempt>,
+        (scan, view): (&Scan, &ViewScan),
+        wanted: Option<Vec<Bucket>>,
+        runtime_filters: Vec<RuntimeFilter>,
+    ) -> Batches {
+        let positions: Vec<usize> = match wanted {
+            Some(wanted) => {
+                wanted.iter().filter_map(|bucket| self.buckets.binary_search(bucket).ok()).collect()
+            }
+            None => (0..self.buckets.len()).collect(),
+        };
+        let has_others = positions.iter().any(|&position| self.others[position].rows() > 0);
+        let stored = read(attempt, &self.stored, &view.stored, positions.clone(), runtime_filters);
+        if !has_others {
+            return stored;
+        }
+        let context = RunContext { memory: attempt.memory.clone(), cancel: attempt.cancel.clone() };
+        let (attempt, others, scan) = (attempt.clone(), self.others.clone(), scan.clone());
+        let open = move |Request { runtime_filters, .. }| {
+            read(&attempt, &others, &scan, positions.clone(), runtime_filters)
+        };
+        let plan = self.computed.clone();
+        stored.chain(stream::once(async move { plan.run(open, None, &context) }).try_flatten()).boxed()
+    }
+}
+
+fn read(
+    attempt: &Arc<Attempt>,
+    contents: &Arc<[Contents]>,
+    scan: &Scan,
+    positions: Vec<usize>,
+    runtime_filters: Vec<RuntimeFilter>,
+) -> Batches {
+    let scanner =
+        attempt.worker.replicas.scan(contents.clone(), scan).only(positions).through(runtime_filters);
+    let (mut scanner, attempt) = (scanner.charged_to(attempt.disk.clone()), attempt.clone());
+    stream::poll_fn(move |context| scanner.poll_next(context))
+        .inspect_ok(move |batch| _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed))
+        .boxed()
+}
