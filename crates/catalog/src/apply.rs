@@ -65,6 +65,10 @@ impl Snapshot {
 
     fn commit(&mut self, commit: &Commit) -> Result<()> {
         require(self.may_still_win(commit.id), "the commit was aborted")?;
+        if let Some(label) = commit.label {
+            require(self.committed_as(label).is_none(), "a commit with this label was made before")?;
+            self.labels.push(label, self.version);
+        }
         let tables: Vec<TableId> = commit.tables.iter().map(|delta| delta.table).collect();
         require(tables.is_sorted_by(|a, b| a < b), "the commit's tables are out of order")?;
         self.check_unchanged(&commit.edits)?;

@@ -11,7 +11,7 @@ use berth_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ColumnSummary, SessionId};
+use crate::{ColumnSummary, Label, SessionId};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub enum Change {
@@ -109,6 +109,9 @@ pub struct Commit {
     pub tables: Vec<TableDelta>,
     /// Made in order, after the rows are added. If one is refused, so is the commit.
     pub edits: Vec<Edit>,
+    /// It is refused if a recent commit had the same.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub label: Option<Label>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

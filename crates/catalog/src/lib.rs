@@ -19,6 +19,7 @@ mod change;
 mod ddl;
 mod format;
 mod history;
+mod labels;
 mod lock_queue;
 mod log;
 mod pins;
@@ -33,6 +34,7 @@ pub use catalog::{Catalog, Pinned, Trust, coordinators_in};
 pub use change::{
     BucketDelta, Change, Commit, Edit, Joiner, LockRequest, NewGroup, PendingMove, TableDelta, WaiterId,
 };
+pub use labels::{LABELS_MAX, Label};
 pub use lock_queue::LockWaiter;
 pub use log::CasOutcome;
 pub use pins::VersionGuard;

@@ -12,7 +12,8 @@ use berth_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::history::History;
-use crate::{ColumnSummary, LockRequest, PendingMove, SessionId};
+use crate::labels::Labels;
+use crate::{ColumnSummary, Label, LockRequest, PendingMove, SessionId};
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -36,6 +37,8 @@ pub struct Snapshot {
     /// Derived from `tables`, so that a cached plan can tell at once whether its tables have other views.
     #[serde(default)]
     pub(crate) views_by_fact_table: Arc<BTreeMap<String, Vec<TableId>>>,
+    #[serde(default)]
+    pub(crate) labels: Labels,
 }
 
 /// A table that a transaction has created and not committed.
@@ -223,6 +226,11 @@ impl Snapshot {
 
     pub fn may_still_win(&self, commit: CommitId) -> bool {
         self.writers.get(&commit.writer).is_some_and(|writer| commit.sequence >= writer.lowest_open)
+    }
+
+    /// The version of the commit that had this label, unless too many labelled ones have followed it.
+    pub fn committed_as(&self, label: Label) -> Option<Version> {
+        self.labels.find(label)
     }
 
     pub fn lock_queue(&self) -> impl Iterator<Item = &LockRequest> {

@@ -48,6 +48,7 @@ pub fn cluster(workers: u16) -> Snapshot {
         lowest_open: 1,
         tables: vec![TableDelta { table: TableId(0), buckets, columns: Vec::new() }],
         edits: Vec::new(),
+        label: None,
     };
     [create_table(&joined), Change::RegisterWriter(SessionId(0)), Change::Commit(Arc::new(commit))]
         .iter()

@@ -1,6 +1,8 @@
 //! Commits, from a coordinator to workers, and repair, between workers.
 
-use berth_types::{ClusterId, CommitId, Depth, Head, ReplicaKey, Result, SegmentId, WorkerId};
+use berth_types::{
+    ClusterId, CommitId, Depth, Head, ReplicaKey, Result, SegmentId, Step, Violation, WorkerId,
+};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -41,21 +43,42 @@ pub struct Link {
 }
 call!(21, Bulk, Link => Result<Linked>);
 
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct BucketLink {
     pub key: ReplicaKey,
-    /// The bucket's head in the catalog, and so known to be committed.
+    /// The bucket's head in the catalog, or a private head of the same commit.
     pub parent: Head,
-    /// How many segments the commit has for `key`.
-    pub segments: u32,
+    pub segments: LinkedSegments,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum LinkedSegments {
+    /// All that the commit has for the bucket, which are this many and only add rows.
+    Appended(u32),
+    /// These, in order, and only if their checks pass. They make `head`, which may be a private one.
+    Checked { head: Head, steps: Vec<Step> },
+}
+
+impl LinkedSegments {
+    pub fn ordinals(&self) -> impl Iterator<Item = u32> {
+        let (count, steps) = match self {
+            LinkedSegments::Appended(count) => (*count, &[][..]),
+            LinkedSegments::Checked { steps, .. } => (0, &steps[..]),
+        };
+        (0..count).chain(steps.iter().map(|step| step.ordinal))
+    }
 }
 
 /// Every bucket that is not refused is synced, with all of its earlier commits.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Linked {
     pub refused: Vec<ReplicaKey>,
     /// The worker has just fetched staged segments that it had missed, and fetches more if it is asked again.
     pub is_progressing: bool,
+    /// Those of the refused whose recent commits the worker knows too little of to check for conflicts.
+    pub abstained: Vec<ReplicaKey>,
+    /// Why the commit must not be made. Its bucket is among the refused.
+    pub violation: Option<(ReplicaKey, Violation)>,
 }
 
 /// Asks a worker to fetch these heads from its peers and keep them, before it is made a voter. The reply

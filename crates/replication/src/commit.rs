@@ -8,7 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use berth_protocol::data::{CatchUp, Link, Linked, Stage};
+use berth_protocol::data::{BucketLink, CatchUp, Link, Linked, LinkedSegments, Stage};
 use berth_rpc::Router;
 use berth_storage::{Arrival, Store};
 use berth_types::{ClusterId, Code, CommitId, Error, Head, ReplicaKey, Result, SegmentId};
@@ -64,8 +64,7 @@ impl Replicas {
         });
         let this = self.clone();
         router.on(move |Link { stage, links }: Link| {
-            let links: Vec<_> = links.iter().map(|link| (link.key, link.parent, link.segments)).collect();
-            let (cluster, commit, to_make) = (stage.to.cluster, stage.commit, links.clone());
+            let (cluster, commit, to_make) = (stage.to.cluster, stage.commit, appended(&links));
             let checked = this.check_addressee(stage.to);
             let written = checked.map(|()| {
                 this.write(size(&stage), move |store| store.link(commit, arrivals(stage), &to_make))
@@ -73,7 +72,8 @@ impl Replicas {
             let this = this.clone();
             async move {
                 let refused = this.unless_disk_fails(written?).await?;
-                let linked = this.link_again(cluster, commit, links, refused).await?;
+                let linked = this.link_checked(commit, &links, refused).await?;
+                let linked = this.link_again(cluster, commit, links, linked).await?;
                 this.sync().await?;
                 Ok(linked)
             }
@@ -136,22 +136,25 @@ impl Replicas {
         self: &Arc<Self>,
         cluster: ClusterId,
         commit: CommitId,
-        mut links: Vec<(ReplicaKey, Head, u32)>,
-        mut refused: Vec<ReplicaKey>,
+        mut links: Vec<BucketLink>,
+        mut first: Linked,
     ) -> Result<Linked> {
-        if refused.is_empty() {
-            return Ok(Linked { refused, is_progressing: false });
+        if first.refused.is_empty() || first.violation.is_some() {
+            return Ok(first);
         }
-        refused.sort_unstable();
-        links.retain(|(key, ..)| refused.binary_search(key).is_ok());
-        let parents = links.iter().map(|&(key, parent, _)| (key, parent)).collect();
+        first.refused.sort_unstable();
+        links.retain(|link| first.refused.binary_search(&link.key).is_ok());
+        let parents = links.iter().map(|link| (link.key, link.parent)).collect();
+        let listed =
+            links.iter().flat_map(|link| link.segments.ordinals().map(|ordinal| (link.key, ordinal)));
         let (_, is_progressing) = tokio::join!(
             tokio::time::timeout(PARENT_WAIT, self.obtain(None, parents)),
-            self.fill(cluster, commit, self.store.unstaged(commit, &links)),
+            self.fill(cluster, commit, self.store.unstaged(commit, listed)),
         );
-        let written = self.write(0, move |store| store.link(commit, Vec::new(), &links));
+        let to_make = appended(&links);
+        let written = self.write(0, move |store| store.link(commit, Vec::new(), &to_make));
         let refused = self.unless_disk_fails(written).await?;
-        Ok(Linked { refused, is_progressing })
+        Ok(Linked { is_progressing, ..self.link_checked(commit, &links, refused).await? })
     }
 
     async fn catch_up(self: Arc<Self>, CatchUp { to, heads }: CatchUp) -> Result<Vec<ReplicaKey>> {
@@ -165,6 +168,15 @@ impl Replicas {
         self.sync().await?;
         Ok(lacking.into_iter().map(|(key, _)| key).collect())
     }
+}
+
+/// Those that need no check, as [`Store::link`] takes them.
+fn appended(links: &[BucketLink]) -> Vec<(ReplicaKey, Head, u32)> {
+    let appended = |link: &BucketLink| match link.segments {
+        LinkedSegments::Appended(count) => Some((link.key, link.parent, count)),
+        LinkedSegments::Checked { .. } => None,
+    };
+    links.iter().filter_map(appended).collect()
 }
 
 fn size(stage: &Stage) -> usize {

@@ -5,7 +5,7 @@
 //!
 //! | Module | Idea |
 //! |---|---|
-//! | `commit`, `gaps` | stages and links a coordinator's commits |
+//! | `commit`, `gaps`, `checks` | stages, checks and links a coordinator's commits |
 //! | `heartbeat`, `desired_state` | learns which heads it should have |
 //! | `repair`, `pull` | anti-entropy: fetches the heads that it lacks from its peers |
 //! | `sealing` | builds, copies and installs sealed files |
@@ -16,6 +16,7 @@
 //! Invariant: a read gets exactly the heads that it names, or is refused. So a replica that is behind, or whose disk
 //! was wiped or restored, can cost time but cannot give a wrong answer.
 
+mod checks;
 mod commit;
 mod desired_state;
 mod disk;
@@ -80,6 +81,8 @@ pub struct Replicas {
     rollups: Rollups,
     identity: Identity,
     log_writer: LogWriter,
+    /// One for each job that looks up keys.
+    lookups: Semaphore,
     pulls: Pulls,
     sealer: Sealer,
     /// Pages and ranges that are being read for peers.
@@ -105,6 +108,7 @@ impl Replicas {
             sealer: Sealer::new(&config),
             serving: Semaphore::new(PAGES_SERVED_MAX),
             rollups: Rollups::new(store.clone(), config.data_dir.join(folder::ROLLUPS)),
+            lookups: Semaphore::new(2 * config.cores.max(1) as usize),
             config,
             network,
             runtime: tokio::runtime::Handle::current(),

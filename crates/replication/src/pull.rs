@@ -156,10 +156,15 @@ impl Pull {
         }
     }
 
+    async fn derive(&self) -> Result<()> {
+        self.replicas.derive(self.heads.iter().map(|(key, _)| *key)).await
+    }
+
     /// Asks all voters at once and takes each head from the first that has it, so that a paused voter costs nothing.
     /// Says whether another round may get more.
     async fn round(&self) -> Result<bool> {
         let Replicas { store, identity, .. } = &*self.replicas;
+        self.derive().await?;
         let mut lacking: FxHashMap<_, _> = store.lacking(self.heads.iter().copied()).into_iter().collect();
         let coordinator = self.coordinator.or(*self.replicas.coordinator.lock());
         let (Some(cluster), Some(coordinator), false) = (identity.cluster(), coordinator, lacking.is_empty())
@@ -200,6 +205,7 @@ impl Pull {
                 Err(error) => tracing::debug!(%error, %peer, "cannot fetch from a peer"),
                 Ok(()) => {}
             }
+            self.derive().await?;
             lacking = store.lacking(lacking).into_iter().collect();
         }
         Ok(may_get_more && !lacking.is_empty())

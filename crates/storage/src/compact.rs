@@ -8,8 +8,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::compute::concat_batches;
 use berth_types::{Error, Link, ReplicaKey, Result, SegmentId};
+use bytes::Bytes;
 
+use crate::changes::MergedTail;
 use crate::merging::Lots;
+use crate::proof::Proof;
 use crate::stored::Segment;
 use crate::{Arrival, Store, Vote};
 
@@ -24,6 +27,8 @@ struct Fold {
     link: Link,
     merged: Vec<Arrival>,
     sources: Vec<SegmentId>,
+    /// If the tail deletes rows.
+    changes: Option<MergedTail>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -36,6 +41,7 @@ impl Store {
     /// Compacts each replica, by a few merges at most, and says whether it merged any.
     /// Nothing is synced: the links that it replaces stay on disk until [`Store::reclaim`] has synced their successor.
     pub fn compact(&self, votes: &[(ReplicaKey, Vote)]) -> Result<bool> {
+        self.derive(self.underived(votes.iter().map(|(key, _)| *key)));
         // The head first, while its links still tell which commit each segment came with.
         Ok(self.fold_all(votes, Reach::Head)? | self.fold_all(votes, Reach::Watermark)?)
     }
@@ -60,7 +66,7 @@ impl Store {
         let replicas = self.replicas.read();
         let replica = replicas.get(&key)?;
         let head = if reach == Reach::Watermark { vote.watermark } else { vote.head };
-        let entry = replica.entry(head).filter(|entry| entry.contents.is_some())?;
+        let entry = replica.entry(head).filter(|entry| entry.proof == Proof::Current)?;
         let (floor, tail) = replica.tail(head, &vote.seals);
         let is_due = match reach {
             Reach::Watermark => !entry.link.compacted && replica.entries[0].link.height < entry.link.height,
@@ -69,12 +75,26 @@ impl Store {
         if tail.is_empty() {
             // The seal rewrites whatever lies below its base.
             let link = is_due.then(|| Link { compacted: true, ..entry.link.clone() })?;
-            return Some(Fold { key, link, merged: Vec::new(), sources: Vec::new() });
+            return Some(Fold { key, link, merged: Vec::new(), sources: Vec::new(), changes: None });
         }
         // A load takes several merges. The later ones wait for the watermark, which frees the sources of each.
         let is_at_rest = reach == Reach::Watermark && vote.watermark == vote.head;
         if !(is_due || is_at_rest && entry.link.segments.len() > 1) {
             return None;
+        }
+        let (Link { height, commit, .. }, compacted) = (&entry.link, reach == Reach::Watermark);
+        let (height, commit, segments) = (*height, *commit, Vec::new());
+        let link = Link { head, parent: floor, height, commit, compacted, segments, manifest: None };
+        let segments = || tail.iter().flat_map(|below| &below.link.segments).map(|id| &replica.segments[id]);
+        if segments().any(|segment| segment.deletes_rows()) {
+            let segments = Vec::from_iter(segments().cloned());
+            let start = if head == vote.head { MergedTail::run_start(&segments) } else { segments.len() };
+            let (floor, contents) = (replica.contents(floor)?, entry.contents.clone()?);
+            drop(replicas);
+            let merged = (is_due || start < segments.len())
+                .then(|| self.merge_tail(floor, &segments, start, &contents))?;
+            let merged = merged.inspect_err(|error| tracing::warn!(%error, "cannot compact {key}")).ok()?;
+            return Some(self.fold_changes(key, link, merged));
         }
         let mut lots = Lots::default();
         for below in tail {
@@ -87,19 +107,26 @@ impl Store {
         if !is_due && lots.iter().all(|lot| lot.len() == 1) {
             return None;
         }
-        let compacted = reach == Reach::Watermark;
-        let Link { height, commit, .. } = entry.link;
         drop(replicas);
-        self.merge_lots(
+        self.merge_lots(key, link, &lots)
+    }
+
+    fn fold_changes(&self, key: ReplicaKey, mut link: Link, tail: MergedTail) -> Fold {
+        self.merges.fetch_add(u64::from(!tail.sources.is_empty()), Relaxed);
+        link.segments.extend(tail.segments());
+        let arrival = |(id, bytes): &(SegmentId, Bytes)| Arrival {
             key,
-            Link { head, parent: floor, height, commit, compacted, segments: Vec::new(), manifest: None },
-            &lots,
-        )
+            id: *id,
+            commit: link.commit,
+            bytes: bytes.clone(),
+        };
+        let merged = tail.merged.iter().map(arrival).collect();
+        Fold { key, link, merged, sources: tail.sources.clone(), changes: Some(tail) }
     }
 
     /// Lists them in `link`.
     fn merge_lots(&self, key: ReplicaKey, link: Link, lots: &Lots) -> Option<Fold> {
-        let mut fold = Fold { key, link, merged: Vec::new(), sources: Vec::new() };
+        let mut fold = Fold { key, link, merged: Vec::new(), sources: Vec::new(), changes: None };
         for lot in lots.iter() {
             let ids = || lot.iter().map(|segment| segment.label.id);
             if lot.len() == 1 || fold.merged.len() == MERGES_MAX {
@@ -116,7 +143,7 @@ impl Store {
         Some(fold)
     }
 
-    fn merge(&self, sources: &[Arc<Segment>]) -> Result<bytes::Bytes> {
+    fn merge(&self, sources: &[Arc<Segment>]) -> Result<Bytes> {
         let shape = &sources[0].shape;
         let mut batches = Vec::new();
         for source in sources {
@@ -134,12 +161,18 @@ impl Store {
         shape.encode(rows.columns())
     }
 
-    fn install(&self, folds: Vec<Fold>) -> Result<()> {
+    fn install(&self, mut folds: Vec<Fold>) -> Result<()> {
         for Fold { link, merged, .. } in &folds {
             assert!(merged.iter().all(|new| link.segments.contains(&new.id)), "a fold lists what it merged");
         }
         let segments = folds.iter().flat_map(|fold| fold.merged.clone()).collect();
         self.add(segments, folds.iter().map(|fold| (fold.key, fold.link.clone())).collect())?;
+        for Fold { key, link, changes, .. } in &mut folds {
+            if let Some(tail) = changes.take() {
+                self.settle_merged(*key, link.head, tail);
+            }
+        }
+        self.derive(self.underived(folds.iter().map(|fold| fold.key)));
         // The sources are committed, so they need not wait for a fence that a long load may be holding back.
         let _tail = self.log.tail();
         for fold in folds.iter().filter(|fold| !fold.sources.is_empty()) {

@@ -7,12 +7,14 @@
 
 mod batches;
 mod bloom;
+mod changes;
 mod check;
 mod collect;
 mod compact;
 mod contents;
 mod deal;
 mod decoded;
+mod deleted;
 mod dictionary;
 mod disk;
 mod gather;
@@ -21,6 +23,7 @@ mod merging;
 mod part;
 mod prefetch;
 mod probe;
+mod proof;
 mod reclaim;
 mod replay;
 mod replica;
@@ -35,6 +38,7 @@ mod store;
 mod stored;
 mod zone;
 
+pub use changes::{CheckedLink, Verdict};
 pub use collect::{Intent, Vote};
 pub use contents::{Contents, Part};
 pub use disk::{DiskAccount, DiskLoad};

@@ -28,8 +28,11 @@ pub enum Overlap {
 impl Part {
     pub fn name(&self) -> PartName {
         // Every field is listed, so that whoever adds one has to say whether it changes the rows.
-        let Part { sort_zone: _, rows: _, groups: _, sorted_by: _, segment } = self;
-        PartName { segment: segment.label.id, deleted: 0 }
+        let Part { sort_zone: _, rows: _, groups: _, sorted_by: _, segment, deleted } = self;
+        PartName {
+            segment: segment.label.id,
+            deleted: deleted.as_ref().map_or(0, |deleted| deleted.digest().into()),
+        }
     }
 
     /// With those that have been deleted.

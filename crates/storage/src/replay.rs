@@ -70,6 +70,8 @@ impl Store {
             replica.add_link(link, pack);
         }
         replicas.values_mut().for_each(Replica::drop_superseded);
+        drop(replicas);
+        self.derive_at_start();
         foreign
     }
 

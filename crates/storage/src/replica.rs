@@ -7,17 +7,11 @@ use std::time::Instant;
 
 use berth_types::{Head, Link, Seals, SegmentId};
 use rustc_hash::FxHashSet;
+use smallvec::SmallVec;
 
 use crate::Contents;
+use crate::proof::{Entry, Proof};
 use crate::stored::Segment;
-
-pub(crate) struct Entry {
-    /// None while its parent or one of its segments is missing or damaged.
-    pub contents: Option<Contents>,
-    pub link: Link,
-    /// The pack that records it.
-    pub pack: u64,
-}
 
 #[derive(Default)]
 pub(crate) struct Replica {
@@ -105,27 +99,31 @@ impl Replica {
     /// Call [`Replica::prove`] afterwards if it replaced one, or if a link was waiting for it.
     pub fn add_segment(&mut self, segment: Arc<Segment>) -> bool {
         let replaced = self.segments.insert(segment.label.id, segment).is_some();
-        replaced || self.entries.iter().any(|entry| entry.contents.is_none())
+        replaced || self.entries.iter().any(|entry| entry.proof == Proof::Incomplete)
     }
 
     /// Of two links to one head it keeps the better.
     pub fn add_link(&mut self, link: Link, pack: u64) {
-        let mut entry = Entry { contents: self.contents_of(&link), link, pack };
+        let segments = self.listed(&link);
+        let mut entry = Entry::new(link, pack, segments.as_deref());
+        entry.prove(self.proved(entry.link.parent), segments.as_deref());
         let position = match self.entries.iter().rposition(|old| old.link.head == entry.link.head) {
             None => self.entries.partition_point(|old| old.link.height <= entry.link.height),
             Some(position) => {
                 let old = &self.entries[position];
-                let is_better = match (&entry.contents, &old.contents) {
-                    (Some(_), Some(_)) => self.improves(&entry.link, &old.link),
-                    (None, None) => entry.link.generation() >= old.link.generation(),
-                    (new, _) => new.is_some(),
+                let is_better = match [&entry, old].map(|entry| entry.proof != Proof::Incomplete) {
+                    [true, true] => self.improves(&entry.link, &old.link),
+                    [false, false] => entry.link.generation() >= old.link.generation(),
+                    [is_complete, _] => is_complete,
                 };
                 entry.link.compacted |= old.link.compacted;
                 if !is_better {
-                    self.entries[position].link.compacted = entry.link.compacted;
+                    let old = &mut self.entries[position];
+                    (old.link.compacted, old.written) =
+                        (entry.link.compacted, old.written.take().or(entry.written));
                     return;
                 }
-                self.entries.remove(position);
+                entry.inherit(&mut self.entries.remove(position));
                 position
             }
         };
@@ -143,8 +141,9 @@ impl Replica {
     /// Drops the links that only heads below the watermark need.
     pub fn drop_superseded(&mut self) {
         if let Some(watermark) =
-            self.entries.iter().rposition(|entry| entry.link.compacted && entry.contents.is_some())
+            self.entries.iter().rposition(|entry| entry.link.compacted && entry.proof != Proof::Incomplete)
         {
+            self.entries[..=watermark].iter_mut().for_each(|entry| entry.written = None);
             self.keep_from(watermark);
         }
     }
@@ -172,7 +171,7 @@ impl Replica {
     /// A head depends only on those below it.
     fn prove_from(&mut self, position: usize) {
         for mut entry in self.entries.split_off(position) {
-            entry.contents = self.contents_of(&entry.link);
+            entry.prove(self.proved(entry.link.parent), self.listed(&entry.link).as_deref());
             self.entries.push(entry);
         }
     }
@@ -181,9 +180,31 @@ impl Replica {
         link.segments.iter().all(|&id| self.segment(id).is_some())
     }
 
-    fn contents_of(&self, link: &Link) -> Option<Contents> {
-        let below = self.contents(link.parent)?;
-        let segments = link.segments.iter().map(|id| self.segments[id].clone());
-        self.lists_only_sound(link).then(|| below.with(segments))
+    /// The link's segments, if all are here and sound.
+    pub fn listed(&self, link: &Link) -> Option<SmallVec<[Arc<Segment>; 2]>> {
+        link.segments.iter().map(|&id| self.segment(id).cloned()).collect()
+    }
+
+    fn proved(&self, head: Head) -> (Proof, Option<Contents>) {
+        match self.entry(head) {
+            _ if head == Head::EMPTY => (Proof::Current, Some(Contents::default())),
+            Some(entry) => (entry.proof, entry.contents.clone()),
+            None => (Proof::Incomplete, None),
+        }
+    }
+
+    /// The lowest link that waits for its contents. Its parent's are current.
+    pub fn next_to_derive(&self) -> Option<&Link> {
+        self.entries.iter().find(|entry| entry.proof == Proof::Waiting).map(|entry| &entry.link)
+    }
+
+    /// `contents` are the rows at `head`, and were derived from `basis`.
+    pub fn settle(&mut self, head: Head, basis: u64, contents: Contents) {
+        let waits = |entry: &Entry| entry.link.head == head && entry.proof == Proof::Waiting;
+        if let Some(position) = self.entries.iter().rposition(waits) {
+            let entry = &mut self.entries[position];
+            (entry.contents, entry.basis) = (Some(contents), Some(basis));
+            self.prove_from(position);
+        }
     }
 }

@@ -82,6 +82,6 @@ impl Store {
             links.into_iter().filter(|link| !is_known(link) && link.segments.iter().copied().all(is_here));
         let links = links.map(|link| (key, link)).collect();
         drop(replicas);
-        self.adopt(Vec::new(), links)
+        self.adopt(Vec::new(), links).inspect(|()| self.derive([key]))
     }
 }

@@ -13,11 +13,13 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
+use crate::changes::Lookups;
 use crate::log::files::own_files;
 use crate::log::frame::{Label, Listing};
 use crate::log::{Log, Place, Tail, disk_error};
 use crate::prefetch::prefetch;
-use crate::replica::{Entry, Replica};
+use crate::proof::Entry;
+use crate::replica::Replica;
 use crate::segment::{Outline, Shape, Summary};
 use crate::stored::Segment;
 use crate::stored::cache::Cache;
@@ -29,6 +31,8 @@ const READ_TOGETHER: usize = 32;
 pub(crate) const CHANGES_PER_LOCK: usize = 256;
 /// A read replica, which never compacts, takes a peer's compacted chain once its own is this much longer.
 const CHAIN_SLACK: usize = 32;
+/// Lookups of keys may cache one part in so many of what scans may.
+const LOOKUPS_SHARE: usize = 8;
 
 /// An index in memory of every replica, over the log on disk that holds them.
 pub struct Store {
@@ -36,6 +40,7 @@ pub struct Store {
     /// Links and segments are added and removed only under [`Log::tail`].
     pub(crate) replicas: RwLock<FxHashMap<ReplicaKey, Replica>>,
     pub(crate) cache: Arc<Cache>,
+    pub(crate) lookups: Lookups,
     pub(crate) merges: AtomicU64,
     pub(crate) seals_installed: AtomicU64,
     /// When a pack was last set aside, or else when the store was opened.
@@ -91,6 +96,7 @@ pub struct Usage {
     /// The size of the packs that are kept until every replica is complete.
     pub set_aside_bytes: u64,
     pub cache_bytes: u64,
+    pub key_cache_bytes: u64,
     /// These count from start-up.
     pub cache_misses: u64,
     pub damaged_segments: u64,
@@ -106,6 +112,7 @@ impl Store {
             log,
             replicas: RwLock::default(),
             cache: Arc::new(Cache::new(cache_bytes)),
+            lookups: Lookups::new(cache_bytes / LOOKUPS_SHARE),
             merges: AtomicU64::new(0),
             seals_installed: AtomicU64::new(0),
             set_aside_at: Mutex::new(Instant::now()),
@@ -220,16 +227,14 @@ impl Store {
         Ok(refused)
     }
 
-    /// The segments that these links of [`Store::link`] list, and that are not here. Never waits for the disk.
+    /// Those of a commit's segments, given by their ordinals, that are not here. Never waits for the disk.
     pub fn unstaged(
         &self,
         commit: CommitId,
-        links: &[(ReplicaKey, Head, u32)],
+        ordinals: impl Iterator<Item = (ReplicaKey, u32)>,
     ) -> Vec<(ReplicaKey, SegmentId)> {
         let replicas = self.replicas.read();
-        let listed = links.iter().flat_map(|&(key, _, count)| {
-            (0..count).map(move |ordinal| (key, SegmentId::staged(commit, ordinal)))
-        });
+        let listed = ordinals.map(|(key, ordinal)| (key, SegmentId::staged(commit, ordinal)));
         listed.filter(|(key, id)| replicas.get(key).is_none_or(|it| it.segment(*id).is_none())).collect()
     }
 
@@ -385,6 +390,7 @@ impl Store {
             written_bytes: self.log.written_bytes.load(Relaxed),
             set_aside_bytes: self.set_aside_bytes(),
             cache_bytes: self.cache.used_bytes.load(Relaxed) as u64,
+            key_cache_bytes: self.lookups.bytes(),
             cache_misses: self.cache.misses.load(Relaxed),
             damaged_segments: self.damaged_segments(),
             merges: self.merges.load(Relaxed),

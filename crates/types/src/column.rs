@@ -59,7 +59,7 @@ pub enum ColumnType {
 }
 
 /// One value of a column, in a form that widening the column leaves as it is.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Constant {
     Boolean(bool),
     /// An integer, days or microseconds.

@@ -5,6 +5,7 @@ mod assignment;
 mod batch;
 mod bucket_map;
 mod column;
+mod effect;
 pub mod encoded_schema;
 mod error;
 mod graph;
@@ -23,6 +24,7 @@ pub use assignment::{Assignment, Partition, SkewSplit};
 pub use batch::batch_bytes;
 pub use bucket_map::BucketMap;
 pub use column::{Column, ColumnType, Constant, UTC};
+pub use effect::{Effect, Key, KeyColumn, Operation, Step, Unseen, Violation};
 pub use error::{Code, Error, Result};
 pub use graph::{
     BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, Output, Partitioning,

@@ -27,6 +27,12 @@ pub struct Table {
     /// If it is a materialized view. It then has no rows of its own, and its layout means nothing.
     #[serde(default)]
     pub view: Option<Box<View>>,
+    /// Empty if it has none. It contains the bucket key, so a key's rows all meet in one bucket.
+    #[serde(default)]
+    pub primary_key: Vec<usize>,
+    /// An upsert or a delete from a feed is ignored if it is older, by this column, than the row that it meets.
+    #[serde(default)]
+    pub version_by: Option<usize>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -76,6 +82,14 @@ impl Table {
     /// The columns that statements see, each with its position.
     pub fn visible_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
         self.columns.iter().enumerate().filter(|(_, column)| column.is_visible())
+    }
+
+    /// The columns that a row is deleted by: the primary key, or else all that are visible.
+    pub fn identity(&self) -> Vec<usize> {
+        match self.primary_key.is_empty() {
+            true => self.visible_columns().map(|(position, _)| position).collect(),
+            false => self.primary_key.clone(),
+        }
     }
 
     /// The position of the visible column that has this name.

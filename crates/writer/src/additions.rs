@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_catalog::{BucketDelta, ColumnSummary, Commit, Edit, Snapshot, TableDelta};
+use berth_catalog::{BucketDelta, ColumnSummary, Snapshot, TableDelta};
 use berth_protocol::data::StagedSegment;
-use berth_types::{Bucket, CommitId, ReplicaKey, TableId};
+use berth_types::{Bucket, Head, ReplicaKey, TableId};
 
-use crate::commit::{BucketWrite, Proposal};
+use crate::commit::{BucketWrite, OrderedSegment};
+use crate::rows::Write;
 use crate::segments::Encoded;
 
 /// By table and bucket.
@@ -18,66 +19,106 @@ pub(crate) struct Additions {
 
 #[derive(Default)]
 struct TableAdditions {
-    /// Each with its count of segments.
-    buckets: BTreeMap<Bucket, (BucketDelta, u32)>,
+    buckets: BTreeMap<Bucket, BucketAdditions>,
     columns: Vec<ColumnSummary>,
+}
+
+#[derive(Default)]
+struct BucketAdditions {
+    /// An upsert counts as a new row and a delete as nothing, so the catalog's counts stay upper bounds.
+    rows: u64,
+    bytes: u64,
+    /// By ordinal.
+    segments: Vec<Entered>,
+    /// Some segment does more than add rows.
+    has_effects: bool,
+}
+
+struct Entered {
+    order: Order,
+    /// The head that its statement read, if its keys are checked against that.
+    read: Option<Head>,
+}
+
+/// When a segment takes effect. Flushes may be entered out of turn, so its ordinal only breaks ties.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Order {
+    statement: u32,
+    follows_deletes: bool,
+    flush: u32,
 }
 
 impl Additions {
     /// Adds the segments to their buckets' totals, and gives each its ordinal.
-    pub fn enter(&mut self, encoded: Vec<Encoded>) -> Vec<StagedSegment> {
+    pub fn enter(&mut self, flush: u32, encoded: Vec<Encoded>) -> Vec<StagedSegment> {
         let mut numbered = Vec::new();
-        for Encoded { table, segments, columns } in encoded {
+        for Encoded { table, write, statement, segments, columns } in encoded {
             let additions = self.tables.entry(table.id).or_default();
-            additions.columns.resize_with(columns.len(), ColumnSummary::default);
+            additions.columns.resize_with(columns.len().max(additions.columns.len()), ColumnSummary::default);
             additions.columns.iter_mut().zip(&columns).for_each(|(all, added)| all.merge(added));
+            let read = if let Write::Delete(read) = &write { Some(read) } else { None };
+            let order = Order { statement, follows_deletes: read.is_none(), flush };
+            let has_key = !table.primary_key.is_empty();
+            let read_state: Option<&Arc<_>> = read.filter(|_| has_key).and_then(|read| read.table(table.id));
             for segment in segments {
-                let bucket = segment.bucket;
-                let (delta, count) =
-                    additions.buckets.entry(bucket).or_insert((BucketDelta { bucket, rows: 0, bytes: 0 }, 0));
-                let key = ReplicaKey { table: table.id, bucket };
-                numbered.push(StagedSegment { key, ordinal: *count, bytes: segment.bytes });
-                delta.rows += segment.rows;
-                delta.bytes += segment.arrow_bytes;
-                *count += 1;
+                let key = ReplicaKey { table: table.id, bucket: segment.bucket };
+                let bucket = additions.buckets.entry(key.bucket).or_default();
+                numbered.push(StagedSegment {
+                    key,
+                    ordinal: bucket.segments.len() as u32,
+                    bytes: segment.bytes,
+                });
+                bucket.rows += segment.rows;
+                bucket.bytes += segment.arrow_bytes;
+                bucket.has_effects |= has_key || read.is_some();
+                let read = read_state.map(|state| state.buckets[key.bucket as usize].head);
+                bucket.segments.push(Entered { order, read });
             }
         }
         numbered
     }
 
-    /// Leaves out of the columns' summaries what `snapshot` knows, since they are most of a small commit's bytes.
-    pub fn omit_known(&mut self, snapshot: &Snapshot) {
-        for (&table, additions) in &mut self.tables {
-            let columns = additions.columns.iter_mut().zip(snapshot.summaries(table));
-            columns.for_each(|(added, known)| added.omit_known(known));
-        }
+    /// For the catalog. They leave out of the columns' summaries what `snapshot` knows, since those are most of a small
+    /// commit's bytes.
+    pub fn deltas(&self, snapshot: &Snapshot) -> Vec<TableDelta> {
+        let delta = |(&table, additions): (&TableId, &TableAdditions)| {
+            let mut columns = additions.columns.clone();
+            columns
+                .iter_mut()
+                .zip(snapshot.summaries(table))
+                .for_each(|(added, known)| added.omit_known(known));
+            let buckets = additions.buckets.iter();
+            let buckets = buckets.map(|(&bucket, it)| BucketDelta { bucket, rows: it.rows, bytes: it.bytes });
+            TableDelta { table, buckets: buckets.collect(), columns }
+        };
+        self.tables.iter().map(delta).collect()
     }
 
-    /// `unstaged` are the segments that travel with the links.
-    pub fn propose(
-        self,
-        id: CommitId,
-        lowest_open: u64,
-        unstaged: Vec<StagedSegment>,
-        edits: Vec<Edit>,
-    ) -> Proposal {
+    /// For the workers. `unstaged` are the segments that travel with the links.
+    pub fn writes(&self, unstaged: Vec<StagedSegment>) -> Vec<BucketWrite> {
         let mut by_key: BTreeMap<ReplicaKey, Vec<StagedSegment>> = BTreeMap::new();
         for segment in unstaged {
             by_key.entry(segment.key).or_default().push(segment);
         }
-        let (mut tables, mut writes) = (Vec::new(), Vec::new());
-        for (table, TableAdditions { buckets, columns }) in self.tables {
-            for (&bucket, &(_, segments)) in &buckets {
+        let mut writes = Vec::new();
+        for (&table, additions) in &self.tables {
+            for (&bucket, BucketAdditions { segments, has_effects, .. }) in &additions.buckets {
                 let key = ReplicaKey { table, bucket };
-                writes.push(BucketWrite { key, segments, unstaged: by_key.remove(&key).unwrap_or_default() });
+                let ordered =
+                    segments.iter().zip(0..).map(|(it, ordinal)| OrderedSegment { ordinal, read: it.read });
+                let mut ordered = Vec::from_iter(ordered);
+                ordered.sort_by_key(|segment| segments[segment.ordinal as usize].order);
+                let unstaged = by_key.remove(&key).unwrap_or_default();
+                writes.push(BucketWrite {
+                    key,
+                    segments: ordered,
+                    has_effects: *has_effects,
+                    unstaged,
+                    private: None,
+                });
             }
-            tables.push(TableDelta {
-                table,
-                buckets: buckets.into_values().map(|(delta, _)| delta).collect(),
-                columns,
-            });
         }
         assert!(by_key.is_empty(), "every segment was entered before it is proposed");
-        Proposal { commit: Arc::new(Commit { id, lowest_open, tables, edits }), writes }
+        writes
     }
 }

@@ -19,7 +19,9 @@ const BUCKETS_DEFAULT_MIN: usize = 64;
 pub struct TableSpec {
     pub name: String,
     pub columns: Vec<Column>,
-    /// The first column, if none is named.
+    pub primary_key: Vec<String>,
+    pub version_by: Option<String>,
+    /// If none is named, the primary key or else the first column.
     pub bucket_by: Vec<String>,
     pub buckets: Option<u32>,
     pub replicas: Option<u32>,
@@ -51,13 +53,22 @@ impl TableSpec {
         }
         self.check_columns()?;
         self.check_options()?;
+        let primary_key = self.positions("the primary key", &self.primary_key)?;
+        let version_by = self.positions("version_by", self.version_by.as_slice())?.pop();
         let partitioning = self.partitioning()?;
         let mut sort_by = self.positions("sort_by", &self.sort_by)?;
         if sort_by.is_empty() {
             sort_by.extend(partitioning.map(|partitioning| partitioning.column));
         }
-        let key =
-            if self.bucket_by.is_empty() { vec![0] } else { self.positions("bucket_by", &self.bucket_by)? };
+        // So that a key lies in few row groups, and their zones say in which.
+        sort_by.extend(Vec::from_iter(primary_key.iter().filter(|column| !sort_by.contains(column))));
+        let mut key = self.positions("bucket_by", &self.bucket_by)?;
+        if key.is_empty() {
+            key = if primary_key.is_empty() { vec![0] } else { primary_key.clone() };
+        }
+        self.check_primary_key(&primary_key, &key, partitioning, version_by)?;
+        let mut columns = self.columns.clone();
+        primary_key.iter().chain(&version_by).for_each(|&column| columns[column].nullable = false);
         let (group, new_group) = match self.colocate_with.as_ref().and_then(|name| snapshot.group_named(name))
         {
             Some(id) => {
@@ -85,7 +96,7 @@ impl TableSpec {
         let table = Table {
             id: snapshot.next_table,
             name: self.name.clone(),
-            columns: self.columns.clone(),
+            columns,
             group,
             layout: if self.replicated {
                 Layout::Replicated
@@ -95,6 +106,8 @@ impl TableSpec {
             sort_by,
             partitioning,
             view: self.view.clone().map(Box::new),
+            primary_key,
+            version_by,
         };
         Ok(Definition { table, group: new_group, notices: Vec::from_iter(notice) })
     }
@@ -155,6 +168,34 @@ impl TableSpec {
             interval: self.partition_interval.unwrap_or_default(),
             retention: self.retention,
         }))
+    }
+
+    fn check_primary_key(
+        &self,
+        key: &[usize],
+        bucket_key: &[usize],
+        partitioning: Option<TimePartitions>,
+        version_by: Option<usize>,
+    ) -> Result<()> {
+        if version_by.is_some_and(|version| key.is_empty() || key.contains(&version)) {
+            return Err(invalid("version_by needs a primary key, and must name a column outside it".into()));
+        }
+        let is_float = |column: &&Column| matches!(column.kind, ColumnType::Real | ColumnType::Double);
+        if let Some(column) = key.iter().chain(&version_by).map(|&at| &self.columns[at]).find(is_float) {
+            return Err(Code::Unsupported.error(format!(
+                "a floating-point column, \"{}\", is not supported in a primary key or as version_by: use DECIMAL",
+                column.name
+            )));
+        }
+        let mut placing =
+            bucket_key.iter().copied().chain(partitioning.map(|partitioning| partitioning.column));
+        match placing.find(|column| !key.is_empty() && !key.contains(column)) {
+            Some(column) => Err(invalid(format!(
+                "the primary key must contain \"{}\", which the table is bucketed or partitioned by",
+                self.columns[column].name
+            ))),
+            None => Ok(()),
+        }
     }
 
     fn positions(&self, option: &str, names: &[String]) -> Result<Vec<usize>> {

@@ -105,7 +105,7 @@ async fn commit_group(context: &Context, mut group: Vec<Request>) {
             outcome => break outcome,
         }
     };
-    // One member's dropped table or lost bucket must not fail the others, and a fenced writer starts afresh.
+    // One member's duplicate key, dropped table or lost bucket must not fail the others, and a fenced writer starts afresh.
     let is_worth_repeating = outcome.as_ref().is_err_and(|error| match error.code {
         Code::OutcomeUnknown => false,
         code => code == Code::Conflict || group.len() > 1,
@@ -121,7 +121,7 @@ async fn commit_group(context: &Context, mut group: Vec<Request>) {
 
 async fn commit(context: &Context, group: &[Request]) -> Result<Version> {
     let mut rest = Rows::default();
-    group.iter().for_each(|request| rest.extend(request.rows.clone()));
+    group.iter().for_each(|request| rest.extend_group(request.rows.clone()));
     let interrupt = async {
         select_all(group.iter().map(|request| Box::pin(request.interrupted.cancelled()))).await;
         Code::Cancelled.error("the commit was interrupted; nothing was committed")

@@ -6,11 +6,13 @@
 //! ```
 //!
 //! A small transaction's segments travel with its links, so it costs each worker one message. [`commit`] has the
-//! protocol, and [`ids`] says how the data of an aborted commit is collected.
+//! protocol, and [`ids`] says how the data of an aborted commit is collected. A transaction reads its own changes
+//! through a [`View`].
 
 mod additions;
 mod commit;
 mod definition;
+mod feed;
 mod group_commit;
 mod ids;
 mod load;
@@ -20,6 +22,7 @@ mod runner;
 mod segments;
 mod staging;
 mod transaction;
+mod view;
 mod witnesses;
 
 use std::sync::Arc;
@@ -31,6 +34,7 @@ use tokio::task::JoinSet;
 
 pub use definition::TableSpec;
 pub use transaction::{Savepoint, Transaction};
+pub use view::View;
 
 #[derive(Debug, Clone)]
 pub struct Config {

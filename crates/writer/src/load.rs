@@ -1,11 +1,10 @@
 //! A bulk load: a transaction too large to keep in memory. It fills one buffer while earlier ones are encoded and
-//! staged.
+//! staged. A transaction that reads its own changes has one too, however small it is.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_catalog::{Edit, VersionGuard};
-use berth_types::{Error, Result, TableId, Version};
+use berth_catalog::{Snapshot, VersionGuard};
+use berth_types::{Error, Result, Version};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
@@ -14,8 +13,9 @@ use crate::additions::Additions;
 use crate::ids::OpenCommit;
 use crate::memory::{BUFFERS_PER_LOAD, FairShare, Reserved};
 use crate::rows::Rows;
-use crate::runner::{self, Contents};
+use crate::runner::{self, Contents, Terms};
 use crate::staging::Staging;
+use crate::view::PrivateHeads;
 
 /// Up to here a transaction's rows travel with its links, and need none of the loads' memory.
 pub(crate) const SMALL_BYTES_MAX: usize = 1 << 20;
@@ -29,7 +29,9 @@ pub(crate) struct BulkLoad {
     /// Locked by the flush that is staging.
     staged: Arc<Mutex<Staged>>,
     /// From the first flush on.
-    open: Option<(OpenCommit, VersionGuard)>,
+    open: Option<(Arc<OpenCommit>, VersionGuard)>,
+    flushes_begun: u32,
+    private_heads: PrivateHeads,
 }
 
 #[derive(Default)]
@@ -48,6 +50,8 @@ impl BulkLoad {
             flushes: JoinSet::new(),
             staged: Arc::default(),
             open: None,
+            flushes_begun: 0,
+            private_heads: PrivateHeads::default(),
         }
     }
 
@@ -75,30 +79,45 @@ impl BulkLoad {
         Ok(())
     }
 
-    pub async fn commit(
-        mut self,
-        edits: Vec<Edit>,
-        optional_drafts: BTreeSet<TableId>,
-        interrupt: impl Future<Output = Error>,
-    ) -> Result<Version> {
+    /// Links all that it has onto `base`, and puts the private heads in `view`. They last as long as what it returns.
+    pub async fn overlay(&mut self, base: &Arc<Snapshot>, view: &mut Snapshot) -> Result<Arc<OpenCommit>> {
+        self.flush_all_but_a_little().await?;
+        let open = self.take_open().await?;
+        let open = self.open.insert(open).0.clone();
+        let encoded = self.context.small_encoder.encode(std::mem::take(&mut self.buffer)).await?;
+        self.reserved.clear();
+        let flush = self.next_flush();
+        let additions = &mut self.staged.lock().await.additions;
+        let unstaged = additions.enter(flush, encoded);
+        let writes = self.private_heads.advance(open.id, base, additions.writes(unstaged));
+        runner::link_privately(&self.context, open.id, writes, base.clone()).await?;
+        self.private_heads.overlay(view, &additions.deltas(base));
+        Ok(open)
+    }
+
+    pub async fn commit(mut self, terms: Terms, interrupt: impl Future<Output = Error>) -> Result<Version> {
         let (context, mut _guard) = (self.context.clone(), None);
         let contents = async {
-            if self.buffer.bytes() > SMALL_BYTES_MAX {
-                self.flush().await?;
-            }
-            self.await_flushes(0).await?;
+            self.flush_all_but_a_little().await?;
             let (open, guard) = self.take_open().await?;
             _guard = Some(guard);
             let staged = std::mem::take(&mut self.staged.lock().await.additions);
-            Ok(Contents {
-                open: Some(open),
-                staged,
-                rest: std::mem::take(&mut self.buffer),
-                edits,
-                optional_drafts,
-            })
+            Ok(Contents { open: Some(open), staged, rest: std::mem::take(&mut self.buffer), terms })
         };
         runner::commit(&context, contents, interrupt).await
+    }
+
+    /// What is left can travel with links.
+    async fn flush_all_but_a_little(&mut self) -> Result<()> {
+        if self.buffer.bytes() > SMALL_BYTES_MAX {
+            self.flush().await?;
+        }
+        self.await_flushes(0).await
+    }
+
+    fn next_flush(&mut self) -> u32 {
+        self.flushes_begun += 1;
+        self.flushes_begun
     }
 
     async fn flush(&mut self) -> Result<()> {
@@ -109,21 +128,21 @@ impl BulkLoad {
         let commit = self.open.insert(open).0.id;
         self.await_flushes(BUFFERS_PER_LOAD - 2).await?;
         let (rows, reserved) = (std::mem::take(&mut self.buffer), std::mem::take(&mut self.reserved));
-        let (context, staged) = (self.context.clone(), self.staged.clone());
+        let (context, staged, flush) = (self.context.clone(), self.staged.clone(), self.next_flush());
         self.flushes.spawn(async move {
             let _reserved = reserved;
             let encoded = context.load_encoder.encode(rows).await?;
             let mut staged = staged.lock().await;
-            let segments = staged.additions.enter(encoded);
+            let segments = staged.additions.enter(flush, encoded);
             staged.staging.stage(&context, commit, segments).await
         });
         Ok(())
     }
 
-    async fn take_open(&mut self) -> Result<(OpenCommit, VersionGuard)> {
+    async fn take_open(&mut self) -> Result<(Arc<OpenCommit>, VersionGuard)> {
         match self.open.take() {
             Some(open) => Ok(open),
-            None => Ok((self.context.ids.open().await?, self.context.catalog.begin_load())),
+            None => Ok((Arc::new(self.context.ids.open().await?), self.context.catalog.begin_load())),
         }
     }
 

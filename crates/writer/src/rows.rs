@@ -1,58 +1,163 @@
 //! Rows that a transaction has been given, checked and waiting to be encoded.
+//!
+//! They wait in *runs*: batches for one table that all do the same. Runs take effect in the order of their statements.
+//! Within a statement the deletes come first, so that an UPDATE may give one row the key that another gives up.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{Array, RecordBatch};
-use berth_types::{Code, Error, Result, Table, TableId};
+use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch};
+use arrow::datatypes::{Field, Schema};
+use berth_catalog::Pinned;
+use berth_types::{Code, Column, ColumnType, Error, Result, Table};
 
 /// What an array costs besides its values, which is what counts when rows come one by one.
 const ARRAY_BYTES: usize = 256;
 
 #[derive(Clone, Default)]
 pub(crate) struct Rows {
-    tables: BTreeMap<TableId, (Arc<Table>, Vec<RecordBatch>)>,
+    runs: Vec<Run>,
     bytes: usize,
+}
+
+#[derive(Clone)]
+pub(crate) struct Run {
+    pub table: Arc<Table>,
+    pub write: Write,
+    pub statement: u32,
+    pub batches: Vec<RecordBatch>,
+}
+
+/// What a run does, and so which columns its batches have.
+#[derive(Clone)]
+pub(crate) enum Write {
+    /// The table's.
+    Append,
+    /// The table's, and one more that says which rows are deletes.
+    Feed,
+    /// The table's [identity](Table::identity). They were read at this version.
+    Delete(Arc<Pinned>),
 }
 
 impl Rows {
     /// Refuses rows that do not fit the table.
-    pub fn checked(table: &Arc<Table>, batch: RecordBatch) -> Result<Rows> {
+    pub fn appended(table: &Arc<Table>, statement: u32, batch: &RecordBatch) -> Result<Rows> {
         for (column, values) in table.columns.iter().zip(batch.columns()) {
             if !column.nullable && values.null_count() > 0 {
-                return Err(Code::NotNullViolation.error(format!(
-                    "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
-                    column.name, table.name
-                )));
+                return Err(null_violation(table, column));
             }
         }
-        let batch =
-            RecordBatch::try_new(table.schema(), batch.columns().to_vec()).map_err(Error::internal)?;
+        Rows::of(table, Write::Append, statement, batch.columns().to_vec())
+    }
+
+    /// A delete needs only its key.
+    pub fn fed(
+        table: &Arc<Table>,
+        statement: u32,
+        batch: &RecordBatch,
+        deletes: BooleanArray,
+    ) -> Result<Rows> {
+        if table.primary_key.is_empty() {
+            return Err(Code::InvalidDefinition.error(format!(
+                "upserts and deletes by key need a primary key, and \"{}\" has none",
+                table.name
+            )));
+        }
+        for (position, (column, values)) in table.columns.iter().zip(batch.columns()).enumerate() {
+            let is_needed = |row: usize| !deletes.value(row) || table.primary_key.contains(&position);
+            let lacks_value = |row| values.is_null(row) && is_needed(row);
+            if !column.nullable && values.null_count() > 0 && (0..values.len()).any(lacks_value) {
+                return Err(null_violation(table, column));
+            }
+        }
+        let columns = batch.columns().iter().cloned().chain([Arc::new(deletes) as ArrayRef]);
+        Rows::of(table, Write::Feed, statement, columns.collect())
+    }
+
+    pub fn deleted(
+        table: &Arc<Table>,
+        statement: u32,
+        keys: &RecordBatch,
+        read: Arc<Pinned>,
+    ) -> Result<Rows> {
+        Rows::of(table, Write::Delete(read), statement, keys.columns().to_vec())
+    }
+
+    fn of(table: &Arc<Table>, write: Write, statement: u32, columns: Vec<ArrayRef>) -> Result<Rows> {
+        let kinds = write.positions(table).into_iter().map(|position| table.columns[position].kind);
+        let kinds = kinds.chain(matches!(write, Write::Feed).then_some(ColumnType::Boolean));
+        let schema = Schema::new(Vec::from_iter(kinds.map(|kind| Field::new("", kind.arrow(), true))));
+        let batch = RecordBatch::try_new(Arc::new(schema), columns).map_err(Error::internal)?;
         if batch.num_rows() == 0 {
             return Ok(Rows::default());
         }
         let bytes = bytes_of(&batch) + batch.num_columns() * ARRAY_BYTES;
-        Ok(Rows { tables: BTreeMap::from([(table.id, (table.clone(), vec![batch]))]), bytes })
+        Ok(Rows { runs: vec![Run { table: table.clone(), write, statement, batches: vec![batch] }], bytes })
     }
 
     pub fn extend(&mut self, other: Rows) {
         self.bytes += other.bytes;
-        for (id, (table, batches)) in other.tables {
-            self.tables.entry(id).or_insert_with(|| (table, Vec::new())).1.extend(batches);
-        }
+        self.runs.extend(other.runs);
+    }
+
+    /// Puts the rows of `other`, which is another transaction and deletes nothing that it read, after its own.
+    pub fn extend_group(&mut self, mut other: Rows) {
+        assert!(!other.has_read(), "a change that was computed from rows is checked against commits alone");
+        other.runs.iter_mut().for_each(|run| run.statement = 0);
+        self.extend(other);
+    }
+
+    pub fn has_read(&self) -> bool {
+        self.runs.iter().any(Run::is_delete)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.tables.is_empty()
+        self.runs.is_empty()
     }
 
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    pub fn into_tables(self) -> Vec<(Arc<Table>, Vec<RecordBatch>)> {
-        self.tables.into_values().collect()
+    /// In order for each table, and as few as possible. Only the statement of the last rows may have more to come.
+    pub fn into_runs(mut self) -> Vec<Run> {
+        let open = self.runs.last().map(|run| run.statement);
+        self.runs.sort_by_key(|run| (run.table.id, run.statement, !run.is_delete()));
+        self.runs.dedup_by(|later, earlier| {
+            let is_adjacent =
+                later.statement == earlier.statement || !later.is_delete() && Some(later.statement) != open;
+            let is_alike = std::mem::discriminant(&later.write) == std::mem::discriminant(&earlier.write)
+                && (Arc::ptr_eq(&later.table, &earlier.table) || later.table == earlier.table);
+            if is_adjacent && is_alike {
+                earlier.statement = later.statement;
+                earlier.batches.append(&mut later.batches);
+            }
+            is_adjacent && is_alike
+        });
+        self.runs
     }
+}
+
+impl Run {
+    pub fn is_delete(&self) -> bool {
+        matches!(self.write, Write::Delete(_))
+    }
+}
+
+impl Write {
+    /// Of the table's columns that its batches have.
+    pub fn positions(&self, table: &Table) -> Vec<usize> {
+        match self {
+            Write::Append | Write::Feed => (0..table.columns.len()).collect(),
+            Write::Delete(_) => table.identity(),
+        }
+    }
+}
+
+fn null_violation(table: &Table, column: &Column) -> Error {
+    Code::NotNullViolation.error(format!(
+        "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+        column.name, table.name
+    ))
 }
 
 /// The bytes of the values alone. Arrow's own figure counts whole buffers, which slices and columns share.

@@ -1,17 +1,18 @@
 //! Runs a commit's state machine on real clocks, sockets and the catalog.
 
-use std::collections::BTreeSet;
+use std::future::pending;
 use std::pin::{Pin, pin};
+use std::sync::Arc;
 
-use berth_catalog::Edit;
-use berth_types::{Error, Result, TableId, Version};
+use berth_catalog::{Commit, Edit, Label, Snapshot};
+use berth_types::{CommitId, Error, Result, Version};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep_until};
 
 use crate::additions::Additions;
-use crate::commit::{Action, CommitMachine, DURATION_MAX, Event, TIMEOUT};
+use crate::commit::{Action, BucketWrite, CommitMachine, Conditions, DURATION_MAX, Event, Proposal, TIMEOUT};
 use crate::ids::OpenCommit;
 use crate::rows::Rows;
 use crate::{Context, witnesses};
@@ -20,13 +21,19 @@ use crate::{Context, witnesses};
 #[derive(Default)]
 pub(crate) struct Contents {
     /// The id that `staged` was staged under, if anything was.
-    pub open: Option<OpenCommit>,
+    pub open: Option<Arc<OpenCommit>>,
     pub staged: Additions,
     /// Small enough to travel with the links.
     pub rest: Rows,
+    pub terms: Terms,
+}
+
+/// All that a commit has besides rows.
+#[derive(Default)]
+pub(crate) struct Terms {
     pub edits: Vec<Edit>,
-    /// Those that `edits` publish only if their names are free.
-    pub optional_drafts: BTreeSet<TableId>,
+    pub label: Option<Label>,
+    pub conditions: Conditions,
 }
 
 /// Gives up with the error of `interrupt`, unless the compare-and-swap has won by then. One in flight is awaited.
@@ -36,18 +43,19 @@ pub(crate) async fn commit(
     interrupt: impl Future<Output = Error>,
 ) -> Result<Version> {
     let prepare = async {
-        let Contents { open, mut staged, rest, edits, optional_drafts } = contents.await?;
+        let Contents { open, mut staged, rest, terms } = contents.await?;
         let open = match open {
             Some(open) => open,
-            None => context.ids.open().await?,
+            None => Arc::new(context.ids.open().await?),
         };
-        let unstaged = staged.enter(context.small_encoder.encode(rest).await?);
+        let unstaged = staged.enter(u32::MAX, context.small_encoder.encode(rest).await?);
         // The pin keeps the parents from being compacted away, and finds out that the catalog is unreachable before any
         // outcome can be in doubt.
         let pinned = context.catalog.pin().await?;
-        staged.omit_known(&pinned);
-        let proposal = staged.propose(open.id, open.fence_after(), unstaged, edits);
-        let machine = CommitMachine::new(proposal, pinned.snapshot().clone()).with_optional(optional_drafts);
+        let (Terms { edits, label, conditions }, tables) = (terms, staged.deltas(&pinned));
+        let commit = Arc::new(Commit { id: open.id, lowest_open: open.fence_after(), tables, edits, label });
+        let proposal = Proposal { commit, writes: staged.writes(unstaged) };
+        let machine = CommitMachine::new(proposal, pinned.snapshot().clone()).on(conditions);
         Ok::<_, Error>((machine, open, pinned))
     };
     let mut interrupt = pin!(interrupt);
@@ -58,6 +66,20 @@ pub(crate) async fn commit(
     };
     let version = drive(context, machine, interrupt).await?;
     witnesses::tell(context, version).await
+}
+
+/// Returns once these private links of commit `id` have their quorums.
+pub(crate) async fn link_privately(
+    context: &Context,
+    id: CommitId,
+    writes: Vec<BucketWrite>,
+    base: Arc<Snapshot>,
+) -> Result<()> {
+    if writes.is_empty() {
+        return Ok(());
+    }
+    let commit = Arc::new(Commit { id, lowest_open: 0, tables: Vec::new(), edits: Vec::new(), label: None });
+    drive(context, CommitMachine::new(Proposal { commit, writes }, base), pin!(pending())).await.map(drop)
 }
 
 async fn drive(

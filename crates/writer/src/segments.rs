@@ -9,12 +9,14 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, max, min, take_record_batch};
 use arrow::datatypes::*;
 use berth_catalog::ColumnSummary;
-use berth_types::{Bucket, Error, Layout, Result, Table, hash};
+use berth_storage::segment;
+use berth_types::{Bucket, Effect, Error, Key, Layout, Operation, Result, Table, hash};
 use bytes::Bytes;
 use rayon::ThreadPool;
 use rayon::prelude::*;
 
-use crate::rows::{Rows, bytes_of};
+use crate::feed;
+use crate::rows::{Rows, Run, Write, bytes_of};
 
 const STRIPE_ROWS: usize = 32 << 10;
 /// Measured as Arrow arrays. It bounds a message, and lets one large bucket use every thread.
@@ -23,12 +25,16 @@ const SEGMENT_BYTES_MAX: usize = 16 << 20;
 /// Some of one table's rows.
 pub(crate) struct Encoded {
     pub table: Arc<Table>,
+    pub write: Write,
+    pub statement: u32,
+    /// Those of one bucket are in the order in which they take effect.
     pub segments: Vec<Segment>,
     pub columns: Vec<ColumnSummary>,
 }
 
 pub(crate) struct Segment {
     pub bucket: Bucket,
+    /// That it may add.
     pub rows: u64,
     pub arrow_bytes: u64,
     pub bytes: Bytes,
@@ -59,27 +65,30 @@ impl Encoder {
         });
         let pool = pool.clone()?;
         let all = move || {
-            let tables =
-                rows.into_tables().into_par_iter().map(|(table, batches)| encode_table(&table, batches));
-            Ok(tables.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
+            let runs = rows.into_runs().into_par_iter().map(encode_run);
+            Ok(runs.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect())
         };
         tokio::task::spawn_blocking(move || pool.install(all)).await.map_err(Error::internal)?
     }
 }
 
-fn encode_table(table: &Arc<Table>, batches: Vec<RecordBatch>) -> Result<Vec<Encoded>> {
-    let rows: usize = batches.iter().map(RecordBatch::num_rows).sum();
-    let ordered = batches.into_par_iter().map(|batch| order(table, batch)).collect::<Result<Vec<_>>>()?;
-    let width = table.buckets().div_ceil(rows.div_ceil(STRIPE_ROWS) as u32);
-    let stripes = (0..table.buckets().div_ceil(width)).into_par_iter().with_max_len(1);
-    stripes.map(|stripe| encode_stripe(table, &ordered, stripe * width, width)).collect()
+fn encode_run(mut run: Run) -> Result<Vec<Encoded>> {
+    let batches = std::mem::take(&mut run.batches);
+    let (rows, buckets): (usize, _) = (batches.iter().map(RecordBatch::num_rows).sum(), run.table.buckets());
+    let ordered = batches.into_par_iter().map(|batch| order(&run, batch)).collect::<Result<Vec<_>>>()?;
+    let width = buckets.div_ceil(rows.div_ceil(STRIPE_ROWS) as u32);
+    let stripes = (0..buckets.div_ceil(width)).into_par_iter().with_max_len(1);
+    stripes.map(|stripe| encode_stripe(&run, &ordered, stripe * width, width)).collect()
 }
 
-fn order(table: &Table, batch: RecordBatch) -> Result<Ordered> {
-    let Layout::Bucketed { key, buckets } = &table.layout else {
+/// The rows of one bucket keep their order.
+fn order(run: &Run, batch: RecordBatch) -> Result<Ordered> {
+    let Layout::Bucketed { key, buckets } = &run.table.layout else {
         return Ok(Ordered { buckets: vec![0; batch.num_rows()], rows: batch });
     };
-    let key: Vec<ArrayRef> = key.iter().map(|&column| batch.column(column).clone()).collect();
+    let positions = run.write.positions(&run.table);
+    let column = |position| positions.iter().position(|at| at == position).expect("a key has the bucket key");
+    let key: Vec<ArrayRef> = key.iter().map(|position| batch.column(column(position)).clone()).collect();
     let hashes = hash::rows(&key, batch.num_rows())?;
     let bucket_and_row = |(hash, row): (u64, u64)| u64::from(hash::bucket(hash, *buckets)) << 32 | row;
     let mut keys: Vec<u64> = hashes.into_iter().zip(0..).map(bucket_and_row).collect();
@@ -91,7 +100,7 @@ fn order(table: &Table, batch: RecordBatch) -> Result<Ordered> {
     })
 }
 
-fn encode_stripe(table: &Arc<Table>, ordered: &[Ordered], first: Bucket, width: u32) -> Result<Encoded> {
+fn encode_stripe(run: &Run, ordered: &[Ordered], first: Bucket, width: u32) -> Result<Encoded> {
     let mut runs = Vec::new();
     let mut rows_by_bucket: Vec<Vec<u32>> = vec![Vec::new(); width as usize];
     let mut rows = 0..;
@@ -105,21 +114,48 @@ fn encode_stripe(table: &Arc<Table>, ordered: &[Ordered], first: Bucket, width: 
             rows_by_bucket[(bucket - first) as usize].push(row);
         }
     }
-    let stripe = compact(&concat_batches(&table.schema(), &runs).map_err(Error::internal)?)?;
+    let stripe = compact(&concat_batches(&ordered[0].rows.schema(), &runs).map_err(Error::internal)?)?;
     let segment_rows = (SEGMENT_BYTES_MAX * stripe.num_rows() / bytes_of(&stripe).max(1)).max(1);
     let chunks = (first..).zip(&rows_by_bucket);
     let chunks: Vec<_> =
         chunks.flat_map(|(bucket, rows)| rows.chunks(segment_rows).map(move |rows| (bucket, rows))).collect();
     let segments = chunks.into_par_iter().map(|(bucket, rows)| {
         let batch = take_record_batch(&stripe, &UInt32Array::from(rows.to_vec())).map_err(Error::internal)?;
-        let bytes = berth_storage::segment::encode(table, &batch)?;
-        Ok(Segment { bucket, rows: rows.len() as u64, arrow_bytes: bytes_of(&batch) as u64, bytes })
+        encode_chunk(run, bucket, &batch)
     });
+    let summarised = if run.is_delete() { &[] } else { &stripe.columns()[..run.table.columns.len()] };
     Ok(Encoded {
-        table: table.clone(),
-        segments: segments.collect::<Result<_>>()?,
-        columns: stripe.columns().iter().map(summarise).collect::<Result<_>>()?,
+        table: run.table.clone(),
+        write: run.write.clone(),
+        statement: run.statement,
+        segments: segments.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect(),
+        columns: summarised.iter().map(summarise).collect::<Result<_>>()?,
     })
+}
+
+fn encode_chunk(Run { table, write, .. }: &Run, bucket: Bucket, rows: &RecordBatch) -> Result<Vec<Segment>> {
+    let encode = |effect: Option<Effect>, rows: &RecordBatch| {
+        let adds_rows = effect.as_ref().is_none_or(|effect| effect.operation != Operation::Delete);
+        let (count, arrow_bytes) = if adds_rows { (rows.num_rows(), bytes_of(rows)) } else { (0, 0) };
+        let bytes = match effect {
+            Some(effect) => segment::encode_change(table, effect, rows)?,
+            None => segment::encode(table, rows)?,
+        };
+        Ok(Segment { bucket, rows: count as u64, arrow_bytes: arrow_bytes as u64, bytes })
+    };
+    let effect = |operation, key| Some(Effect { operation, key });
+    match write {
+        Write::Append if table.primary_key.is_empty() => Ok(vec![encode(None, rows)?]),
+        Write::Append => Ok(vec![encode(effect(Operation::Insert, Key::of(table)), rows)?]),
+        Write::Delete(_) => Ok(vec![encode(effect(Operation::Delete, Key::of(table)), rows)?]),
+        Write::Feed => {
+            let key = Key::versioned(table);
+            let (tombstones, rows) = feed::reduce(&key, rows)?;
+            let changes = [(Operation::Delete, tombstones), (Operation::Upsert, rows)].into_iter();
+            let changes = changes.filter(|(_, rows)| rows.num_rows() > 0);
+            changes.map(|(operation, rows)| encode(effect(operation, key.clone()), &rows)).collect()
+        }
+    }
 }
 
 /// Strings that were gathered from many batches refer to the buffers of them all.
@@ -203,7 +239,7 @@ mod tests {
         }
         let mut rows = Rows::default();
         for start in (0..ids.len()).step_by(5000) {
-            rows.extend(Rows::checked(&table, batch(ids.slice(start, 5000), Some("some"))).unwrap());
+            rows.extend(Rows::appended(&table, 0, &batch(ids.slice(start, 5000), Some("some"))).unwrap());
         }
         let encoded = Encoder::new(2).encode(rows).await.unwrap();
         let segments = encoded.iter().flat_map(|stripe| &stripe.segments);
@@ -217,14 +253,15 @@ mod tests {
     #[tokio::test]
     async fn a_large_bucket_becomes_several_segments() {
         let body = "x".repeat(1 << 20);
-        let rows = Rows::checked(&table(Layout::Replicated), batch((0..40).collect(), Some(&body))).unwrap();
+        let rows =
+            Rows::appended(&table(Layout::Replicated), 0, &batch((0..40).collect(), Some(&body))).unwrap();
         let segments = Encoder::new(2).encode(rows).await.unwrap().remove(0).segments;
         assert_eq!(segments.iter().map(|segment| segment.rows).collect::<Vec<_>>(), [15, 15, 10]);
     }
 
     #[test]
     fn a_null_in_a_required_column_is_refused() {
-        let refused = Rows::checked(&table(Layout::Replicated), batch((0..1).collect(), None));
+        let refused = Rows::appended(&table(Layout::Replicated), 0, &batch((0..1).collect(), None));
         assert_eq!(refused.err().unwrap().code, Code::NotNullViolation);
     }
 }

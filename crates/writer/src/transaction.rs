@@ -2,33 +2,42 @@
 //!
 //! A new table is put in the catalog at once, as a draft that only this transaction can name. The edits that publish
 //! drafts and drop tables wait here, and reach the catalog in the same change as the rows.
+//!
+//! A *blind* change, such as an upsert, applies to whichever version the commit follows. One that was computed from
+//! rows is a delete of their keys, and perhaps an append. It names the [`View`] that it read, and the commit fails if
+//! another has written one of those keys since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::future::ready;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
-use berth_catalog::{Change, Edit};
+use arrow::array::{BooleanArray, RecordBatch};
+use arrow::buffer::BooleanBuffer;
+use berth_catalog::{Change, Edit, Label, Pinned};
 use berth_types::{Code, Error, Result, Table, TableId, Version};
 
+use crate::commit::Conditions;
 use crate::definition::Definition;
 use crate::ids::{OpenCommit, nothing_committed};
 use crate::load::{BulkLoad, SMALL_BYTES_MAX};
 use crate::rows::Rows;
-use crate::runner::{self, Contents};
-use crate::{TableSpec, Writer, group_commit, witnesses};
+use crate::runner::{self, Contents, Terms};
+use crate::{TableSpec, View, Writer, group_commit, witnesses};
 
 /// Dropping it aborts it.
 pub struct Transaction {
     writer: Writer,
     edits: Vec<Edit>,
-    /// The drafts that were made with IF NOT EXISTS.
-    optional_drafts: BTreeSet<TableId>,
+    conditions: Conditions,
+    label: Option<Label>,
+    /// Counts its views: the deletes that are computed from one come before all rows that are added after it.
+    statement: u32,
     /// Its drafts last for as long as this is open.
     owner: Option<OpenCommit>,
     /// The first appends, up to [`SMALL_BYTES_MAX`] together. They are kept after a bulk load has taken over, so that
     /// the transaction can roll back to a savepoint among them.
     first_rows: Vec<(Arc<Table>, Rows)>,
+    first_bytes: usize,
     state: State,
     appends: usize,
     /// Each table, with the value of `appends` just after its last append.
@@ -36,11 +45,10 @@ pub struct Transaction {
 }
 
 enum State {
-    /// All of its rows are in `first_rows`.
-    Small {
-        bytes: usize,
-    },
-    Large(Box<BulkLoad>),
+    /// All of its rows are in `first_rows`, and only there.
+    Small,
+    /// It has grown, or has read its own changes.
+    Loading(Box<BulkLoad>),
     /// Some of its rows are missing, so it must never commit.
     Failed(Error),
 }
@@ -50,6 +58,8 @@ enum State {
 pub struct Savepoint {
     edits: usize,
     appends: usize,
+    definitions: usize,
+    label: Option<Label>,
 }
 
 impl Transaction {
@@ -57,10 +67,13 @@ impl Transaction {
         Transaction {
             writer,
             edits: Vec::new(),
-            optional_drafts: BTreeSet::new(),
+            conditions: Conditions::default(),
+            label: None,
+            statement: 0,
             owner: None,
             first_rows: Vec::new(),
-            state: State::Small { bytes: 0 },
+            first_bytes: 0,
+            state: State::Small,
             appends: 0,
             written: BTreeMap::new(),
         }
@@ -106,7 +119,7 @@ impl Transaction {
     /// If another transaction takes this new table's name first, the commit goes on without the table, unless this
     /// transaction has added rows to it.
     pub fn make_optional(&mut self, id: TableId) {
-        self.optional_drafts.insert(id);
+        self.conditions.optional_drafts.insert(id);
     }
 
     pub fn drop_table(&mut self, id: TableId) {
@@ -123,41 +136,105 @@ impl Transaction {
         self.edits.push(Edit::Unchanged { table, since });
     }
 
-    /// `batch` has the table's column types. Waits while earlier rows are being stored. After an error, or
-    /// if the future is dropped, the transaction can only be dropped or rolled back to a savepoint.
-    pub async fn append(&mut self, table: &Arc<Table>, batch: RecordBatch) -> Result<()> {
-        let rows = Rows::checked(table, batch)?;
+    /// If a recent commit had this label, this one succeeds without changing anything.
+    pub fn set_label(&mut self, label: Label) -> Result<()> {
+        match *self.label.get_or_insert(label) == label {
+            true => Ok(()),
+            false => Err(Code::InvalidSetting.error("a transaction can have only one label")),
+        }
+    }
+
+    /// Whether it is known already that it will change nothing, since its label is that of an earlier commit.
+    pub fn is_repeat(&self) -> bool {
+        self.label.is_some_and(|label| self.writer.context.catalog.cached().committed_as(label).is_some())
+    }
+
+    /// `rows` have the table's column types. A key that is live already fails the next view, or the commit.
+    ///
+    /// This and the other writes wait while earlier rows are being stored. After an error, or if the future is dropped,
+    /// the transaction can only be dropped or rolled back to a savepoint.
+    pub async fn append(&mut self, table: &Arc<Table>, rows: RecordBatch) -> Result<()> {
+        self.write(table, Rows::appended(table, self.statement, &rows)?).await
+    }
+
+    /// Each row replaces the one with its key, unless [`Table::version_by`] says that it is late.
+    pub async fn upsert(&mut self, table: &Arc<Table>, rows: RecordBatch) -> Result<()> {
+        let deletes = BooleanArray::new(BooleanBuffer::new_unset(rows.num_rows()), None);
+        self.feed(table, rows, deletes).await
+    }
+
+    /// Upserts `rows` in order, except that those marked in `deletes` delete their keys.
+    pub async fn feed(&mut self, table: &Arc<Table>, rows: RecordBatch, deletes: BooleanArray) -> Result<()> {
+        self.write(table, Rows::fed(table, self.statement, &rows, deletes)?).await
+    }
+
+    /// `keys` have the columns of [`Table::identity`], and were found in `read`, which is the newest view. A primary key
+    /// may be absent from it. It is a conflict if another commit after that view writes one of them.
+    pub async fn delete(&mut self, table: &Arc<Table>, keys: RecordBatch, read: &View) -> Result<()> {
+        let Some(state) = read.base.table(table.id).filter(|_| read.statement == self.statement) else {
+            return Err(Error::internal("a delete was not computed from its transaction's newest view"));
+        };
+        if !self.conditions.definitions.iter().any(|known| Arc::ptr_eq(known, &state.table)) {
+            self.conditions.definitions.push(state.table.clone());
+        }
+        self.write(table, Rows::deleted(table, self.statement, &keys, read.base.clone())?).await
+    }
+
+    /// Begins a statement, which reads `base` and all that this transaction has done so far. Fails as the commit would
+    /// right after `base`, for a duplicate key or a conflict.
+    pub async fn view(&mut self, base: Arc<Pinned>) -> Result<View> {
+        self.statement += 1;
+        self.conditions.check_definitions(&base)?;
+        let (mut snapshot, mut open) = (base.snapshot().as_edited(&self.edits)?, None);
+        if self.appends > 0 {
+            let overlay =
+                async |load: &mut BulkLoad| load.overlay(base.snapshot(), Arc::make_mut(&mut snapshot)).await;
+            open = Some(self.with_load(overlay).await?);
+        }
+        Ok(View { base, snapshot, statement: self.statement, _open: open })
+    }
+
+    async fn write(&mut self, table: &Arc<Table>, rows: Rows) -> Result<()> {
         if rows.is_empty() {
             return Ok(());
         }
+        let is_among_first = self.is_small() && self.first_bytes + rows.bytes() <= SMALL_BYTES_MAX;
         self.appends += 1;
         self.written.insert(table.id, (table.clone(), self.appends));
-        let interrupted =
-            State::Failed(Code::Cancelled.error("the transaction was interrupted; nothing was committed"));
-        let state = std::mem::replace(&mut self.state, interrupted);
-        let appended = self.appended(state, table, rows).await;
-        let outcome = appended.as_ref().map(drop).map_err(Error::clone);
-        self.state = appended.unwrap_or_else(State::Failed);
-        outcome
+        if !(is_among_first && matches!(self.state, State::Small)) {
+            let rows = rows.clone();
+            self.with_load(async |load| load.append(rows).await).await?;
+        }
+        if is_among_first {
+            self.first_bytes += rows.bytes();
+            self.first_rows.push((table.clone(), rows));
+        }
+        Ok(())
     }
 
-    async fn appended(&mut self, state: State, table: &Arc<Table>, rows: Rows) -> Result<State> {
-        let (mut load, rows) = match state {
-            State::Small { bytes } if bytes + rows.bytes() <= SMALL_BYTES_MAX => {
-                let bytes = bytes + rows.bytes();
-                self.first_rows.push((table.clone(), rows));
-                return Ok(State::Small { bytes });
-            }
-            State::Small { .. } => {
-                let mut all = self.small_rows();
-                all.extend(rows);
-                (Box::new(BulkLoad::new(self.writer.context.clone())), all)
-            }
-            State::Large(load) => (load, rows),
-            State::Failed(error) => return Err(error),
+    /// Leaves the transaction failed unless `work` succeeds.
+    async fn with_load<T>(&mut self, work: impl AsyncFnOnce(&mut BulkLoad) -> Result<T>) -> Result<T> {
+        let interrupted =
+            State::Failed(Code::Cancelled.error("the transaction was interrupted; nothing was committed"));
+        let (load, backlog) = match std::mem::replace(&mut self.state, interrupted) {
+            State::Small => (Ok(Box::new(BulkLoad::new(self.writer.context.clone()))), self.small_rows()),
+            State::Loading(load) => (Ok(load), Rows::default()),
+            State::Failed(error) => (Err(error), Rows::default()),
         };
-        load.append(rows).await?;
-        Ok(State::Large(load))
+        let outcome = async {
+            let mut load = load?;
+            load.append(backlog).await?;
+            Ok((work(&mut load).await?, load))
+        };
+        let (outcome, load) =
+            outcome.await.inspect_err(|error: &Error| self.state = State::Failed(error.clone()))?;
+        self.state = State::Loading(load);
+        Ok(outcome)
+    }
+
+    /// Whether `first_rows` are all of its rows.
+    fn is_small(&self) -> bool {
+        self.first_rows.len() == self.appends
     }
 
     fn small_rows(&self) -> Rows {
@@ -167,14 +244,16 @@ impl Transaction {
     }
 
     pub fn savepoint(&self) -> Savepoint {
-        Savepoint { edits: self.edits.len(), appends: self.appends }
+        let definitions = self.conditions.definitions.len();
+        Savepoint { edits: self.edits.len(), appends: self.appends, definitions, label: self.label }
     }
 
     /// An error leaves the transaction as it was.
     pub fn roll_back_to(&mut self, savepoint: Savepoint) -> Result<()> {
         if savepoint.appends <= self.first_rows.len() {
             self.first_rows.truncate(savepoint.appends);
-            self.state = State::Small { bytes: self.first_rows.iter().map(|(_, rows)| rows.bytes()).sum() };
+            self.first_bytes = self.first_rows.iter().map(|(_, rows)| rows.bytes()).sum();
+            self.state = State::Small;
             let tables = self.first_rows.iter().map(|(table, _)| table);
             self.written = tables.zip(1..).map(|(table, count)| (table.id, (table.clone(), count))).collect();
         } else {
@@ -195,31 +274,28 @@ impl Transaction {
         }
         self.appends = savepoint.appends;
         self.edits.truncate(savepoint.edits);
+        self.conditions.definitions.truncate(savepoint.definitions);
+        self.label = savepoint.label;
         Ok(())
     }
 
     /// Fails with the error of `interrupt` if that comes before the commit has reached the catalog. After any error
     /// but [`Code::OutcomeUnknown`], nothing was committed. If the future is dropped, the commit may go on.
     pub async fn commit(mut self, interrupt: impl Future<Output = Error>) -> Result<Version> {
-        self.optional_drafts.retain(|id| !self.written.contains_key(id));
-        let context = &self.writer.context;
+        self.conditions.optional_drafts.retain(|id| !self.written.contains_key(id));
+        let (is_small, rest, context) = (self.is_small(), self.small_rows(), &self.writer.context);
+        let terms = Terms { edits: self.edits, label: self.label, conditions: self.conditions };
+        let is_plain = terms.edits.is_empty() && terms.label.is_none() && !rest.has_read();
         match self.state {
-            State::Small { bytes: 0 } if self.edits.is_empty() => Ok(context.catalog.cached().version),
-            State::Small { .. } if self.edits.is_empty() => {
-                group_commit::join(&self.writer.small_commits, self.small_rows(), interrupt).await
-            }
-            // By itself, since an edit that is refused would fail a whole group.
-            State::Small { .. } => {
-                let contents = Contents {
-                    rest: self.small_rows(),
-                    edits: self.edits,
-                    optional_drafts: self.optional_drafts,
-                    ..Contents::default()
-                };
-                runner::commit(context, ready(Ok(contents)), interrupt).await
-            }
-            State::Large(load) => load.commit(self.edits, self.optional_drafts, interrupt).await,
             State::Failed(error) => Err(error),
+            State::Loading(load) if !is_small => load.commit(terms, interrupt).await,
+            _ if is_plain && rest.is_empty() => Ok(context.catalog.cached().version),
+            _ if is_plain => group_commit::join(&self.writer.small_commits, rest, interrupt).await,
+            // By itself, since an edit that is refused would fail a whole group, and a check would not see the others.
+            _ => {
+                runner::commit(context, ready(Ok(Contents { rest, terms, ..Contents::default() })), interrupt)
+                    .await
+            }
         }
     }
 }

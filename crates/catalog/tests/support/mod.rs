@@ -46,12 +46,24 @@ pub fn draft(snapshot: &Snapshot, name: &str, owner: u64) -> Change {
 }
 
 pub fn edit(sequence: u64, edits: Vec<Edit>) -> Change {
-    Change::Commit(Arc::new(Commit { id: commit_id(sequence), lowest_open: 0, tables: Vec::new(), edits }))
+    Change::Commit(Arc::new(Commit {
+        id: commit_id(sequence),
+        lowest_open: 0,
+        tables: Vec::new(),
+        edits,
+        label: None,
+    }))
 }
 
 /// One row for each of the first `buckets`.
 pub fn commit(sequence: u64, buckets: u32) -> Change {
     let buckets = (0..buckets).map(|bucket| BucketDelta { bucket, rows: 1, bytes: 1 << 40 }).collect();
     let tables = vec![TableDelta { table: TableId(0), buckets, columns: Vec::new() }];
-    Change::Commit(Arc::new(Commit { id: commit_id(sequence), lowest_open: 0, tables, edits: Vec::new() }))
+    Change::Commit(Arc::new(Commit {
+        id: commit_id(sequence),
+        lowest_open: 0,
+        tables,
+        edits: Vec::new(),
+        label: None,
+    }))
 }

@@ -110,6 +110,7 @@ fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
         options.push(format!("partition_interval={}", partitioning.interval));
         options.extend(partitioning.retention.map(|retention| format!("retention={retention}")));
     }
+    options.extend(table.version_by.map(|column| format!("version_by={}", names(&[column]))));
     options
 }
 

@@ -19,7 +19,7 @@ pub fn table(reader: &mut Reader) -> Result<Statement> {
     }
     let if_not_exists = reader.eat("if not exists");
     let mut spec = TableSpec { name: reader.table_name()?, ..TableSpec::default() };
-    spec.columns = reader.optional_list(column)?;
+    reader.optional_list(|reader| element(reader, &mut spec))?;
     if reader.eat("with") {
         reader.optional_list(|reader| option(reader, &mut spec))?;
     }
@@ -37,33 +37,52 @@ pub fn table(reader: &mut Reader) -> Result<Statement> {
     Ok(Statement::CreateTable { spec, if_not_exists, rows_from })
 }
 
-fn column(reader: &mut Reader) -> Result<Column> {
-    refuse_constraint(reader)?;
-    let name = reader.name()?;
-    let kind = column_type(&reader.data_type()?)?;
-    let nullable = !reader.eat("not null");
-    if nullable {
-        reader.eat("null");
+/// A column, or the primary key.
+fn element(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
+    if eat_primary_key(reader)? {
+        let names = reader.optional_list(Reader::name)?;
+        return if names.is_empty() {
+            Err(reader.expected("column names"))
+        } else {
+            set_primary_key(spec, names)
+        };
     }
     refuse_constraint(reader)?;
-    Ok(Column { nullable, ..Column::new(name, kind) })
+    let mut column = Column::new(reader.name()?, column_type(&reader.data_type()?)?);
+    loop {
+        if reader.eat("not null") {
+            column.nullable = false;
+        } else if eat_primary_key(reader)? {
+            set_primary_key(spec, vec![column.name.clone()])?;
+        } else if !reader.eat("null") {
+            break;
+        }
+    }
+    spec.columns.push(column);
+    refuse_constraint(reader)
+}
+
+/// A constraint's name is not kept.
+fn eat_primary_key(reader: &mut Reader) -> Result<bool> {
+    if reader.eat("constraint") {
+        reader.name()?;
+    }
+    Ok(reader.eat("primary key"))
+}
+
+fn set_primary_key(spec: &mut TableSpec, names: Vec<String>) -> Result<()> {
+    match std::mem::replace(&mut spec.primary_key, names).is_empty() {
+        true => Ok(()),
+        false => Err(Code::InvalidDefinition
+            .error(format!("multiple primary keys for table \"{}\" are not allowed", spec.name))),
+    }
 }
 
 fn refuse_constraint(reader: &Reader) -> Result<()> {
-    let constraints = [
-        "primary key",
-        "foreign key",
-        "unique",
-        "check",
-        "references",
-        "constraint",
-        "default",
-        "collate",
-        "like",
-    ];
+    let constraints = ["foreign key", "unique", "check", "references", "default", "collate", "like"];
     match constraints.into_iter().find(|words| reader.sees(words)) {
         Some(words) => Err(Code::Unsupported.error(format!(
-            "{} is not supported: a column has a type, and may be NOT NULL",
+            "{} is not supported: a column has a type, and may be NOT NULL or the PRIMARY KEY",
             words.to_uppercase()
         ))),
         None => Ok(()),
@@ -125,6 +144,10 @@ fn option(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
         },
         "partition_interval" => spec.partition_interval = Some(value.parse()?),
         "retention" => spec.retention = Some(value.parse()?),
+        "version_by" => match <[String; 1]>::try_from(columns(&value, &spec.columns)?) {
+            Ok([column]) => spec.version_by = Some(column),
+            Err(_) => return Err(Code::InvalidDefinition.error("version_by must name one column")),
+        },
         "buckets" => spec.buckets = Some(count()?),
         "replicas" => spec.replicas = Some(count()?),
         "colocate_with" => spec.colocate_with = Some(value),
@@ -132,7 +155,7 @@ fn option(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
         _ => {
             return Err(Code::InvalidDefinition.error(format!(
                 "unknown table option {name}: there are bucket_by, buckets, replicas, colocate_with, sort_by, \
-                 partition_by, partition_interval, retention and replicated"
+                 partition_by, partition_interval, retention, version_by and replicated"
             )));
         }
     }

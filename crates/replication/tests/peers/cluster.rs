@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arrow::array::{AsArray, Int64Array, RecordBatch};
 use arrow::datatypes::Int64Type;
-use berth_protocol::data::{Addressee, BucketLink, Link, Stage, StagedSegment};
+use berth_protocol::data::{Addressee, BucketLink, Link, LinkedSegments, Stage, StagedSegment};
 use berth_protocol::members::*;
 use berth_replication::{Config, Replicas};
 use berth_rpc::{Call, Network, Router, Security, Server};
@@ -223,7 +223,9 @@ impl Cluster {
         let segments = keys().map(|key| StagedSegment { key, ordinal: 0, bytes: bytes.clone() }).collect();
         Link {
             stage: Stage { to: addressee(worker), commit: self.next_commit(), segments },
-            links: keys().map(|key| BucketLink { key, parent: head, segments: 1 }).collect(),
+            links: keys()
+                .map(|key| BucketLink { key, parent: head, segments: LinkedSegments::Appended(1) })
+                .collect(),
         }
     }
 

@@ -58,6 +58,16 @@ pub(super) struct Visit<'a> {
     pub rows: Selection,
 }
 
+impl Visit<'_> {
+    /// After the checks, which are faster on a run of rows than on picked ones.
+    #[inline]
+    pub fn drop_deleted(&mut self, picks: &mut Vec<u32>) {
+        if let Some(deleted) = self.part.deleted.as_ref().filter(|_| self.rows.len() > 0) {
+            deleted.filter(self.group.first_row as u32, &mut self.rows, picks);
+        }
+    }
+}
+
 impl Filter {
     pub fn new(sorted_by: Option<usize>, scan: &Scan) -> Filter {
         let mut filter = Filter {
@@ -298,6 +308,7 @@ impl Filter {
                 self.prefetch(visit, turn + 1, batches);
             }
         }
+        visits.iter_mut().for_each(|visit| visit.drop_deleted(&mut self.picks));
         visits.iter().for_each(|visit| batches.push(&visit.columns, visit.rows.rows(&self.picks)));
     }
 

@@ -241,6 +241,7 @@ impl Step<'_> {
                 return Poll::Ready(Ok(Some(column)));
             }
         }
+        visit.drop_deleted(&mut filter.picks);
         if visit.rows.len() > 0 {
             ready!(self.load(visit, filter, batches.columns()))?;
             batches.push(&visit.columns, visit.rows.rows(&filter.picks));

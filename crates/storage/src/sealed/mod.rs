@@ -109,7 +109,9 @@ impl Store {
             }
         }
         let installed = links.len() as u64;
+        let keys = Vec::from_iter(links.iter().map(|(key, _)| *key));
         self.add(Vec::new(), links)?;
+        self.derive(keys);
         self.seals_installed.fetch_add(installed, Relaxed);
         Ok(missing)
     }

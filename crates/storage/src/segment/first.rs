@@ -46,6 +46,7 @@ pub(super) fn summary(first: FirstSummary) -> Option<Summary> {
         form,
         arrow_bytes,
         dates: Box::default(),
+        effect: None,
     })
 }
 

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{SortColumn, SortOptions, lexsort_to_indices, take_arrays};
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_types::{ColumnType, Error, Result, Table};
+use berth_types::{ColumnType, Effect, Error, Operation, Result, Table};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,19 @@ pub fn encode(table: &Table, rows: &RecordBatch) -> Result<Bytes> {
     Shape { kinds, sort_by: table.sort_by.clone() }.encode(rows.columns())
 }
 
+/// As [`encode`], except that tombstones have only their key's columns.
+pub fn encode_change(table: &Table, effect: Effect, rows: &RecordBatch) -> Result<Bytes> {
+    let (positions, sort_by) = match effect.operation {
+        Operation::Delete => (Vec::from_iter(effect.key.positions()), Vec::new()),
+        Operation::Insert | Operation::Upsert => {
+            (Vec::from_iter(0..table.columns.len()), table.sort_by.clone())
+        }
+    };
+    let kinds = positions.into_iter().map(|position| table.columns[position].kind).collect();
+    let shape = Shape { kinds, sort_by };
+    shape.encode_sorted(&shape.sorted(rows.columns())?, Some(effect))
+}
+
 impl Shape {
     pub fn schema(&self) -> SchemaRef {
         schema_of(self.kinds.iter().copied().enumerate())
@@ -51,11 +64,12 @@ impl Shape {
 
     /// Sorts the rows first.
     pub fn encode(&self, columns: &[ArrayRef]) -> Result<Bytes> {
-        self.encode_sorted(&self.sorted(columns)?)
+        self.encode_sorted(&self.sorted(columns)?, None)
     }
 
-    pub fn encode_sorted(&self, columns: &[ArrayRef]) -> Result<Bytes> {
+    pub fn encode_sorted(&self, columns: &[ArrayRef], effect: Option<Effect>) -> Result<Bytes> {
         let mut writer = Writer::new(self, columns[0].len() as u64, Vec::new());
+        writer.effect = effect;
         writer.write(columns)?;
         let (bytes, _) = writer.finish()?;
         if u32::try_from(bytes.len()).is_err() {

@@ -17,7 +17,7 @@ use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanBufferBuilder, StringViewArray};
 use arrow::datatypes::Decimal128Type;
-use berth_types::ColumnType;
+use berth_types::{ColumnType, Effect};
 use smallvec::SmallVec;
 
 use super::bits::{Narrow, pack, put_signed, put_varint, signed, varint, width_of};
@@ -43,7 +43,12 @@ enum Unpacked<'a> {
 }
 
 /// A whole segment. It has no `columns` if it has no rows.
-pub(super) fn write(shape: &Shape, columns: &[ArrayRef], arrow_bytes: u64) -> (Vec<u8>, Outline) {
+pub(super) fn write(
+    shape: &Shape,
+    columns: &[ArrayRef],
+    arrow_bytes: u64,
+    effect: Option<Effect>,
+) -> (Vec<u8>, Outline) {
     let mut body = Vec::with_capacity(1024);
     let groups = columns.first().map(|_| write_group(shape, columns, &mut body)).into_iter().collect();
     let summary = Summary {
@@ -53,6 +58,7 @@ pub(super) fn write(shape: &Shape, columns: &[ArrayRef], arrow_bytes: u64) -> (V
         groups,
         footer: None,
         dates: Box::default(),
+        effect,
     };
     let (bytes, stamp) = summary.stamped();
     ([&PACKED_MAGIC[..], &stamp, &bytes, &body].concat(), summary.outline())

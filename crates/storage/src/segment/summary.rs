@@ -10,6 +10,7 @@
 
 use std::ops::Range;
 
+use berth_types::Effect;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -35,6 +36,8 @@ pub(crate) struct Summary {
     pub footer: Option<Extent>,
     /// The zones of its first few columns of dates and times, each with its column, if its directories are paged.
     pub dates: Box<[(usize, Zone)]>,
+    /// A sealed file has none.
+    pub effect: Option<Effect>,
 }
 
 /// All that must be known of a segment until it is read. Its size does not depend on the segment's.

@@ -7,7 +7,7 @@ use std::io::Write;
 
 use arrow::array::{Array, ArrayRef, AsArray, MAX_INLINE_VIEW_LEN};
 use arrow::compute::concat;
-use berth_types::{ColumnType, Error, Result};
+use berth_types::{ColumnType, Effect, Error, Result};
 
 use super::{Outline, Shape, packed, parquet};
 use crate::log::disk_error;
@@ -25,6 +25,7 @@ const GROUP_BYTES_MAX: u64 = 16 << 20;
 
 pub(crate) struct Writer<'a, W> {
     shape: &'a Shape,
+    pub(super) effect: Option<Effect>,
     file: parquet::File<W>,
     group_rows_max: usize,
     /// The next row group so far, each batch with all the columns.
@@ -43,6 +44,7 @@ impl<'a, W: Write> Writer<'a, W> {
         let (batches, rows, group_bytes, earlier_bytes) = Default::default();
         Writer {
             shape,
+            effect: None,
             file: parquet::File::new(out),
             group_rows_max,
             batches,
@@ -89,12 +91,13 @@ impl<'a, W: Write> Writer<'a, W> {
         let packed_bytes_max =
             if self.shape.sort_by.is_empty() { UNSORTED_PACKED_BYTES_MAX } else { PACKED_BYTES_MAX };
         if self.bytes() == 0 && self.group_bytes <= packed_bytes_max {
-            let (bytes, outline) = packed::write(self.shape, &self.take_group()?, self.earlier_bytes);
+            let columns = self.take_group()?;
+            let (bytes, outline) = packed::write(self.shape, &columns, self.earlier_bytes, self.effect);
             let mut out = self.file.into_inner();
             return out.write_all(&bytes).map(|()| (out, outline)).map_err(disk_error);
         }
         self.write_group()?;
-        self.file.finish(self.shape, self.earlier_bytes)
+        self.file.finish(self.shape, self.earlier_bytes, self.effect)
     }
 
     fn write_group(&mut self) -> Result<()> {

@@ -9,11 +9,11 @@ pub(crate) mod cache;
 pub(crate) mod pages;
 
 use std::ops::{Deref, Range};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, RecordBatch};
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Effect, Error, Operation, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -29,11 +29,16 @@ use crate::segment::{Extent, Form, GroupSummary, Located, Outline, Shape, Summar
 use crate::select::Rows;
 use crate::zone::Zone;
 
+static NEXT_SERIAL: AtomicU64 = AtomicU64::new(0);
+
 pub(crate) struct Segment {
     groups: OnceLock<SmallVec<[Group; 1]>>,
     pub label: Label,
     pub shape: Arc<Shape>,
     pub form: Form,
+    pub effect: Option<Box<Effect>>,
+    /// No other segment has it, nor another copy of this one, while the process runs.
+    pub serial: u64,
     pub rows: u64,
     pub arrow_bytes: u64,
     pub group_count: u32,
@@ -53,7 +58,6 @@ pub(crate) struct Segment {
 pub(crate) struct Group {
     pub rows: usize,
     /// In the segment.
-    #[allow(dead_code)]
     pub first_row: usize,
     /// Of the first column that it is sorted by.
     pub sort_zone: Zone,
@@ -110,6 +114,8 @@ impl Segment {
             label,
             shape,
             form: outline.form,
+            effect: None,
+            serial: NEXT_SERIAL.fetch_add(1, Relaxed),
             rows: outline.rows,
             arrow_bytes: outline.arrow_bytes,
             group_count: outline.groups,
@@ -130,13 +136,22 @@ impl Segment {
         shape: Arc<Shape>,
         cache: Arc<Cache>,
     ) -> Segment {
-        let segment = Segment::outlined(label, place, summary.outline(), shape, cache);
+        let mut segment = Segment::outlined(label, place, summary.outline(), shape, cache);
+        segment.effect = summary.effect.map(Box::new);
         segment.groups.get_or_init(|| Group::all(summary.groups));
         segment
     }
 
     pub fn is_sound(&self) -> bool {
         !self.damaged.load(Relaxed)
+    }
+
+    pub fn adds_rows(&self) -> bool {
+        self.effect.as_ref().is_none_or(|effect| effect.operation != Operation::Delete)
+    }
+
+    pub fn deletes_rows(&self) -> bool {
+        self.effect.as_ref().is_some_and(|effect| effect.operation != Operation::Insert)
     }
 
     pub fn sort_zone(&self) -> Zone {

@@ -15,6 +15,9 @@
 //! Invariant: the CAS is against the very version whose heads and voters the quorums were counted for. So the head that
 //! a commit makes, and all before it, is synced on a majority of the bucket's voters at that version.
 //!
+//! A replica checks a commit's keys as it links, against that same parent. So a duplicate key or a lost update is found
+//! whichever commits came in between, and a blind change that loses the CAS just links again.
+//!
 //! The outcome is in doubt only if the result of the CAS cannot be read back. After any other failure here, nothing
 //! was committed.
 
@@ -29,7 +32,7 @@ use std::time::Duration;
 
 use berth_catalog::{CasOutcome, Change, Commit, LockWaiter, Snapshot};
 use berth_protocol::data::{Link, Linked, StagedSegment};
-use berth_types::{Code, Error, ReplicaKey, Result, TableId, Version, WorkerId};
+use berth_types::{Code, Error, Head, ReplicaKey, Result, Table, TableId, Version, Violation, WorkerId};
 
 use crate::ids::nothing_committed;
 pub(crate) use quorums::CallId;
@@ -52,11 +55,40 @@ pub(crate) struct Proposal {
     pub writes: Vec<BucketWrite>,
 }
 
+/// What a commit asks of the version that it follows.
+#[derive(Default)]
+pub(crate) struct Conditions {
+    /// These drafts are published only if their names are free.
+    pub optional_drafts: BTreeSet<TableId>,
+    /// The tables that it deletes from must still be defined as they were when it read them.
+    pub definitions: Vec<Arc<Table>>,
+}
+
 /// What a commit adds to one bucket.
 pub(crate) struct BucketWrite {
     pub key: ReplicaKey,
-    pub segments: u32,
+    /// In the order in which they take effect.
+    pub segments: Vec<OrderedSegment>,
+    /// Some of them do more than add rows.
+    pub has_effects: bool,
     pub unstaged: Vec<StagedSegment>,
+    /// If it is linked only for its own transaction to read.
+    pub private: Option<PrivateLink>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct OrderedSegment {
+    pub ordinal: u32,
+    /// The head that its statement read. No later commit may have written any of its keys.
+    pub read: Option<Head>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct PrivateLink {
+    /// The committed head that `parent` is, or stands on.
+    pub base: Head,
+    pub parent: Head,
+    pub head: Head,
 }
 
 #[derive(Clone)]
@@ -86,7 +118,9 @@ enum Awaiting {
 
 pub(crate) struct CommitMachine {
     commit: Arc<Commit>,
-    optional_drafts: BTreeSet<TableId>,
+    conditions: Conditions,
+    /// It ends when its links have their quorums, and appends nothing.
+    is_private: bool,
     snapshot: Arc<Snapshot>,
     /// Whether the quorums are yet to be brought up to `snapshot`.
     is_new_snapshot: bool,
@@ -99,19 +133,22 @@ pub(crate) struct CommitMachine {
     /// How long the last links took to reach their quorums.
     round: Duration,
     stuck_since: Option<Duration>,
+    /// It ends the commit, unless a CAS that is in flight wins: the check may have been against an earlier parent.
+    violation: Option<(ReplicaKey, Violation)>,
 }
 
 impl CommitMachine {
     /// Time starts at zero.
     pub fn new(Proposal { commit, writes }: Proposal, snapshot: Arc<Snapshot>) -> CommitMachine {
         CommitMachine {
+            is_private: writes.iter().any(|write| write.private.is_some()),
             quorums: Quorums::new(commit.id, writes),
             waiter: LockWaiter::new(
                 commit.id.into(),
                 commit.tables.iter().map(|delta| delta.table).collect(),
             ),
             commit,
-            optional_drafts: BTreeSet::new(),
+            conditions: Conditions::default(),
             snapshot,
             is_new_snapshot: true,
             awaiting: None,
@@ -120,12 +157,12 @@ impl CommitMachine {
             linked_at: Duration::ZERO,
             round: Duration::ZERO,
             stuck_since: None,
+            violation: None,
         }
     }
 
-    /// These drafts are published only if their names are free in the version that the commit follows.
-    pub fn with_optional(self, optional_drafts: BTreeSet<TableId>) -> CommitMachine {
-        CommitMachine { optional_drafts, ..self }
+    pub fn on(self, conditions: Conditions) -> CommitMachine {
+        CommitMachine { conditions, ..self }
     }
 
     /// None while the catalog's answer, which comes in bounded time, is all that matters.
@@ -142,6 +179,9 @@ impl CommitMachine {
     pub fn handle(&mut self, now: Duration, event: Event) -> Vec<Action> {
         match event {
             Event::Tick => {}
+            Event::Linked(_, Ok(Linked { violation: Some(violation), .. })) => {
+                self.violation.get_or_insert(violation);
+            }
             Event::Linked(call, reply) => self.count(now, call, reply),
             Event::Refreshed(Ok(snapshot)) => self.adopt(snapshot),
             Event::Refreshed(Err(error)) => return vec![Action::Finish(Err(error))],
@@ -181,6 +221,15 @@ impl CommitMachine {
         if now >= DURATION_MAX {
             return Err(too_slow());
         }
+        if let Some(version) = self.commit.label.and_then(|label| self.snapshot.committed_as(label)) {
+            return Ok(vec![Action::Finish(Ok(version))]);
+        }
+        if let Some((key, violation)) = self.violation.take() {
+            return Err(violated(&self.snapshot, key.table, violation));
+        }
+        if self.is_private {
+            return self.advance_private(now);
+        }
         let is_queued = self.waiter.is_queued(&self.snapshot);
         let must_wait = self.waiter.must_wait(&self.snapshot, now);
         if is_queued && must_wait {
@@ -201,11 +250,20 @@ impl CommitMachine {
         Ok(actions)
     }
 
+    fn advance_private(&mut self, now: Duration) -> Result<Vec<Action>> {
+        let mut actions = if self.is_new_snapshot { self.link(now)? } else { Vec::new() };
+        match self.quorums.are_reached() {
+            true => actions.push(Action::Finish(Ok(self.snapshot.version))),
+            false => actions.extend(self.refresh_if_due(now)),
+        }
+        Ok(actions)
+    }
+
     fn change(&self) -> Change {
-        if self.optional_drafts.is_empty() {
+        if self.conditions.optional_drafts.is_empty() {
             return Change::Commit(self.commit.clone());
         }
-        let edits = self.snapshot.without_taken_names(&self.commit.edits, &self.optional_drafts);
+        let edits = self.snapshot.without_taken_names(&self.commit.edits, &self.conditions.optional_drafts);
         Change::Commit(Arc::new(Commit { edits, ..Commit::clone(&self.commit) }))
     }
 
@@ -213,10 +271,14 @@ impl CommitMachine {
         if !self.snapshot.may_still_win(self.commit.id) {
             return Err(fenced());
         }
+        self.conditions.check_definitions(&self.snapshot)?;
         self.is_new_snapshot = false;
         if self.quorums.rebase(&self.snapshot)? {
             self.relinks += 1;
             self.linked_at = now;
+        }
+        if let Some(key) = self.quorums.uncheckable() {
+            return Err(violated(&self.snapshot, key.table, Violation::Conflict));
         }
         match self.quorums.unreachable(&self.snapshot) {
             Some(error) if now >= *self.stuck_since.get_or_insert(now) + STUCK_MAX => return Err(error),
@@ -237,6 +299,38 @@ impl CommitMachine {
         self.awaiting = Some(awaiting);
         self.refresh_at = None;
         Action::Append(self.snapshot.version, change)
+    }
+}
+
+impl Conditions {
+    pub fn check_definitions(&self, snapshot: &Snapshot) -> Result<()> {
+        let is_altered =
+            |read: &&Arc<Table>| snapshot.table(read.id).is_some_and(|now| now.table.columns != read.columns);
+        self.definitions.iter().find(is_altered).map_or(Ok(()), |table| {
+            Err(Code::Conflict.error(format!(
+                "another transaction has meanwhile altered table \"{}\"; nothing was committed, so try again",
+                table.name
+            )))
+        })
+    }
+}
+
+fn violated(snapshot: &Snapshot, table: TableId, violation: Violation) -> Error {
+    let Some(table) = snapshot.table(table).map(|state| &state.table) else { return dropped() };
+    match violation {
+        Violation::Duplicate(values) => {
+            let names = Vec::from_iter(table.primary_key.iter().map(|&at| table.columns[at].name.as_str()));
+            Code::UniqueViolation.error(format!(
+                "duplicate key value violates unique constraint \"{}_pkey\": key ({})=({values}) already exists",
+                table.name,
+                names.join(", ")
+            ))
+        }
+        Violation::Conflict => Code::Conflict.error(format!(
+            "could not serialize access due to concurrent update of table \"{}\"; nothing was committed, so try \
+             again",
+            table.name
+        )),
     }
 }
 

@@ -12,11 +12,11 @@
 use std::collections::BTreeMap;
 
 use berth_catalog::Snapshot;
-use berth_protocol::data::{Addressee, BucketLink, Link, Linked, Stage};
-use berth_types::{Code, CommitId, Error, Head, ReplicaKey, Result, WorkerId};
+use berth_protocol::data::{Addressee, BucketLink, Link, Linked, LinkedSegments, Stage};
+use berth_types::{Code, CommitId, Error, Head, ReplicaKey, Result, Step, Unseen, WorkerId};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{Action, BucketWrite, dropped, no_quorum};
+use super::{Action, BucketWrite, OrderedSegment, dropped, no_quorum};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub(crate) struct CallId(u32);
@@ -56,9 +56,25 @@ enum Ack {
     Pending,
     Synced,
     Refused,
+    /// It cannot check this commit, and is not asked again about this parent.
+    Abstained,
 }
 
 impl BucketQuorum {
+    fn link(&self, commit: CommitId) -> BucketLink {
+        let BucketWrite { key, segments, has_effects, private, .. } = &self.write;
+        let (newest, head) = private.map_or((self.parent, self.parent.then(commit)), |it| (it.base, it.head));
+        let step = |&OrderedSegment { ordinal, read }: &OrderedSegment| Step {
+            ordinal,
+            unseen: read.filter(|read| *read != newest).map(|read| Unseen { read, newest }),
+        };
+        let segments = match *has_effects || private.is_some() {
+            true => LinkedSegments::Checked { head, steps: segments.iter().map(step).collect() },
+            false => LinkedSegments::Appended(segments.len() as u32),
+        };
+        BucketLink { key: *key, parent: self.parent, segments }
+    }
+
     fn voters(&self) -> impl Iterator<Item = &Recipient> {
         self.recipients.iter().filter(|recipient| recipient.is_voter)
     }
@@ -117,7 +133,7 @@ impl Quorums {
             let ReplicaKey { table, bucket } = quorum.write.key;
             let state = snapshot.table(table).ok_or_else(dropped)?;
             let group = &snapshot.groups[&state.table.group];
-            let parent = state.buckets[bucket as usize].head;
+            let parent = quorum.write.private.map_or(state.buckets[bucket as usize].head, |link| link.parent);
             if std::mem::replace(&mut quorum.parent, parent) != parent {
                 is_relinked |= !quorum.recipients.is_empty();
                 quorum.recipients.iter_mut().for_each(|recipient| recipient.ack = Ack::Unsent);
@@ -156,18 +172,13 @@ impl Quorums {
     fn call(&mut self, snapshot: &Snapshot, worker: WorkerId, asked: Vec<(usize, Head)>) -> Action {
         let quorums = || asked.iter().map(|&(index, _)| &self.quorums[index]);
         let segments = quorums().flat_map(|quorum| quorum.write.unstaged.iter().cloned()).collect();
-        let link = |quorum: &BucketQuorum| BucketLink {
-            key: quorum.write.key,
-            parent: quorum.parent,
-            segments: quorum.write.segments,
-        };
         let message = Link {
             stage: Stage {
                 to: Addressee { cluster: snapshot.cluster, worker },
                 commit: self.commit,
                 segments,
             },
-            links: quorums().map(link).collect(),
+            links: quorums().map(|quorum| quorum.link(self.commit)).collect(),
         };
         let call = CallId(self.next_call);
         self.next_call += 1;
@@ -178,6 +189,8 @@ impl Quorums {
     /// Records a reply. Says whether the worker refused a bucket that has no quorum yet.
     pub fn count(&mut self, call: CallId, reply: Result<Linked>) -> bool {
         let Some((worker, asked)) = self.calls.remove(&call) else { return false };
+        let abstained =
+            FxHashSet::from_iter(reply.iter().flat_map(|linked| linked.abstained.iter().copied()));
         let refused = reply.map(|linked| FxHashSet::from_iter(linked.refused));
         let mut is_refused = false;
         for (index, parent) in asked {
@@ -190,7 +203,8 @@ impl Quorums {
             else {
                 continue;
             };
-            recipient.ack = if is_synced { Ack::Synced } else { Ack::Refused };
+            let no = if abstained.contains(&quorum.write.key) { Ack::Abstained } else { Ack::Refused };
+            recipient.ack = if is_synced { Ack::Synced } else { no };
             recipient.has_failed = !is_synced;
             is_refused |= !is_synced && !was_reached;
             self.unreached -= usize::from(!was_reached && quorum.is_reached());
@@ -200,6 +214,13 @@ impl Quorums {
             self.failures.insert(worker, refused.err().unwrap_or_else(lacks));
         }
         is_refused
+    }
+
+    /// A bucket whose quorum would need a voter that has abstained.
+    pub fn uncheckable(&self) -> Option<ReplicaKey> {
+        let has_abstained = |quorum: &&BucketQuorum| quorum.voters().any(|voter| voter.ack == Ack::Abstained);
+        let mut unreachable = self.quorums.iter().filter(|quorum| quorum.is_unreachable());
+        unreachable.find(has_abstained).map(|quorum| quorum.write.key)
     }
 
     /// Why some bucket gets no quorum unless a worker changes its answer.

@@ -155,15 +155,18 @@ impl World {
             let buckets: Vec<u32> = (0..BUCKETS).filter(is_touched).collect();
             let write = |&bucket: &u32| BucketWrite {
                 key: ReplicaKey { table, bucket },
-                segments: 1,
+                segments: vec![OrderedSegment { ordinal: 0, read: None }],
+                has_effects: false,
                 unstaged: Vec::new(),
+                private: None,
             };
             writes.extend(buckets.iter().map(write));
             let buckets =
                 buckets.into_iter().map(|bucket| BucketDelta { bucket, rows: 1, bytes: 8 }).collect();
             tables.push(TableDelta { table, buckets, columns: Vec::new() });
         }
-        let commit = Arc::new(Commit { id, lowest_open: id.sequence + 1, tables, edits: Vec::new() });
+        let commit =
+            Arc::new(Commit { id, lowest_open: id.sequence + 1, tables, edits: Vec::new(), label: None });
         self.running
             .insert(id, (self.now, CommitMachine::new(Proposal { commit, writes }, self.catalog.clone())));
         self.deliver(id, Event::Tick);
@@ -244,7 +247,7 @@ impl World {
         }
         self.soon(Happening::Deliver(
             commit,
-            Event::Linked(call, Ok(Linked { refused, is_progressing: false })),
+            Event::Linked(call, Ok(Linked { refused, ..Linked::default() })),
         ));
     }
 

@@ -12,7 +12,7 @@ use std::io::Write;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
-use berth_types::{ColumnType, Error, Result};
+use berth_types::{ColumnType, Effect, Error, Result};
 use parquet::arrow::ArrowSchemaConverter;
 use parquet::basic::{Compression, Encoding, Type};
 use parquet::errors::ParquetError;
@@ -96,7 +96,7 @@ impl<W: Write> File<W> {
         Ok(())
     }
 
-    pub fn finish(mut self, shape: &Shape, arrow_bytes: u64) -> Result<(W, Outline)> {
+    pub fn finish(mut self, shape: &Shape, arrow_bytes: u64, effect: Option<Effect>) -> Result<(W, Outline)> {
         let (described, directories): (Vec<_>, Vec<_>) = std::mem::take(&mut self.groups).into_iter().unzip();
         let (mut groups, mut end) = (Vec::new(), Vec::new());
         for (group, directory) in described.iter().zip(&directories) {
@@ -119,6 +119,7 @@ impl<W: Write> File<W> {
             groups,
             footer: footer_extent,
             dates: dates(shape, &directories),
+            effect,
         };
         let (bytes, stamp) = summary.stamped();
         self.put(&[&end[..], &bytes, &stamp, &footer].concat())?;

@@ -1,0 +1,92 @@
+//! What a link's segments do to the parts below them, one segment after another.
+
+use std::sync::Arc;
+
+use berth_types::{Effect, Operation, Result, Violation};
+use roaring::RoaringBitmap;
+
+use super::keys::NONE;
+use super::lookup::Lookup;
+use crate::contents::{Hits, Part};
+use crate::deleted::Deleted;
+use crate::stored::Segment;
+use crate::{Contents, Store};
+
+/// The contents of a head, on their way from those of its parent.
+pub(super) struct Derivation<'a> {
+    store: &'a Store,
+    parts: Vec<Part>,
+    hits: Vec<Arc<Hits>>,
+}
+
+impl<'a> Derivation<'a> {
+    pub fn new(store: &'a Store, below: &Contents) -> Derivation<'a> {
+        Derivation { store, parts: below.parts().cloned().collect(), hits: below.hits().cloned().collect() }
+    }
+
+    pub fn lookup<'b>(&self, change: &'b Arc<Segment>, effect: &Effect) -> Result<Lookup<'b>>
+    where
+        'a: 'b,
+    {
+        let sort_by = self.parts.first().map_or(&[][..], |part| &part.segment.shape.sort_by);
+        Lookup::new(self.store, change, effect, sort_by)
+    }
+
+    /// An insert must have no key twice, and none that is live.
+    pub fn find_duplicate(&self, insert: &Lookup) -> Result<Option<Violation>> {
+        let mut duplicate = insert.probe.duplicates.iter().copied().find(|row| *row != NONE);
+        for part in &self.parts {
+            if duplicate.is_none() {
+                let matches = insert.matches(&part.segment)?;
+                duplicate = matches.iter().find(|found| part.is_live(found.position)).map(|found| found.row);
+            }
+        }
+        Ok(duplicate.map(|row| Violation::Duplicate(insert.probe.keys.describe(row))))
+    }
+
+    /// Returns how many of the segment's rows deleted one.
+    pub fn apply(&mut self, segment: &Arc<Segment>) -> Result<u64> {
+        let Some(effect) = segment.effect.as_deref().filter(|_| segment.deletes_rows()) else {
+            self.parts.push(Part::new(segment.clone(), None));
+            return Ok(0);
+        };
+        let (mut hits, mut late) =
+            (Hits { change: segment.label.id, targets: Vec::new() }, RoaringBitmap::new());
+        if !self.parts.is_empty() {
+            let lookup = self.lookup(segment, effect)?;
+            // For each distinct key, the row with that key which is next to delete something.
+            let mut unspent = Vec::from_iter(0..segment.rows as u32);
+            for part in &mut self.parts {
+                let mut rows = Vec::new();
+                for found in lookup.matches(&part.segment)?.iter() {
+                    let row = &mut unspent[found.row as usize];
+                    if *row == NONE || !part.is_live(found.position) {
+                        continue;
+                    }
+                    if found.is_late {
+                        late.insert(*row);
+                    } else {
+                        Arc::make_mut(part.deleted.get_or_insert_default()).insert(found.position);
+                        rows.push(*row);
+                    }
+                    *row = lookup.probe.duplicates[*row as usize];
+                }
+                if !rows.is_empty() {
+                    rows.sort_unstable();
+                    hits.targets.push((part.segment.label.id, RoaringBitmap::from_iter(rows)));
+                }
+            }
+        }
+        if effect.operation == Operation::Upsert {
+            self.parts.push(Part::new(segment.clone(), (!late.is_empty()).then(|| Deleted::from(late))));
+        }
+        self.parts.retain(|part| part.live_rows() > 0);
+        let count = hits.targets.iter().map(|(_, rows)| rows.len()).sum();
+        self.hits.extend((count > 0).then(|| Arc::new(hits)));
+        Ok(count)
+    }
+
+    pub fn finish(self) -> Contents {
+        Contents::derived(self.parts, self.hits)
+    }
+}

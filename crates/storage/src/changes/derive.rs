@@ -1,0 +1,83 @@
+//! Gives the heads that wait for them their delete bitmaps.
+//!
+//! Deriving reads the disk, so it holds no lock: it takes a head's inputs, works, and keeps the result only if those are
+//! still the inputs. A head whose parts have been merged or sealed meanwhile keeps its old contents, which have the same
+//! rows, until it has new ones.
+
+use std::sync::Arc;
+
+use berth_types::{Head, Link, ReplicaKey, Result, SealedFile};
+
+use super::apply::Derivation;
+use crate::contents::Part;
+use crate::deleted::Deleted;
+use crate::stored::Segment;
+use crate::{Contents, Store};
+
+impl Store {
+    /// Makes every head of these replicas readable whose links and segments are all here. One that needs a damaged
+    /// segment stays unreadable until that is repaired.
+    pub fn derive(&self, keys: impl IntoIterator<Item = ReplicaKey>) {
+        for key in keys {
+            while let Some((link, below, segments)) = self.next_to_derive(key) {
+                match self.apply_all(&link, &below, &segments) {
+                    Ok(contents) => self.settle(key, link.head, below.basis(&segments), contents),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot work out the deleted rows of {key}");
+                        break;
+                    }
+                }
+            }
+        }
+    }
+
+    /// On as many threads as there are cores, since nothing else runs yet.
+    pub(crate) fn derive_at_start(&self) {
+        let replicas = self.replicas.read();
+        let waiting = replicas.iter().filter(|(_, replica)| replica.next_to_derive().is_some());
+        let keys = Vec::from_iter(waiting.map(|(key, _)| *key));
+        drop(replicas);
+        let threads = std::thread::available_parallelism().map_or(1, usize::from);
+        std::thread::scope(|scope| {
+            for keys in keys.chunks(keys.len().div_ceil(threads).max(1)) {
+                scope.spawn(|| self.derive(keys.iter().copied()));
+            }
+        });
+    }
+
+    /// Those of `keys` that [`Store::derive`] has work for. Never waits for the disk.
+    pub fn underived(&self, keys: impl IntoIterator<Item = ReplicaKey>) -> Vec<ReplicaKey> {
+        let replicas = self.replicas.read();
+        let waits = |key: &ReplicaKey| replicas.get(key).is_some_and(|it| it.next_to_derive().is_some());
+        keys.into_iter().filter(waits).collect()
+    }
+
+    fn next_to_derive(&self, key: ReplicaKey) -> Option<(Link, Contents, Vec<Arc<Segment>>)> {
+        let replicas = self.replicas.read();
+        let replica = replicas.get(&key)?;
+        let link = replica.next_to_derive()?;
+        Some((link.clone(), replica.contents(link.parent)?, replica.listed(link)?.into_vec()))
+    }
+
+    fn apply_all(&self, link: &Link, below: &Contents, segments: &[Arc<Segment>]) -> Result<Contents> {
+        if let Some(manifest) = &link.manifest {
+            let part = |(file, segment): (&SealedFile, &Arc<Segment>)| {
+                assert_eq!(file.id, segment.label.id, "a seal's link lists its manifest's files in order");
+                let deleted = (!file.deleted.is_empty()).then(|| Deleted::decode(&file.deleted));
+                Ok(Part::new(segment.clone(), deleted.transpose()?))
+            };
+            let parts = manifest.files.iter().zip(segments).map(part).collect::<Result<_>>()?;
+            return Ok(Contents::derived(parts, Vec::new()));
+        }
+        let mut derivation = Derivation::new(self, below);
+        segments.iter().try_for_each(|segment| derivation.apply(segment).map(drop))?;
+        Ok(derivation.finish())
+    }
+
+    /// `contents` are those of `head`, and were derived from `basis`.
+    pub(super) fn settle(&self, key: ReplicaKey, head: Head, basis: u64, contents: Contents) {
+        if let Some(replica) = self.replicas.write().get_mut(&key) {
+            replica.settle(head, basis, contents);
+        }
+    }
+}

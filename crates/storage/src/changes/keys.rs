@@ -1,0 +1,152 @@
+//! The key columns of some rows, with a hash table over them.
+
+use arrow::array::{Array, ArrayRef, AsArray, DynComparator, make_comparator};
+use arrow::compute::{SortOptions, cast};
+use arrow::datatypes::*;
+use arrow::util::display::array_value_to_string;
+use berth_types::{ColumnType, Error, Key, Result, hash};
+
+use crate::segment::arrow_bytes;
+use crate::zone::Zone;
+
+/// Ends a chain of rows.
+pub(super) const NONE: u32 = u32::MAX;
+
+pub(super) struct Keys {
+    pub columns: Vec<ArrayRef>,
+    pub version: Option<ArrayRef>,
+    /// By slot, a row that hashes to it. By row, the next one.
+    first: Vec<u32>,
+    next: Vec<u32>,
+}
+
+/// The keys of a change, ready to be looked for.
+pub(super) struct Probe {
+    pub keys: Keys,
+    pub hashes: Vec<u64>,
+    /// One row for each distinct key, which stands for all that have it.
+    pub distinct: Vec<u32>,
+    /// By row, the next with the same key.
+    pub duplicates: Vec<u32>,
+}
+
+/// Compares rows of two [`Keys`], whose columns may have been widened in between. NULL equals NULL.
+pub(super) struct Comparison {
+    columns: Vec<DynComparator>,
+    version: Option<DynComparator>,
+}
+
+impl Keys {
+    /// `columns` are [`Key::all_columns`]. Also returns each row's hash.
+    pub fn new(key: &Key, mut columns: Vec<ArrayRef>) -> Result<(Keys, Vec<u64>)> {
+        let version = key.version.as_ref().and_then(|_| columns.pop());
+        let hashes = hash::rows(&columns, columns[0].len())?;
+        let (first, next) = (vec![NONE; hashes.len().next_power_of_two()], Vec::with_capacity(hashes.len()));
+        let mut keys = Keys { columns, version, first, next };
+        for (row, hash) in (0..).zip(&hashes) {
+            let slot = keys.slot(*hash);
+            keys.next.push(std::mem::replace(&mut keys.first[slot], row));
+        }
+        Ok((keys, hashes))
+    }
+
+    /// The rows that may have this hash, last first.
+    pub fn candidates(&self, hash: u64) -> impl Iterator<Item = u32> {
+        self.chain(self.first[self.slot(hash)])
+    }
+
+    fn chain(&self, start: u32) -> impl Iterator<Item = u32> {
+        let some = |row: u32| (row != NONE).then_some(row);
+        std::iter::successors(some(start), move |row| some(self.next[*row as usize]))
+    }
+
+    /// By the low bits: the high ones may be those that chose the bucket.
+    fn slot(&self, hash: u64) -> usize {
+        hash as usize & (self.first.len() - 1)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let table = size_of_val(&self.first[..]) + size_of_val(&self.next[..]);
+        self.columns.iter().chain(&self.version).map(arrow_bytes).sum::<u64>() + table as u64
+    }
+
+    /// For a message.
+    pub fn describe(&self, row: u32) -> String {
+        let text = |column| array_value_to_string(column, row as usize).unwrap_or_default();
+        Vec::from_iter(self.columns.iter().map(|column| text(column))).join(", ")
+    }
+}
+
+impl Probe {
+    pub fn new(key: &Key, columns: Vec<ArrayRef>) -> Result<Probe> {
+        let (keys, hashes) = Keys::new(key, columns)?;
+        let comparison = Comparison::new(&keys, &keys)?;
+        let (mut distinct, mut duplicates) = (Vec::new(), vec![NONE; hashes.len()]);
+        for (row, hash) in (0..).zip(&hashes) {
+            let is_same =
+                |earlier: &u32| hashes[*earlier as usize] == *hash && comparison.is_equal(row, *earlier);
+            match keys.chain(keys.next[row as usize]).find(is_same) {
+                Some(earlier) => duplicates[earlier as usize] = row,
+                None => distinct.push(row),
+            }
+        }
+        Ok(Probe { keys, hashes, distinct, duplicates })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.keys.bytes() + 16 * self.hashes.len() as u64
+    }
+
+    /// Each row's place in the order that zones have, for a key column that has such an order and no NULL.
+    pub fn ranks(&self, column: usize) -> Option<Vec<i128>> {
+        fn numbers<T: ArrowPrimitiveType<Native: Into<i128>>>(values: &ArrayRef) -> Vec<i128> {
+            values.as_primitive::<T>().values().iter().map(|value| (*value).into()).collect()
+        }
+        let values = Some(&self.keys.columns[column]).filter(|values| values.null_count() == 0)?;
+        Some(match ColumnType::from_arrow(values.data_type())? {
+            ColumnType::Real | ColumnType::Double | ColumnType::Boolean => return None,
+            ColumnType::SmallInt => numbers::<Int16Type>(values),
+            ColumnType::Integer => numbers::<Int32Type>(values),
+            ColumnType::BigInt => numbers::<Int64Type>(values),
+            ColumnType::Decimal { .. } => numbers::<Decimal128Type>(values),
+            ColumnType::Date => numbers::<Date32Type>(values),
+            ColumnType::Timestamp | ColumnType::TimestampTz => numbers::<TimestampMicrosecondType>(values),
+            ColumnType::Text => values.as_string_view().bytes_iter().map(Zone::rank).collect(),
+        })
+    }
+}
+
+impl Comparison {
+    pub fn new(left: &Keys, right: &Keys) -> Result<Comparison> {
+        let columns = left.columns.iter().zip(&right.columns).map(|(left, right)| comparator(left, right));
+        // A change without a version is never late.
+        let version = left.version.as_ref().zip(right.version.as_ref());
+        let version = version.map(|(left, right)| {
+            let (nulls, order) = (left.nulls().cloned(), comparator(left, right)?);
+            let is_null = move |row| nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
+            let order = move |left, right| {
+                if is_null(left) { std::cmp::Ordering::Greater } else { order(left, right) }
+            };
+            Ok::<DynComparator, Error>(Box::new(order))
+        });
+        Ok(Comparison { columns: columns.collect::<Result<_>>()?, version: version.transpose()? })
+    }
+
+    pub fn is_equal(&self, left: u32, right: u32) -> bool {
+        self.columns.iter().all(|order| order(left as usize, right as usize).is_eq())
+    }
+
+    pub fn is_older(&self, left: u32, right: u32) -> bool {
+        self.version.as_ref().is_some_and(|order| order(left as usize, right as usize).is_lt())
+    }
+}
+
+fn comparator(left: &ArrayRef, right: &ArrayRef) -> Result<DynComparator> {
+    let [left_kind, right_kind] = [left, right].map(|values| ColumnType::from_arrow(values.data_type()));
+    let is_right_wider = left_kind.zip(right_kind).is_some_and(|(left, right)| left.widens_to(right));
+    let kind = if is_right_wider { right.data_type() } else { left.data_type() };
+    let widen =
+        |values: &ArrayRef| if values.data_type() == kind { Ok(values.clone()) } else { cast(values, kind) };
+    let compare = || make_comparator(&widen(left)?, &widen(right)?, SortOptions::default());
+    compare().map_err(Error::internal)
+}

@@ -1,0 +1,189 @@
+//! Merges a tail that has changes in it.
+//!
+//! Order matters there, so only a *run* of the newest segments is merged. It becomes at most two: tombstones for the
+//! rows that it deleted before it, and its own rows that are still live.
+//!
+//! ```text
+//! file: a b c │ upsert: b d │ tombstones: d │ upsert: c e     ─►     file: a b c │ tombstones: b c │ rows: b c e
+//! ```
+//!
+//! Whether a change was late has been decided by then, so the result has no conditions. Both segments are named by
+//! their bytes: two replicas may delete different ones of equal rows, and must not take each other's half for their own.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, UInt32Array};
+use arrow::compute::{concat, concat_batches, take};
+use berth_types::{Effect, Error, Head, Key, Operation, ReplicaKey, Result, SegmentId, hash};
+use bytes::Bytes;
+use roaring::RoaringBitmap;
+
+use super::lookup::column_of;
+use crate::contents::{Hits, Part};
+use crate::segment::Shape;
+use crate::stored::Segment;
+use crate::{Contents, Store};
+
+/// The most that one merge holds, as Arrow.
+const RUN_BYTES_MAX: u64 = 32 << 20;
+/// Up to here a segment always joins the run: that costs less than every scan's visit to one more.
+const TINY_BYTES: u64 = 16 << 10;
+
+/// A tail after a merge, or as it was if nothing was worth merging.
+pub(crate) struct MergedTail {
+    /// The segments before the run.
+    kept: Vec<Arc<Segment>>,
+    pub sources: Vec<SegmentId>,
+    pub merged: Vec<(SegmentId, Bytes)>,
+    /// What the shortcut's contents have besides the merged rows, so that no key need be looked up again.
+    floor: Contents,
+    parts: Vec<Part>,
+    hits: Vec<Arc<Hits>>,
+}
+
+impl MergedTail {
+    /// Where the run that is worth merging begins. An older segment joins once the newer ones are as large, so a row is
+    /// rewritten O(log n) times.
+    pub fn run_start(tail: &[Arc<Segment>]) -> usize {
+        let (mut start, mut bytes) = (tail.len(), 0);
+        for (index, segment) in tail.iter().enumerate().rev() {
+            let newer = &tail[index + 1..];
+            let alike = newer.iter().find(|other| other.adds_rows() == segment.adds_rows());
+            let deleting = newer.iter().find_map(|other| deleting_key(other));
+            let fits = alike.is_none_or(|other| !segment.adds_rows() || other.shape == segment.shape)
+                && deleting.zip(deleting_key(segment)).is_none_or(|(ours, theirs)| ours == theirs);
+            if !fits || bytes + segment.arrow_bytes > RUN_BYTES_MAX {
+                break;
+            }
+            // Tombstones and then rows are what a merge makes.
+            let is_merged = matches!(&tail[index..], [_] | [_, _] if newer.iter().all(|it| it.effect.is_none()))
+                && (newer.is_empty() || !segment.adds_rows());
+            if !is_merged && segment.arrow_bytes <= TINY_BYTES.max(bytes) {
+                start = index;
+            }
+            bytes += segment.arrow_bytes;
+        }
+        start
+    }
+}
+
+/// The columns that a segment deletes by, and their types.
+fn deleting_key(segment: &Segment) -> Option<(Key, Shape)> {
+    let key =
+        Key { version: None, ..segment.effect.as_ref().filter(|_| segment.deletes_rows())?.key.clone() };
+    let kind =
+        |position| segment.shape.kinds[column_of(segment, position).expect("a change has its own key")];
+    let shape = Shape { kinds: key.positions().map(kind).collect(), sort_by: Vec::new() };
+    Some((key, shape))
+}
+
+impl Store {
+    /// Merges `tail` from `start` on. `contents` were derived from all of it, on top of `floor`.
+    pub(crate) fn merge_tail(
+        &self,
+        floor: Contents,
+        tail: &[Arc<Segment>],
+        start: usize,
+        contents: &Contents,
+    ) -> Result<MergedTail> {
+        let (kept, run) = (tail[..start].to_vec(), &tail[start..]);
+        let sources = Vec::from_iter(run.iter().map(|segment| segment.label.id));
+        let (merged_parts, parts): (Vec<_>, _) =
+            contents.parts().cloned().partition(|part| sources.contains(&part.segment.label.id));
+        let (merged_hits, hits): (Vec<_>, _) =
+            contents.hits().cloned().partition(|hits| sources.contains(&hits.change));
+        let mut tail = MergedTail { kept, sources, merged: Vec::new(), floor, parts, hits };
+        if let Some((bytes, targets)) = self.merge_tombstones(run, &merged_hits)? {
+            let change = tail.push(bytes);
+            tail.hits.push(Arc::new(Hits { change, targets }));
+        }
+        if let Some(bytes) = self.merge_rows(&merged_parts)? {
+            tail.push(bytes);
+        }
+        Ok(tail)
+    }
+
+    /// One for each row that the run deleted before it. Also says which deleted from which target.
+    fn merge_tombstones(&self, run: &[Arc<Segment>], hits: &[Arc<Hits>]) -> Result<Option<(Bytes, Targets)>> {
+        let Some((key, shape)) = run.iter().find_map(|segment| deleting_key(segment)) else {
+            return Ok(None);
+        };
+        let (mut columns, mut targets, mut count) = (vec![Vec::new(); shape.kinds.len()], Targets::new(), 0);
+        let in_run = |id| run.iter().find(|segment| segment.label.id == id);
+        for Hits { change, targets: hit } in hits.iter().map(|hits| &**hits) {
+            let mut rows = Vec::new();
+            for (target, some) in hit.iter().filter(|(target, _)| in_run(*target).is_none()) {
+                let merged = RoaringBitmap::from_iter(count..count + some.len() as u32);
+                match targets.iter_mut().find(|(known, _)| known == target) {
+                    Some((_, known)) => *known |= merged,
+                    None => targets.push((*target, merged)),
+                }
+                count += some.len() as u32;
+                rows.extend(some);
+            }
+            let (change, rows) =
+                (in_run(*change).expect("these are the run's hits"), UInt32Array::from(rows));
+            for (pieces, position) in columns.iter_mut().zip(key.positions()).filter(|_| !rows.is_empty()) {
+                let values =
+                    self.whole_column(change, column_of(change, position).expect("it has its own key"))?;
+                pieces.push(take(&values, &rows, None).map_err(Error::internal)?);
+            }
+        }
+        if count == 0 {
+            return Ok(None);
+        }
+        let whole = |pieces: &Vec<ArrayRef>| {
+            concat(&Vec::from_iter(pieces.iter().map(|it| it as &dyn Array))).map_err(Error::internal)
+        };
+        let columns = columns.iter().map(whole).collect::<Result<Vec<_>>>()?;
+        Ok(Some((
+            shape.encode_sorted(&columns, Some(Effect { operation: Operation::Delete, key }))?,
+            targets,
+        )))
+    }
+
+    fn merge_rows(&self, parts: &[Part]) -> Result<Option<Bytes>> {
+        let Some(shape) = parts.first().map(|part| &part.segment.shape) else { return Ok(None) };
+        let mut batches = Vec::new();
+        for part in parts {
+            for batch in part.live_batches() {
+                batches.push(self.checked(&part.segment, batch)?);
+            }
+        }
+        let rows = concat_batches(&shape.schema(), &batches).map_err(Error::internal)?;
+        drop(batches);
+        // The sources will be deleted on the strength of this.
+        if rows.num_rows() as u64 != parts.iter().map(Part::live_rows).sum::<u64>() {
+            return Err(Error::internal("a merge would not keep its sources' rows"));
+        }
+        shape.encode(rows.columns()).map(Some)
+    }
+
+    /// Gives the shortcut to `head` its contents, once it and the merged segments have been added.
+    pub(crate) fn settle_merged(&self, key: ReplicaKey, head: Head, mut tail: MergedTail) {
+        let replicas = self.replicas.read();
+        let segment = |(id, _): &(SegmentId, Bytes)| replicas.get(&key)?.segment(*id).cloned();
+        let Some(merged) = tail.merged.iter().map(segment).collect::<Option<Vec<_>>>() else { return };
+        drop(replicas);
+        let rows = merged.iter().filter(|segment| segment.adds_rows());
+        tail.parts.extend(rows.map(|segment| Part::new(segment.clone(), None)));
+        tail.kept.extend(merged);
+        self.settle(key, head, tail.floor.basis(&tail.kept), Contents::derived(tail.parts, tail.hits));
+    }
+}
+
+type Targets = Vec<(SegmentId, RoaringBitmap)>;
+
+impl MergedTail {
+    /// As its link lists them.
+    pub fn segments(&self) -> impl Iterator<Item = SegmentId> {
+        self.kept.iter().map(|segment| segment.label.id).chain(self.merged.iter().map(|(id, _)| *id))
+    }
+
+    fn push(&mut self, bytes: Bytes) -> SegmentId {
+        let sources = SegmentId::merged(self.sources.iter().copied());
+        let id = SegmentId::merged([sources, SegmentId(hash::bytes(&bytes).into())].into_iter());
+        self.merged.push((id, bytes));
+        id
+    }
+}

@@ -1,0 +1,37 @@
+//! Rows that change: from the keys that links carry to the delete bitmaps that scans apply.
+//!
+//! A *change* is a segment with an [`Effect`]: inserts, upserts or tombstones. A link's segments take effect in order,
+//! each on the parts before it, its *targets*. *Deriving* a head finds each change's keys in its targets, and marks
+//! those rows deleted. Nothing is merged when a query reads.
+//!
+//! ```text
+//! head   link's segments       parts and their bitmaps
+//! h1     file: a b c           file [. . .]
+//! h2     upsert: b             file [. x .]   upsert [.]
+//! h3     tombstones: b c       file [. x x]                  the upsert has no live row left, and is no part
+//! ```
+//!
+//! | Module | Idea |
+//! |---|---|
+//! | `keys`, `lookup` | where a change's keys are in one target, whether those rows are live or not |
+//! | `apply` | what the change then does to the bitmaps |
+//! | `derive` | which heads of a replica need that done, and doing it under no lock |
+//! | `check` | a commit's duplicates and conflicts, found as it is linked |
+//! | `merge` | the newest segments of a tail as one of tombstones and one of rows |
+//!
+//! Invariant: bitmaps are a function of the links and segments, and are kept only in memory, beside the very segments
+//! that they index. So no restart, repair or merge can leave a bitmap with rows that it was not made for, and a head is
+//! readable only once it has them all.
+
+mod apply;
+mod check;
+mod derive;
+mod keys;
+mod lookup;
+mod merge;
+
+#[cfg(doc)]
+use berth_types::Effect;
+pub use check::{CheckedLink, Verdict};
+pub(crate) use lookup::Lookups;
+pub(crate) use merge::MergedTail;

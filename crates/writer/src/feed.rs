@@ -1,0 +1,43 @@
+//! Reduces a change feed to one change for each key, since a segment does not keep the order of its rows.
+//!
+//! ```text
+//! upsert a=1, upsert b=1, delete a, upsert b=2    ─►    tombstones: a    rows: b=2
+//! ```
+
+use arrow::array::{AsArray, RecordBatch, UInt32Array, make_comparator};
+use arrow::compute::{SortOptions, take_record_batch};
+use arrow::row::{RowConverter, SortField};
+use berth_types::{Error, Key, Result};
+use rustc_hash::FxHashMap;
+
+/// The tombstones and the rows that `changes` come to. Their last column says which are deletes. Of the changes to one
+/// key the last counts, unless the key's version says that it is late.
+pub(crate) fn reduce(key: &Key, changes: &RecordBatch) -> Result<(RecordBatch, RecordBatch)> {
+    let reduce = || {
+        let columns = Vec::from_iter(key.columns.iter().map(|it| changes.column(it.position).clone()));
+        let fields = columns.iter().map(|column| SortField::new(column.data_type().clone()));
+        let keys = RowConverter::new(fields.collect())?.convert_columns(&columns)?;
+        let versions = key.version.as_ref().map(|version| changes.column(version.position));
+        let order = versions.map(|it| make_comparator(it, it, SortOptions::default())).transpose()?;
+        let is_late = |row: usize, live: usize| {
+            let compared = versions.zip(order.as_ref());
+            compared.is_some_and(|(versions, order)| versions.is_valid(row) && order(row, live).is_lt())
+        };
+        let mut latest = FxHashMap::with_capacity_and_hasher(changes.num_rows(), Default::default());
+        for (row, key) in keys.iter().enumerate() {
+            let live = latest.entry(key).or_insert(row);
+            *live = if is_late(row, *live) { *live } else { row };
+        }
+        let mut kept = Vec::from_iter(latest.into_values().map(|row| row as u32));
+        kept.sort_unstable();
+
+        let width = changes.num_columns() - 1;
+        let is_delete = changes.column(width).as_boolean();
+        let (deletes, upserts): (Vec<_>, _) = kept.iter().partition(|row| is_delete.value(**row as usize));
+        let pick = |columns: Vec<usize>, rows: Vec<u32>| {
+            take_record_batch(&changes.project(&columns)?, &UInt32Array::from(rows))
+        };
+        Ok((pick(key.positions().collect(), deletes)?, pick((0..width).collect(), upserts)?))
+    };
+    reduce().map_err(|error: arrow::error::ArrowError| Error::internal(error))
+}
