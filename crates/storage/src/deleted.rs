@@ -30,7 +30,6 @@ impl Deleted {
     }
 
     /// In Roaring's portable format, for a manifest.
-    #[allow(dead_code)]
     pub fn encode(&self) -> Bytes {
         let mut bytes = Vec::with_capacity(self.rows.serialized_size());
         self.rows.serialize_into(&mut bytes).expect("a vector takes any bytes");

@@ -366,6 +366,7 @@ impl World {
             buckets: BucketSet::All,
             ranges: vec![ColumnRange { column: 0, low, high }],
             definitions: self.table.definitions(0..3),
+            view: None,
         };
         let mut rows = Vec::new();
         for batch in store.scan(contents, &scan) {

@@ -27,6 +27,9 @@ use crate::stored::Segment;
 use crate::zone::Zone;
 use crate::{Arrival, Contents, Part, Store};
 
+/// A file is rewritten once one row in so many is deleted, so a deleted row costs the writing of four others at most.
+const PURGE_ONE_DELETED_IN: u64 = 5;
+
 /// A seal that is not recorded yet.
 pub struct Built {
     key: ReplicaKey,
@@ -119,17 +122,20 @@ impl Store {
 }
 
 impl<'a> Builder<'a> {
-    /// Takes over a file of the seal before.
-    fn carry(&mut self, part: &Part, described: &SealedFile, _purges: bool) -> Result<()> {
+    /// Takes over a file of the seal before. The tombstones go with the tail, so the manifest gets the file's bitmap,
+    /// unless the file is rewritten without its deleted rows.
+    fn carry(&mut self, part: &Part, described: &SealedFile, purges: bool) -> Result<()> {
         let outline = postcard::from_bytes(&described.outline).map_err(Error::internal)?;
-        let live_rows = u64::from(part.rows);
-        let span = Span { partitions: self.layout.partitions_of(&outline), bytes: part.segment.arrow_bytes };
-        self.files.push(File {
-            described: described.clone(),
-            span,
-            live_rows,
-            body: Body::Old(part.clone()),
-        });
+        let (live_rows, rows) = (part.live_rows(), part.stored_rows());
+        let bytes = part.segment.arrow_bytes * live_rows / rows;
+        let span = Span { partitions: self.layout.partitions_of(&outline), bytes };
+        let deleted = part.deleted.as_ref().map_or_else(Bytes::new, |deleted| deleted.encode());
+        let described = SealedFile { deleted, ..described.clone() };
+        let file = File { described, span, live_rows, body: Body::Old(part.clone()) };
+        if live_rows < rows && (purges || (rows - live_rows) * PURGE_ONE_DELETED_IN >= rows) {
+            return self.write(vec![file], None);
+        }
+        self.files.push(file);
         Ok(())
     }
 
@@ -217,7 +223,7 @@ impl<'a> Builder<'a> {
     /// Its live rows, in the layout's columns.
     fn read(&self, part: Part) -> Run<'a> {
         let (store, layout) = (self.store, self.layout);
-        Box::new(part.segment.batches().map(move |batch| {
+        Box::new(part.live_batches().map(move |batch| {
             layout.conform(&batch.inspect_err(|error| store.quarantine(&part.segment, error))?)
         }))
     }
