@@ -45,12 +45,13 @@ def found_at(urls: list[str], folder: Path) -> Cluster:
 
 
 @contextlib.contextmanager
-def cluster(options: argparse.Namespace, workers: int, coordinators: int):
-    """Workers that it starts have one thread each, and a core of their own if the host has enough."""
+def cluster(options: argparse.Namespace, workers: int, coordinators: int, settings: list[str] | None = None):
+    """Without `settings` of their own, workers that it starts have one thread each, and a core if the host has enough."""
     workers, folder = (options.workers or workers, options.dir or Path(tempfile.mkdtemp(prefix="berth-lab-")))
-    is_pinned = workers < len(os.sched_getaffinity(0))
+    is_pinned = not settings and workers < len(os.sched_getaffinity(0))
     is_new = not (folder / "cluster.json").exists()
-    flags = ["--worker-set", "threads=1"] + ["--pin-workers"] * (is_new and is_pinned)
+    flags = [f"--worker-set={setting}" for setting in settings or ["threads=1"]]
+    flags += ["--pin-workers"] * (is_new and is_pinned)
     try:
         if options.url:
             yield found_at(options.url.split(","), folder)
