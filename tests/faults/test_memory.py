@@ -123,7 +123,8 @@ def test_a_scan_of_very_long_values_holds_few_of_them(cluster):
 
 def test_buffers_that_wait_for_a_reader_count_against_the_limit(cluster):
     with cluster.connect() as db:
-        result = db.cursor().stream("SELECT body FROM wide WHERE id < 1000000")
+        # Without the order, the workers would make only what the client is about to read.
+        result = db.cursor().stream("SELECT body FROM wide WHERE id < 1000000 ORDER BY id")
         next(result)
         held = abandon.holdings(cluster.workers).values()
         assert sum(entry["bytes"] for entries, _ in held for entry in entries if entry["kind"] == "buffer") > 3 * (

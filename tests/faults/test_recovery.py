@@ -104,6 +104,7 @@ def test_a_node_may_be_started_before_its_killed_process_has_let_go_of_its_ports
 
 
 def test_a_large_result_outlives_a_pause_of_its_holder(start_cluster):
+    """And of every worker that could make it again, so that the query has to wait."""
     cluster = start_cluster(workers=3)
     cluster.sql("CREATE TABLE notes (n BIGINT, body TEXT)")
     rows = 200_000
@@ -111,13 +112,13 @@ def test_a_large_result_outlives_a_pause_of_its_holder(start_cluster):
     with cluster.connect() as db, ThreadPoolExecutor() as pool:
         result = db.cursor().stream("SELECT body FROM notes")
         next(result)
-        holders = [node for node in cluster.workers if holds_a_buffer(node)]
-        for node in holders:
+        holders = wait_until(lambda: [node for node in cluster.workers if holds_a_buffer(node)], "a holder")
+        for node in cluster.workers:
             node.pause()
         rest = pool.submit(sum, (1 for _ in result))
         time.sleep(3.5)
         assert holders and not rest.done()
-        for node in holders:
+        for node in cluster.workers:
             node.resume()
         assert rest.result() == rows - 1
 

@@ -8,6 +8,7 @@ OVERRIDES = {
     "berth.width": ["auto", "widest"],
     "berth.skew_splitting": ["auto", "always"],
     "berth.inline_bytes": ["1GB", "100", "0"],
+    "berth.wave_bytes": ["1GB", "2000", "100"],
     "berth.routing": ["auto", "direct", "relayed"],
     "berth.hedging": ["auto", "always"],
 }

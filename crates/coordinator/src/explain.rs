@@ -9,7 +9,7 @@ use berth_catalog::Snapshot;
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, FragmentRecord};
 use berth_scheduler::placement::{Reason, Solution};
 use berth_scheduler::supervisor::{Preview, Supervisor};
-use berth_types::{Fragment, FragmentId, Graph, Input, Output, PartialCounts, Version, WorkerId};
+use berth_types::{Fragment, FragmentId, Graph, Output, PartialCounts, Version, WorkerId};
 use futures::{StreamExt, stream};
 
 use crate::Answer;
@@ -74,14 +74,10 @@ pub fn analysis(planned: &Planned, live: &Live, snapshot: &Snapshot) -> Answer {
 }
 
 pub fn fragments(graph: &Graph) -> Vec<FragmentRecord> {
-    let source = |input: &Input| match input {
-        Input::Exchange { from, .. } => Some(*from),
-        Input::Scan(_) => None,
-    };
     let record = |fragment: &Fragment| FragmentRecord {
         name: fragment.name.clone(),
         outline: fragment.outline.clone(),
-        reads: fragment.program.inputs.iter().filter_map(source).collect(),
+        reads: fragment.sources().collect(),
         placement: String::new(),
         streams: 0,
     };
@@ -105,6 +101,7 @@ fn heading(fragment: &Fragment) -> String {
         Output::Broadcast => "broadcast",
         Output::Hash { .. } => "hash shuffle",
         Output::BucketsOf { .. } => "bucket shuffle",
+        Output::Ranges { .. } => "range shuffle",
         Output::Result => "result",
     };
     format!("Fragment {} (output: {output})", fragment.name)

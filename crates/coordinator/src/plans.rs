@@ -145,8 +145,7 @@ impl Planned {
                 .map(encode)
                 .collect::<Result<_, _>>()
                 .map_err(Error::internal)?,
-            merge: result
-                .merges_only
+            merge: (result.merges_only && result.partitioning == Partitioning::Single)
                 .then(|| FragmentPlan::decode(&result.program.plan).map(Arc::new))
                 .transpose()?,
             tables: plan

@@ -1,5 +1,6 @@
 //! One query from its text to its rows: plan, admit, pin a version, run.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,12 +16,12 @@ use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, stream};
 use tokio::sync::{Notify, mpsc};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::coalescing::{Flight, Role, Shared};
-use crate::execution::{Pages, QueryExecution, Rows};
+use crate::execution::QueryExecution;
 use crate::planners::{Job, described};
 use crate::plans::Planned;
 use crate::records::Live;
@@ -29,6 +30,9 @@ use crate::{Answer, Coordinator, Mode, Request, Settings, Source, explain};
 
 /// How long a client may leave a large result unread while a worker holds the rest of it.
 const UNREAD_MAX: Duration = Duration::from_secs(60);
+
+/// How long it may do so before a result that is wholly made stops holding back its version.
+const UNREAD_WHILE_PINNED_MAX: Duration = Duration::from_secs(10);
 
 /// What ends a query from outside.
 struct Bounds {
@@ -40,13 +44,13 @@ struct Bounds {
 /// An admitted query, and what it holds until its last row has been read.
 struct Admitted {
     execution: QueryExecution,
-    /// The pin lasts only until the result is made. A worker keeps the result apart from any table, however long a
-    /// cursor reads it.
+    /// Lets lost rows be made again. A cursor that sits idle on a finished result gives it up.
     pinned: Option<Pinned>,
 }
 
 impl Coordinator {
-    /// Returns once the first rows are ready. All but very large results are complete by then.
+    /// Returns once the first rows are ready. A small result is complete by then, and a large one is
+    /// made as it is read.
     pub async fn query(self: &Arc<Self>, request: Request) -> Result<Answer> {
         let limits = &self.limits;
         let timeout = match request.settings.statement_timeout.unwrap_or(limits.statement_timeout) {
@@ -68,19 +72,19 @@ impl Coordinator {
                 Role::Alone => None,
             };
             let mut admitted = self.admit(&request, &live, planned, flight.as_ref()).await?;
-            let Rows { first, mut rest, charge } = admitted.execution.run().await?;
-            drop(admitted.pinned.take());
+            let (first, charge) = admitted.execution.run().await?;
             live.record().totals.rows = first.iter().map(|batch| batch.num_rows() as u64).sum();
-            let (planned, snapshot) = (&admitted.execution.planned, &admitted.execution.workers.snapshot);
-            if request.mode == Mode::Analyze {
-                while let Some(pages) = &mut rest
-                    && let Some(batch) = pages.next().await?
-                {
+            while request.mode == Mode::Analyze && !admitted.execution.outbox.is_finished() {
+                admitted.execution.step().await?;
+                while let Some(batch) = admitted.execution.outbox.pop() {
                     live.record().totals.rows += batch.num_rows() as u64;
                 }
+            }
+            let (planned, snapshot) = (&admitted.execution.planned, &admitted.execution.workers.snapshot);
+            if request.mode == Mode::Analyze {
                 return Ok((explain::analysis(planned, &live, snapshot), None));
             }
-            if let Some(flight) = flight.filter(|_| rest.is_none()) {
+            if let Some(flight) = flight.filter(|_| admitted.execution.outbox.is_finished()) {
                 flight.share(Shared {
                     schema: planned.schema.clone(),
                     version: snapshot.version,
@@ -91,14 +95,11 @@ impl Coordinator {
             let (schema, insert_into) = (planned.schema.clone(), planned.insert_into.clone());
             let (reading, charge, version) = (Arc::default(), Some(charge), snapshot.version);
             let answer = Answer { schema, batches, reading, charge, insert_into, version };
-            Ok((answer, rest.map(|pages| (pages, admitted))))
+            Ok((answer, (!admitted.execution.outbox.is_finished()).then_some(admitted)))
         };
         match bounds.enforce(answering).await {
-            Ok((answer, Some((pages, admitted)))) => Ok(Answer {
-                batches: answer
-                    .batches
-                    .chain(pass_on(pages, admitted, bounds, answer.reading.clone()))
-                    .boxed(),
+            Ok((answer, Some(admitted))) => Ok(Answer {
+                batches: answer.batches.chain(pass_on(admitted, bounds, answer.reading.clone())).boxed(),
                 ..answer
             }),
             whole => {
@@ -263,28 +264,12 @@ impl Coordinator {
     }
 }
 
-/// A task of its own reads the pages, so that the bounds hold even if the client stops reading.
-fn pass_on(mut pages: Pages, admitted: Admitted, bounds: Bounds, client: Arc<Notify>) -> Batches {
+/// A task of its own runs the rest of the query, so that the bounds hold even if the client stops reading.
+fn pass_on(mut admitted: Admitted, bounds: Bounds, client: Arc<Notify>) -> Batches {
     let (batches, mut received) = mpsc::channel::<RecordBatch>(1);
     let reading = AbortOnDropHandle::new(tokio::spawn(async move {
-        let live = admitted.execution.live.clone();
-        let passing = async {
-            while let Some(batch) = pages.next().await? {
-                live.record().totals.rows += batch.num_rows() as u64;
-                let stopped = async { while timeout(UNREAD_MAX, client.notified()).await.is_ok() {} };
-                tokio::select! {
-                    Ok(()) = batches.send(batch) => {}
-                    () = stopped => {
-                        let message = format!("the client read none of the result for {UNREAD_MAX:?}");
-                        return Err(Code::Cancelled.error(message));
-                    }
-                }
-            }
-            Ok(())
-        };
-        let outcome = bounds.enforce(passing).await;
-        live.end(&outcome);
-        drop(admitted);
+        let outcome = bounds.enforce(admitted.feed(batches, &client)).await;
+        admitted.execution.live.end(&outcome);
         outcome
     }));
     // The channel also closes on an error, so its end alone is no success.
@@ -293,12 +278,47 @@ fn pass_on(mut pages: Pages, admitted: Admitted, bounds: Bounds, client: Arc<Not
     stream::poll_fn(move |context| received.poll_recv(context)).map(Ok).chain(failure.map(Err)).boxed()
 }
 
+impl Admitted {
+    async fn feed(&mut self, batches: mpsc::Sender<RecordBatch>, client: &Notify) -> Result<()> {
+        let execution = &mut self.execution;
+        let mut unread_since = Instant::now();
+        let mut has_read = pin!(client.notified());
+        while execution.outbox.has_rows() || !execution.outbox.is_finished() {
+            let (has_rows, is_finished) = (execution.outbox.has_rows(), execution.outbox.is_finished());
+            if !has_rows {
+                unread_since = Instant::now();
+            }
+            if is_finished || unread_since.elapsed() > UNREAD_WHILE_PINNED_MAX && execution.is_result_made() {
+                self.pinned = None;
+            }
+            tokio::select! {
+                biased;
+                Ok(room) = batches.reserve(), if has_rows => {
+                    let batch = execution.outbox.pop().expect("it has rows");
+                    execution.live.record().totals.rows += batch.num_rows() as u64;
+                    room.send(batch);
+                    unread_since = Instant::now();
+                }
+                () = &mut has_read => {
+                    has_read.set(client.notified());
+                    unread_since = Instant::now();
+                }
+                () = sleep_until(unread_since + UNREAD_MAX), if has_rows => {
+                    return Err(Code::Cancelled.error(format!("the client read none of the result for {UNREAD_MAX:?}")));
+                }
+                stepped = execution.step(), if !is_finished => stepped?,
+            }
+        }
+        Ok(())
+    }
+}
+
 impl Bounds {
     async fn enforce<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::select! {
             outcome = work => outcome,
             () = self.cancel.cancelled() => Err(Code::Cancelled.error("canceling statement due to user request")),
-            () = tokio::time::sleep_until(self.deadline) => Err(Code::Cancelled.error(format!(
+            () = sleep_until(self.deadline) => Err(Code::Cancelled.error(format!(
                 "canceling statement due to statement timeout ({:?}); SET statement_timeout changes it",
                 self.timeout
             ))),

@@ -112,6 +112,14 @@ const ALL: &[Setting] = &[
         show: |all| all.supervisor.inline_bytes.to_string(),
     },
     Setting {
+        name: "berth.wave_bytes",
+        set: |all, value| {
+            let most = u64::from(berth_scheduler::supervisor::Options::default().wave_bytes);
+            size_bytes(value).map(|bytes| all.supervisor.wave_bytes = bytes.clamp(1, most) as u32)
+        },
+        show: |all| all.supervisor.wave_bytes.to_string(),
+    },
+    Setting {
         name: "berth.routing",
         set: |all, value| one_of(value, ROUTING).map(|routing| all.supervisor.routing = routing),
         show: |all| word_for(all.supervisor.routing, ROUTING),

@@ -27,6 +27,8 @@ pub struct Buffer {
 /// Never empty, and sorted by partition if it is routed.
 pub(crate) struct Block {
     pub partitions: Option<(Partition, Partition)>,
+    /// As Arrow.
+    pub bytes: usize,
     pub location: Location,
 }
 
@@ -55,6 +57,32 @@ impl Buffer {
         &self.heavy
     }
 
+    /// The bytes that were spilled, and those that have been read back so far.
+    pub fn spilled_and_read_bytes(&self) -> (u64, u64) {
+        self.spill.as_ref().map_or((0, 0), SpillFile::written_and_read_bytes)
+    }
+
+    /// Where each page of all its rows begins, so that a reader can ask for several at once.
+    pub fn cursors(&self, bytes_max: usize) -> Vec<u32> {
+        let mut cursors = Vec::new();
+        let mut next = (!self.blocks.is_empty()).then_some(0);
+        while let Some(cursor) = next {
+            cursors.push(cursor);
+            next = self.page_end(cursor, bytes_max);
+        }
+        cursors
+    }
+
+    /// The cursor after that of a page of all rows.
+    fn page_end(&self, cursor: u32, bytes_max: usize) -> Option<u32> {
+        let mut bytes = 0;
+        (cursor..self.blocks.len() as u32).find(|index| {
+            let is_full = bytes > bytes_max;
+            bytes += self.blocks[*index as usize].bytes;
+            is_full
+        })
+    }
+
     /// From cursor zero on, pages give each selected row once; unrouted rows come in the order given.
     /// A page ends with the block that takes it past `bytes_max`.
     pub fn page(&self, selection: Option<&Selection>, cursor: u32, bytes_max: usize) -> Result<Page> {
@@ -77,7 +105,7 @@ impl Buffer {
                 batch = selection.apply(&batch)?;
             }
             if batch.num_rows() > 0 {
-                bytes += batch_bytes(&batch);
+                bytes += if selection.is_some() { batch_bytes(&batch) } else { block.bytes };
                 found.push(batch);
             }
         }

@@ -1,6 +1,6 @@
 //! Fills a buffer: gathers batches into runs, sorts each run by partition, and keeps or spills its blocks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -20,8 +20,10 @@ const BATCH_BYTES_MAX: usize = 2 * RUN_BYTES;
 const BLOCK_ROWS: usize = 8192;
 /// A large page of another buffer is a few of its runs. They are kept as they are, and not sorted again.
 const SORTED_STRETCHES_MAX: usize = 4;
-/// A reader of a few partitions loads a whole spilled block from every run, and its page keeps those in memory.
-const SPILLED_BLOCK_BYTES: usize = 64 << 10;
+/// The more runs are spilled together, the fewer partitions share a block. But a spill holds up its thread.
+const MERGED_BYTES_MAX: usize = 32 << 20;
+/// Every block costs a read, a header and an entry in memory.
+const SPILLED_BLOCK_BYTES_MIN: usize = 24 << 10;
 /// A partition is heavy if it has one in this many of a run's rows, and enough of them to be worth reporting.
 const HEAVY_ONE_IN: usize = 200;
 const HEAVY_ROWS_MIN: usize = 32;
@@ -41,6 +43,11 @@ pub struct Builder {
     run: Vec<RecordBatch>,
     run_bytes: usize,
     run_keeps_alive_bytes: usize,
+    /// The runs that are not blocks yet, since they may still be spilled, each with its size.
+    latest: VecDeque<(RecordBatch, usize)>,
+    latest_bytes: usize,
+    /// What the budget has granted for the latest runs.
+    granted_bytes: usize,
     heavy: BTreeMap<Partition, u64>,
     buffer: Buffer,
 }
@@ -53,12 +60,15 @@ impl Builder {
             run: Vec::new(),
             run_bytes: 0,
             run_keeps_alive_bytes: 0,
+            latest: VecDeque::new(),
+            latest_bytes: 0,
+            granted_bytes: 0,
             heavy: BTreeMap::new(),
             buffer: Buffer::default(),
         }
     }
 
-    /// `batch` comes from [`route`](crate::route), or from another buffer.
+    /// `batch` comes from a [`Router`](crate::Router), or from another buffer.
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
         if self.is_routed && batch.num_rows() >= BLOCK_ROWS {
             let stretches = rows::partitions(&batch).chunk_by(|a, b| a <= b).map(<[Partition]>::len);
@@ -85,6 +95,9 @@ impl Builder {
 
     pub fn finish(mut self) -> Result<Buffer> {
         self.end_run()?;
+        while !self.latest.is_empty() {
+            self.settle_oldest();
+        }
         let mut heavy: Vec<_> = self.heavy.into_iter().collect();
         heavy.sort_by_key(|(_, rows)| std::cmp::Reverse(*rows));
         heavy.truncate(HEAVY_PARTITIONS_MAX);
@@ -109,30 +122,90 @@ impl Builder {
         let bytes = batch_bytes(&run);
         self.buffer.rows += run.num_rows() as u64;
         self.buffer.bytes += bytes as u64;
-        let spill_to = self
-            .storage
-            .as_mut()
-            .and_then(|storage| (!storage.budget.try_grow(bytes)).then_some(&storage.spill_directory));
-        let block_rows = match spill_to.is_some() && self.is_routed {
-            true => (run.num_rows() * SPILLED_BLOCK_BYTES / bytes).clamp(1, BLOCK_ROWS),
-            false => BLOCK_ROWS,
-        };
-        for start in (0..run.num_rows()).step_by(block_rows) {
-            let batch = run.slice(start, block_rows.min(run.num_rows() - start));
-            let partitions = self
-                .is_routed
-                .then(|| rows::partitions(&batch))
-                .map(|partitions| (partitions[0], partitions[partitions.len() - 1]));
-            let location = match (spill_to, &mut self.buffer.spill) {
-                (None, _) => Location::Memory(batch),
-                (Some(_), Some(file)) => Location::Disk(file.append(&batch)?),
-                (Some(directory), none) => {
-                    Location::Disk(none.insert(SpillFile::create(directory)?).append(&batch)?)
+        self.latest.push_back((run, bytes));
+        self.latest_bytes += bytes;
+        let wanted_bytes = self.latest_bytes.saturating_sub(self.granted_bytes);
+        if wanted_bytes > 0
+            && self.storage.as_mut().is_some_and(|storage| !storage.budget.try_grow(wanted_bytes))
+        {
+            return self.spill();
+        }
+        self.granted_bytes += wanted_bytes;
+        // A buffer that has spilled once will again, and needs its memory for merging.
+        while self.buffer.spill.is_none() && self.latest_bytes > MERGED_BYTES_MAX {
+            self.settle_oldest();
+        }
+        if self.latest_bytes > MERGED_BYTES_MAX { self.spill() } else { Ok(()) }
+    }
+
+    /// Leaves the oldest of the latest runs in memory for good.
+    fn settle_oldest(&mut self) {
+        let (run, bytes) = self.latest.pop_front().expect("there is a run");
+        self.latest_bytes -= bytes;
+        self.granted_bytes -= bytes;
+        for start in (0..run.num_rows()).step_by(BLOCK_ROWS) {
+            let batch = run.slice(start, BLOCK_ROWS.min(run.num_rows() - start));
+            self.add_block(&batch, Location::Memory(batch.clone()));
+        }
+    }
+
+    /// Writes the latest runs out, and keeps their memory for the next ones.
+    ///
+    /// A reader loads whole blocks, and may want one partition at a time. A run has only a few rows of each, so
+    /// routed runs are merged, a stripe of partitions at a time, and cut where a partition ends.
+    fn spill(&mut self) -> Result<()> {
+        let mut runs: Vec<RecordBatch> = self.latest.drain(..).map(|(run, _)| run).collect();
+        let bytes = std::mem::take(&mut self.latest_bytes);
+        if !self.is_routed {
+            return runs.iter().try_for_each(|run| self.write(run));
+        }
+        let count: usize = runs.iter().map(RecordBatch::num_rows).sum();
+        let rows_in = |some_bytes: usize| (count * some_bytes / bytes.max(1)).max(1);
+        while !runs.is_empty() {
+            let from_each = rows_in(RUN_BYTES).div_ceil(runs.len());
+            let reach = |run: &RecordBatch| rows::partitions(run).get(from_each).copied();
+            let last = runs.iter().filter_map(reach).min().unwrap_or(Partition::MAX);
+            let mut stripe = Vec::new();
+            for run in &mut runs {
+                // A hot partition takes several stripes.
+                let end =
+                    rows::partitions(run).partition_point(|partition| *partition <= last).min(2 * from_each);
+                stripe.push(run.slice(0, end));
+                *run = run.slice(end, run.num_rows() - end);
+            }
+            runs.retain(|run| run.num_rows() > 0);
+            let stripe = sort_by_partition(rows::concat(&stripe)?)?;
+            let (mut start, mut end) = (0, 0);
+            for same in rows::partitions(&stripe).chunk_by(|a, b| a == b) {
+                end += same.len();
+                if end - start >= rows_in(SPILLED_BLOCK_BYTES_MIN) || end == stripe.num_rows() {
+                    self.write(&stripe.slice(start, end - start))?;
+                    start = end;
                 }
-            };
-            self.buffer.blocks.push(Block { partitions, location });
+            }
         }
         Ok(())
+    }
+
+    fn write(&mut self, rows: &RecordBatch) -> Result<()> {
+        for start in (0..rows.num_rows()).step_by(BLOCK_ROWS) {
+            let batch = rows.slice(start, BLOCK_ROWS.min(rows.num_rows() - start));
+            let directory =
+                &self.storage.as_ref().expect("only a buffer with storage spills").spill_directory;
+            let file = match &mut self.buffer.spill {
+                Some(file) => file,
+                none => none.insert(SpillFile::create(directory)?),
+            };
+            let location = Location::Disk(file.append(&batch)?);
+            self.add_block(&batch, location);
+        }
+        Ok(())
+    }
+
+    fn add_block(&mut self, rows: &RecordBatch, location: Location) {
+        let partitions = self.is_routed.then(|| rows::partitions(rows));
+        let partitions = partitions.map(|partitions| (partitions[0], partitions[partitions.len() - 1]));
+        self.buffer.blocks.push(Block { partitions, bytes: batch_bytes(rows), location });
     }
 
     fn note_heavy(&mut self, sorted: &[Partition]) {

@@ -2,7 +2,7 @@
 //! the rows of their assignments from it, any number of times.
 //!
 //! ```text
-//!  batches ─► route ─► Builder ─► Buffer ─► page(Selection, cursor) ─► encode ─► a reader's Builder
+//!  batches ─► Router ─► Builder ─► Buffer ─► page(Selection, cursor) ─► encode ─► a reader's Builder
 //! ```
 //!
 //! - Rows are **routed** if their last column says which partition each goes to, as for a shuffle.
@@ -10,14 +10,15 @@
 //! - A **block** is a slice of a run. It records its first and last partition, so that readers can skip it.
 //! - A **page** is one reader's rows from some consecutive blocks. Its **cursor** is the first block's position.
 //!
-//! A run stays in memory if the [`Budget`] grants its bytes. Otherwise its blocks are spilled to a file, each
-//! with a checksum.
+//! A run stays in memory if the [`Budget`] grants its bytes. Otherwise the latest runs are merged and spilled to a
+//! file, in blocks that each have a checksum.
 //!
 //! Invariant: a buffer never changes once it is finished. So a retry or a hedge reads the same rows, and
 //! assignments that cover the partitions exactly once read each row exactly once.
 
 mod buffer;
 mod builder;
+mod router;
 mod rows;
 mod select;
 mod spill;
@@ -25,6 +26,7 @@ mod wire;
 
 pub use buffer::{Budget, Buffer, Page};
 pub use builder::{Builder, Storage};
-pub use rows::{route, without_partitions};
+pub use router::Router;
+pub use rows::without_partitions;
 pub use select::{Selection, keep_skew_split};
 pub use wire::{decode, encode};

@@ -5,21 +5,7 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef, AsArray, ListArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{DataType, Field, Schema, UInt32Type};
-use berth_types::{Error, Output, Partition, Result, hash};
-
-/// Makes a fragment plan's batch ready for its exchange.
-pub fn route(batch: &RecordBatch, output: &Output) -> Result<RecordBatch> {
-    let mut columns = batch.columns().to_vec();
-    let partitions: Option<UInt32Array> = match output {
-        Output::Hash { by } => Some(hashes(batch, by)?.into_iter().map(hash::partition).collect()),
-        Output::BucketsOf { buckets, by, .. } => {
-            Some(hashes(batch, by)?.into_iter().map(|hash| hash::bucket(hash, *buckets)).collect())
-        }
-        Output::Gather | Output::Broadcast | Output::Result => None,
-    };
-    columns.extend(partitions.map(|partitions| Arc::new(partitions) as ArrayRef));
-    nameless(columns, batch.num_rows())
-}
+use berth_types::{Error, Partition, Result, hash};
 
 pub(crate) fn nameless(columns: Vec<ArrayRef>, rows: usize) -> Result<RecordBatch> {
     let fields: Vec<Field> =

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use arrow::array::RecordBatch;
 use berth_types::{Code, Result};
@@ -15,6 +16,7 @@ const FILE_BYTES_MAX: u64 = 256 << 30;
 pub(crate) struct SpillFile {
     file: File,
     length: u64,
+    read_bytes: AtomicU64,
 }
 
 #[derive(Clone, Copy)]
@@ -27,7 +29,7 @@ pub(crate) struct Extent {
 impl SpillFile {
     pub fn create(directory: &Path) -> Result<SpillFile> {
         let file = std::fs::create_dir_all(directory).and_then(|()| tempfile::tempfile_in(directory));
-        Ok(SpillFile { file: file.map_err(cannot_spill)?, length: 0 })
+        Ok(SpillFile { file: file.map_err(cannot_spill)?, length: 0, read_bytes: AtomicU64::new(0) })
     }
 
     pub fn append(&mut self, batch: &RecordBatch) -> Result<Extent> {
@@ -41,7 +43,12 @@ impl SpillFile {
         Ok(extent)
     }
 
+    pub fn written_and_read_bytes(&self) -> (u64, u64) {
+        (self.length, self.read_bytes.load(Relaxed))
+    }
+
     pub fn read(&self, extent: Extent) -> Result<RecordBatch> {
+        self.read_bytes.fetch_add(extent.length as u64, Relaxed);
         let mut bytes = vec![0; extent.length];
         match self.file.read_exact_at(&mut bytes, extent.offset) {
             Ok(()) if crc32fast::hash(&bytes) == extent.checksum => wire::decode(bytes.into()),

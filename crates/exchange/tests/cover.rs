@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, RecordBatchOptions, StringViewArray};
 use arrow::datatypes::{Int64Type, Schema};
-use berth_exchange::{Budget, Buffer, Builder, Selection, Storage, decode, encode, route};
-use berth_types::{Assignment, GroupId, Output, SkewSplit, SplitBy, hash};
+use berth_exchange::{Budget, Buffer, Builder, Router, Selection, Storage, decode, encode};
+use berth_types::{Assignment, GroupId, Output, Result, SkewSplit, SplitBy, hash};
 use proptest::prelude::*;
 
 struct Bytes(usize);
@@ -14,6 +14,10 @@ impl Budget for Bytes {
     fn try_grow(&mut self, bytes: usize) -> bool {
         self.0.checked_sub(bytes).map(|left| self.0 = left).is_some()
     }
+}
+
+fn route(batch: &RecordBatch, output: &Output) -> Result<RecordBatch> {
+    Router::new(output, std::iter::empty())?.route(batch)
 }
 
 /// Row `id` has the key `id % keys`.
@@ -65,6 +69,36 @@ proptest! {
 #[test]
 fn a_result_keeps_its_order_through_a_spill() {
     assert!(ids(&fill(150_000, 7, &Output::Result, 3 << 20), None).into_iter().eq(0..150_000));
+}
+
+#[test]
+fn a_spilled_shuffle_is_read_back_about_once_even_a_partition_at_a_time() {
+    let sender = fill(2_400_000, 1000, &Output::Hash { by: vec![0] }, 8 << 20);
+    let storage = Storage { budget: Box::new(Bytes(16 << 20)), spill_directory: std::env::temp_dir().into() };
+    let (mut reader, part) =
+        (Builder::new(true, Some(storage)), |range| Selection::new(&Assignment::of(range), &SplitBy::Repeat));
+    for quarter in 0..4 {
+        for rows in
+            sender.clone().read(Some(part(600 * quarter..600 * (quarter + 1)))).filter(|_| quarter == 0)
+        {
+            reader.push(rows.unwrap()).unwrap();
+        }
+    }
+    let reader = Arc::new(reader.finish().unwrap());
+    let rows: usize =
+        (0..600).map(|partition| ids(&reader, Some(part(partition..partition + 1))).len()).sum();
+    assert_eq!(rows as u64, reader.rows());
+    for buffer in [sender, reader] {
+        let (spilled, read) = buffer.spilled_and_read_bytes();
+        assert!(spilled > 0 && read < 2 * spilled, "{read} bytes were read of {spilled}");
+    }
+}
+
+#[test]
+fn the_cursors_are_those_that_paging_finds() {
+    let buffer = fill(150_000, 7, &Output::Result, 3 << 20);
+    let paged = std::iter::successors(Some(0), |cursor| buffer.page(None, *cursor, 500_000).unwrap().next);
+    assert_eq!(buffer.cursors(500_000), paged.collect::<Vec<_>>());
 }
 
 #[test]

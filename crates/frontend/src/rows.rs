@@ -1,5 +1,6 @@
 //! A result that can be taken in pieces. It holds one batch, and dropping it frees its query.
 
+use std::pin::Pin;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
@@ -7,13 +8,14 @@ use arrow::datatypes::SchemaRef;
 use berth_coordinator::{Answer, Charge};
 use berth_exec::Batches;
 use berth_types::Result;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::Peekable;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::Notify;
 
 pub struct Rows {
     pub schema: SchemaRef,
     /// None once they have ended.
-    batches: Option<Batches>,
+    batches: Option<Peekable<Batches>>,
     rest: Option<RecordBatch>,
     reading: Option<Arc<Notify>>,
     /// For what is held in `batches` and `rest`.
@@ -22,7 +24,7 @@ pub struct Rows {
 
 impl Rows {
     pub fn new(schema: SchemaRef, batches: Batches) -> Rows {
-        Rows { schema, batches: Some(batches), rest: None, reading: None, charge: None }
+        Rows { schema, batches: Some(batches.peekable()), rest: None, reading: None, charge: None }
     }
 
     /// A result that is already whole.
@@ -32,6 +34,12 @@ impl Rows {
 
     pub fn of(batch: RecordBatch) -> Rows {
         Rows::new(batch.schema(), stream::iter([Ok(batch)]).boxed())
+    }
+
+    /// Whether [`Rows::next`] would not have to wait.
+    pub fn is_ready(&mut self) -> bool {
+        self.rest.is_some()
+            || self.batches.as_mut().is_none_or(|batches| Pin::new(batches).peek().now_or_never().is_some())
     }
 
     /// At least one row and at most `most`, or None at the end. Nothing is lost if the future is dropped.

@@ -13,7 +13,7 @@ pub mod views;
 use std::sync::Arc;
 
 use berth_sql::planning_error;
-use berth_types::{Graph, Result, Table};
+use berth_types::{Assembly, Graph, Result, Table};
 use datafusion::common::ScalarValue;
 use datafusion::sql::parser::Statement;
 use serde::{Deserialize, Serialize};
@@ -41,9 +41,9 @@ pub struct Plan {
 /// Plans a query or an INSERT.
 pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, options: &Options) -> Result<Plan> {
     berth_sql::parse::with_statement(sql, |statement| {
-        let Distributed { bound, columns, root, result, notes } =
+        let Distributed { bound, columns, root, assembly, result, notes } =
             distributed(statement, parameters, tables, options)?;
-        let graph = fragment::graph(&root, &result, &columns)?;
+        let graph = fragment::graph(&root, assembly, &result, &columns)?;
         let Bound { tables, insert_into, reusable, .. } = bound;
         Ok(Plan { graph, tables, insert_into, reusable, notes })
     })
@@ -61,6 +61,7 @@ struct Distributed {
     bound: Bound,
     columns: Columns,
     root: distribute::Placed,
+    assembly: Assembly,
     /// The answer's columns, with their names.
     result: Vec<(Col, String)>,
     notes: Vec<String>,
@@ -86,8 +87,8 @@ fn distributed(
     let sources: Vec<_> =
         sources.filter_map(|source| Some(tables.get(&source.table.name)?.table.clone())).collect();
     bound.tables.extend(sources);
-    let root = distribute::distribute(&tree, &result, &mut columns, options);
+    let (root, assembly) = distribute::distribute(&tree, &result, &mut columns, options);
     let names =
         bound.plan.schema().fields().iter().map(|field| berth_sql::column_name(field.name()).to_owned());
-    Ok(Distributed { result: result.into_iter().zip(names).collect(), bound, columns, root, notes })
+    Ok(Distributed { result: result.into_iter().zip(names).collect(), bound, columns, root, assembly, notes })
 }

@@ -44,6 +44,10 @@ pub enum Job {
 pub struct AttemptLimits {
     /// An output up to this size goes back in the reply.
     pub inline_bytes_max: u32,
+    /// The attempt may end once it has made this many rows, since no more are wanted.
+    pub rows_max: Option<u64>,
+    /// The plan must run once over the whole assignment, so that the output is in order.
+    pub is_sorted: bool,
     /// For all of the query's attempts on this worker together.
     pub memory_bytes_max: Option<u64>,
     pub urgency: Urgency,
@@ -88,6 +92,8 @@ pub struct Done {
     pub output_stats: OutputStats,
     /// The output itself, unless it is materialized or has no rows.
     pub inline: Option<Bytes>,
+    /// For a result that is materialized, the cursor of each of its pages.
+    pub cursors: Vec<u32>,
     pub usage: Usage,
 }
 

@@ -189,6 +189,26 @@ pub(crate) mod exchange {
     pub const STREAMS_MAX: usize = 30_000;
 }
 
+/// journal/streaming-results.md. Sizes are in waves, of `Options::wave_bytes` each.
+pub mod waves {
+    /// The coordinator reads this much before it passes any on, so that losing it costs only time.
+    pub const HELD_BACK_WAVES: f64 = 4.0;
+    /// The first wave of a large result is this much smaller than the rest.
+    pub const FIRST_ONE_IN: f64 = 8.0;
+    /// A wave is at most this many times all those before it, since a few empty partitions say little.
+    pub const GROWTH_MAX: f64 = 64.0;
+    /// A wave aims at this many times the rows that a LIMIT lacks. Too few would cost another round.
+    pub const LIMIT_MARGIN: f64 = 4.0;
+    /// The workers run this far ahead of the client, which is enough to keep one connection busy...
+    pub const AHEAD_WAVES: f64 = 24.0;
+    /// ...and this many waves however large they are, so that several cores work on a table of huge buckets.
+    pub const AHEAD_MIN: usize = 6;
+    /// Waves that are placed in one step do not see each other's load.
+    pub const STARTED_AT_ONCE_MAX: usize = 2;
+    /// A client's first few fetches.
+    pub const PREVIEW_ROWS: u64 = 8192;
+}
+
 /// journal/simulation.md, and for deaths journal/function-bounds.md
 pub(crate) mod recovery {
     use super::Duration;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
+use berth_scheduler::supervisor::Options;
 use berth_types::{Code, Error, FragmentId};
 
 use crate::queries::Query;
@@ -49,6 +50,7 @@ pub struct Ending {
     pub at: Duration,
     pub outcome: Outcome,
     pub attempts: u64,
+    pub deliveries: u64,
 }
 
 /// For each fragment of a query, the longest computing time that one attempt has drawn. Retries do not add
@@ -79,18 +81,32 @@ pub fn ending(
         Outcome::Error(Error { code: Code::Internal, message }) => {
             return Err(Violation::InternalError(index, message.clone()));
         }
-        Outcome::Error(Error { code: Code::Unavailable, message }) if fault_mode != FaultMode::Storm => {
+        Outcome::Error(Error { code: Code::Unavailable, message })
+            if fault_mode != FaultMode::Storm && !is_unrepeatable(query, fault_mode, message) =>
+        {
             return Err(Violation::NeedlessError(index, message.clone()));
         }
         _ => {}
     }
     // An instance on each worker, and as many relays for each input.
     let stages: usize = query.graph.fragments.iter().map(|fragment| 1 + fragment.program.inputs.len()).sum();
-    let needed = (stages * workers.max(4)) as u64;
+    let in_later_waves = ending.deliveries as usize * (1 + query.graph.result().program.inputs.len());
+    let needed = ((stages + in_later_waves) * workers.max(4)) as u64;
     if fault_mode != FaultMode::Storm && ending.attempts > ATTEMPTS_FOR_EACH_MAX * needed {
         return Err(Violation::Storm { query: index, attempts: ending.attempts, needed });
     }
     Ok(())
+}
+
+/// The one error that a single fault may cause: part of a result has gone out, and the rest could differ from it.
+fn is_unrepeatable(query: &Query, fault_mode: FaultMode, message: &str) -> bool {
+    let (_, inputs) = query.graph.fragments.split_last().expect("a graph has a result");
+    // Only with tiny waves is a simulated result too large to hold back.
+    let is_large = query.options.wave_bytes < Options::default().wave_bytes;
+    fault_mode == FaultMode::OneFault
+        && message.contains("the rest of the result")
+        && is_large
+        && !inputs.iter().all(|input| input.is_repeatable)
 }
 
 /// What happened, so that a run in which nothing did cannot pass for a hard one.

@@ -15,8 +15,9 @@ use rand::prelude::*;
 
 use crate::Bug;
 use crate::checks::{Ending, Outcome};
+use crate::client::{Client, Progress};
 use crate::fleet::{Fleet, Workers};
-use crate::network::{CONNECTION_TIMEOUT, Message, Network, Read};
+use crate::network::{CONNECTION_TIMEOUT, Message, Network};
 use crate::queries::arithmetic;
 use crate::rows::{self, Row};
 use crate::scenario::{FaultKind, Node};
@@ -43,8 +44,7 @@ struct Query {
     calls: BTreeMap<AttemptId, Call>,
     inline: BTreeMap<AttemptId, Vec<Row>>,
     touched: BTreeSet<WorkerId>,
-    /// The result, while it is being read from a worker.
-    reading: Option<(Read, WorkerId, Duration)>,
+    client: Client,
 }
 
 struct Call {
@@ -113,16 +113,14 @@ impl Coordinator {
                 self.obey(verdicts, network);
             }
             Message::Page { read, rows } => {
-                let reading = self
-                    .queries
-                    .get_mut(&read.query)
-                    .and_then(|query| query.reading.take_if(|r| r.0 == read));
-                match (reading, rows) {
-                    (None, _) => {}
-                    (_, Some(rows)) => self.end(read.query, Outcome::Answer(rows::sum(&rows).0), network),
-                    (_, None) => self.supervise(read.query, Event::Undelivered(read.source), network),
+                let Some(query) = self.queries.get_mut(&read.query) else { return };
+                match (query.client.receive(read, rows, network), read.query) {
+                    (Progress::Reading, _) => {}
+                    (Progress::Ended(outcome), id) => self.end(id, outcome, network),
+                    (Progress::Tell(event), id) => self.supervise(id, event, network),
                 }
             }
+            Message::Read(id) => self.supervise(id, Event::Delivered, network),
             Message::FaultKind(FaultKind::Kill | FaultKind::PowerLoss) => {
                 for query in
                     std::mem::replace(self, Coordinator::new(self.node, network)).queries.into_values()
@@ -153,7 +151,7 @@ impl Coordinator {
             calls,
             inline,
             touched,
-            reading: None,
+            client: Client::new(id, self.node, model.graph.assembly.is_sorted),
         };
         self.queries.insert(id, query);
         if let Some(delay) = model.cancelled_after {
@@ -216,7 +214,8 @@ impl Coordinator {
                 outcome: Err(refusal("no answer")),
                 load: None,
             }));
-            let reading = query.reading.filter(|(_, worker, sent)| has_failed(*worker, *sent, FETCH_TIMEOUT));
+            let reading =
+                query.client.awaited().filter(|(_, worker, sent)| has_failed(*worker, *sent, FETCH_TIMEOUT));
             failed.extend(reading.map(|(read, ..)| Message::Page { read, rows: None }));
         }
         failed
@@ -234,10 +233,14 @@ impl Coordinator {
                     self.fleet.tracker.reserve(order.worker, order.task.cost_us, order.cause);
                     network.send(self.node, Node::Worker(order.worker), query.call(id, order, now));
                 }
-                Action::Abort { attempt, worker } => {
+                Action::Abort { attempt, worker } | Action::Free { attempt, worker } => {
                     network.send(self.node, Node::Worker(worker), Message::Abort { query: id, attempt });
                 }
-                Action::Deliver(delivery) => outcome = query.deliver(id, delivery, self.node, network),
+                Action::Deliver(delivery) => {
+                    if let Progress::Ended(ended) = query.deliver(delivery, network) {
+                        outcome = Some(ended);
+                    }
+                }
                 Action::Fail(error) => outcome = Some(Outcome::Error(error)),
             }
         }
@@ -263,6 +266,7 @@ impl Query {
     fn call(&mut self, id: QueryId, order: Order, now: Duration) -> Message {
         self.attempts += 1;
         self.touched.insert(order.worker);
+        self.client.note(&order);
         self.calls
             .insert(order.attempt, Call { worker: order.worker, cost_us: order.task.cost_us, sent: now });
         Message::Run { query: id, inline: self.forwarded(&order.task.input_sources).into(), order }
@@ -279,33 +283,23 @@ impl Query {
         sources.inline.iter().flat_map(|attempt| &self.inline[attempt]).copied().collect()
     }
 
-    fn deliver(
-        &mut self,
-        id: QueryId,
-        delivery: Delivery,
-        node: Node,
-        network: &mut Network,
-    ) -> Option<Outcome> {
-        let rows = match delivery {
+    fn deliver(&mut self, delivery: Delivery, network: &mut Network) -> Progress {
+        match delivery {
             Delivery::Merge(input_sources) => {
                 let model = &network.scenario.queries[self.position];
                 let last = FragmentId(model.graph.fragments.len() as u16 - 1);
-                arithmetic::run(model, last, &self.forwarded(&input_sources), &mut network.random)
+                let rows = arithmetic::run(model, last, &self.forwarded(&input_sources), &mut network.random);
+                Progress::Ended(Outcome::Answer(rows::sum(&rows).0))
             }
-            Delivery::Read(sources) if sources.materialized.is_empty() => self.rows(&sources),
-            Delivery::Read(sources) => {
-                let (worker, source) = sources.materialized[0];
-                let read = Read { query: id, reader: None, input: 0, source };
-                self.reading = Some((read, worker, network.now));
-                network.send(node, Node::Worker(worker), Message::Fetch { read, part: None });
-                return None;
-            }
-        };
-        Some(Outcome::Answer(rows::sum(&rows).0))
+            Delivery::Read(outputs) => self.client.begin(outputs, &self.inline, network),
+        }
     }
 
     fn record(self, outcome: Outcome, network: &mut Network) {
-        network.endings.insert(self.position, Ending { at: network.now, outcome, attempts: self.attempts });
+        network.endings.insert(
+            self.position,
+            Ending { at: network.now, outcome, attempts: self.attempts, deliveries: self.client.deliveries },
+        );
     }
 }
 

@@ -3,6 +3,7 @@
 //! draws the cluster, the queries and every fault, so it replays a run exactly. See `README.md`.
 
 mod checks;
+mod client;
 mod coordinator;
 mod data;
 mod fleet;

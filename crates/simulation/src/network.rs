@@ -54,6 +54,8 @@ pub enum Message {
     Tick,
     Arrive(usize),
     Cancel(QueryId),
+    /// The client has taken a delivery's rows.
+    Read(QueryId),
     Computed {
         query: QueryId,
         attempt: AttemptId,

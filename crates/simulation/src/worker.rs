@@ -97,6 +97,7 @@ impl Worker {
             | Message::Renewed(..)
             | Message::InFlight(_)
             | Message::Arrive(_)
+            | Message::Read(_)
             | Message::Cancel(_) => {
                 unreachable!("for coordinators")
             }

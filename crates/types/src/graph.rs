@@ -22,6 +22,18 @@ pub const HASH_PARTITIONS: u32 = 2400;
 pub struct Graph {
     /// Each after all that it reads. The last, and no other, has [`Output::Result`].
     pub fragments: Vec<Fragment>,
+    pub assembly: Assembly,
+}
+
+/// How the outputs of the result fragment's partitions make up the result.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assembly {
+    /// The partitions are ranges, and the fragment sorts its rows. The result is right only if each run has
+    /// consecutive partitions, and the runs are put together in that order. Otherwise any order will do.
+    pub is_sorted: bool,
+    /// The client gets none of the first `skip` rows, and at most `fetch` of the rest.
+    pub skip: u64,
+    pub fetch: Option<u64>,
 }
 
 /// A part of a query that runs without moving rows: it reads tables and other fragments' outputs, and has one
@@ -39,12 +51,15 @@ pub struct Fragment {
     pub merges_only: bool,
     /// It calls something like `random()`, so that two runs may differ.
     pub is_volatile: bool,
+    /// Running it again, over whatever assignments, makes no difference to the rows that its readers give.
+    pub is_repeatable: bool,
     /// The planner's guess at the CPU time for each row of its partitions, until one has been observed.
     pub cost_ns_per_row: f64,
     /// Likewise, what each skew split of a partition spends on finding its own rows among the partition's.
     pub reread_ns_per_row: f64,
     /// The planner's guess at its output, from which EXPLAIN sizes its readers.
     pub estimated_rows: f64,
+    pub estimated_row_bytes: f64,
     /// The operators, one on each line, for EXPLAIN.
     pub outline: String,
 }
@@ -170,8 +185,24 @@ pub enum Output {
         buckets: u32,
         by: Vec<usize>,
     },
-    /// To the client, in order.
+    /// To the hash partition whose number is that of the row's range in this order. Rows that tie are in one range.
+    ///
+    /// The fragment's last input, which its plan does not read, is a broadcast sample of the keys. It sets the bounds
+    /// of the ranges, which are thus the same for every run.
+    Ranges {
+        order: Vec<SortColumn>,
+        /// The column that gets the range's number, whatever the plan put there.
+        number: usize,
+    },
+    /// To the client.
     Result,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SortColumn {
+    pub column: usize,
+    pub is_descending: bool,
+    pub has_nulls_first: bool,
 }
 
 /// How one large partition may be divided into skew splits without changing the fragment's output.
@@ -206,15 +237,11 @@ impl Graph {
     fn check_fragment(&self, index: usize, fragment: &Fragment) -> Result<(), &'static str> {
         let Program { inputs, output, split, .. } = &*fragment.program;
         let require = |holds: bool, broken| if holds { Ok(()) } else { Err(broken) };
-        let runs_once = match &fragment.partitioning {
-            Partitioning::Single => true,
-            Partitioning::Buckets { buckets: BucketSet::Only(buckets), .. } => {
-                buckets.len() <= 1 && split.is_none()
-            }
-            _ => false,
-        };
         require((*output == Output::Result) == (index + 1 == self.fragments.len()), "is out of order")?;
-        require(*output != Output::Result || runs_once, "gives the result from several instances")?;
+        let is_sorted = *output == Output::Result && self.assembly.is_sorted;
+        require(!is_sorted || split.is_none(), "would be split out of order")?;
+        let has_sample = matches!(inputs.last(), Some(Input::Exchange { partitioned: false, .. }));
+        require(has_sample || !matches!(output, Output::Ranges { .. }), "has no sample for its ranges")?;
         require(
             split.as_ref().is_none_or(|split| split.by_input.len() == inputs.len()),
             "has a malformed split",
@@ -226,7 +253,7 @@ impl Graph {
                 (Input::Exchange { from, partitioned }, partitioning) => {
                     require(from.index() < index, "reads a later fragment")?;
                     match (&self.fragment(*from).program.output, partitioning) {
-                        (Output::Hash { .. }, Partitioning::Hash) => *partitioned,
+                        (Output::Hash { .. } | Output::Ranges { .. }, Partitioning::Hash) => *partitioned,
                         (Output::BucketsOf { group, .. }, Partitioning::Buckets { group: own, .. }) => {
                             *partitioned && group == own
                         }
@@ -246,6 +273,33 @@ impl Graph {
 
     pub fn result(&self) -> &Fragment {
         self.fragments.last().expect("a graph has a result fragment")
+    }
+}
+
+impl Assembly {
+    /// No later row is wanted.
+    pub fn rows_max(&self) -> Option<u64> {
+        self.fetch.map(|fetch| fetch.saturating_add(self.skip))
+    }
+}
+
+impl Fragment {
+    pub fn runs_once(&self) -> bool {
+        match &self.partitioning {
+            Partitioning::Single => true,
+            Partitioning::Buckets { buckets: BucketSet::Only(buckets), .. } => {
+                buckets.len() <= 1 && self.program.split.is_none()
+            }
+            _ => false,
+        }
+    }
+
+    /// The fragments whose outputs it reads.
+    pub fn sources(&self) -> impl Iterator<Item = FragmentId> {
+        self.program.inputs.iter().filter_map(|input| match input {
+            Input::Exchange { from, .. } => Some(*from),
+            Input::Scan(_) => None,
+        })
     }
 }
 
@@ -276,7 +330,7 @@ impl Output {
     /// How many partitions rows are routed to, if they are routed.
     pub fn partitions(&self) -> Option<u32> {
         match self {
-            Output::Hash { .. } => Some(HASH_PARTITIONS),
+            Output::Hash { .. } | Output::Ranges { .. } => Some(HASH_PARTITIONS),
             Output::BucketsOf { buckets, .. } => Some(*buckets),
             Output::Gather | Output::Broadcast | Output::Result => None,
         }

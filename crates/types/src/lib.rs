@@ -27,8 +27,8 @@ pub use column::{Column, ColumnType, Constant, UTC};
 pub use effect::{Effect, Key, KeyColumn, Operation, Step, Unseen, Violation};
 pub use error::{Code, Error, Result};
 pub use graph::{
-    BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, Output, Partitioning,
-    Program, Scan, Split, SplitBy, Value, ViewScan,
+    Assembly, BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, Output,
+    Partitioning, Program, Scan, SortColumn, Split, SplitBy, Value, ViewScan,
 };
 pub use ids::{
     AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, ManifestId, QueryId,

@@ -20,7 +20,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use crate::resources::Resources;
 
 /// Together these bound the rows that are on their way to one reader.
-const PAGE_BYTES: usize = 512 << 10;
+pub const PAGE_BYTES: usize = 512 << 10;
 const SOURCES_AT_ONCE: usize = 24;
 /// When a producer has not answered for this long, the coordinator is asked as well. The first to bring the page wins.
 const PROXY_FETCH_AFTER: Duration = Duration::from_millis(600);

@@ -243,10 +243,14 @@ impl Worker {
         // A fragment plan that saw the cancel ends in an error, which is no fault of the query's.
         let stopped = || self.refusal("stopped the attempt: it was aborted, or its lease ran out");
         let ended = ended.filter(|_| !attempt.cancel.is_cancelled()).ok_or_else(stopped)?;
-        let Finished { output_stats, output, drivers } = ended??;
+        let Finished { output_stats, output, drivers, is_result } = ended??;
+        let mut cursors = Vec::new();
         let inline = match output {
             AttemptOutput::Inline(rows) => rows,
             AttemptOutput::Materialized(buffer) => {
+                if is_result {
+                    cursors = buffer.cursors(fetch::PAGE_BYTES);
+                }
                 let kind = Kind::Buffer { rows: output_stats.rows, bytes: output_stats.bytes };
                 let _listed = self.listing.add(Entry { kind, ..entry });
                 let is_kept =
@@ -262,7 +266,7 @@ impl Worker {
             drivers: drivers as u32,
             partials: Default::default(),
         };
-        Ok(Done { output_stats, inline, usage })
+        Ok(Done { output_stats, inline, cursors, usage })
     }
 
     async fn fetch(self: Arc<Self>, fetch: Fetch) -> Option<Page> {

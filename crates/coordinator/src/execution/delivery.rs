@@ -1,134 +1,217 @@
-//! The result's last step, to this coordinator. It is held back while a retry could still replace it.
+//! The result's last step: from the supervisor's deliveries to rows that are *ready* for the client.
+//!
+//! A delivery is *held back* until all of it has been read, so that losing its worker leaves no trace. One that is too
+//! large for that is passed on as it is read, and `delivered` remembers its rows in case it must be made again.
+//!
+//! Invariant: every row of the result becomes ready exactly once, and in order, or the query fails.
 
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::VecDeque;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
 use arrow::datatypes::SchemaRef;
-use berth_exec::{Request, RunContext};
-use berth_protocol::query::Fetch;
-use berth_rpc::Peer;
-use berth_scheduler::supervisor::{Delivery, InputSources, Sources};
-use berth_types::{AttemptId, Code, Error, Result, batch_bytes};
-use futures::{StreamExt, TryStreamExt, stream};
-use tokio_util::sync::CancellationToken;
-use tokio_util::task::AbortOnDropHandle;
+use berth_scheduler::supervisor::{Delivery, Event, Outputs, Sequel};
+use berth_types::{Assembly, Code, Error, Result, batch_bytes};
+use futures::StreamExt;
 
-use super::{QueryExecution, TIMEOUT_MAX, forward};
-use crate::Charge;
+use super::QueryExecution;
+use super::delivered::Delivered;
+use super::pages::{Page, Pages, Unread};
+use crate::{Charge, Quota};
 
-/// A larger result is passed on as it is read, and losing its worker is then an error.
-const HELD_BACK_BYTES_MAX: usize = 16 << 20;
+/// Nothing more is read while this much waits for the client.
+const READY_BYTES_MAX: usize = 8 << 20;
+/// What a result that is being passed on is charged at the least: that, and the rows on their way in and out.
+const STREAMING_BYTES: usize = 3 * READY_BYTES_MAX;
 
-/// A result: the batches that have been read, and for a large one the rest.
-pub struct Rows {
-    pub first: Vec<RecordBatch>,
-    pub rest: Option<Pages>,
-    /// For `first`, and then for the few pages that are on their way.
-    pub charge: Charge,
+pub struct Outbox {
+    schema: SchemaRef,
+    /// What is left of the OFFSET and the LIMIT.
+    assembly: Assembly,
+    reading: Option<Reading>,
+    delivered: Delivered,
+    held: Vec<RecordBatch>,
+    held_bytes: usize,
+    ready: VecDeque<RecordBatch>,
+    ready_bytes: usize,
+    is_finished: bool,
+    charge: Charge,
 }
 
-/// What is left of a result that a worker holds.
-pub struct Pages {
-    producer: Peer,
-    timeout: Duration,
-    next: Option<Fetch>,
-    schema: SchemaRef,
-    rows_left: u64,
+struct Reading {
+    pages: Pages,
+    outputs: Outputs,
+    /// None for a merge, whose rows nobody has counted.
+    rows_left: Option<u64>,
+}
+
+impl Outbox {
+    pub fn new(schema: SchemaRef, assembly: Assembly, quota: &Quota) -> Outbox {
+        Outbox {
+            schema,
+            assembly,
+            reading: None,
+            delivered: Delivered::new(quota.empty_charge()),
+            held: Vec::new(),
+            held_bytes: 0,
+            ready: VecDeque::new(),
+            ready_bytes: 0,
+            is_finished: false,
+            charge: quota.empty_charge(),
+        }
+    }
+
+    /// Whether the last row has become ready.
+    pub fn is_finished(&self) -> bool {
+        self.is_finished
+    }
+
+    pub fn ready_bytes(&self) -> usize {
+        self.ready_bytes
+    }
+
+    pub fn has_rows(&self) -> bool {
+        !self.ready.is_empty()
+    }
+
+    pub fn pop(&mut self) -> Option<RecordBatch> {
+        self.ready.pop_front().inspect(|rows| self.ready_bytes -= size_bytes(rows))
+    }
+
+    /// All the rows that are ready, with the charge for them.
+    pub(super) fn take_ready(&mut self, quota: &Quota) -> Result<(Vec<RecordBatch>, Charge)> {
+        let charge = std::mem::replace(&mut self.charge, quota.empty_charge());
+        if !self.is_finished {
+            // Now, while a client that has too many cursors can still be refused as a whole.
+            self.charge.grow(STREAMING_BYTES)?;
+        }
+        self.ready_bytes = 0;
+        Ok((self.ready.drain(..).collect(), charge))
+    }
+
+    /// The next page of the delivery that is being read, or its end. It waits while there is none, or no room.
+    pub(super) async fn next_page(&mut self) -> Option<Result<Page, Unread>> {
+        match &mut self.reading {
+            Some(reading) if self.ready_bytes < READY_BYTES_MAX => reading.pages.next().await,
+            _ => std::future::pending().await,
+        }
+    }
+
+    fn receive(&mut self, Page { mut rows, mut digests }: Page) -> Result<()> {
+        let Reading { outputs, rows_left, .. } = self.reading.as_mut().expect("a page is of a delivery");
+        if let Some(left) = rows_left {
+            *left = left
+                .checked_sub(rows.num_rows() as u64)
+                .ok_or_else(|| Error::internal("a result has too many rows"))?;
+        }
+        if let Some(digests) = &mut digests {
+            rows = self.delivered.without_repeats(rows, digests)?;
+        }
+        self.held_bytes += size_bytes(&rows);
+        self.held.push(rows);
+        self.charge.grow_to(self.ready_bytes + self.held_bytes)?;
+        if !is_passed_on(outputs) {
+            return Ok(());
+        }
+        self.delivered.add(digests);
+        self.release()
+    }
+
+    /// Makes the held rows ready, but for those outside the OFFSET and the LIMIT.
+    fn release(&mut self) -> Result<()> {
+        self.held_bytes = 0;
+        for rows in self.held.drain(..) {
+            let Assembly { skip, fetch, .. } = &mut self.assembly;
+            let skipped = (*skip).min(rows.num_rows() as u64);
+            let taken = fetch.unwrap_or(u64::MAX).min(rows.num_rows() as u64 - skipped);
+            *skip -= skipped;
+            *fetch = fetch.map(|fetch| fetch - taken);
+            if taken > 0 {
+                let rows = named(&rows.slice(skipped as usize, taken as usize), &self.schema)?;
+                self.ready_bytes += size_bytes(&rows);
+                self.ready.push_back(rows);
+            }
+        }
+        self.is_finished |= self.assembly.fetch == Some(0);
+        Ok(())
+    }
 }
 
 impl QueryExecution {
-    /// The inner error names an attempt whose output could not be read.
-    pub(super) async fn deliver(&mut self, delivery: Delivery) -> Result<Result<Rows, AttemptId>> {
-        let schema = self.planned.schema.clone();
-        let first = match delivery {
-            Delivery::Merge(input_sources) => self.merge(&input_sources).await?,
-            Delivery::Read(sources) if sources.materialized.is_empty() => self
-                .forwarder
-                .unmerged(&sources)
-                .into_iter()
-                .map(berth_exchange::decode)
-                .collect::<Result<_>>()?,
-            Delivery::Read(sources) => return self.read_materialized(&sources, schema).await,
-        };
-        Ok(Ok(Rows {
-            charge: self.quota.charge(first.iter().map(batch_bytes).sum())?,
-            first: first.iter().map(|batch| named(batch, &schema)).collect::<Result<_>>()?,
-            rest: None,
-        }))
-    }
-
-    async fn merge(&mut self, input_sources: &InputSources) -> Result<Vec<RecordBatch>> {
-        let coordinator = &self.workers.coordinator;
-        let plan = self.planned.merge.clone().expect("a fragment that only merges has its plan decoded");
-        let outputs: Vec<_> =
-            input_sources.iter().flatten().map(|sources| self.forwarder.unmerged(sources)).collect();
-        let context = RunContext {
-            memory: coordinator.memory.query(coordinator.memory_bytes / 2),
-            cancel: CancellationToken::new(),
-        };
-        let memory = context.memory.clone();
-        let _cancel = context.cancel.clone().drop_guard();
-        let merging = coordinator.compute.spawn(async move {
-            let inputs = outputs.into_iter().map(|outputs| forward::decode_all(outputs, false).map(Arc::new));
-            let inputs = inputs.collect::<Result<Vec<_>>>()?;
-            let open = move |request: Request| stream::iter(inputs[request.index].clone().read(None)).boxed();
-            let mut merged = plan.run(open, None, &context)?;
-            let (mut batches, mut reservation) = (Vec::new(), context.memory.reserve());
-            while let Some(batch) = merged.try_next().await? {
-                reservation.try_grow(batch_bytes(&batch))?;
-                batches.push(batch);
+    pub(super) fn deliver(&mut self, delivery: Delivery) -> Result<()> {
+        self.outbox.delivered.rewind()?;
+        self.outbox.reading = Some(match delivery {
+            Delivery::Merge(input_sources) => Reading {
+                pages: self.merge(&input_sources),
+                outputs: Outputs { outputs: Vec::new(), is_large: false, sequel: Sequel::Nothing },
+                rows_left: None,
+            },
+            Delivery::Read(outputs) => {
+                let is_repeatable = self.planned.graph.result().is_repeatable;
+                let with_digests =
+                    is_repeatable && (is_passed_on(&outputs) || !self.outbox.delivered.is_empty());
+                Reading {
+                    pages: self.fetch(
+                        &outputs.outputs,
+                        with_digests,
+                        is_passed_on(&outputs) && !is_repeatable,
+                    ),
+                    rows_left: Some(outputs.outputs.iter().map(|output| output.rows).sum()),
+                    outputs,
+                }
             }
-            Ok(batches)
         });
-        let merged: Result<_> = AbortOnDropHandle::new(merging).await.map_err(Error::internal)?;
-        merged.map_err(|error| memory.busy_if_crowded_out(error))
+        Ok(())
     }
 
-    async fn read_materialized(
-        &mut self,
-        sources: &Sources,
-        schema: SchemaRef,
-    ) -> Result<Result<Rows, AttemptId>> {
-        let (worker, attempt) = sources.materialized[0];
-        let next = Some(Fetch { query: self.live.id, attempt, part: None, cursor: 0 });
-        let mut pages = Pages {
-            producer: self.workers.coordinator.fleet.peer(worker),
-            timeout: self.fetch_timeout(),
-            next,
-            schema,
-            rows_left: sources.rows,
+    /// Takes what [`Outbox::next_page`] gave, and says what the supervisor should hear of it.
+    pub(super) fn read(&mut self, page: Option<Result<Page, Unread>>) -> Result<Option<Event>> {
+        let outbox = &mut self.outbox;
+        let lost = || {
+            Code::Unavailable
+                .error("the worker that held the rest of the result was lost: run the query again")
         };
-        let (mut first, mut charge) = (Vec::new(), self.quota.empty_charge());
-        while charge.bytes() < HELD_BACK_BYTES_MAX {
-            let Ok(page) = pages.next().await else { return Ok(Err(attempt)) };
-            let Some(batch) = page else { return Ok(Ok(Rows { first, rest: None, charge })) };
-            charge.grow(batch_bytes(&batch))?;
-            first.push(batch);
+        match page {
+            Some(Ok(page)) => outbox.receive(page).map(|()| None),
+            Some(Err(Unread::Failed(error))) => Err(error),
+            Some(Err(Unread::Lost(_))) if !outbox.delivered.is_known() => Err(lost()),
+            Some(Err(Unread::Lost(attempt))) => {
+                (outbox.reading, outbox.held, outbox.held_bytes) = (None, Vec::new(), 0);
+                Ok(Some(Event::Undelivered { attempt, is_partly_read: !outbox.delivered.is_empty() }))
+            }
+            None => {
+                let Reading { outputs, rows_left, .. } =
+                    outbox.reading.take().expect("an end is of a delivery");
+                outbox.release()?;
+                match outputs.sequel {
+                    _ if rows_left.is_some_and(|rows| rows > 0) => {
+                        return Err(Error::internal("a result ended early"));
+                    }
+                    _ if outbox.is_finished => {}
+                    Sequel::Superset if outbox.delivered.is_known() => {}
+                    Sequel::Superset => {
+                        return Err(Code::Busy.error("unread results fill this coordinator's memory"));
+                    }
+                    _ if !outbox.delivered.has_caught_up() => return Err(lost()),
+                    Sequel::Nothing => outbox.is_finished = true,
+                    Sequel::OtherRows => outbox.delivered.clear(),
+                }
+                for output in outputs.outputs {
+                    self.forwarder.forget(output.attempt);
+                    self.cursors.remove(&output.attempt);
+                }
+                Ok((!outbox.is_finished).then_some(Event::Delivered))
+            }
         }
-        // Nothing can replace it from here on.
-        Ok(Ok(Rows { first, rest: Some(Pages { timeout: TIMEOUT_MAX, ..pages }), charge }))
     }
 }
 
-impl Pages {
-    /// None only after as many rows as the attempt said that it made.
-    pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
-        while let Some(fetch) = self.next.take() {
-            let Ok(Some(page)) = self.producer.call(&fetch, self.timeout).await else {
-                return Err(Code::Unavailable
-                    .error("the worker that held the rest of the result was lost: run the query again"));
-            };
-            self.next = page.next.map(|cursor| Fetch { cursor, ..fetch });
-            if let Some(rows) = page.rows {
-                let batch = named(&berth_exchange::decode(rows)?, &self.schema)?;
-                let rows_left = self.rows_left.checked_sub(batch.num_rows() as u64);
-                self.rows_left = rows_left.ok_or_else(|| Error::internal("a result has too many rows"))?;
-                return Ok(Some(batch));
-            }
-        }
-        if self.rows_left == 0 { Ok(None) } else { Err(Error::internal("a result ended early")) }
-    }
+fn is_passed_on(outputs: &Outputs) -> bool {
+    outputs.is_large || outputs.sequel == Sequel::Superset
+}
+
+/// Rows without columns take no room, but a queue of their batches does.
+fn size_bytes(rows: &RecordBatch) -> usize {
+    batch_bytes(rows) + size_of::<RecordBatch>()
 }
 
 /// Exchanges carry neither names nor promises about NULLs.

@@ -58,9 +58,19 @@ impl Forwarder {
         }
     }
 
+    pub fn output(&self, attempt: AttemptId) -> Bytes {
+        self.outputs[&attempt].clone()
+    }
+
+    /// For an output of the result, which nothing else reads.
+    pub fn forget(&mut self, attempt: AttemptId) {
+        let bytes = self.outputs.remove(&attempt).map_or(0, |rows| rows.len());
+        self.charge.shrink_to(self.charge.bytes() - 2 * bytes);
+    }
+
     /// For a reader on this coordinator.
     pub fn unmerged(&self, sources: &Sources) -> Vec<Bytes> {
-        sources.inline.iter().map(|attempt| self.outputs[attempt].clone()).collect()
+        sources.inline.iter().map(|attempt| self.output(*attempt)).collect()
     }
 
     fn merge(&mut self, sources: &Arc<Sources>, is_routed: bool) -> Result<&mut Merged> {

@@ -1,12 +1,15 @@
 //! Carries out one supervisor's orders, and tells it what came of them. Every decision is the supervisor's.
 
+mod delivered;
 mod delivery;
 mod forward;
+mod pages;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
+use arrow::array::RecordBatch;
 use berth_exchange::Selection;
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, ReplacementReason};
 use berth_protocol::query::{
@@ -25,17 +28,20 @@ use futures::StreamExt;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use rustc_hash::FxHashMap;
+use tokio::time::{Interval, MissedTickBehavior};
 
-pub use self::delivery::{Pages, Rows};
+use self::delivery::Outbox;
 use self::forward::Forwarder;
 use crate::admission::Permit;
 use crate::fleet::Reservation;
 use crate::plans::Planned;
 use crate::records::Live;
 use crate::workers::Workers;
-use crate::{Quota, explain};
+use crate::{Charge, Quota, explain};
 
 const TICK: Duration = Duration::from_millis(50);
+/// A smaller result is whole before its first row goes out, however many waves it takes.
+const FIRST_BYTES: usize = 64 << 10;
 /// How long a worker may be silent before its attempt fails. It is hedged long before, unless the budget for
 /// hedges is spent.
 const TIMEOUT: Duration = Duration::from_millis(2500);
@@ -67,7 +73,11 @@ pub struct QueryExecution {
     pub(crate) workers: Workers,
     pub(crate) live: Arc<Live>,
     pub(crate) planned: Arc<Planned>,
+    pub(crate) outbox: Outbox,
     forwarder: Forwarder,
+    /// Of the pages of each materialized output of the result.
+    cursors: FxHashMap<AttemptId, Vec<u32>>,
+    ticks: Interval,
     quota: Quota,
     supervisor: Supervisor,
     sizes: Sizes,
@@ -92,7 +102,12 @@ impl QueryExecution {
     ) -> QueryExecution {
         let mut sizes = planned.sizes(&workers.snapshot, planned.costs.ns_per_row());
         let caching = advise_on_caching(&workers, &planned, &mut sizes);
+        let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + TICK, TICK);
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         QueryExecution {
+            outbox: Outbox::new(planned.schema.clone(), planned.graph.assembly, &quota),
+            cursors: FxHashMap::default(),
+            ticks,
             supervisor: Supervisor::new(planned.graph.clone(), sizes.clone(), workers.settings.supervisor),
             workers,
             live,
@@ -109,48 +124,60 @@ impl QueryExecution {
         }
     }
 
-    pub async fn run(&mut self) -> Result<Rows> {
-        let mut ticks = tokio::time::interval_at(tokio::time::Instant::now() + TICK, TICK);
-        ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let mut event = Event::Tick;
-        loop {
-            let now = Duration::from_micros(self.live.elapsed_us());
-            let mut undelivered = None;
-            let mut placed = None;
-            self.workers.just_split.clear();
-            for action in self.supervisor.handle(now, event, &mut self.workers) {
-                match action {
-                    Action::Run(order) => {
-                        if placed.replace(order.task.fragment) != Some(order.task.fragment) {
-                            explain::note_placement(&self.live, order.task.fragment, &self.supervisor);
-                        }
-                        self.start(order)?
-                    }
-                    Action::Abort { attempt, worker } => self.abort(attempt, worker),
-                    Action::Fail(error) => return Err(error),
-                    Action::Deliver(delivery) => match self.deliver(delivery).await? {
-                        Ok(rows) => {
-                            self.learn();
-                            return Ok(rows);
-                        }
-                        Err(producer) => undelivered = Some(Event::Undelivered(producer)),
-                    },
-                }
-            }
-            event = match undelivered {
-                Some(event) => event,
-                None => tokio::select! {
-                    Some((attempt, reply)) = self.calls.next() => self.hear(attempt, reply)?,
-                    _ = ticks.tick() => Event::Tick,
-                },
-            };
+    /// Runs the query until its result is whole, or large enough to be worth passing on.
+    pub async fn run(&mut self) -> Result<(Vec<RecordBatch>, Charge)> {
+        self.supervise(Event::Tick)?;
+        while !self.outbox.is_finished() && self.outbox.ready_bytes() < FIRST_BYTES {
+            self.step().await?;
         }
+        self.outbox.take_ready(&self.quota)
+    }
+
+    /// Waits for one thing to happen, and acts on it. Nothing is lost if the future is dropped.
+    pub async fn step(&mut self) -> Result<()> {
+        let event = tokio::select! {
+            Some((attempt, reply)) = self.calls.next() => Some(self.hear(attempt, reply)?),
+            page = self.outbox.next_page() => self.read(page)?,
+            _ = self.ticks.tick() => Some(Event::Tick),
+        };
+        if self.outbox.is_finished() {
+            self.learn();
+            return Ok(());
+        }
+        event.map_or(Ok(()), |event| self.supervise(event))
+    }
+
+    /// Whether the tables need not be read again, unless a worker is lost.
+    pub fn is_result_made(&self) -> bool {
+        self.supervisor.is_result_made()
+    }
+
+    fn supervise(&mut self, event: Event) -> Result<()> {
+        let now = Duration::from_micros(self.live.elapsed_us());
+        let mut placed = None;
+        self.workers.just_split.clear();
+        for action in self.supervisor.handle(now, event, &mut self.workers) {
+            match action {
+                Action::Run(order) => {
+                    if placed.replace(order.task.fragment) != Some(order.task.fragment) {
+                        explain::note_placement(&self.live, order.task.fragment, &self.supervisor);
+                    }
+                    self.start(order)?
+                }
+                Action::Abort { attempt, worker } => self.abort(attempt, worker),
+                Action::Free { attempt, worker } => self.free(attempt, worker),
+                Action::Fail(error) => return Err(error),
+                Action::Deliver(delivery) => self.deliver(delivery)?,
+            }
+        }
+        Ok(())
     }
 
     fn start(&mut self, Order { attempt, worker, task, cause, inline_bytes_max }: Order) -> Result<()> {
         let coordinator = self.workers.coordinator.clone();
         let reservation = coordinator.fleet.reserve(worker, task.cost_us, cause);
         let (job, input_sources) = self.job(&task)?;
+        let graph = &self.planned.graph;
         let run = Run {
             query: self.live.id,
             fragment: task.fragment,
@@ -163,6 +190,8 @@ impl QueryExecution {
             caching: self.caching[task.fragment.index()],
             limits: AttemptLimits {
                 inline_bytes_max,
+                rows_max: task.rows_max,
+                is_sorted: graph.assembly.is_sorted && task.fragment.index() + 1 == graph.fragments.len(),
                 memory_bytes_max: self.workers.settings.query_memory_bytes,
                 urgency: self.permit.urgency(),
                 timeout: self.fetch_timeout(),
@@ -248,11 +277,15 @@ impl QueryExecution {
         Ok(InputSource::Rows { inline, materialized })
     }
 
-    fn abort(&mut self, attempt: AttemptId, worker: WorkerId) {
-        self.reservations.remove(&attempt);
+    fn free(&mut self, attempt: AttemptId, worker: WorkerId) {
         if self.on_workers.remove(&attempt).is_some() {
             self.workers.coordinator.fleet.peer(worker).notify(&Abort { query: self.live.id, attempt });
         }
+    }
+
+    fn abort(&mut self, attempt: AttemptId, worker: WorkerId) {
+        self.reservations.remove(&attempt);
+        self.free(attempt, worker);
         let record = &mut self.live.record().attempts[attempt.0 as usize];
         if record.state != AttemptState::Failed {
             record.state = AttemptState::Aborted;
@@ -286,6 +319,9 @@ impl QueryExecution {
             (done.output_stats.rows, done.output_stats.bytes, done.usage);
         if !done.output_stats.is_materialized {
             self.on_workers.remove(&attempt);
+        }
+        if !done.cursors.is_empty() {
+            self.cursors.insert(attempt, done.cursors);
         }
         if let Some(rows) = done.inline {
             self.forwarder.keep(attempt, rows)?;

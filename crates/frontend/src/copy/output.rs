@@ -5,6 +5,7 @@ use berth_sql::values::Encoder;
 
 use super::{Dialect, END_MARKER, ESCAPES, Header, Quoting};
 
+#[derive(Clone)]
 pub struct DelimitedWriter {
     dialect: Dialect,
     buffer: Vec<u8>,

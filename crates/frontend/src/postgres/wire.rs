@@ -46,6 +46,17 @@ pub struct Wire {
     pub broken: bool,
 }
 
+/// Appends one message. After an error, `out` ends in part of it.
+pub fn frame(kind: u8, body: impl FnOnce(&mut Vec<u8>), out: &mut Vec<u8>) -> Result<()> {
+    let start = out.len();
+    out.extend([kind, 0, 0, 0, 0]);
+    body(out);
+    let len = i32::try_from(out.len() - start - 1)
+        .map_err(|_| Code::OutOfRange.error("a row is larger than 2 GiB"))?;
+    out[start + 1..start + 5].copy_from_slice(&len.to_be_bytes());
+    Ok(())
+}
+
 impl Wire {
     pub fn new(socket: Box<dyn Socket>) -> Wire {
         let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
@@ -159,13 +170,15 @@ impl Wire {
     /// Sends a message whose body is written in place, which spares rows an allocation and a copy.
     pub fn send_with(&mut self, kind: u8, body: impl FnOnce(&mut Vec<u8>)) -> Result<()> {
         let start = self.output.len();
-        self.output.extend([kind, 0, 0, 0, 0]);
-        body(&mut self.output);
-        let too_large = |_| Code::OutOfRange.error("a row is larger than 2 GiB");
-        let len = (self.charge_at_least(self.output.len()))
-            .and_then(|()| i32::try_from(self.output.len() - start - 1).map_err(too_large))
-            .inspect_err(|_| self.output.truncate(start))?;
-        self.output[start + 1..start + 5].copy_from_slice(&len.to_be_bytes());
+        let framed =
+            frame(kind, body, &mut self.output).and_then(|()| self.charge_at_least(self.output.len()));
+        framed.inspect_err(|_| self.output.truncate(start))
+    }
+
+    /// `messages` are from [`frame`].
+    pub fn send_framed(&mut self, messages: &[u8]) -> Result<()> {
+        self.charge_at_least(self.output.len() + messages.len())?;
+        self.output.extend_from_slice(messages);
         Ok(())
     }
 

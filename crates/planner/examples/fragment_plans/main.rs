@@ -181,6 +181,11 @@ fn route(output: &Output, rows: &RecordBatch) -> Vec<RecordBatch> {
         Output::BucketsOf { by, buckets, .. } => {
             data::hashes(rows, by).into_iter().map(|hash| hash::bucket(hash, *buckets)).collect()
         }
+        Output::Ranges { order, .. } => {
+            // Only the time is of interest, for which any partitions will do.
+            let keys: Vec<usize> = order.iter().map(|key| key.column).collect();
+            data::hashes(rows, &keys).into_iter().map(hash::partition).collect()
+        }
         Output::Gather | Output::Broadcast | Output::Result => return vec![rows.clone()],
     };
     data::deal(rows, &partitions)

@@ -14,6 +14,9 @@ use crate::tree::{Aggregate, Col, ColSet, Distribution, Node, Op, Phase, Route, 
 
 /// One core merges this many in a few milliseconds, which is less than another stage takes.
 const GATHERED_ROWS_MAX: f64 = 200_000.0;
+/// Filters and joins below an aggregate are often misjudged this many times. A shuffle's width follows the rows that
+/// there turn out to be, so it costs little if they are few after all.
+const ESTIMATE_ERROR: f64 = 16.0;
 /// With fewer, grouping rows before they are taken apart or sent gains little.
 const ROWS_PER_GROUP_MIN: f64 = 10.0;
 /// Of one run. A list is one row, and so cannot be sent in pages.
@@ -98,8 +101,12 @@ impl Distributor<'_> {
         let whole = Node::new(Op::Aggregate(aggregate.clone()), vec![input.tree.clone()]);
         let lists = aggregate.calls.iter().filter(|(_, call)| listed(call).is_some()).count();
         let values = distinct_values(&aggregate, &input.tree) + lists as f64 * input.tree.rows();
+        let combinations =
+            aggregate.groups.iter().map(|group| input.tree.estimate.column(*group).domain).product::<f64>();
+        let groups_max = combinations.min(ESTIMATE_ERROR * whole.rows());
         let partials = input.each(|arm| self.partial(arm, &aggregate));
-        let route = if aggregate.keys().is_empty() || partials.tree.rows() + values <= GATHERED_ROWS_MAX {
+        let is_small = groups_max.max(partials.tree.rows() + values) <= GATHERED_ROWS_MAX;
+        let route = if aggregate.keys().is_empty() || is_small {
             Route::Gather
         } else {
             Route::Partitions { space: Space::Hash, by: if by.is_empty() { aggregate.keys() } else { by } }

@@ -77,7 +77,7 @@ impl Costs {
                     + rebuilt
                     + self.instances(reader) * volume.rows * volume.row_bytes * SEND_BYTE_NS
             }
-            Some(Route::Partitions { space: Space::Hash, .. }) => {
+            Some(Route::Partitions { space: Space::Hash, .. } | Route::Ranges { .. }) => {
                 fragment + once + HASH_INSTANCES * INSTANCE_NS
             }
             Some(Route::Partitions { .. }) => fragment + once,

@@ -93,6 +93,8 @@ impl Distributor<'_> {
         let keys = filter.keys.iter().map(|(_, own)| *own).collect();
         let are_among = |columns: &[Col]| filter.keys.iter().all(|(_, own)| columns.contains(own));
         let (inputs, fragment) = match &tree.op {
+            // The ranges' totals are read from the same exchange.
+            Op::Exchange { route: Route::Ranges { .. }, .. } => return None,
             Op::Exchange { from, .. } if !self.is_shared(tree) => (0..1, Some(from)),
             Op::Filter(_) | Op::Compute(_) if tree.inputs[0].has(&keys) => (0..1, fragment),
             Op::Aggregate(aggregate) if aggregate.sets.is_none() && are_among(&aggregate.groups) => {

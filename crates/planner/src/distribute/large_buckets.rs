@@ -6,7 +6,7 @@ use berth_types::{BucketSet, Layout};
 
 use super::Placed;
 use crate::tree::distribution::{NONE, Partitions};
-use crate::tree::{Distribution, Node, Op, Route, Tree, intersect};
+use crate::tree::{Distribution, Node, Op, Tree, intersect};
 
 /// The rows of the large buckets, and those of the others. None if there are no others, or if some rows come
 /// from a shuffle, which cannot be told to leave buckets out.
@@ -36,7 +36,7 @@ pub fn only(tree: &Tree, buckets: &BucketSet) -> Option<Tree> {
 fn narrowed(tree: &Tree, buckets: &BucketSet) -> Option<(Tree, Option<f64>)> {
     let mut node = Node::clone(tree);
     let fraction = match &mut node.op {
-        Op::Exchange { route: Route::Partitions { .. }, .. } => return None,
+        Op::Exchange { route, .. } if route.is_partitioned() => return None,
         Op::Exchange { .. } => None,
         Op::Scan(scan) if scan.state.table.layout != Layout::Replicated => {
             let before = scan.rows();

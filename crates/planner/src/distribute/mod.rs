@@ -31,6 +31,10 @@ mod join_order;
 mod large_buckets;
 mod levels;
 mod ordered;
+mod percentile;
+mod ranges;
+mod result;
+mod running;
 mod scan;
 mod window;
 
@@ -38,13 +42,15 @@ use std::collections::HashMap;
 use std::rc::Rc;
 
 use arrow::datatypes::DataType;
+use berth_types::Assembly;
 use datafusion::logical_expr::{Expr, lit};
 
 pub use aggregate::needs_sorted_rows;
 use cost::{Costs, Volume};
+use ranges::Page;
 
 use crate::Options;
-use crate::tree::{Col, ColSet, Columns, Distribution, Node, Op, Route, SortKey, Space, Tree};
+use crate::tree::{Col, ColSet, Columns, Distribution, Node, Op, Route, Space, Tree};
 
 /// Larger literal tables are not sent to every instance inside the fragment plan.
 const LITERAL_ROWS_REPLICATED_MAX: f64 = 1000.0;
@@ -59,12 +65,16 @@ pub struct Placed {
     pub distribution: Distribution,
 }
 
-/// The tree with its exchanges, ending in one run that gives `result`.
-pub fn distribute(tree: &Tree, result: &[Col], columns: &mut Columns, options: &Options) -> Placed {
+/// The tree with its exchanges, and how the runs of its last fragment add up to `result`.
+pub fn distribute(
+    tree: &Tree,
+    result: &[Col],
+    columns: &mut Columns,
+    options: &Options,
+) -> (Placed, Assembly) {
     let costs = Costs { workers: options.workers.max(1) as f64 };
     let mut distributor = Distributor { columns, options, costs, in_place: false, shared: HashMap::new() };
-    let placed = distributor.place_loosely(tree, &result.iter().copied().collect(), &[]);
-    distributor.gather(placed)
+    distributor.result(tree, &result.iter().copied().collect())
 }
 
 /// The tree for one run that is given all its inputs, which needs no more exchanges than it has.
@@ -198,26 +208,21 @@ impl Distributor<'_> {
                 input.each(|arm| self.once_if_unrepeatable(arm.then(tree.op.clone())))
             }
             Op::Compute(values) => {
-                let values: Vec<_> =
-                    values.iter().filter(|(column, _)| needed.contains(column)).cloned().collect();
-                let input = self.place_loosely(
-                    &tree.inputs[0],
-                    &with(Col::used_by(values.iter().map(|value| &value.1))),
-                    wanted,
-                );
-                self.compute(input, &values)
+                let (values, used) = needed_values(values, needed);
+                self.percentiles_by_ranges(&values, &tree.inputs[0], needed).unwrap_or_else(|| {
+                    let input = self.place_loosely(&tree.inputs[0], &used, wanted);
+                    self.compute(input, &values)
+                })
             }
             Op::Aggregate(aggregate) => self.aggregate(aggregate, &tree.inputs[0], needed, wanted),
             Op::Window(window) => self.window(window, None, &tree.inputs[0], needed, wanted),
-            Op::Sort { order, fetch, .. } => self.sort(order, *fetch, &tree.inputs[0], needed),
+            Op::Sort { .. } | Op::Limit { .. } if let Some(page) = Page::of(tree) => {
+                self.page(&page, needed, false).0
+            }
+            Op::Sort { .. } => unreachable!("a sort is a page"),
             Op::Limit { skip, fetch, .. } => {
                 let input = self.place_loosely(&tree.inputs[0], needed, &[]);
-                let early = fetch.map(|fetch| Op::Limit {
-                    skip: 0,
-                    fetch: Some(skip.saturating_add(fetch)),
-                    early: true,
-                });
-                self.gather_after(input, early).then(tree.op.clone())
+                self.limit(input, *skip, *fetch)
             }
             Op::Union => {
                 Placed::union(tree.inputs.iter().map(|arm| self.place(arm, needed, wanted)).collect())
@@ -273,11 +278,10 @@ impl Distributor<'_> {
         }
     }
 
-    fn sort(&mut self, order: &[SortKey], fetch: Option<usize>, input: &Tree, needed: &ColSet) -> Placed {
-        let needed = order.iter().map(|key| key.column).chain(needed.iter().copied()).collect();
-        let input = self.place_loosely(input, &needed, &[]);
-        let sort = |early| Op::Sort { order: order.to_vec(), fetch, early };
-        self.gather_after(input, fetch.map(|_| sort(true))).then(sort(false))
+    fn limit(&mut self, input: Placed, skip: usize, fetch: Option<usize>) -> Placed {
+        let early =
+            fetch.map(|fetch| Op::Limit { skip: 0, fetch: Some(skip.saturating_add(fetch)), early: true });
+        self.gather_after(input, early).then(Op::Limit { skip, fetch, early: false })
     }
 
     fn opaque(&mut self, tree: &Tree) -> Placed {
@@ -360,6 +364,13 @@ impl Distributor<'_> {
             Placed { tree: Node::new(exchange, vec![arm.tree]).keep(&output), distribution: route.arrival() }
         })
     }
+}
+
+/// Those of `values` that are needed, and all that is then needed of their input.
+fn needed_values(values: &[(Col, Expr)], needed: &ColSet) -> (Vec<(Col, Expr)>, ColSet) {
+    let values: Vec<_> = values.iter().filter(|(column, _)| needed.contains(column)).cloned().collect();
+    let used = needed | &Col::used_by(values.iter().map(|value| &value.1));
+    (values, used)
 }
 
 /// Which of `keys` to hash by: those that are `wanted` if they have enough values, else all.

@@ -46,9 +46,17 @@ impl Distributor<'_> {
         if window.calls.is_empty() {
             return self.place(input, needed, wanted);
         }
-        let by = preferred(&window.partition, wanted, input);
-        let mut input = self.place(input, &(needed | &window.uses()), &by);
+        if let Some(joined) = self.window_as_join(&window, input) {
+            return self.place(&joined, needed, wanted);
+        }
+        let (tree, by) = (input, preferred(&window.partition, wanted, input));
+        let mut input = self.place(tree, &(needed | &window.uses()), &by);
         if !input.distribution.groups_by(&window.partition) {
+            if last_rank.is_none()
+                && let Some(ranged) = self.window_by_ranges(&window, tree, &input)
+            {
+                return ranged;
+            }
             if let (Some(last), None) = (last_rank, input.distribution.as_single()) {
                 input = input.each(|arm| self.first_rows(arm, &window, last));
             }

@@ -13,23 +13,30 @@ use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_exec::FragmentPlan;
 use berth_sql::error;
 use berth_types::{
-    BucketSet, Code, Fragment, FragmentId, Graph, HASH_PARTITIONS, Input, Layout, Output, Partitioning,
-    Program, Result, Split, SplitBy, ViewScan,
+    Assembly, BucketSet, Code, Fragment, FragmentId, Graph, HASH_PARTITIONS, Input, Layout, Output,
+    Partitioning, Program, Result, SortColumn, Split, SplitBy, ViewScan,
 };
 use datafusion::physical_plan::ExecutionPlan;
 
 use crate::distribute::{self, Placed};
 use crate::prune;
 use crate::split::{self, LeafSplitBy};
-use crate::tree::{Col, Columns, Distribution, Node, Op, RollupScan, Route, Scan, Space, Tree, intersect};
+use crate::tree::{
+    Col, Columns, Distribution, Node, Op, RollupScan, Route, Scan, SortKey, Space, Tree, intersect,
+};
 
 pub const FRAGMENTS_MAX: usize = 1000;
 
 /// `result` is the answer's columns, with their names.
-pub fn graph(root: &Placed, result: &[(Col, String)], columns: &Columns) -> Result<Graph> {
+pub fn graph(
+    root: &Placed,
+    assembly: Assembly,
+    result: &[(Col, String)],
+    columns: &Columns,
+) -> Result<Graph> {
     let mut fragmenter = Fragmenter { columns, fragments: Vec::new(), done: Vec::new() };
     fragmenter.fragment(&root.tree, &root.distribution, Destination::Client(result))?;
-    Ok(Graph { fragments: fragmenter.fragments })
+    Ok(Graph { fragments: fragmenter.fragments, assembly })
 }
 
 /// All that is decided about a fragment before its fragment plan is made.
@@ -38,7 +45,7 @@ pub struct Blueprint<'a> {
     pub root: &'a Node,
     /// The columns to put out, with their names. Otherwise it is the root's output.
     pub named: Option<&'a [(Col, String)]>,
-    /// One for each of the root's [`leaves`].
+    /// One for each of the root's [`leaves`], and then the sample, if the output is in ranges.
     pub inputs: Vec<Input>,
     pub output: Output,
     pub split: Option<Split>,
@@ -63,9 +70,11 @@ impl Blueprint<'_> {
             outline: outline::of(root, &inputs, earlier, columns),
             merges_only: operators.iter().all(|node| merges_only(&node.op)),
             is_volatile,
+            is_repeatable: operators.iter().all(|node| node.op.is_repeatable(columns)),
             cost_ns_per_row: cost_ns_per_row(&operators),
             reread_ns_per_row: split.as_ref().map_or(0.0, |split| reread_ns_per_row(&leaves(root), split)),
             estimated_rows: root.rows(),
+            estimated_row_bytes: root.row_bytes(),
             program: Arc::new(Program {
                 plan: encode(plan)?,
                 inputs,
@@ -87,7 +96,8 @@ struct Fragmenter<'a> {
 
 #[derive(Clone, Copy)]
 enum Destination<'a> {
-    Exchange(&'a Route),
+    /// With the exchange that brings its sample, if it has one.
+    Exchange(&'a Route, Option<&'a Node>),
     Client(&'a [(Col, String)]),
 }
 
@@ -99,17 +109,19 @@ impl Fragmenter<'_> {
         destination: Destination,
     ) -> Result<FragmentId> {
         let partitioning = partitioning(distribution);
-        let leaves = leaves(root);
-        let inputs = leaves.iter().map(|leaf| self.input(leaf, &partitioning)).collect::<Result<Vec<_>>>()?;
-        let (named, output) = match destination {
-            Destination::Client(result) => (Some(result), Output::Result),
-            Destination::Exchange(route) => (None, output(route, &root.output)),
+        let (named, output, sample) = match destination {
+            Destination::Client(result) => (Some(result), Output::Result, None),
+            Destination::Exchange(route, sample) => (None, output(route, &root.output), sample),
         };
+        let leaves = leaves(root);
+        let inputs = leaves.iter().chain(&sample).map(|leaf| self.input(leaf, &partitioning));
+        let inputs = inputs.collect::<Result<Vec<_>>>()?;
         let by_input = matches!(distribution, Distribution::Partitions(_))
             .then(|| split::best(root, self.columns))
             .flatten();
-        let split = by_input.map(|by_input| Split {
-            by_input: by_input.iter().zip(&leaves).map(|(by, leaf)| split_by(by, leaf)).collect(),
+        let split = by_input.map(|by_input| {
+            let of_leaves = by_input.iter().zip(&leaves).map(|(by, leaf)| split_by(by, leaf));
+            Split { by_input: of_leaves.chain(sample.map(|_| SplitBy::Repeat)).collect() }
         });
         let name = format!("f{}", self.fragments.len());
         let blueprint = Blueprint { name, root, named, inputs, output, split, partitioning };
@@ -142,12 +154,13 @@ impl Fragmenter<'_> {
                 {
                     Some(done) => done.2,
                     None => {
-                        let from = self.fragment(source, distribution, Destination::Exchange(route))?;
+                        let destination = Destination::Exchange(route, leaf.inputs.get(1).map(Rc::as_ref));
+                        let from = self.fragment(source, distribution, destination)?;
                         self.done.push((source.clone(), route.clone(), from));
                         from
                     }
                 };
-                Ok(Input::Exchange { from, partitioned: matches!(route, Route::Partitions { .. }) })
+                Ok(Input::Exchange { from, partitioned: route.is_partitioned() })
             }
             _ => unreachable!("a leaf is a scan or an exchange"),
         }
@@ -259,6 +272,15 @@ fn output(route: &Route, columns: &[Col]) -> Output {
         Route::Partitions { space: Space::Buckets { group, count }, by } => {
             Output::BucketsOf { group: *group, buckets: *count, by: positions(by, columns) }
         }
+        Route::Ranges { order, number } => {
+            let position = |column: Col| positions(&[column], columns)[0];
+            let key = |key: &SortKey| SortColumn {
+                column: position(key.column),
+                is_descending: key.options.descending,
+                has_nulls_first: key.options.nulls_first,
+            };
+            Output::Ranges { order: order.iter().map(key).collect(), number: position(*number) }
+        }
     }
 }
 
@@ -312,8 +334,8 @@ fn cost_ns_per_row(operators: &[&Node]) -> f64 {
                 scan.rows() * (0.1 + scan.fraction_read() * (1.0 + scan.columns.len() as f64))
             }
             Op::Exchange { route, .. } => {
-                partition_rows += if matches!(route, Route::Partitions { .. }) { taken } else { 0.0 };
-                taken * 10.0
+                partition_rows += if route.is_partitioned() { node.inputs[0].rows() } else { 0.0 };
+                node.inputs[0].rows() * 10.0
             }
             // A filter sees only the rows that its scan could not skip.
             Op::Filter(_) => node.rows() * 5.0,

@@ -2,11 +2,13 @@
 
 mod decorrelate;
 mod domain;
+mod repeated;
 mod subquery;
 
 use std::collections::HashMap;
 
 use self::domain::Outer;
+use self::repeated::Repeated;
 use arrow::compute::SortOptions;
 use berth_exec::InputNode;
 use berth_sql::Tables;
@@ -37,14 +39,16 @@ pub struct Relation {
 /// Makes the leaf for a scan of something that is neither a table nor a table function.
 type OtherLeaf<'a> = &'a dyn Fn(&logical::TableScan, &mut Columns) -> Option<Relation>;
 
-/// Without `tables`, a materialized view is refused.
+/// Without `tables` it is not a whole query: a materialized view is refused, and a repeated aggregate is not shared.
 pub fn import(
     bound: &Bound,
     columns: &mut Columns,
     other_leaf: OtherLeaf,
     tables: Option<&Tables>,
 ) -> Result<Relation> {
-    let mut importer = Importer { columns, other_leaf, tables, shared: Vec::new(), outer: Vec::new() };
+    let repeated = if tables.is_some() { repeated::find(&bound.plan)? } else { Vec::new() };
+    let mut importer =
+        Importer { columns, other_leaf, tables, repeated, shared: Vec::new(), outer: Vec::new() };
     for plan in &bound.shared {
         let relation = importer.relation(plan)?;
         importer.shared.push(relation);
@@ -58,6 +62,7 @@ struct Importer<'a> {
     /// As they are now. A view is bound to its tables as they once were.
     tables: Option<&'a Tables>,
     shared: Vec<Relation>,
+    repeated: Vec<Repeated>,
     /// One for each subquery that is being imported, outermost first.
     outer: Vec<Outer>,
 }
@@ -84,7 +89,7 @@ impl<'a> Scope<'a> {
 }
 
 impl Importer<'_> {
-    fn relation(&mut self, plan: &LogicalPlan) -> Result<Relation> {
+    fn operator(&mut self, plan: &LogicalPlan) -> Result<Relation> {
         match plan {
             LogicalPlan::TableScan(scan) => self.scan(plan, scan),
             LogicalPlan::SubqueryAlias(alias) => self.relation(&alias.input),
@@ -144,17 +149,19 @@ impl Importer<'_> {
                 Ok(Relation { tree: scope.tree, columns: [scope.columns, added].concat() })
             }
             LogicalPlan::Extension(extension) => match extension.node.as_any().downcast_ref::<SharedRef>() {
-                Some(reference) => {
-                    let Relation { tree, columns: there } = self.shared[reference.index].clone();
-                    let columns = self.number(plan.schema());
-                    let pairs = columns.iter().copied().zip(there).collect();
-                    Ok(Relation { tree: Node::new(Op::Shared(pairs), vec![tree]), columns })
-                }
+                Some(reference) => Ok(self.one_use(self.shared[reference.index].clone(), plan)),
                 None => internal_err!("an unknown operator: {}", extension.node.name()),
             },
             LogicalPlan::Subquery(_) => not_impl_err!("this LATERAL subquery; write it as a join"),
             other => not_impl_err!("{} in a query", other.display()),
         }
+    }
+
+    /// `plan`, as a use of a relation that is evaluated once for all.
+    fn one_use(&mut self, shared: Relation, plan: &LogicalPlan) -> Relation {
+        let columns = self.number(plan.schema());
+        let pairs = columns.iter().copied().zip(shared.columns).collect();
+        Relation { tree: Node::new(Op::Shared(pairs), vec![shared.tree]), columns }
     }
 
     fn scope<'p>(&mut self, input: &'p LogicalPlan) -> Result<Scope<'p>> {

@@ -51,7 +51,7 @@ impl<'a> Leaf<'a> {
             Leaf::Received(_, sender) => match sender.program.output {
                 Output::Broadcast => None,
                 Output::Gather | Output::Result => Some(Partitioning::Single),
-                Output::Hash { .. } => Some(Partitioning::Hash),
+                Output::Hash { .. } | Output::Ranges { .. } => Some(Partitioning::Hash),
                 Output::BucketsOf { group, .. } => {
                     Some(Partitioning::Buckets { group, buckets: BucketSet::All })
                 }

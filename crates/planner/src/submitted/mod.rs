@@ -38,7 +38,7 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
     tables.dedup_by_key(|table| table.id);
     let reusable = built.iter().all(|built| built.reusable);
     Ok(Plan {
-        graph: without_unread(Graph { fragments }),
+        graph: without_unread(Graph { fragments, assembly: Default::default() }),
         tables,
         insert_into: None,
         reusable,
@@ -96,5 +96,5 @@ fn without_unread(graph: Graph) -> Graph {
         }
         fragment
     });
-    Graph { fragments: kept.collect() }
+    Graph { fragments: kept.collect(), ..graph }
 }

@@ -17,7 +17,7 @@
 use berth_types::{BucketSet, GroupId};
 use datafusion::common::JoinType;
 
-use crate::tree::{Col, Side, intersect, unite};
+use crate::tree::{Col, Side, SortKey, intersect, unite};
 
 #[derive(Debug, Clone, PartialEq)]
 pub enum Distribution {
@@ -70,7 +70,15 @@ pub struct KeyPart {
 pub enum Route {
     Gather,
     Broadcast,
-    Partitions { space: Space, by: Vec<Col> },
+    Partitions {
+        space: Space,
+        by: Vec<Col>,
+    },
+    /// As [`berth_types::Output::Ranges`]. The exchange has a second input, which brings the sample.
+    Ranges {
+        order: Vec<SortKey>,
+        number: Col,
+    },
 }
 
 /// What decides which rows of a join must meet.
@@ -84,10 +92,18 @@ pub struct Pairing<'a> {
 pub const NONE: BucketSet = BucketSet::Only(Vec::new());
 
 impl Route {
+    pub fn is_partitioned(&self) -> bool {
+        matches!(self, Route::Partitions { .. } | Route::Ranges { .. })
+    }
+
     pub fn arrival(&self) -> Distribution {
         match self {
             Route::Gather => Distribution::Single(None),
             Route::Broadcast => Distribution::Replicated,
+            // No column says by its hash which partition a row is in.
+            Route::Ranges { number, .. } => {
+                Route::Partitions { space: Space::Hash, by: vec![*number] }.arrival().within(&[])
+            }
             Route::Partitions { space, by } => {
                 let key = by.iter().map(|column| KeyPart { exact: vec![*column], or_null: vec![] }).collect();
                 Distribution::Partitions(Partitions {

@@ -33,7 +33,7 @@ macro_rules! cases {
         }
     )*};
 }
-cases!(aggregates, joins, ordering, other_schedulers, pruning, sets, subqueries, syntax);
+cases!(aggregates, joins, ordering, other_schedulers, pruning, ranges, sets, subqueries, syntax);
 
 async fn check(file: &str) {
     let data = Data::new();

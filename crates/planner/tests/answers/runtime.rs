@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions, UInt32Array};
 use arrow::compute::{cast, concat_batches, take};
-use arrow::datatypes::{DataType, Decimal128Type};
+use arrow::datatypes::{DataType, Decimal128Type, UInt32Type};
+use berth_exchange::Router;
 use berth_exec::{FragmentPlan, Partitions, Request, RunContext};
 use berth_types::{
-    Fragment, Graph, Input, Layout, Output, Partition, Partitioning, Result, Scan, SkewSplit, SplitBy, Value,
-    hash,
+    Assembly, Fragment, Graph, Input, Layout, Output, Partition, Partitioning, Result, Scan, SkewSplit,
+    SplitBy, Value, hash,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::rngs::StdRng;
@@ -20,6 +21,7 @@ use rand::{RngExt, SeedableRng};
 use crate::tables::Data;
 
 /// An input's rows, and the partition of each if it is partitioned.
+#[derive(Clone)]
 struct Rows {
     batch: RecordBatch,
     partitions: Option<Vec<Partition>>,
@@ -27,18 +29,17 @@ struct Rows {
 
 pub async fn run(graph: &Graph, data: &Data, context: &RunContext, rng: &mut StdRng) -> Result<RecordBatch> {
     graph.check()?;
-    let mut outputs: Vec<RecordBatch> = Vec::new();
+    let mut outputs: Vec<Rows> = Vec::new();
     for fragment in &graph.fragments {
         let read = |input: &Input| match input {
             Input::Scan(scan) => scanned(scan, data),
-            Input::Exchange { from, .. } => {
-                routed(&outputs[from.index()], &graph.fragment(*from).program.output)
-            }
+            Input::Exchange { from, .. } => outputs[from.index()].clone(),
         };
         let inputs: Arc<[Rows]> = fragment.program.inputs.iter().map(read).collect();
         let decoded = FragmentPlan::decode(&fragment.program.plan)?;
+        let is_sorted = graph.assembly.is_sorted && fragment.program.output == Output::Result;
         let mut output = Vec::new();
-        for driver in drivers(fragment, &inputs, rng) {
+        for driver in drivers(fragment, &inputs, is_sorted, rng) {
             let partitioned: Vec<_> = fragment.program.inputs.iter().map(Input::is_partitioned).collect();
             let partitions =
                 Partitions { count: driver.len(), in_first_morsel: rng.random_range(1..4), partitioned };
@@ -55,17 +56,28 @@ pub async fn run(graph: &Graph, data: &Data, context: &RunContext, rng: &mut Std
             };
             output.extend(decoded.run(open, Some(partitions), context)?.try_collect::<Vec<_>>().await?);
         }
-        outputs.push(concat_batches(&fragment.schema, &output).unwrap());
+        outputs.push(routed(
+            concat_batches(&fragment.schema, &output).unwrap(),
+            &fragment.program.output,
+            &inputs,
+        )?);
     }
-    Ok(outputs.pop().unwrap())
+    let (result, Assembly { skip, fetch, .. }) = (outputs.pop().unwrap().batch, graph.assembly);
+    let skipped = result.num_rows().min(skip as usize);
+    Ok(result.slice(skipped, (result.num_rows() - skipped).min(fetch.unwrap_or(u64::MAX) as usize)))
 }
 
 /// Covers the partitions exactly once. A skew split has a driver to itself, and a whole partition is skew split 0 of 1.
-fn drivers(fragment: &Fragment, inputs: &[Rows], rng: &mut StdRng) -> Vec<Vec<SkewSplit>> {
+fn drivers(fragment: &Fragment, inputs: &[Rows], is_sorted: bool, rng: &mut StdRng) -> Vec<Vec<SkewSplit>> {
     let mut partitions: BTreeSet<Partition> =
         inputs.iter().flat_map(|rows| rows.partitions.iter().flatten().copied()).collect();
     if let Partitioning::Buckets { buckets, .. } = &fragment.partitioning {
         partitions.retain(|partition| buckets.contains(*partition));
+    }
+    if is_sorted && !partitions.is_empty() {
+        let whole: Vec<_> =
+            partitions.into_iter().map(|partition| SkewSplit { partition, index: 0, of: 1 }).collect();
+        return whole.chunks(rng.random_range(1..20)).map(<[_]>::to_vec).collect();
     }
     let mut drivers = vec![Vec::new(); rng.random_range(1..=5)];
     let whole_drivers = drivers.len();
@@ -136,15 +148,14 @@ fn stored(column: &dyn Array, row: usize) -> Option<Value> {
     })
 }
 
-fn routed(batch: &RecordBatch, output: &Output) -> Rows {
-    let partitions = match output {
-        Output::Hash { by } => Some(hashes(batch, by).into_iter().map(hash::partition).collect()),
-        Output::BucketsOf { buckets, by, .. } => {
-            Some(hashes(batch, by).iter().map(|hash| hash::bucket(*hash, *buckets)).collect())
-        }
-        _ => None,
-    };
-    Rows { batch: batch.clone(), partitions }
+fn routed(batch: RecordBatch, output: &Output, inputs: &[Rows]) -> Result<Rows> {
+    if output.partitions().is_none() {
+        return Ok(Rows { batch, partitions: None });
+    }
+    let sample = inputs.last().map(|sample| Ok(sample.batch.clone()));
+    let mut columns = Router::new(output, sample.into_iter())?.route(&batch)?.columns().to_vec();
+    let partitions = columns.pop().unwrap().as_primitive::<UInt32Type>().values().to_vec();
+    Ok(Rows { batch: RecordBatch::try_new(batch.schema(), columns).unwrap(), partitions: Some(partitions) })
 }
 
 fn hashes(batch: &RecordBatch, columns: &[usize]) -> Vec<u64> {

@@ -65,6 +65,9 @@ fn heading(fragment: &Fragment) -> String {
     let output = match &fragment.program.output {
         Output::BucketsOf { group, by, .. } => format!("buckets of {group} by {by:?}"),
         Output::Hash { by } => format!("hash by {by:?}"),
+        Output::Ranges { order, .. } => {
+            format!("ranges by {:?}", order.iter().map(|key| key.column).collect::<Vec<_>>())
+        }
         other => format!("{other:?}").to_lowercase(),
     };
     let split_by = |split_by: &SplitBy| match split_by {

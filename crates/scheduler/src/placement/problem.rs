@@ -108,6 +108,8 @@ pub enum Reason {
         of: usize,
     },
     Policy,
+    /// The supervisor's, for a result in ranges.
+    Sorted,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -185,6 +187,7 @@ impl fmt::Display for Reason {
             }
             Reason::AllZones => f.write_str("the work is heavy enough to pay for every zone"),
             Reason::ByCost { of } => write!(f, "as many of its input's {of} workers as its cost pays for"),
+            Reason::Sorted => f.write_str("each sorts some ranges, as the client reads"),
             Reason::Policy => f.write_str("a placement setting overrides the choice of width"),
         }
     }

@@ -131,6 +131,18 @@ impl Attempts {
         self.drop_replacements(id, actions);
     }
 
+    /// Likewise once its rows are no longer needed.
+    pub fn free_tree(&mut self, id: AttemptId, actions: &mut Vec<Action>) {
+        if let State::Done(OutputStats { is_materialized: true, .. }) = self[id].state {
+            self[id].state = State::Dropped;
+            actions.push(Action::Free { attempt: id, worker: self[id].worker });
+        }
+        self.end(id, State::Dropped, actions);
+        for replacement in std::mem::take(&mut self[id].replacements) {
+            self.free_tree(replacement, actions);
+        }
+    }
+
     pub fn drop_replacements(&mut self, id: AttemptId, actions: &mut Vec<Action>) {
         for replacement in std::mem::take(&mut self[id].replacements) {
             self.drop_tree(replacement, actions);

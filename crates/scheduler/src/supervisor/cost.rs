@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use berth_types::{
-    Assignment, BucketSet, Fragment, FragmentId, HASH_PARTITIONS, Partition, Partitioning, TableId,
-    TableState,
+    Assignment, BucketSet, Fragment, FragmentId, Graph, HASH_PARTITIONS, Input, Partition, Partitioning,
+    TableId, TableState,
 };
 
 use crate::placement::{Affinity, Work};
@@ -25,7 +25,19 @@ pub struct Sizes {
 #[derive(Debug, Default)]
 pub(crate) struct Shuffled {
     pub rows: u64,
+    pub bytes: u64,
     pub heavy: BTreeMap<Partition, u64>,
+}
+
+/// The planner's guess at [`Shuffled::rows`].
+pub(crate) fn shuffled_rows(graph: &Graph, fragment: &Fragment) -> u64 {
+    let rows = |input: &Input| match input {
+        Input::Exchange { from, partitioned: true } => {
+            graph.fragment(*from).estimated_rows.clamp(1.0, 1e15) as u64
+        }
+        _ => 0,
+    };
+    fragment.program.inputs.iter().map(rows).sum()
 }
 
 /// The partitions that can give output. Those with no rows in any input cannot, and are left out.

@@ -41,6 +41,8 @@ pub struct PlacementRequest<'a> {
 pub struct Options {
     /// What one fragment's attempts together may send back in their replies.
     pub inline_bytes: u32,
+    /// What one wave of a large result aims to make.
+    pub wave_bytes: u32,
     pub routing: Routing,
     /// Hedges every first attempt from its start. For tests.
     pub always_hedge: bool,
@@ -63,8 +65,14 @@ pub enum Event {
     Failed(AttemptId, Failure),
     /// Its worker, in this zone, was alive when it was sent, and has ended without having been asked to stop.
     Died(AttemptId, Zone),
-    /// The result that this attempt holds could not be read, and none of it has gone to the client.
-    Undelivered(AttemptId),
+    /// The last [`Delivery::Read`] has been read to its end, and the client has room for more.
+    Delivered,
+    /// It has been given up, because this attempt's output could not be read.
+    Undelivered {
+        attempt: AttemptId,
+        /// Some of its rows have gone to the client. The coordinator will leave them out when they come again.
+        is_partly_read: bool,
+    },
 }
 
 #[derive(Debug, Clone)]
@@ -72,6 +80,11 @@ pub enum Action {
     Run(Order),
     /// Its output will never be named to a reader.
     Abort {
+        attempt: AttemptId,
+        worker: WorkerId,
+    },
+    /// Its output has served its purpose.
+    Free {
         attempt: AttemptId,
         worker: WorkerId,
     },
@@ -94,10 +107,14 @@ pub struct Order {
 pub struct Task {
     /// For a relay, the fragment that will read it.
     pub fragment: FragmentId,
+    /// Among the query's stages. The result fragment has one for each wave.
+    pub stage: usize,
     pub role: Role,
     pub assignment: Assignment,
     pub input_sources: InputSources,
     pub cost_us: u64,
+    /// It may end once it has made this many rows.
+    pub rows_max: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -130,8 +147,35 @@ pub struct Sources {
 pub enum Delivery {
     /// The coordinator runs the result fragment itself, over rows that it already has.
     Merge(InputSources),
-    /// The result is one attempt's output, or has no rows.
-    Read(Arc<Sources>),
+    /// The next rows of the result. No more are offered until the supervisor hears how reading them went.
+    Read(Outputs),
+}
+
+/// The outputs of one or more waves, in the order in which the client is to get them.
+#[derive(Debug, Clone)]
+pub struct Outputs {
+    /// Those without rows are left out.
+    pub outputs: Vec<ResultOutput>,
+    /// They are too large to be held back until all have been read.
+    pub is_large: bool,
+    pub sequel: Sequel,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct ResultOutput {
+    pub attempt: AttemptId,
+    /// None if its rows came back to the coordinator.
+    pub holder: Option<WorkerId>,
+    pub rows: u64,
+}
+
+/// What follows a delivery.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Sequel {
+    Nothing,
+    OtherRows,
+    /// The next one has these rows again, in any order and among others.
+    Superset,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -183,7 +227,12 @@ impl PlacementRequest<'_> {
 
 impl Default for Options {
     fn default() -> Options {
-        Options { inline_bytes: 8 << 20, routing: Routing::Cheapest, always_hedge: false }
+        Options {
+            inline_bytes: 8 << 20,
+            wave_bytes: 4 << 20,
+            routing: Routing::Cheapest,
+            always_hedge: false,
+        }
     }
 }
 

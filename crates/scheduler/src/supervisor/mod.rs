@@ -8,11 +8,12 @@ mod interface;
 mod preview;
 mod query;
 mod stage;
+mod wave_sizes;
 
 pub use cost::Sizes;
 pub use interface::{
-    Action, Cause, Cluster, Delivery, Event, HedgeReason, InputSources, Options, Order, PlacementRequest,
-    Role, Routing, Sources, Task,
+    Action, Cause, Cluster, Delivery, Event, HedgeReason, InputSources, Options, Order, Outputs,
+    PlacementRequest, ResultOutput, Role, Routing, Sequel, Sources, Task,
 };
 pub use preview::{Preview, estimate_us, preview};
 pub use query::Supervisor;

@@ -31,7 +31,7 @@ pub fn preview(graph: &Graph, sizes: &Sizes, cluster: &mut dyn Cluster) -> Vec<P
         };
         let widest: Vec<WorkerId> =
             fragment.program.inputs.iter().map(workers_of).max_by_key(Vec::len).unwrap_or_default();
-        let shuffled = Shuffled { rows: shuffled_rows(graph, fragment), ..Shuffled::default() };
+        let shuffled = Shuffled { rows: cost::shuffled_rows(graph, fragment), ..Shuffled::default() };
         let work: Vec<Work> = cost::work(fragment, sizes.ns_per_row[id.index()], sizes, &shuffled);
         previews.push(Preview::Placed(cluster.place(&query::demand(fragment, id, sizes, &work, &widest))));
     }
@@ -41,7 +41,7 @@ pub fn preview(graph: &Graph, sizes: &Sizes, cluster: &mut dyn Cluster) -> Vec<P
 /// The CPU time of all fragments together, in a few operations for each scan: admission calls it.
 pub fn estimate_us(graph: &Graph, sizes: &Sizes, fixed_cost_us: f64, workers: usize) -> u64 {
     let fragment_us = |(fragment, ns_per_row): (&Fragment, &f64)| {
-        let (mut rows, mut instances) = (shuffled_rows(graph, fragment), 1);
+        let (mut rows, mut instances) = (cost::shuffled_rows(graph, fragment), 1);
         for scan in fragment.program.scans().filter(|scan| !scan.replicated) {
             let table = &sizes.tables[&scan.table];
             let (scanned, buckets) = match &scan.buckets {
@@ -57,14 +57,4 @@ pub fn estimate_us(graph: &Graph, sizes: &Sizes, fixed_cost_us: f64, workers: us
         rows as f64 * ns_per_row / 1000.0 + instances as f64 * fixed_cost_us
     };
     graph.fragments.iter().zip(&sizes.ns_per_row).map(fragment_us).sum::<f64>() as u64
-}
-
-fn shuffled_rows(graph: &Graph, fragment: &Fragment) -> u64 {
-    let rows = |input: &Input| match input {
-        Input::Exchange { from, partitioned: true } => {
-            graph.fragment(*from).estimated_rows.clamp(1.0, 1e15) as u64
-        }
-        _ => 0,
-    };
-    fragment.program.inputs.iter().map(rows).sum()
 }

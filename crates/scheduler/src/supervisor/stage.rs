@@ -1,4 +1,4 @@
-//! One fragment's progress.
+//! The progress of one fragment, or of one wave of the result.
 //!
 //! ```text
 //! Waiting ─ inputs complete ─► Relaying ─► Running ─ covered ─► Complete
@@ -20,6 +20,7 @@ use crate::tuning::hedging::{STRAGGLER_GRACE, STRAGGLER_GRACE_ALONE};
 pub(crate) struct Stage {
     pub phase: Phase,
     pub work: Vec<Work>,
+    pub wave: Option<Wave>,
     /// The workers of its widest input.
     pub prefer: Vec<WorkerId>,
     /// Where it ran before it had to start again. Those workers have dialled its sources already.
@@ -30,6 +31,14 @@ pub(crate) struct Stage {
     pub roots: Vec<AttemptId>,
     pub progress: Progress,
     pub summary: Summary,
+}
+
+/// What a stage of the result fragment has besides.
+#[derive(Clone, Copy)]
+pub(crate) struct Wave {
+    pub is_preview: bool,
+    /// An input has been made again since it read it, so none of its attempts can be repeated as it was.
+    pub is_stale: bool,
 }
 
 #[derive(Default)]

@@ -2,7 +2,8 @@
 //!
 //! A partitioned fragment is a join: each row of a driving input is multiplied by a hash of the other inputs'
 //! rows in its partition, and by a hash of the broadcast ones. The products are added up, so any exact cover gives
-//! the same sum. An attempt spreads its sum over rows at random, so no two attempts can be mixed.
+//! the same sum. An attempt spreads its sum over rows at random, so no two attempts can be mixed,
+//! unless its fragment is repeatable.
 
 use std::collections::BTreeMap;
 use std::num::Wrapping;
@@ -38,7 +39,8 @@ pub fn run(query: &Query, id: FragmentId, inputs: &[Vec<Row>], random: &mut StdR
 }
 
 fn spread(query: &Query, id: FragmentId, total: Number, random: &mut StdRng) -> Vec<Row> {
-    let partitions = query.graph.fragment(id).program.output.partitions().unwrap_or(1);
+    let fragment = query.graph.fragment(id);
+    let partitions = fragment.program.output.partitions().unwrap_or(1);
     let mut rows = Vec::new();
     let mut pair = |[first, second]: [Partition; 2], value: Number, random: &mut StdRng| {
         let (part, noise): (Number, Number) = (random.random(), random.random());
@@ -52,7 +54,7 @@ fn spread(query: &Query, id: FragmentId, total: Number, random: &mut StdRng) -> 
     }
     for _ in 0..random.random_range(0..5) {
         let ends = [random.random_range(0..partitions), random.random_range(0..partitions)];
-        if ends.iter().all(|partition| query.unpruned.contains(*partition)) {
+        if !fragment.is_repeatable && ends.iter().all(|partition| query.unpruned.contains(*partition)) {
             pair(ends, Wrapping(0), random);
         }
     }

@@ -45,20 +45,31 @@ impl Query {
             true => BucketSet::Only((0..buckets).filter(|_| random.random_bool(0.7)).collect()),
             false => BucketSet::All,
         };
-        let mut builder = Builder { random, buckets, unpruned, fragments: Vec::new(), roles: Vec::new() };
+        let repeatable_chance = *[0.0, 0.8, 1.0].choose(random).expect("a chance");
+        let mut builder = Builder {
+            random,
+            buckets,
+            unpruned,
+            repeatable_chance,
+            fragments: Vec::new(),
+            roles: Vec::new(),
+        };
         let depth = builder.random.random_range(0..4);
         builder.fragment(Output::Result, depth);
         let Builder { fragments, roles, unpruned, .. } = builder;
+        let result = fragments.last().expect("it was just added");
+        let is_sorted = result.partitioning == Partitioning::Hash && result.program.split.is_none();
 
         let routings = [Routing::Cheapest, Routing::Relayed, Routing::Direct];
         let is_endless = random.random_bool(0.05);
         let is_cancelled = is_endless || random.random_bool(0.1);
         let mut query = Query {
-            graph: Arc::new(Graph { fragments }),
+            graph: Arc::new(Graph { fragments, assembly: Assembly { is_sorted, ..Assembly::default() } }),
             roles,
             unpruned,
             options: Options {
                 inline_bytes: *[0, 20_000, 8 << 20].choose(random).expect("a size"),
+                wave_bytes: *[4_000, 30_000, 4 << 20].choose(random).expect("a size"),
                 routing: routings[random.random_range(0..if is_large { 2 } else { 3 })],
                 always_hedge: random.random_bool(0.15),
             },
@@ -87,6 +98,7 @@ struct Builder<'a> {
     random: &'a mut StdRng,
     buckets: u32,
     unpruned: BucketSet,
+    repeatable_chance: f64,
     fragments: Vec<Fragment>,
     roles: Vec<Vec<Role>>,
 }
@@ -94,9 +106,10 @@ struct Builder<'a> {
 impl Builder<'_> {
     /// Adds a fragment with this output, after those that it reads.
     fn fragment(&mut self, output: Output, depth: u32) -> FragmentId {
-        let (partitioning, mut inputs) = match (&output, self.random.random_range(0..6)) {
-            (Output::Result, _) if depth == 0 => self.scans(1),
-            (Output::Result, _) | (_, 0) if depth > 0 => {
+        let is_one_result = output == Output::Result && self.random.random_bool(0.6);
+        let (partitioning, mut inputs) = match (is_one_result, self.random.random_range(0..6)) {
+            (true, _) if depth == 0 => self.scans(1),
+            (true, _) | (_, 0) if depth > 0 => {
                 (Partitioning::Single, vec![(self.exchange(Output::Gather, depth), Role::Whole)])
             }
             (_, 1 | 2) if depth > 0 => {
@@ -117,7 +130,7 @@ impl Builder<'_> {
             inputs.push((self.exchange(Output::Broadcast, depth), Role::Whole));
         }
         let (inputs, roles): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
-        let may_split = output != Output::Result && partitioning != Partitioning::Single;
+        let may_split = !is_one_result && partitioning != Partitioning::Single;
         let split_by =
             |role: &Role| if *role == Role::Driving { SplitBy::By(vec![0]) } else { SplitBy::Repeat };
         let split = (may_split && self.random.random_bool(0.6))
@@ -135,9 +148,11 @@ impl Builder<'_> {
             is_volatile: false,
             schema: Arc::new(Schema::empty()),
             merges_only: self.random.random_bool(0.6),
+            is_repeatable: self.random.random_bool(self.repeatable_chance),
             reread_ns_per_row: 2_000.0,
             cost_ns_per_row: 10f64.powf(self.random.random_range(4.0..6.3)),
             estimated_rows: 10.0,
+            estimated_row_bytes: 10f64.powf(self.random.random_range(2.0..6.0)),
             outline: String::new(),
         });
         self.roles.push(roles);

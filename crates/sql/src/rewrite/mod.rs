@@ -26,7 +26,7 @@ use datafusion::logical_expr::LogicalPlan;
 pub use fence::Fence;
 pub use lateral::Lateral;
 pub use shared::SharedRef;
-pub use subquery::{SubqueryCall, has_call};
+pub use subquery::{SubqueryCall, has_call, is_correlated};
 
 /// Rewrites what DataFusion would get wrong.
 pub(crate) fn prepare(plan: LogicalPlan) -> Result<LogicalPlan> {

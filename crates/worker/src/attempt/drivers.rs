@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::{Duration, Instant};
 
-use berth_exchange::{Buffer, Builder, Selection};
+use berth_exchange::{Buffer, Builder, Router, Selection};
 use berth_exec::{Batches, Partitions, Request, RunContext};
 use berth_types::{
     Assignment, Bucket, Code, Error, Input, Result, RuntimeFilter, Scan, SplitBy, batch_bytes,
@@ -54,7 +54,9 @@ struct Drivers {
     too_many_partitions: AtomicUsize,
     /// A driver ran out of memory with some of its rows in the output.
     has_partial_output: AtomicBool,
+    router: Arc<Router>,
     output: Mutex<Option<Builder>>,
+    output_rows: AtomicU64,
 }
 
 enum Ran {
@@ -74,6 +76,9 @@ pub(super) async fn run(
     let partitioned_bytes = input_bytes(&program.inputs, &inputs, Input::is_partitioned).max(1);
     let partitions_in_first_morsel =
         (attempt.run.assignment.whole.len() as u64 * FIRST_MORSEL_BYTES / partitioned_bytes).max(1) as usize;
+    let sample =
+        inputs.last().into_iter().filter_map(LocalInput::rows).flat_map(|rows| rows.clone().read(None));
+    let router = Arc::new(Router::new(&program.output, sample)?);
     let drivers = |buffers_output| {
         Arc::new(Drivers {
             attempt: attempt.clone(),
@@ -84,6 +89,8 @@ pub(super) async fn run(
             partitions_in_first_morsel,
             too_many_partitions: AtomicUsize::new(usize::MAX),
             has_partial_output: AtomicBool::new(false),
+            router: router.clone(),
+            output_rows: AtomicU64::new(0),
             output: Mutex::new(Some(attempt.builder(program.output.partitions().is_some()))),
         })
     };
@@ -193,18 +200,22 @@ impl Drivers {
         };
         let mut kept =
             self.buffers_output.then(|| self.attempt.builder(program.output.partitions().is_some()));
-        while let Some(batch) = batches.next().await {
+        let rows_max = self.attempt.run.limits.rows_max.unwrap_or(u64::MAX);
+        while self.output_rows.load(Relaxed) < rows_max
+            && let Some(batch) = batches.next().await
+        {
             let batch = match batch {
                 Err(error) if error.code == Code::OutOfMemory && !has_output => {
                     return Ok(Ran::ShortOfMemory(error));
                 }
                 batch => batch.inspect_err(|_| self.has_partial_output.store(true, Relaxed))?,
             };
-            let routed = berth_exchange::route(&batch, &program.output)?;
+            let routed = self.router.route(&batch)?;
             match &mut kept {
                 Some(kept) => kept.push(routed)?,
                 None => {
                     has_output |= batch.num_rows() > 0;
+                    self.output_rows.fetch_add(batch.num_rows() as u64, Relaxed);
                     give(routed)?
                 }
             }

@@ -13,7 +13,7 @@ use berth_exec::{QueryMemory, Reservation};
 use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::{Contents, DiskAccount};
 use berth_telemetry::thread_cpu_time;
-use berth_types::{Assignment, Bucket, Code, Error, Head, Input, Partition, Result, Scan, SplitBy};
+use berth_types::{Assignment, Bucket, Code, Error, Head, Input, Output, Partition, Result, Scan, SplitBy};
 use bytes::Bytes;
 use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
@@ -52,6 +52,7 @@ pub struct Finished {
     pub output_stats: OutputStats,
     pub output: AttemptOutput,
     pub drivers: usize,
+    pub is_result: bool,
 }
 
 pub enum AttemptOutput {
@@ -69,9 +70,12 @@ enum LocalInput {
 
 impl Attempt {
     pub async fn finish(self: Arc<Self>) -> Result<Finished, Failure> {
+        let mut is_result = false;
         let (buffer, received, drivers) = match &self.run.job {
             Job::Fragment(program) => {
-                self.run_plan(Arc::new(self.worker.plan_cache.prepare(program)?)).await?
+                let prepared = Arc::new(self.worker.plan_cache.prepare(program)?);
+                is_result = prepared.program.output == Output::Result;
+                self.run_plan(prepared).await?
             }
             Job::Relay { partitioned } => {
                 let buffer =
@@ -95,7 +99,7 @@ impl Attempt {
                 buffer.page(None, 0, usize::MAX)?.rows.as_ref().map(berth_exchange::encode).transpose()?,
             ),
         };
-        Ok(Finished { output_stats, output, drivers })
+        Ok(Finished { output_stats, output, drivers, is_result })
     }
 
     async fn run_plan(
@@ -114,10 +118,7 @@ impl Attempt {
                 )),
             });
         }
-        let received = inputs
-            .iter()
-            .map(|input| if let LocalInput::Rows(rows) = input { rows.rows() } else { 0 })
-            .collect();
+        let received = inputs.iter().map(|input| input.rows().map_or(0, |rows| rows.rows())).collect();
         let assignments = self.divide(&program.inputs, &inputs);
         let output = drivers::run(self, &prepared, inputs.into(), &assignments).await?;
         Ok((output, received, assignments.len()))
@@ -205,6 +206,9 @@ impl Attempt {
     }
 
     fn divide(&self, inputs: &[Input], ready: &[LocalInput]) -> Vec<Assignment> {
+        if self.run.limits.is_sorted {
+            return vec![self.run.assignment.clone()];
+        }
         let cpu = &self.worker.cpu;
         let estimates = Estimates {
             cost_us: self.run.cost_us,
@@ -240,6 +244,10 @@ impl LocalInput {
                 unreachable!("buckets are read for scans alone")
             }
         }
+    }
+
+    fn rows(&self) -> Option<&Arc<Buffer>> {
+        if let LocalInput::Rows(rows) = self { Some(rows) } else { None }
     }
 
     /// If it is a scan that has this bucket.

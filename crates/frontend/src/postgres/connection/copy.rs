@@ -27,7 +27,8 @@ impl Connection {
                 if output.has_header() {
                     self.wire.send_with(COPY_DATA, |out| output.header(&rows.schema, out))?;
                 }
-                let body = |columns: &[Encoder], row: usize, out: &mut Vec<u8>| output.row(columns, row, out);
+                let body =
+                    move |columns: &[Encoder], row: usize, out: &mut Vec<u8>| output.row(columns, row, out);
                 self.send_each(COPY_DATA, body, &mut rows, &Formats::default(), u64::MAX, interrupt).await?
             }
         };

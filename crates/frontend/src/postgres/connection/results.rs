@@ -1,19 +1,30 @@
-//! Rows to the client. At most one batch and one buffer are held.
+//! Rows to the client. Printing values is most of the work, so a long result is printed in
+//! pieces, by several threads at once.
+
+use std::collections::VecDeque;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use berth_sql::literals::Zone;
 use berth_sql::values::{Encoder, Form, pg_type, type_modifier, type_size};
-use berth_types::{Code, Result};
+use berth_types::{Code, Error, Result, batch_bytes};
 use bytes::BufMut;
 use pgwire::messages::data::{FieldDescription, MESSAGE_TYPE_BYTE_DATA_ROW as DATA_ROW, RowDescription};
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Connection;
 use crate::interrupt::Interrupt;
+use crate::postgres::wire::frame;
 use crate::rows::Rows;
 use crate::sql::Statement;
 
 const COLUMNS_MAX: usize = 10_000;
+const PIECE_ROWS: u64 = 2048;
+/// Together these bound the rows that are being printed, within what the result is charged. Wider ones go one by one.
+const PIECE_BYTES_MAX: usize = 1 << 20;
+const PIECES_AT_ONCE: usize = 6;
+
+type Encoding = AbortOnDropHandle<Result<Vec<u8>>>;
 
 /// A client's format codes: none if all values are text, one for all alike, or one for each.
 #[derive(Default)]
@@ -92,7 +103,7 @@ impl Connection {
     ) -> Result<u64> {
         let count = column_count(&rows.schema)?;
         formats.check(count as usize)?;
-        let body = |columns: &[Encoder], row: usize, out: &mut Vec<u8>| {
+        let body = move |columns: &[Encoder], row: usize, out: &mut Vec<u8>| {
             out.put_i16(count);
             columns.iter().for_each(|column| column.write_field(row, out));
         };
@@ -103,17 +114,37 @@ impl Connection {
     pub async fn send_each(
         &mut self,
         kind: u8,
-        mut body: impl FnMut(&[Encoder], usize, &mut Vec<u8>),
+        mut body: impl FnMut(&[Encoder], usize, &mut Vec<u8>) + Clone + Send + 'static,
         rows: &mut Rows,
         formats: &Formats,
         most: u64,
         interrupt: &Interrupt,
     ) -> Result<u64> {
-        let mut sent = 0;
+        let (mut sent, mut encoding) = (0, VecDeque::new());
         while sent < most {
-            let Some(batch) = self.wire.watch(interrupt.guard(rows.next(most - sent))).await? else { break };
-            let columns = encoders(&batch, formats, self.session.settings.time_zone())?;
-            for row in 0..batch.num_rows() {
+            if !encoding.is_empty() && (encoding.len() == PIECES_AT_ONCE || !rows.is_ready()) {
+                self.send_first(&mut encoding, interrupt).await?;
+                continue;
+            }
+            let next = rows.next((most - sent).min(PIECE_ROWS));
+            let Some(batch) = self.wire.watch(interrupt.guard(next)).await? else { break };
+            let (columns, count) =
+                (encoders(&batch, formats, self.session.settings.time_zone())?, batch.num_rows());
+            sent += count as u64;
+            if sent > PIECE_ROWS && batch_bytes(&batch) <= PIECE_BYTES_MAX {
+                let mut body = body.clone();
+                encoding.push_back(AbortOnDropHandle::new(tokio::spawn(async move {
+                    let mut messages = Vec::new();
+                    (0..count)
+                        .try_for_each(|row| frame(kind, |out| body(&columns, row, out), &mut messages))?;
+                    Ok(messages)
+                })));
+                continue;
+            }
+            while !encoding.is_empty() {
+                self.send_first(&mut encoding, interrupt).await?;
+            }
+            for row in 0..count {
                 self.wire.send_with(kind, |out| body(&columns, row, out))?;
                 if self.wire.is_full() {
                     interrupt.guard(self.flush()).await?;
@@ -121,8 +152,17 @@ impl Connection {
                     tokio::task::yield_now().await;
                 }
             }
-            sent += batch.num_rows() as u64;
+        }
+        while !encoding.is_empty() {
+            self.send_first(&mut encoding, interrupt).await?;
         }
         Ok(sent)
+    }
+
+    async fn send_first(&mut self, encoding: &mut VecDeque<Encoding>, interrupt: &Interrupt) -> Result<()> {
+        let messages =
+            encoding.pop_front().expect("some rows are being encoded").await.map_err(Error::internal)??;
+        self.wire.send_framed(&messages)?;
+        if self.wire.is_full() { interrupt.guard(self.flush()).await } else { Ok(()) }
     }
 }

@@ -79,6 +79,7 @@ impl Exporter<'_> {
                 Route::Gather if !has_buckets => OutputSpec::Whole(Whole::Gather),
                 Route::Gather | Route::Broadcast => OutputSpec::Whole(Whole::Broadcast),
                 Route::Partitions { space, by } => self.routed(*space, by)?,
+                Route::Ranges { .. } => unreachable!("a plan for export has no ranges"),
             };
             let id = self.push(source, from, body, output);
             self.writer.sent.push((source.clone(), route.clone(), id));

@@ -12,16 +12,16 @@
 //!
 //! Invariant: no query mixes rows that derive from a lost output with rows that derive from its replacement. A second
 //! run may give other rows, as with `LIMIT` or partial aggregates, so every stage downstream starts again.
+//! Waves that the client already has cannot, and `result` says what then.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::query::OutputStats;
-use berth_types::{AttemptId, FragmentId, Input, Result, WorkerId};
+use berth_types::{AttemptId, Fragment, FragmentId, Result, WorkerId};
 
 use crate::supervisor::attempts::{Attempt, State};
-use crate::supervisor::stage::{Phase, Stage};
-use crate::supervisor::{Action, Cluster, Delivery, Role, Supervisor};
+use crate::supervisor::stage::{Phase, Stage, Wave};
+use crate::supervisor::{Cluster, Role, Supervisor};
 use crate::tuning::recovery::LOSSES_MAX;
 
 impl Supervisor {
@@ -68,19 +68,6 @@ impl Supervisor {
         self.replace(reader, cluster)
     }
 
-    /// The result has no other reader to be a witness, and losing it can cost the whole query. So a producer that
-    /// still answers is asked once more.
-    pub(super) fn read_again(&mut self, result: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
-        if !self.is_accepted(result)
-            || cluster.is_suspected(self.attempts[result].worker)
-            || self.recovery.unread.replace(result) == Some(result)
-        {
-            return self.lose_output(result, cluster);
-        }
-        self.actions.push(Action::Deliver(Delivery::Read(Arc::new(self.sources(&[result])))));
-        Ok(())
-    }
-
     /// A reader that has yet to start would find such an output gone. By then its other readers may have worked for
     /// long, and all of that is thrown away with it.
     pub(super) fn lose_lapsed_outputs(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
@@ -118,13 +105,21 @@ impl Supervisor {
         let suspects = self.attempts.ids().filter(is_suspect).collect::<Vec<_>>();
         let mut lost = Some(id);
         while let Some(id) = lost {
-            self.invalidate_readers(id);
-            match self.attempts[id].worker == producer {
-                true => self.replace(id, cluster)?,
-                false => self.repeat(id, cluster)?,
+            let stage = self.attempts[id].task.stage;
+            if self.stages[stage].wave.is_some_and(|wave| wave.is_stale) {
+                self.reset(stage);
+            } else {
+                self.invalidate_readers(id)?;
+                match self.attempts[id].worker == producer {
+                    true => self.replace(id, cluster)?,
+                    false => self.repeat(id, cluster)?,
+                }
             }
             let is_unfinished = |reader: &Phase| !matches!(reader, Phase::Complete(_));
-            lost = suspects.iter().copied().find(|id| self.is_materialized_for(*id, is_unfinished));
+            lost = suspects.iter().copied().find(|id| {
+                self.is_materialized_for(*id, is_unfinished)
+                    || self.is_materialized(*id) && self.awaits_delivery(self.attempts[*id].task.stage)
+            });
         }
         self.start_ready_stages(cluster)
     }
@@ -137,47 +132,58 @@ impl Supervisor {
     /// Whether it is an instance's materialized output, and some fragment that reads it is in a phase that
     /// `is_such` accepts.
     fn is_materialized_for(&self, id: AttemptId, is_such: impl Fn(&Phase) -> bool) -> bool {
-        let attempt = &self.attempts[id];
-        let reads_it =
-            |input: &Input| matches!(input, Input::Exchange { from, .. } if *from == attempt.task.fragment);
-        matches!(attempt.state, State::Done(OutputStats { is_materialized: true, .. }))
-            && attempt.task.role == Role::Fragment
-            && self.graph.fragments.iter().zip(&self.stages).any(|(fragment, stage)| {
-                is_such(&stage.phase) && fragment.program.inputs.iter().any(reads_it)
-            })
+        let needs_it = |(reader, fragment): (FragmentId, &Fragment)| {
+            fragment.sources().any(|source| source == self.attempts[id].task.fragment)
+                && match reader == self.result_fragment() {
+                    true => self.any_wave(&is_such),
+                    false => is_such(&self.stages[reader.index()].phase),
+                }
+        };
+        self.is_materialized(id) && (0..).map(FragmentId).zip(&self.graph.fragments).any(needs_it)
+    }
+
+    fn is_materialized(&self, id: AttemptId) -> bool {
+        let Attempt { state, task, .. } = &self.attempts[id];
+        matches!(state, State::Done(OutputStats { is_materialized: true, .. })) && task.role == Role::Fragment
     }
 
     /// An instance's second run may not give the same rows to the same partitions, so nothing that was made from
     /// the lost output can be mixed with what will be made from the new one. Every reader starts again. A relay
     /// collects the same rows every time, so only the readers that still needed it do.
-    fn invalidate_readers(&mut self, id: AttemptId) {
+    fn invalidate_readers(&mut self, id: AttemptId) -> Result<()> {
         let task = self.attempts[id].task.clone();
         if task.role != Role::Fragment {
-            self.stages[task.fragment.index()].has_lost_a_relay = true;
-            return;
+            self.stages[task.stage].has_lost_a_relay = true;
+            return Ok(());
         }
-        self.reset_readers(task.fragment);
-        let stage = &mut self.stages[task.fragment.index()];
+        self.reset_readers(task.fragment)?;
+        let stage = &mut self.stages[task.stage];
         stage.phase = Phase::Running;
         stage.progress.uncovered += usize::from(self.attempts.is_root_covered(id));
+        Ok(())
     }
 
-    fn reset_readers(&mut self, of: FragmentId) {
+    fn reset_readers(&mut self, of: FragmentId) -> Result<()> {
         let mut stale = vec![of];
         let graph = self.graph.clone();
         for (id, fragment) in (0..).map(FragmentId).zip(&graph.fragments) {
-            let reads_stale =
-                |input: &Input| matches!(input, Input::Exchange { from, .. } if stale.contains(from));
-            if fragment.program.inputs.iter().any(reads_stale) {
-                stale.push(id);
-                self.reset(id);
+            if !fragment.sources().any(|source| stale.contains(&source)) {
+                continue;
             }
+            match id == self.result_fragment() {
+                true => self.reset_result(stale.iter().all(|id| graph.fragment(*id).is_repeatable))?,
+                false => self.reset(id.index()),
+            }
+            stale.push(id);
         }
+        Ok(())
     }
 
-    fn reset(&mut self, id: FragmentId) {
-        let stage = &mut self.stages[id.index()];
-        let Stage { relays, roots, former_workers, .. } = std::mem::take(stage);
+    /// Gives up all that a stage has made, and leaves it waiting.
+    pub(super) fn reset(&mut self, stage: usize) {
+        let stage = &mut self.stages[stage];
+        let Stage { relays, roots, former_workers, work, wave, .. } = std::mem::take(stage);
+        (stage.work, stage.wave) = (work, wave.map(|wave| Wave { is_stale: false, ..wave }));
         stage.former_workers = match roots.is_empty() {
             true => former_workers,
             false => roots.iter().map(|root| self.attempts[*root].worker).collect(),

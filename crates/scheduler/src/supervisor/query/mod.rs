@@ -1,34 +1,39 @@
 //! One query, when nothing fails: each fragment is placed once its inputs are complete, and is complete
 //! once accepted attempts cover it. The modules below have the rest.
 
+mod audit;
 mod deaths;
 mod lost_output;
 mod recovery;
 mod relaying;
+mod result;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::query::OutputStats;
 use berth_types::{
-    AttemptId, BucketSet, Error, Fragment, FragmentId, Graph, Input, Output, Partitioning, Result, SplitBy,
-    WorkerId,
+    Assignment, AttemptId, Fragment, FragmentId, Graph, Input, Output, Partitioning, Result, WorkerId,
 };
 
 use self::recovery::RecoveryState;
-use crate::placement::{Instance, Solution, Unplaceable, Work};
+use self::result::Waves;
+use crate::placement::{Instance, Reason, Solution, Unplaceable, Work};
 use crate::supervisor::attempts::{Attempts, State};
 use crate::supervisor::cost::{self, Shuffled};
 use crate::supervisor::grid::Exchange;
 use crate::supervisor::stage::{Phase, Progress, Stage};
 use crate::supervisor::*;
 use crate::tuning::exchange::REPLY_BYTES_MAX;
+use crate::tuning::waves::AHEAD_WAVES;
 
 /// Decides what one query runs, where and when. It is given [`Event`]s, and returns [`Action`]s.
 pub struct Supervisor {
     graph: Arc<Graph>,
     options: Options,
+    /// One for each fragment but the last, and then one for each wave of that.
     stages: Vec<Stage>,
+    waves: Waves,
     attempts: Attempts,
     recovery: RecoveryState,
     actions: Vec<Action>,
@@ -41,7 +46,8 @@ impl Supervisor {
     pub fn new(graph: Arc<Graph>, sizes: Sizes, options: Options) -> Supervisor {
         assert_eq!(sizes.ns_per_row.len(), graph.fragments.len());
         Supervisor {
-            stages: graph.fragments.iter().map(|_| Stage::default()).collect(),
+            stages: graph.fragments[1..].iter().map(|_| Stage::default()).collect(),
+            waves: Waves::starting_at(graph.fragments.len() - 1),
             graph,
             options,
             attempts: Attempts::default(),
@@ -69,7 +75,10 @@ impl Supervisor {
             Event::Done(id, output_stats) => self.accept(id, output_stats, cluster),
             Event::Failed(id, failure) => self.recover(id, failure, cluster),
             Event::Died(id, zone) => self.count_death(id, zone, cluster),
-            Event::Undelivered(id) => self.read_again(id, cluster),
+            Event::Delivered => self.note_delivered(cluster),
+            Event::Undelivered { attempt, is_partly_read } => {
+                self.read_again(attempt, is_partly_read, cluster)
+            }
         };
         if let Err(error) = outcome {
             self.has_failed = true;
@@ -79,7 +88,11 @@ impl Supervisor {
     }
 
     pub fn summary(&self, fragment: FragmentId) -> &Summary {
-        &self.stages[fragment.index()].summary
+        if fragment == self.result_fragment() {
+            &self.waves.summary
+        } else {
+            &self.stages[fragment.index()].summary
+        }
     }
 
     /// Whether this attempt's rows are among those that its fragment's readers get.
@@ -88,14 +101,18 @@ impl Supervisor {
     }
 
     fn start_ready_stages(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
-        for id in (0..self.stages.len() as u16).map(FragmentId) {
+        for id in (0..self.result_fragment().0).map(FragmentId) {
             if matches!(self.stages[id.index()].phase, Phase::Waiting)
                 && let Some(input_sources) = self.input_sources(id)
             {
-                self.start_stage(id, input_sources, cluster)?;
+                self.start_stage(id.index(), input_sources, cluster)?;
             }
         }
-        Ok(())
+        self.advance_result(cluster)
+    }
+
+    fn fragment_of(&self, stage: usize) -> FragmentId {
+        FragmentId(stage.min(self.result_fragment().index()) as u16)
     }
 
     /// None until every input is complete.
@@ -112,25 +129,20 @@ impl Supervisor {
 
     fn start_stage(
         &mut self,
-        id: FragmentId,
+        stage: usize,
         input_sources: InputSources,
         cluster: &mut dyn Cluster,
     ) -> Result<()> {
-        let graph = self.graph.clone();
+        let (graph, id) = (self.graph.clone(), self.fragment_of(stage));
         let fragment = graph.fragment(id);
-        if may_merge(fragment)
-            && input_sources.iter().flatten().all(|sources| sources.materialized.is_empty())
-        {
-            self.stages[id.index()].phase = Phase::Running;
-            self.actions.push(Action::Deliver(Delivery::Merge(input_sources)));
-            return Ok(());
-        }
         let (shuffled, prefer) = self.survey_inputs(fragment);
-        let ns_per_row = self.sizes.ns_per_row[id.index()];
-        let work = cost::work(fragment, ns_per_row, &self.sizes, &shuffled);
-        let former_workers = &self.stages[id.index()].former_workers;
+        if self.stages[stage].wave.is_none() {
+            self.stages[stage].work =
+                cost::work(fragment, self.sizes.ns_per_row[id.index()], &self.sizes, &shuffled);
+        }
+        let Stage { former_workers, work, .. } = &self.stages[stage];
         let first_choice = if former_workers.is_empty() { &prefer } else { former_workers };
-        let solution = match self.place(&demand(fragment, id, &self.sizes, &work, first_choice), cluster) {
+        let solution = match self.place_work(id, work, first_choice, &[], cluster) {
             Ok(solution) => solution,
             Err(unplaceable) => return self.wait_for_workers(id, unplaceable),
         };
@@ -150,12 +162,38 @@ impl Supervisor {
             summary.streams += exchange.map_or(0, |exchange| exchange.streams(grid));
             summary.grids.push(grid);
         }
-        self.stages[id.index()] = Stage { work, prefer, summary, ..Stage::default() };
-        match self.start_relays(id, &input_sources, &solution.instances, cluster) {
-            true => self.stages[id.index()].phase = Phase::Relaying(solution.instances),
-            false => self.start_instances(id, solution.instances, cluster),
+        let Stage { work, wave, .. } = std::mem::take(&mut self.stages[stage]);
+        if wave.is_some() {
+            let Summary { instances, streams, .. } = self.waves.summary;
+            let (instances, streams) = (instances + summary.instances, streams + summary.streams);
+            self.waves.summary = Summary { instances, streams, ..summary.clone() };
+        }
+        self.stages[stage] = Stage { work, wave, prefer, summary, ..Stage::default() };
+        match self.start_relays(stage, &input_sources, &solution.instances, cluster) {
+            true => self.stages[stage].phase = Phase::Relaying(solution.instances),
+            false => self.start_instances(stage, solution.instances, cluster),
         }
         Ok(())
+    }
+
+    fn place_work(
+        &self,
+        id: FragmentId,
+        work: &[Work],
+        prefer: &[WorkerId],
+        avoid: &[WorkerId],
+        cluster: &mut dyn Cluster,
+    ) -> Result<Solution, Unplaceable> {
+        let demand =
+            PlacementRequest { avoid, ..demand(self.graph.fragment(id), id, &self.sizes, work, prefer) };
+        if id != self.result_fragment() || !self.graph.assembly.is_sorted {
+            return self.place(&demand, cluster);
+        }
+        // Only one instance keeps a wave in order.
+        let mut solution = self.place(&PlacementRequest { work: &[], ..demand }, cluster)?;
+        solution.instances[0].assignment = Assignment::of(work.iter().map(|work| work.partition));
+        solution.instances[0].cost_us += work.iter().map(|work| work.cost_us).sum::<f32>() as u64;
+        Ok(Solution { reason: Reason::Sorted, ..solution })
     }
 
     /// The rows that are shuffled to a fragment, and the workers of its widest input.
@@ -167,6 +205,7 @@ impl Supervisor {
             let accepted = self.attempts.accepted(&self.stages[from.index()].roots);
             for (_, output_stats) in accepted.iter().filter(|_| *partitioned) {
                 shuffled.rows += output_stats.rows;
+                shuffled.bytes += output_stats.bytes;
                 for (partition, rows) in &output_stats.heavy {
                     *shuffled.heavy.entry(*partition).or_default() += rows;
                 }
@@ -189,10 +228,11 @@ impl Supervisor {
         cluster.place(&PlacementRequest { avoid: &avoid, ..*demand }).or_else(|_| cluster.place(demand))
     }
 
-    fn start_instances(&mut self, id: FragmentId, instances: Vec<Instance>, cluster: &mut dyn Cluster) {
-        let direct = self.input_sources(id).expect("a stage is reset when an input is");
-        let relayed = self.relayed_sources(id);
-        let stage = &mut self.stages[id.index()];
+    fn start_instances(&mut self, index: usize, instances: Vec<Instance>, cluster: &mut dyn Cluster) {
+        let (fragment, rows_max) = (self.fragment_of(index), self.rows_max(index));
+        let direct = self.input_sources(fragment).expect("a stage is reset when an input is");
+        let relayed = self.relayed_sources(index);
+        let stage = &mut self.stages[index];
         stage.progress = Progress::new(self.now, instances.iter().map(|instance| instance.cost_us));
         stage.phase = Phase::Running;
         for Instance { worker, assignment, cost_us } in instances {
@@ -205,11 +245,19 @@ impl Supervisor {
                 false => direct.clone(),
             };
             let root = self.run(
-                Task { fragment: id, role: Role::Fragment, assignment, input_sources, cost_us },
+                Task {
+                    fragment,
+                    stage: index,
+                    role: Role::Fragment,
+                    assignment,
+                    input_sources,
+                    cost_us,
+                    rows_max,
+                },
                 worker,
                 Cause::First,
             );
-            self.stages[id.index()].roots.push(root);
+            self.stages[index].roots.push(root);
             if self.options.always_hedge {
                 self.hedge(root, HedgeReason::Forced, cluster);
             }
@@ -228,8 +276,11 @@ impl Supervisor {
         let inline_bytes_max = match task.role {
             Role::Relay { .. } => 0,
             Role::Fragment => {
-                let instances = self.stages[task.fragment.index()].summary.instances as u32;
-                (self.options.inline_bytes / instances).min(REPLY_BYTES_MAX)
+                let stage = &self.stages[task.stage];
+                // Later waves wait for the client, and had better do so on the workers.
+                let is_late = stage.wave.is_some() && !self.waves.is_first(task.stage);
+                let shares = stage.summary.instances as u32 * if is_late { AHEAD_WAVES as u32 } else { 1 };
+                (self.options.inline_bytes / shares).min(REPLY_BYTES_MAX)
             }
         };
         let parent = match cause {
@@ -248,8 +299,8 @@ impl Supervisor {
         output_stats: OutputStats,
         cluster: &mut dyn Cluster,
     ) -> Result<()> {
-        let id = self.attempts[attempt].task.fragment;
-        let stage = &mut self.stages[id.index()];
+        let index = self.attempts[attempt].task.stage;
+        let stage = &mut self.stages[index];
         let replaces_a_relay = stage.has_lost_a_relay && self.attempts[attempt].task.role != Role::Fragment;
         if !self.attempts.accept(attempt, output_stats, &mut self.actions)
             || replaces_a_relay
@@ -258,45 +309,16 @@ impl Supervisor {
             return Ok(());
         }
         if let Phase::Relaying(instances) = std::mem::replace(&mut stage.phase, Phase::Running) {
-            self.start_instances(id, instances, cluster);
+            self.start_instances(index, instances, cluster);
             return Ok(());
         }
-        self.audit(id)?;
-        let sources = Arc::new(self.sources(&self.stages[id.index()].roots));
-        self.stages[id.index()].phase = Phase::Complete(sources.clone());
-        if self.graph.fragment(id).program.output == Output::Result {
-            assert!(sources.inline.len() + sources.materialized.len() <= 1, "a result has one instance");
-            self.actions.push(Action::Deliver(Delivery::Read(sources)));
+        self.audit(index)?;
+        self.stages[index].phase = Phase::Complete(Arc::new(self.sources(&self.stages[index].roots)));
+        match self.stages[index].wave {
+            Some(_) => self.complete_wave(index),
+            None => self.audit_none_missing(self.fragment_of(index), &self.received(index))?,
         }
         self.start_ready_stages(cluster)
-    }
-
-    /// Counts the rows that arrived against those that were sent. No fault should be able to make them
-    /// differ; if a bug does, the client gets an error and not a wrong answer.
-    fn audit(&self, id: FragmentId) -> Result<()> {
-        let Fragment { name, partitioning, program, .. } = self.graph.fragment(id);
-        let accepted = self.attempts.accepted(&self.stages[id.index()].roots);
-        let is_pruned = matches!(partitioning, Partitioning::Buckets { buckets: BucketSet::Only(_), .. });
-        let is_split =
-            accepted.iter().any(|(id, _)| !self.attempts[*id].task.assignment.skew_splits.is_empty());
-        for (input, sources) in self.input_sources(id).expect("its inputs are complete").iter().enumerate() {
-            let Some(sources) = sources else { continue };
-            let mut received = accepted.iter().map(|(_, output_stats)| output_stats.received[input]);
-            let is_exact = if program.inputs[input].is_partitioned() {
-                let is_repeated = is_split && *program.split_by(input) == SplitBy::Repeat;
-                let received: u64 = received.sum();
-                (is_pruned || received >= sources.rows) && (is_repeated || received <= sources.rows)
-            } else {
-                received.all(|rows| rows == sources.rows)
-            };
-            if !is_exact {
-                return Err(Error::internal(format!(
-                    "{name} did not get exactly the {} rows of input {input}",
-                    sources.rows
-                )));
-            }
-        }
-        Ok(())
     }
 }
 

@@ -23,7 +23,7 @@ use super::deaths::Death;
 use crate::placement::{Instance, Unplaceable};
 use crate::supervisor::attempts::{Attempt, State};
 use crate::supervisor::{
-    Cause, Cluster, HedgeReason, InputSources, PlacementRequest, Role, Supervisor, Task, cost, query,
+    Cause, Cluster, HedgeReason, InputSources, PlacementRequest, Role, Supervisor, Task, cost,
 };
 use crate::tuning::hedging::HEDGES_OF_ONE_ATTEMPT_MAX;
 use crate::tuning::recovery::{
@@ -43,7 +43,7 @@ pub(super) struct RecoveryState {
     failing: Option<Streak>,
     /// Readers that could not read from a worker that has not been blamed for it yet.
     pub complaints: Vec<(AttemptId, WorkerId)>,
-    /// The result that the coordinator has failed to read once.
+    /// The output of the result that the coordinator has failed to read once.
     pub unread: Option<AttemptId>,
     pub losses: u32,
     pub death: Option<Death>,
@@ -177,7 +177,7 @@ impl Supervisor {
         if cluster.is_suspected(attempt.worker) {
             return Some(HedgeReason::Suspected);
         }
-        let progress = &self.stages[attempt.task.fragment.index()].progress;
+        let progress = &self.stages[attempt.task.stage].progress;
         let is_first = attempt.parent.is_none();
         (is_first && progress.is_straggler(self.now - attempt.started, attempt.task.cost_us))
             .then_some(HedgeReason::Straggler)
@@ -205,15 +205,10 @@ impl Supervisor {
         cluster: &mut dyn Cluster,
     ) -> Result<Vec<Instance>, Unplaceable> {
         let task = &self.attempts[id].task;
-        let stage = &self.stages[task.fragment.index()];
+        let stage = &self.stages[task.stage];
         let Role::Relay { input, row, column, .. } = task.role else {
             let work = cost::work_in(&stage.work, &task.assignment);
-            let fragment = self.graph.fragment(task.fragment);
-            let demand = PlacementRequest {
-                avoid,
-                ..query::demand(fragment, task.fragment, &self.sizes, &work, &stage.prefer)
-            };
-            return Ok(self.place(&demand, cluster)?.instances);
+            return Ok(self.place_work(task.fragment, &work, &stage.prefer, avoid, cluster)?.instances);
         };
         // The other worker at its crossing already has connections to the same sources and readers.
         let prefer = &stage.summary.grids[input].expect("a relay's input has a grid").crossing(row, column);

@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use berth_types::{Assignment, AttemptId, FragmentId, WorkerId};
+use berth_types::{Assignment, AttemptId, WorkerId};
 
 use crate::placement::Instance;
 use crate::supervisor::grid::Grid;
@@ -23,12 +23,12 @@ impl Supervisor {
     /// Returns false if no input needs relays.
     pub(super) fn start_relays(
         &mut self,
-        id: FragmentId,
+        index: usize,
         input_sources: &InputSources,
         readers: &[Instance],
         cluster: &mut dyn Cluster,
     ) -> bool {
-        let grids = self.stages[id.index()].summary.grids.clone();
+        let (id, grids) = (self.fragment_of(index), self.stages[index].summary.grids.clone());
         let mut relays = Vec::new();
         for (input, grid) in grids.into_iter().enumerate().filter_map(|(input, grid)| Some((input, grid?))) {
             let sources = input_sources[input].as_ref().expect("only an exchange has a grid");
@@ -49,6 +49,8 @@ impl Supervisor {
                     let role = Role::Relay { input, row: *row, column, partitioned };
                     let task = Task {
                         fragment: id,
+                        stage: index,
+                        rows_max: None,
                         role,
                         assignment: assignment.clone(),
                         input_sources: input_sources.clone(),
@@ -58,7 +60,7 @@ impl Supervisor {
                 }
             }
         }
-        let stage = &mut self.stages[id.index()];
+        let stage = &mut self.stages[index];
         stage.progress =
             Progress::new(self.now, relays.iter().map(|relay| self.attempts[*relay].task.cost_us));
         stage.relays = relays;
@@ -72,8 +74,8 @@ impl Supervisor {
     }
 
     /// For each input, its grid and what each column has collected, or `None` if it is not relayed.
-    pub(super) fn relayed_sources(&self, id: FragmentId) -> Vec<Option<(Grid, Columns)>> {
-        let stage = &self.stages[id.index()];
+    pub(super) fn relayed_sources(&self, stage: usize) -> Vec<Option<(Grid, Columns)>> {
+        let stage = &self.stages[stage];
         let mut relayed: Vec<_> =
             stage.summary.grids.iter().map(|grid| Some(((*grid)?, Columns::new()))).collect();
         for relays in stage.relays.chunk_by(|one, other| self.column(*one) == self.column(*other)) {
@@ -88,7 +90,7 @@ impl Supervisor {
     /// while one is being replaced there are none.
     pub(super) fn current_input_sources(&self, id: AttemptId) -> Option<InputSources> {
         let task = &self.attempts[id].task;
-        let stage = &self.stages[task.fragment.index()];
+        let stage = &self.stages[task.stage];
         if task.role != Role::Fragment || !stage.has_lost_a_relay {
             return Some(task.input_sources.clone());
         }

@@ -1,0 +1,110 @@
+//! Fetches the rows of one delivery, in order and several pages at a time.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use berth_exec::{Request, RunContext};
+use berth_protocol::query::Fetch;
+use berth_scheduler::supervisor::{InputSources, ResultOutput};
+use berth_types::{AttemptId, Error, Result, batch_bytes};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::stream::BoxStream;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::delivered::{Digest, digests};
+use super::{QueryExecution, TIMEOUT_MAX, forward};
+
+/// Each is about a megabyte. So many keep a few cores busy at both ends.
+const PAGES_AT_ONCE: usize = 8;
+
+pub type Pages = BoxStream<'static, Result<Page, Unread>>;
+
+pub struct Page {
+    pub rows: RecordBatch,
+    pub digests: Option<Vec<Digest>>,
+}
+
+pub enum Unread {
+    Lost(AttemptId),
+    Failed(Error),
+}
+
+impl From<Error> for Unread {
+    fn from(error: Error) -> Unread {
+        Unread::Failed(error)
+    }
+}
+
+impl QueryExecution {
+    /// Runs the result fragment here.
+    pub(super) fn merge(&self, input_sources: &InputSources) -> Pages {
+        let coordinator = &self.workers.coordinator;
+        let plan = self.planned.merge.clone().expect("a fragment that only merges has its plan decoded");
+        let outputs: Vec<_> =
+            input_sources.iter().flatten().map(|sources| self.forwarder.unmerged(sources)).collect();
+        let context = RunContext {
+            memory: coordinator.memory.query(coordinator.memory_bytes / 2),
+            cancel: CancellationToken::new(),
+        };
+        let memory = context.memory.clone();
+        let cancel = context.cancel.clone().drop_guard();
+        let merging = coordinator.compute.spawn(async move {
+            let inputs = outputs.into_iter().map(|outputs| forward::decode_all(outputs, false).map(Arc::new));
+            let inputs = inputs.collect::<Result<Vec<_>>>()?;
+            let open = move |request: Request| stream::iter(inputs[request.index].clone().read(None)).boxed();
+            let mut merged = plan.run(open, None, &context)?;
+            let (mut batches, mut reservation) = (Vec::new(), context.memory.reserve());
+            while let Some(batch) = merged.try_next().await? {
+                reservation.try_grow(batch_bytes(&batch))?;
+                batches.push(batch);
+            }
+            Ok(batches)
+        });
+        let merging = AbortOnDropHandle::new(merging);
+        let merged = async move {
+            let (merged, _cancel): (Result<_>, _) = (merging.await.map_err(Error::internal)?, cancel);
+            let batches = merged.map_err(|error| memory.busy_if_crowded_out(error))?;
+            Ok::<_, Unread>(stream::iter(batches).map(|rows| Ok(Page { rows, digests: None })))
+        };
+        stream::once(merged).try_flatten().boxed()
+    }
+
+    /// What `is_irreplaceable` is waited for as long as anything is.
+    pub(super) fn fetch(
+        &self,
+        outputs: &[ResultOutput],
+        with_digests: bool,
+        is_irreplaceable: bool,
+    ) -> Pages {
+        let coordinator = &self.workers.coordinator;
+        let timeout = if is_irreplaceable { TIMEOUT_MAX } else { self.fetch_timeout() };
+        let mut pages: Vec<BoxFuture<Result<Page, Unread>>> = Vec::new();
+        for &ResultOutput { attempt, holder, .. } in outputs {
+            let Some(holder) = holder else {
+                let encoded = self.forwarder.output(attempt);
+                pages.push(async move { Ok(decode(encoded, with_digests)?) }.boxed());
+                continue;
+            };
+            for &cursor in &self.cursors[&attempt] {
+                let (holder, compute) = (coordinator.fleet.peer(holder), coordinator.compute.clone());
+                let fetch = Fetch { query: self.live.id, attempt, part: None, cursor };
+                let fetching = async move {
+                    let page =
+                        holder.call(&fetch, timeout).await.ok().flatten().ok_or(Unread::Lost(attempt))?;
+                    let encoded = page.rows.ok_or_else(|| Error::internal("a page of a result is empty"))?;
+                    Ok(decode(encoded, with_digests)?)
+                };
+                pages.push(async move { AbortOnDropHandle::new(compute.spawn(fetching)).await.map_err(Error::internal)? }.boxed());
+            }
+        }
+        stream::iter(pages).buffered(PAGES_AT_ONCE).boxed()
+    }
+}
+
+fn decode(encoded: Bytes, with_digests: bool) -> Result<Page> {
+    let rows = berth_exchange::decode(encoded)?;
+    Ok(Page { digests: with_digests.then(|| digests(&rows)).transpose()?, rows })
+}

@@ -1,0 +1,191 @@
+//! Exact percentiles of large groups, without a list of each group's values.
+//!
+//! The dialect writes a percentile as a function of `array_agg`. Only one or two items of that list decide it, and
+//! their positions follow from the group's size. So the values go to [ranges](super::ranges), those items are picked
+//! out, and the same function is applied to them alone:
+//!
+//! ```text
+//!  percentile_cont(0.25) of 1 2 4 8 16 32    lies at position 1.25
+//!  percentile_cont(0.25) of   2 4            is the same
+//! ```
+
+use arrow::compute::SortOptions;
+use arrow::datatypes::DataType;
+use berth_sql::session::SESSION;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{JoinType, ScalarValue};
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{Expr, ExprFunctionExt, Operator, binary_expr, cast, lit};
+
+use super::ranges::{choose, has_ranges};
+use super::{Distributor, Placed};
+use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, SortKey, Tree};
+
+/// One call of a percentile function on a list.
+#[derive(Clone, Copy)]
+struct Percentile {
+    list: Col,
+    is_descending: bool,
+    fraction: f64,
+    interpolates: bool,
+    /// For the items that decide it, and the fraction that it is of those.
+    items: Col,
+    part: Col,
+}
+
+impl Distributor<'_> {
+    /// `values` over `input`, if that is an aggregate of large groups whose lists serve only percentiles.
+    pub(super) fn percentiles_by_ranges(
+        &mut self,
+        values: &[(Col, Expr)],
+        input: &Tree,
+        needed: &ColSet,
+    ) -> Option<Placed> {
+        let Op::Aggregate(aggregate @ Aggregate { groups, sets: None, .. }) = &input.op else { return None };
+        let rows = &input.inputs[0];
+        let is_list = |(_, call): &&(Col, Expr)| self.listed(call).is_some();
+        let lists: ColSet = aggregate.calls.iter().filter(is_list).map(|(column, _)| *column).collect();
+        if lists.is_empty()
+            || !self.has_large_groups(rows.rows(), input.rows())
+            || !groups.iter().all(|group| has_ranges(self.columns.kind(*group)))
+            || !rows.is_repeatable(self.columns)
+        {
+            return None;
+        }
+        let mut percentiles = Vec::new();
+        let value = |(column, value): &(Col, Expr)| (*column, self.on_items(value, &lists, &mut percentiles));
+        let values: Vec<_> = values.iter().map(value).collect();
+        let used = needed | &Col::used_by(values.iter().map(|(_, value)| value));
+        if percentiles.is_empty() || !used.is_disjoint(&lists) {
+            return None;
+        }
+        // This also has the groups whose values are all NULL.
+        let mut all = self.place(input, &(&used | &groups.iter().copied().collect()), &[]);
+        percentiles.sort_by_key(|percentile| (percentile.list, percentile.is_descending));
+        for same in percentiles.chunk_by(|a, b| (a.list, a.is_descending) == (b.list, b.is_descending)) {
+            let (_, list) = aggregate.calls.iter().find(|(column, _)| *column == same[0].list)?;
+            let picked = self.picked(same, self.listed(list)?, groups, rows);
+            let copies: Vec<_> =
+                groups.iter().map(|group| (self.columns.add_copy(*group), group.expr())).collect();
+            let is_same = |(copy, group): &(Col, Expr)| {
+                binary_expr(group.clone(), Operator::IsNotDistinctFrom, copy.expr())
+            };
+            let own = same.iter().flat_map(|percentile| [percentile.items, percentile.part]);
+            let own: ColSet = own.chain(copies.iter().map(|(copy, _)| *copy)).collect();
+            let picked = self.compute(picked, &copies).keep(&own);
+            let join = Join::new(
+                JoinType::Left,
+                None,
+                copies.iter().map(is_same).collect(),
+                &all.tree,
+                &picked.tree,
+            );
+            let kept = &own | &all.tree.output.iter().copied().collect();
+            all = self.join(join, [all, picked], &kept);
+        }
+        Some(self.compute(all, &values))
+    }
+
+    /// A call that collects numbers or the like, in no order.
+    fn listed<'e>(&self, call: &'e Expr) -> Option<&'e AggregateFunction> {
+        let Expr::AggregateFunction(list @ AggregateFunction { func, params }) = call else { return None };
+        let is_plain = func.name() == "array_agg" && !params.distinct && params.order_by.is_empty();
+        (is_plain && !call.is_volatile() && has_ranges(&self.columns.kind_of(&params.args[0])?))
+            .then_some(list)
+    }
+
+    /// `value` with each percentile of one of `lists` taken from its deciding items instead, and added to `found`.
+    fn on_items(&mut self, value: &Expr, lists: &ColSet, found: &mut Vec<Percentile>) -> Expr {
+        let replaced = value.clone().transform_up(|part| {
+            if let Expr::ScalarFunction(call) = &part
+                && let name @ ("array_percentile_cont" | "array_percentile_disc") = call.name()
+                && let [list, direction, Expr::Literal(ScalarValue::Float64(Some(fraction)), _)] =
+                    &call.args[..]
+                && let Expr::Literal(ScalarValue::Boolean(Some(is_descending)), _) = *direction
+                && let Some(list) = Col::of(list).filter(|list| lists.contains(list))
+                && (0.0..=1.0).contains(fraction)
+            {
+                let (items, part) =
+                    (self.columns.add_copy(list), self.columns.add("part", &DataType::Float64));
+                let interpolates = name == "array_percentile_cont";
+                found.push(Percentile {
+                    list,
+                    is_descending,
+                    fraction: *fraction,
+                    interpolates,
+                    items,
+                    part,
+                });
+                return Ok(Transformed::yes(call.func.call(vec![
+                    items.expr(),
+                    direction.clone(),
+                    part.expr(),
+                ])));
+            }
+            Ok(Transformed::no(part))
+        });
+        replaced.data().expect("the rewriter cannot fail")
+    }
+
+    /// The items and parts of `percentiles`, which share a `list` and its order, for each group that has a value.
+    fn picked(
+        &mut self,
+        percentiles: &[Percentile],
+        list: &AggregateFunction,
+        groups: &[Col],
+        rows: &Tree,
+    ) -> Placed {
+        let (argument, filter) = (&list.params.args[0], list.params.filter.as_deref());
+        let value = self.add_for(argument);
+        let filtered = filter
+            .map_or(rows.clone(), |filter| Node::new(Op::Filter(vec![filter.clone()]), vec![rows.clone()]));
+        let values = Node::compute(filtered, vec![(value, argument.clone())]);
+        let values = Node::new(Op::Filter(vec![value.expr().is_not_null()]), vec![values]);
+        let placed = self.place(&values, &groups.iter().copied().chain([value]).collect(), &[]);
+        let options = SortOptions { descending: percentiles[0].is_descending, nulls_first: false };
+        let ranged = self.ranged(&values, placed, groups, &[SortKey { column: value, options }]);
+        let spans = |size: Expr| percentiles.iter().map(|percentile| percentile.span(&size)).collect();
+        let (items, position, size) = self.at_positions(&ranged, spans);
+
+        let calls = percentiles.iter().flat_map(|percentile| {
+            let ((first, end), place) = (percentile.span(&size.expr()), percentile.place(&size.expr()));
+            let is_item = position.expr().gt_eq(first).and(position.expr().lt(end));
+            let items =
+                list.func.call(vec![value.expr()]).filter(is_item).build().expect("it is an aggregate");
+            let part = place.clone() - cast(floor(place), DataType::Float64);
+            [
+                (percentile.items, items),
+                (percentile.part, SESSION.aggregate_functions()["max"].call(vec![part])),
+            ]
+        });
+        let aggregate = Op::Aggregate(Aggregate::new(groups.to_vec(), calls.collect()));
+        let count = 2.0 * percentiles.len() as f64 * rows.estimate.groups(groups);
+        let used = groups.iter().copied().chain([value, position, size]).collect();
+        self.gather(items.with_rows(count).keep(&used)).then(aggregate)
+    }
+}
+
+impl Percentile {
+    /// Where it lies among `size` values, by the very arithmetic of the function that it stands for.
+    fn place(&self, size: &Expr) -> Expr {
+        let steps = if self.interpolates { size.clone() - lit(1i64) } else { size.clone() };
+        lit(self.fraction) * cast(steps, DataType::Float64)
+    }
+
+    /// The position of its first item, and that after its last.
+    fn span(&self, size: &Expr) -> (Expr, Expr) {
+        let (place, below) = (self.place(size), floor(self.place(size)));
+        let is_whole = place.eq(cast(below.clone(), DataType::Float64));
+        let above = choose(is_whole, below.clone(), below.clone() + lit(1i64));
+        if self.interpolates {
+            return (below, above + lit(1i64));
+        }
+        let end = choose(above.clone().gt(lit(0i64)), above, lit(1i64));
+        (end.clone() - lit(1i64), end)
+    }
+}
+
+/// Of a number that is not negative. Arrow's cast drops the fraction.
+fn floor(number: Expr) -> Expr {
+    cast(number, DataType::Int64)
+}

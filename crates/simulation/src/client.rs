@@ -1,0 +1,134 @@
+//! The reading of one query's result: delivery by delivery, and at a client's pace.
+
+use std::collections::BTreeMap;
+use std::num::Wrapping;
+use std::time::Duration;
+
+use berth_scheduler::supervisor::{Event, Order, Outputs, Sequel};
+use berth_types::{AttemptId, Partition, QueryId, WorkerId};
+use rand::prelude::*;
+
+use crate::checks::Outcome;
+use crate::network::{Message, Network, Read};
+use crate::rows::{self, Number, Row};
+use crate::scenario::Node;
+
+pub struct Client {
+    query: QueryId,
+    node: Node,
+    is_sorted: bool,
+    /// Of each attempt's assignment.
+    partitions: BTreeMap<AttemptId, Vec<Partition>>,
+    /// The last of a sorted result that has been read.
+    last_partition: Option<Partition>,
+    sum: Number,
+    reading: Option<Reading>,
+    pub deliveries: u64,
+}
+
+struct Reading {
+    outputs: Outputs,
+    sum: Number,
+    awaited: BTreeMap<Read, WorkerId>,
+    began: Duration,
+}
+
+pub enum Progress {
+    Reading,
+    Tell(Event),
+    Ended(Outcome),
+}
+
+impl Client {
+    pub fn new(query: QueryId, node: Node, is_sorted: bool) -> Client {
+        let partitions = BTreeMap::new();
+        Client {
+            query,
+            node,
+            is_sorted,
+            partitions,
+            last_partition: None,
+            sum: Wrapping(0),
+            reading: None,
+            deliveries: 0,
+        }
+    }
+
+    pub fn note(&mut self, order: &Order) {
+        if self.is_sorted {
+            self.partitions.insert(order.attempt, order.task.assignment.partitions());
+        }
+    }
+
+    /// Each read that has had no answer, with its worker and the time at which it was sent.
+    pub fn awaited(&self) -> impl Iterator<Item = (Read, WorkerId, Duration)> {
+        let awaited = self
+            .reading
+            .iter()
+            .flat_map(|reading| reading.awaited.iter().map(move |read| (read, reading.began)));
+        awaited.map(|((read, worker), began)| (*read, *worker, began))
+    }
+
+    pub fn begin(
+        &mut self,
+        outputs: Outputs,
+        inline: &BTreeMap<AttemptId, Vec<Row>>,
+        network: &mut Network,
+    ) -> Progress {
+        assert!(self.reading.is_none(), "one delivery is read at a time");
+        let (mut sum, mut awaited) = (Wrapping(0), BTreeMap::new());
+        for output in &outputs.outputs {
+            let Some(worker) = output.holder else {
+                sum += rows::sum(&inline[&output.attempt]);
+                continue;
+            };
+            let read = Read { query: self.query, reader: None, input: 0, source: output.attempt };
+            awaited.insert(read, worker);
+            network.send(self.node, Node::Worker(worker), Message::Fetch { read, part: None });
+        }
+        self.reading = Some(Reading { outputs, sum, awaited, began: network.now });
+        self.finish_if_read(network)
+    }
+
+    pub fn receive(&mut self, read: Read, rows: Option<Vec<Row>>, network: &mut Network) -> Progress {
+        let Some(reading) = self.reading.as_mut().filter(|reading| reading.awaited.contains_key(&read))
+        else {
+            return Progress::Reading;
+        };
+        let Some(rows) = rows else {
+            let is_partly_read = reading.outputs.is_large;
+            self.reading = None;
+            network.counts.note("deliveries lost");
+            return Progress::Tell(Event::Undelivered { attempt: read.source, is_partly_read });
+        };
+        reading.awaited.remove(&read);
+        reading.sum += rows::sum(&rows);
+        self.finish_if_read(network)
+    }
+
+    fn finish_if_read(&mut self, network: &mut Network) -> Progress {
+        let Some(Reading { outputs, sum, .. }) = self.reading.take_if(|reading| reading.awaited.is_empty())
+        else {
+            return Progress::Reading;
+        };
+        for output in outputs.outputs.iter().filter(|_| self.is_sorted) {
+            for partition in &self.partitions[&output.attempt] {
+                assert!(
+                    self.last_partition.replace(*partition) < Some(*partition),
+                    "a sorted result is out of order"
+                );
+            }
+        }
+        self.deliveries += 1;
+        match outputs.sequel {
+            Sequel::Nothing => return Progress::Ended(Outcome::Answer((self.sum + sum).0)),
+            Sequel::OtherRows => self.sum += sum,
+            Sequel::Superset => network.counts.note("previews"),
+        }
+        network.counts.note("deliveries before the last");
+        // Mostly at once, and now and then so slowly that the workers have to wait.
+        let pause_ms = if network.random.random_bool(0.01) { 300 } else { 1 };
+        network.after(Duration::from_millis(pause_ms), self.node, Message::Read(self.query));
+        Progress::Reading
+    }
+}

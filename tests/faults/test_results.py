@@ -1,0 +1,114 @@
+"""A large result is made as it is read, and outlives the workers that hold it."""
+
+import signal
+import time
+
+import psycopg
+import pytest
+
+from cluster import Cluster, wait_until
+
+ROWS = 240_000
+BODY = "repeat(md5((n / 2)::TEXT), 10)"
+# Every row comes twice, so that leaving out those that were sent must count them. The flag says that order matters.
+QUERIES = {
+    "small buckets": ("SELECT n / 2, body FROM notes", False),
+    "buckets too large to hold back": ("SELECT n / 2, body FROM bulky", False),
+    "a limit": (f"SELECT n / 2, body FROM bulky LIMIT {ROWS}", False),
+    "shuffled": ("SELECT a.n / 2, a.body FROM notes a JOIN bulky b ON a.body = b.body AND a.n % 2 = b.n % 2", False),
+    "ranges": ("SELECT n / 2, body FROM notes ORDER BY n", True),
+    "sorted by one worker": ("SELECT n / 2, body FROM lone ORDER BY 1", True),
+}
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("results"), workers=4) as cluster:
+        for table, buckets in [("notes", 120), ("bulky", 2), ("lone", 1)]:
+            cluster.sql(f"CREATE TABLE {table} (n BIGINT, body TEXT) WITH (bucket_by = 'n', buckets = {buckets})")
+            cluster.sql(f"INSERT INTO {table} SELECT n, {BODY} FROM generate_series(0, {ROWS - 1}) t(n)")
+        yield cluster
+    assert not cluster.panics()
+
+
+@pytest.fixture
+def db(cluster, uncached):
+    with cluster.connect() as connection:
+        connection.execute("SET berth.wave_bytes = '256kB'")
+        yield connection
+
+
+def scanned_rows(cluster):
+    wait_until(
+        lambda: not any(entry["kind"] == "instance" for node in cluster.workers for entry in node.instances()), "rest"
+    )
+    return sum(node.metric("berth_scanned_rows_total") for node in cluster.workers)
+
+
+def next_holder(cluster):
+    """The worker with the output that the coordinator is reading, or will read next."""
+    buffers = [(entry, node) for node in cluster.workers for entry in node.instances() if entry["kind"] == "buffer"]
+    return buffers and min(buffers, key=lambda held: (-held[0]["fragment"], held[0]["attempt"]))[1]
+
+
+def read_through_a_loss(cluster, db, sql, how):
+    with db.transaction():
+        db.execute(f"DECLARE c CURSOR FOR {sql}")
+        first = db.execute("FETCH 20001 FROM c").fetchall()
+        # So that the coordinator has read all that it has room for.
+        time.sleep(0.7)
+        victim = wait_until(lambda: next_holder(cluster), "a worker to hold part of the result")
+        victim.kill() if how == signal.SIGKILL else victim.pause()
+        try:
+            return first + db.execute("FETCH ALL FROM c").fetchall()
+        finally:
+            victim.start() if how == signal.SIGKILL else victim.resume()
+            wait_until(lambda: cluster.sql("SELECT bool_and(state = 'up') FROM system.workers")[0][0], "all to be up")
+
+
+@pytest.mark.parametrize(
+    ("case", "how"), [(case, signal.SIGKILL) for case in QUERIES] + [("buckets too large to hold back", signal.SIGSTOP)]
+)
+def test_a_result_that_is_partly_sent_outlives_its_worker(cluster, db, case, how):
+    sql, is_sorted = QUERIES[case]
+    db.execute(f"SET berth.always_split = {case == 'ranges'}")
+    rows = read_through_a_loss(cluster, db, sql, how)
+    numbers = [number for number, _ in rows]
+    assert (numbers if is_sorted else sorted(numbers)) == [n // 2 for n in range(ROWS)]
+    assert len(set(rows)) == ROWS // 2
+    [(retries,)] = cluster.sql(
+        "SELECT retries + hedges FROM system.queries WHERE sql = %s ORDER BY started_at DESC LIMIT 1", [sql]
+    )
+    assert retries > 0 or case in ("shuffled", "ranges", "sorted by one worker"), "the loss did not matter"
+
+
+@pytest.mark.parametrize(
+    "sql",
+    ["SELECT n, body, random() FROM bulky", "SELECT n, body FROM notes ORDER BY random()"],
+    ids=["result", "input"],
+)
+def test_rows_that_would_come_out_otherwise_are_not_mixed_with_those_that_were_sent(cluster, db, sql):
+    db.execute(f"SET berth.always_split = {'ORDER' in sql}")
+    with pytest.raises(psycopg.OperationalError, match="the rest of the result") as failure:
+        read_through_a_loss(cluster, db, sql, signal.SIGKILL)
+    assert failure.value.sqlstate == "58000"
+
+
+def test_the_workers_wait_for_a_client_that_does_not_read(cluster, db):
+    before = scanned_rows(cluster)
+    with db.transaction():
+        db.execute("DECLARE c CURSOR FOR SELECT * FROM notes; FETCH 1 FROM c")
+        time.sleep(1)
+        assert 0 < scanned_rows(cluster) - before < ROWS / 2
+        assert db.execute("MOVE ALL IN c").statusmessage == f"MOVE {ROWS - 1}"
+    assert scanned_rows(cluster) - before < 1.1 * ROWS
+
+
+@pytest.mark.parametrize("condition", ["true", "body LIKE '00%'"])
+def test_a_limit_stops_the_work(cluster, db, condition):
+    before = scanned_rows(cluster)
+    assert len(set(db.execute(f"SELECT n FROM notes WHERE {condition} LIMIT 20 OFFSET 5").fetchall())) == 20
+    read = cluster.sql(
+        "SELECT sum(partitions) FROM system.instances WHERE query_id = (SELECT id FROM system.queries WHERE sql LIKE 'SELECT n FROM notes%' ORDER BY started_at DESC LIMIT 1)"
+    )
+    assert read[0][0] < 40 and scanned_rows(cluster) - before < ROWS / 3
