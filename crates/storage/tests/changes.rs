@@ -1,15 +1,16 @@
-//! Three replicas of a bucket whose rows change, under restarts, damage, repair and upkeep at different moments,
+//! Three replicas of a bucket whose rows change, under restarts, damage, repair, seals and upkeep at different moments,
 //! against a model of what each head holds and of which commits must be refused.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
+use std::io::Write as _;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::Int64Type;
-use berth_storage::{Arrival, Intent, ScrubCursor, Store, Verdict, Vote, segment};
+use berth_storage::{Arrival, Intent, ScrubCursor, SealLimits, Shortfall, Store, Verdict, Vote, segment};
 use berth_types::*;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
@@ -20,6 +21,9 @@ use tempfile::TempDir;
 const KEY: ReplicaKey = ReplicaKey { table: TableId(0), bucket: 0 };
 /// It gets every commit, and no fault.
 const SOUND: usize = 0;
+
+const LIMITS: SealLimits =
+    SealLimits { chunk_bytes: 400 << 10, shared_bytes: 1 << 10, file_bytes_max: 8 << 20 };
 
 /// An id, a version and a value. The table has the id twice, as a number and as text.
 type Row = (i64, i64, i64);
@@ -85,6 +89,8 @@ struct World {
     nodes: Vec<Node>,
     /// From the watermark on.
     history: Vec<Version>,
+    is_sealed: bool,
+    seals: Seals,
     next_sequence: u64,
     ids: i64,
 }
@@ -120,6 +126,21 @@ fn batch(rows: &[Row]) -> RecordBatch {
     RecordBatch::try_from_iter(["id", "version", "value", "name"].into_iter().zip(columns)).unwrap()
 }
 
+/// As much of it as the peer can give.
+fn copy(peer: &Store, store: &Store, Shortfall { links, segments, files }: Shortfall) -> Option<()> {
+    for (commit, file) in files {
+        if let Some(mut temporary) = store.begin_download(KEY, commit, &file).unwrap() {
+            temporary.write_all(&peer.export_range(KEY, file.id, 0, file.length)?).unwrap();
+            store.finish_download(KEY, commit, &file, &temporary).unwrap().then_some(())?;
+        }
+    }
+    let fetch = |(commit, id)| Some(Arrival { key: KEY, id, commit, bytes: peer.export(KEY, id)? });
+    let arrivals = segments.into_iter().map(fetch).collect::<Option<_>>()?;
+    store.adopt(arrivals, links.into_iter().map(|link| (KEY, link)).collect()).unwrap();
+    store.derive([KEY]);
+    Some(())
+}
+
 impl World {
     fn new(seed: u64) -> World {
         let mut random = SmallRng::seed_from_u64(seed);
@@ -132,11 +153,13 @@ impl World {
         };
         World {
             ids: *[8, 300, 300, 100_000].choose(&mut random).unwrap(),
+            is_sealed: random.random_bool(0.7),
             random,
             kind,
             table: table(kind, sort_by),
             nodes: vec![node(64 << 20), node(0), node(1 << 20)],
             history: vec![Version { head: Head::EMPTY, rows: Vec::new(), written: BTreeSet::new() }],
+            seals: Seals::default(),
             next_sequence: 0,
         }
     }
@@ -146,7 +169,7 @@ impl World {
     }
 
     fn catalog(&self) -> Catalog {
-        let vote = Vote { head: self.newest().head, watermark: self.history[0].head, ..Vote::default() };
+        let vote = Vote { head: self.newest().head, watermark: self.history[0].head, seals: self.seals };
         Catalog { vote, lowest_open: self.next_sequence }
     }
 
@@ -305,6 +328,10 @@ impl World {
     fn tidy(&self, index: usize) {
         let Node { store, heard, .. } = &self.nodes[index];
         let votes = [(KEY, heard.vote)];
+        for (_, manifest) in store.install_seals(&votes).unwrap() {
+            self.copy_seal(SOUND, index, manifest);
+        }
+        store.install_seals(&votes).unwrap();
         store.compact(&votes).unwrap();
         store.collect(heard, Instant::now());
         store.release_set_aside(votes.into_iter(), Instant::now() + Duration::from_secs(3600));
@@ -318,13 +345,32 @@ impl World {
         for peer in [3 - index, SOUND].map(|peer| &self.nodes[peer].store) {
             let chain = peer.chain(KEY, head, depth).filter(|_| !store.lacking([(KEY, head)]).is_empty());
             let Some(shortfall) = chain.map(|chain| store.shortfall(KEY, chain, depth)) else { continue };
-            let fetch = |(commit, id)| Some(Arrival { key: KEY, id, commit, bytes: peer.export(KEY, id)? });
-            if let Some(arrivals) = shortfall.segments.into_iter().map(fetch).collect() {
-                store.adopt(arrivals, shortfall.links.into_iter().map(|link| (KEY, link)).collect()).unwrap();
-                store.derive([KEY]);
-            }
+            copy(peer, store, shortfall);
         }
         assert!(self.nodes[index].is_damaged || store.lacking([(KEY, head)]).is_empty(), "a repair failed");
+    }
+
+    /// Begins a seal, or has some replica build the one that has begun, and publishes it.
+    fn seal(&mut self, builder: usize, purges: bool) {
+        let Some(base) = self.seals.next_base else {
+            self.seals.next_base = Some(self.newest().head).filter(|head| *head != Head::EMPTY);
+            return;
+        };
+        let (store, generation) = (&self.nodes[builder].store, self.seals.generation + 1);
+        match store.build_seal(&self.table, KEY.bucket, &self.seals, purges, LIMITS) {
+            Ok(built) => store.keep_built(vec![built]).unwrap(),
+            Err(error) => return assert!(builder != SOUND && error.code == Code::Unavailable, "{error}"),
+        }
+        let manifest = store.sealed(KEY, generation).last().unwrap().manifest;
+        if self.copy_seal(builder, SOUND, manifest).is_some() {
+            self.seals = Seals { generation, base, manifest, next_base: None };
+        }
+    }
+
+    fn copy_seal(&self, from: usize, to: usize, manifest: ManifestId) -> Option<()> {
+        let [peer, store] = [from, to].map(|index| &self.nodes[index].store);
+        let (_, shortfall) = store.propose(vec![(KEY, peer.seal(KEY, manifest)?)]).unwrap().remove(0);
+        copy(peer, store, Shortfall { links: Vec::new(), ..shortfall })
     }
 
     fn restart(&mut self, index: usize) {
@@ -401,7 +447,7 @@ impl World {
 
     fn step(&mut self, may_damage: bool) {
         let (any, faulty) = (self.random.random_range(0..3), self.random.random_range(1..3));
-        match self.random.random_range(0..24) {
+        match self.random.random_range(0..26) {
             0..=7 => self.commit(),
             8 => drop(self.history.drain(..self.random.random_range(0..self.history.len()))),
             9..=12 => {
@@ -413,6 +459,10 @@ impl World {
             13..=16 => self.pull(faulty),
             17 => self.restart(faulty),
             18 if may_damage => self.damage(faulty),
+            19 | 20 if self.is_sealed => {
+                let purges = self.random.random_bool(0.2);
+                self.seal(any, purges)
+            }
             _ => self.check(any),
         }
     }
@@ -435,7 +485,7 @@ impl World {
             );
             let contents = self.nodes[index].store.read(KEY.table, &[(KEY.bucket, *head)]).unwrap().remove(0);
             assert_eq!(contents.rows(), rows.len() as u64);
-            assert!(contents.parts().count() <= 12, "{} parts", contents.parts().count());
+            assert!(self.is_sealed || contents.parts().count() <= 12, "{} parts", contents.parts().count());
         }
     }
 }
@@ -444,6 +494,16 @@ fn run(seed: u64, may_damage: bool) {
     let mut world = World::new(seed);
     (0..200).for_each(|_| world.step(may_damage));
     world.settle();
+    // A seal that purges leaves no deleted row in any part.
+    if world.seals.next_base.is_some() {
+        world.seal(SOUND, false);
+    }
+    (0..2).for_each(|_| world.seal(SOUND, true));
+    world.settle();
+    for Node { store, .. } in &world.nodes {
+        let contents = store.read(KEY.table, &[(KEY.bucket, world.newest().head)]).unwrap().remove(0);
+        assert_eq!(contents.parts().map(|part| part.stored_rows()).sum::<u64>(), contents.rows());
+    }
 }
 
 proptest! {
