@@ -13,17 +13,23 @@ use crate::wire;
 const FILE_BYTES_MAX: u64 = 256 << 30;
 
 /// The file has no name, so a crash leaves nothing behind.
-pub(crate) struct SpillFile {
+pub struct SpillFile {
     file: File,
     length: u64,
     read_bytes: AtomicU64,
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Extent {
+pub struct Extent {
     offset: u64,
     length: usize,
     checksum: u32,
+}
+
+impl Extent {
+    pub fn bytes(&self) -> u64 {
+        self.length as u64
+    }
 }
 
 impl SpillFile {

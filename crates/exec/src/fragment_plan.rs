@@ -12,12 +12,12 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio_util::sync::CancellationToken;
 
 use crate::bounds::expansion::portions;
-use crate::fallback::Fallback;
-use crate::native::{self, BatchStream, Operator};
+use crate::encoding::FUNCTIONS;
+use crate::operators::{self, BatchStream, Operator};
 use crate::quantum::Quantum;
 use crate::run::{Batches, Partitions, Request, Run};
-use crate::yielding::yielding;
-use crate::{QueryMemory, codec};
+use crate::steps::Step;
+use crate::{Profile, QueryMemory};
 
 #[derive(Debug, Clone)]
 pub struct RunContext {
@@ -26,26 +26,20 @@ pub struct RunContext {
 }
 
 /// May be run any number of times, also at once.
-pub struct FragmentPlan(Kind);
-
-enum Kind {
-    Native(Arc<dyn Operator>),
-    Fallback(Fallback),
-}
+pub struct FragmentPlan(pub(crate) Arc<dyn Operator>);
 
 impl FragmentPlan {
     pub fn decode(bytes: &Bytes) -> Result<FragmentPlan> {
-        let node = codec::parse(bytes)?;
-        let decode = || match native::compile(&node) {
-            Some(operator) => Ok(FragmentPlan(Kind::Native(operator))),
-            None => Ok(FragmentPlan(Kind::Fallback(Fallback::new(&node)?))),
+        let steps: Vec<Step> = postcard::from_bytes(bytes).map_err(Error::internal)?;
+        let decode = || {
+            let mut operators = Vec::new();
+            for step in &steps {
+                let inputs = operators.split_off(operators.len() - step.inputs());
+                operators.push(operators::compile(step, inputs, &FUNCTIONS).map_err(error)?);
+            }
+            Ok(FragmentPlan(operators.pop().expect("a plan has a step")))
         };
         contain(|| meter::folding(decode))
-    }
-
-    /// Whether all its operators are native.
-    pub fn is_native(&self) -> bool {
-        matches!(self.0, Kind::Native(..))
     }
 
     /// The batches that `open` gives must have the right types; names and nullability are put on here.
@@ -56,23 +50,32 @@ impl FragmentPlan {
         partitions: Option<Partitions>,
         context: &RunContext,
     ) -> Result<Batches> {
+        self.run_profiled(open, partitions, context, None)
+    }
+
+    pub fn run_profiled(
+        &self,
+        open: impl Fn(Request) -> Batches + Send + Sync + 'static,
+        partitions: Option<Partitions>,
+        context: &RunContext,
+        profile: Option<&Profile>,
+    ) -> Result<Batches> {
         if context.cancel.is_cancelled() {
             return Err(cancelled());
         }
         let run = Run {
             open: Arc::new(open),
             partitions: partitions.map(Arc::new),
-            runtime: context.memory.runtime(),
+            memory: context.memory.clone(),
+            line: profile.map(Profile::first_line),
+            work_tables: Vec::new(),
         };
-        let start = || match &self.0 {
-            Kind::Native(operator) => Ok(operator.clone().start(&run, Vec::new())),
-            Kind::Fallback(fallback) => Ok(yielding(fallback.start(run)?).boxed()),
-        };
+        let start = || Ok(self.0.clone().start(&run, Vec::new()));
         Ok(supervised(contain(|| meter::folding(start))?, context))
     }
 }
 
-pub(crate) fn supervised(output: BatchStream, context: &RunContext) -> Batches {
+fn supervised(output: BatchStream, context: &RunContext) -> Batches {
     let mut output = Some(portions(output));
     let mut meter = Some(Meter::new(context.memory.reserve(), context.cancel.clone()));
     let mut quantum = Quantum::default();

@@ -1,18 +1,17 @@
-//! Memory limits: one for the process, and within it one for each query.
+//! Memory limits: one for the process, within it one for each query, and within that a [`Share`] for each operator.
 
-use std::fmt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
+use berth_sql::error::wrap;
 use berth_types::{Code, Error, Result};
-use datafusion::error::DataFusionError;
-use datafusion::execution::disk_manager::DiskManagerMode;
-use datafusion::execution::memory_pool::{MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation};
-use datafusion::execution::runtime_env::RuntimeEnv;
 
-/// Sorts and aggregates may spill into half of the disk that is free at the start, and at least this much.
-const SPILL_BYTES_MIN: u64 = 1 << 30;
+use crate::profile::Line;
+use crate::spill::Disk;
+
+/// An operator that holds less has nothing worth spilling.
+const SHARE_BYTES_MIN: usize = 1 << 20;
 /// A query with less than this part of a node's limit is not what has overgrown the node.
 const SMALL_QUERY_PARTS: usize = 32;
 
@@ -20,7 +19,7 @@ const SMALL_QUERY_PARTS: usize = 32;
 #[derive(Debug, Clone)]
 pub struct Memory {
     budget: Arc<Budget>,
-    runtime: Arc<RuntimeEnv>,
+    disk: Option<Arc<Disk>>,
     is_overgrown: fn() -> bool,
 }
 
@@ -28,7 +27,12 @@ pub struct Memory {
 #[derive(Debug, Clone)]
 pub struct QueryMemory {
     pool: Arc<Pool>,
-    runtime: Arc<RuntimeEnv>,
+}
+
+/// What one running operator holds. One that can spill asks whether more [fits](Share::fits), and spills if not.
+pub(crate) struct Share {
+    reservation: Reservation,
+    line: Option<Line>,
 }
 
 /// Bytes that are charged to a query until they are given back, or this is dropped.
@@ -48,45 +52,21 @@ struct Budget {
 struct Pool {
     query: Budget,
     worker: Arc<Budget>,
+    disk: Option<Arc<Disk>>,
     is_overgrown: fn() -> bool,
-    /// Sorts and aggregates that are running.
-    spillers: AtomicUsize,
+    shares: AtomicUsize,
     /// The last refusal came from the node's limit, while the query was within its own.
     is_crowded_out: AtomicBool,
 }
 
 impl Memory {
-    /// Deletes whatever an earlier process left in `spill_dir`.
     pub fn new(worker_limit_bytes: usize, spill_dir: PathBuf) -> Result<Memory> {
-        let unusable = |cause: &dyn fmt::Display| {
-            Code::Unavailable.error(format!("cannot spill to {}: {cause}", spill_dir.display()))
-        };
-        std::fs::create_dir_all(&spill_dir).map_err(|cause| unusable(&cause))?;
-        for entry in std::fs::read_dir(&spill_dir).map_err(|cause| unusable(&cause))?.flatten() {
-            if entry.file_name().to_string_lossy().starts_with("datafusion-") {
-                std::fs::remove_dir_all(entry.path()).map_err(|cause| unusable(&cause))?;
-            }
-        }
-        let runtime = berth_sql::session::runtime(DiskManagerMode::Directories(vec![spill_dir.clone()]))
-            .map_err(|cause| unusable(&cause))?;
-        let disk = rustix::fs::statvfs(&spill_dir).map_err(|cause| unusable(&cause))?;
-        let spill_bytes_max = (disk.f_bavail * disk.f_frsize / 2).max(SPILL_BYTES_MIN);
-        runtime
-            .disk_manager
-            .set_max_temp_directory_size(spill_bytes_max)
-            .map_err(|cause| unusable(&cause))?;
-        Ok(Memory { runtime: Arc::new(runtime), ..Memory::without_disk(worker_limit_bytes) })
+        Ok(Memory { disk: Some(Arc::new(Disk::new(spill_dir)?)), ..Memory::without_disk(worker_limit_bytes) })
     }
 
     /// For a process that has nowhere to spill.
     pub fn without_disk(limit_bytes: usize) -> Memory {
-        Memory {
-            budget: Arc::new(Budget::new(limit_bytes)),
-            runtime: Arc::new(
-                berth_sql::session::runtime(DiskManagerMode::Disabled).expect("it needs no resources"),
-            ),
-            is_overgrown: || false,
-        }
+        Memory { budget: Arc::new(Budget::new(limit_bytes)), disk: None, is_overgrown: || false }
     }
 
     /// Each running step holds a little that it has not reserved, and there may be many. While `is_overgrown` says that
@@ -103,12 +83,12 @@ impl Memory {
         let pool = Arc::new(Pool {
             query: Budget::new(query_limit_bytes),
             worker: self.budget.clone(),
+            disk: self.disk.clone(),
             is_overgrown: self.is_overgrown,
-            spillers: AtomicUsize::new(0),
+            shares: AtomicUsize::new(0),
             is_crowded_out: AtomicBool::new(false),
         });
-        let runtime = Arc::new(RuntimeEnv { memory_pool: pool.clone(), ..RuntimeEnv::clone(&self.runtime) });
-        QueryMemory { pool, runtime }
+        QueryMemory { pool }
     }
 }
 
@@ -118,7 +98,7 @@ impl QueryMemory {
     }
 
     pub fn used_bytes(&self) -> usize {
-        self.pool.reserved()
+        self.pool.query.used_bytes.load(Relaxed)
     }
 
     /// A query that ran out of memory only because other queries had it is not at fault: the node is busy.
@@ -129,8 +109,53 @@ impl QueryMemory {
         }
     }
 
-    pub(crate) fn runtime(&self) -> Arc<RuntimeEnv> {
-        self.runtime.clone()
+    pub(crate) fn share(&self, line: Option<Line>) -> Share {
+        self.pool.shares.fetch_add(1, Relaxed);
+        Share { reservation: self.reserve(), line }
+    }
+
+    /// Without one, an operator that would spill is out of memory.
+    pub(crate) fn disk(&self) -> Result<Arc<Disk>> {
+        self.pool.disk.clone().ok_or_else(|| Code::OutOfMemory.error(self.pool.over_limit()))
+    }
+}
+
+impl Share {
+    /// Reserves `bytes` in all, for what cannot be spilled.
+    pub fn require(&mut self, bytes: usize) -> datafusion::error::Result<()> {
+        let before = self.reservation.bytes;
+        match bytes.checked_sub(before) {
+            Some(0) => return Ok(()),
+            Some(more) => self.reservation.try_grow(more).map_err(wrap)?,
+            None => self.reservation.shrink(before - bytes),
+        }
+        if let Some(line) = &self.line {
+            line.count(|counts| {
+                counts.held_bytes = counts.held_bytes + bytes as u64 - before as u64;
+                counts.stats.memory_bytes = counts.stats.memory_bytes.max(counts.held_bytes);
+            });
+        }
+        Ok(())
+    }
+
+    /// Reserves `bytes` in all, unless the operator should spill instead.
+    pub fn fits(&mut self, bytes: usize) -> datafusion::error::Result<bool> {
+        let more = bytes.saturating_sub(self.reservation.bytes);
+        if more == 0 || bytes <= SHARE_BYTES_MIN.min(self.reservation.pool.query.limit_bytes / 16) {
+            return self.require(bytes).map(|()| true);
+        }
+        Ok(self.reservation.pool.can_spare(bytes, more) && self.require(bytes).is_ok())
+    }
+
+    pub fn free(&mut self) {
+        self.require(0).expect("it only gives back");
+    }
+}
+
+impl Drop for Share {
+    fn drop(&mut self) {
+        self.free();
+        self.reservation.pool.shares.fetch_sub(1, Relaxed);
     }
 }
 
@@ -216,68 +241,20 @@ impl Pool {
         )
     }
 
-    /// Operators that cannot spill need room to run, so those that can get equal parts of the limit with
-    /// one part left over, and give way first when the worker is short. Each part is halved, because a
-    /// sort that spills holds its rows twice, and their keys as well.
-    fn fair_share_bytes(&self) -> usize {
-        let share =
-            self.query.limit_bytes.min(self.worker.limit_bytes) / (self.spillers.load(Relaxed) + 1) / 2;
-        let worker_is_short = self.worker.used_bytes.load(Relaxed) > self.worker.limit_bytes / 4 * 3;
-        if worker_is_short { share / 2 } else { share }
+    /// Whether a share may grow by `more`, to `bytes`. Any may while the query has used five eighths of its limit,
+    /// and after that only to an equal part of another quarter. The rest of that limit, and a quarter of the
+    /// worker's, is left for what cannot spill.
+    fn can_spare(&self, bytes: usize, more: usize) -> bool {
+        let limit_bytes = self.query.limit_bytes.min(self.worker.limit_bytes);
+        let stays_within = |budget: &Budget, bytes_max| budget.used_bytes.load(Relaxed) + more <= bytes_max;
+        stays_within(&self.worker, self.worker.limit_bytes / 4 * 3)
+            && (stays_within(&self.query, limit_bytes / 8 * 5)
+                || bytes <= limit_bytes / 4 / self.shares.load(Relaxed))
     }
 
     fn give_back(&self, bytes: usize) {
         self.query.used_bytes.fetch_sub(bytes, Relaxed);
         self.worker.used_bytes.fetch_sub(bytes, Relaxed);
-    }
-}
-
-impl MemoryPool for Pool {
-    fn name(&self) -> &str {
-        "query"
-    }
-
-    fn register(&self, consumer: &MemoryConsumer) {
-        if consumer.can_spill() {
-            self.spillers.fetch_add(1, Relaxed);
-        }
-    }
-
-    fn unregister(&self, consumer: &MemoryConsumer) {
-        if consumer.can_spill() {
-            self.spillers.fetch_sub(1, Relaxed);
-        }
-    }
-
-    fn grow(&self, _: &MemoryReservation, bytes: usize) {
-        self.query.used_bytes.fetch_add(bytes, Relaxed);
-        self.worker.used_bytes.fetch_add(bytes, Relaxed);
-    }
-
-    fn shrink(&self, _: &MemoryReservation, bytes: usize) {
-        self.give_back(bytes);
-    }
-
-    // Operators spill on this variant, and on no other.
-    fn try_grow(&self, reservation: &MemoryReservation, bytes: usize) -> datafusion::error::Result<()> {
-        if reservation.consumer().can_spill() && reservation.size() > self.fair_share_bytes() {
-            return Err(DataFusionError::ResourcesExhausted(self.over_limit()));
-        }
-        self.take(bytes).map_err(DataFusionError::ResourcesExhausted)
-    }
-
-    fn reserved(&self) -> usize {
-        self.query.used_bytes.load(Relaxed)
-    }
-
-    fn memory_limit(&self) -> MemoryLimit {
-        MemoryLimit::Finite(self.query.limit_bytes.min(self.worker.limit_bytes))
-    }
-}
-
-impl fmt::Display for Pool {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} of {} bytes", self.reserved(), self.query.limit_bytes)
     }
 }
 

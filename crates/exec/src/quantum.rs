@@ -6,8 +6,7 @@ use std::task::{Context, Poll};
 use std::time::{Duration, Instant};
 
 /// Long enough that a dashboard's fragment seldom yields, and short beside anything a user would notice.
-/// Under test every checkpoint pauses.
-const QUANTUM: Duration = if cfg!(test) { Duration::ZERO } else { Duration::from_millis(2) };
+const QUANTUM: Duration = Duration::from_millis(2);
 
 thread_local! {
     /// When the quantum of the fragment plan that this thread is polling ends.

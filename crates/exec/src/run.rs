@@ -4,9 +4,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use berth_types::{Result, RuntimeFilter};
-use datafusion::execution::runtime_env::RuntimeEnv;
 use futures::stream::BoxStream;
+
+use crate::memory::{QueryMemory, Share};
+use crate::profile::Line;
+use crate::spill::SpillFile;
 
 pub type Batches = BoxStream<'static, Result<RecordBatch>>;
 
@@ -37,5 +41,19 @@ pub(crate) struct Run {
     pub open: Arc<Open>,
     /// `None` if the inputs cannot be read in morsels.
     pub partitions: Option<Arc<Partitions>>,
-    pub runtime: Arc<RuntimeEnv>,
+    pub memory: QueryMemory,
+    /// Where the operator that is given this is profiled, if it is.
+    pub line: Option<Line>,
+    /// Of the recursive queries that the operator is part of, by name.
+    pub work_tables: Vec<(String, Arc<[RecordBatch]>)>,
+}
+
+impl Run {
+    pub fn share(&self) -> Share {
+        self.memory.share(self.line.clone())
+    }
+
+    pub fn spill_file(&self, schema: &SchemaRef) -> datafusion::error::Result<Arc<SpillFile>> {
+        SpillFile::create(self.memory.disk(), schema.clone(), self.line.clone())
+    }
 }

@@ -1,12 +1,7 @@
-//! The dialect's session, with the physical optimiser that keeps a plan to one stream.
+//! The dialect's session, for those that plan a statement without the planner.
 
-use std::sync::LazyLock;
-
+use berth_sql::session::SESSION;
 use datafusion::execution::SessionState;
-
-pub(crate) static SESSION: LazyLock<SessionState> = LazyLock::new(|| {
-    berth_sql::session::builder().with_physical_optimizer_rules(crate::one_partition::rules()).build()
-});
 
 /// A session in which `now()` is the time of this call. Its catalog is shared by the whole process.
 pub fn session() -> SessionState {

@@ -7,22 +7,16 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::task::{Poll, ready};
 
-use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::array::RecordBatch;
 use berth_sql::bounds::meter;
 use berth_types::{Code, Error};
 use datafusion::error::{DataFusionError, Result};
 use datafusion::physical_expr::PhysicalExpr;
-use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::utils::collect_columns;
-use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::projection::ProjectionExec;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use futures::{Stream, StreamExt, stream};
 
-use crate::bounds::expansion::{PORTION_BYTES_MAX, portions};
-use crate::bounds::expression::room_for;
+use crate::bounds::expansion::PORTION_BYTES_MAX;
 use crate::quantum::quantum_is_over;
-use crate::wrapper::WrapperExec;
 
 /// For the results of one slice, which nothing charges while they wait for their reader. A single row may take all
 /// the query's memory.
@@ -77,25 +71,4 @@ fn is_out_of_memory(cause: &DataFusionError) -> bool {
 pub(crate) fn repeats_columns<'a>(values: impl Iterator<Item = &'a Arc<dyn PhysicalExpr>>) -> bool {
     let mut seen = HashSet::new();
     values.flat_map(collect_columns).any(|column| !seen.insert(column.index()))
-}
-
-/// One of DataFusion's projections, run in slices.
-pub(crate) fn sliced(operator: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
-    let columns = operator.downcast_ref().map_or(&[][..], ProjectionExec::expr);
-    let computed = columns.iter().filter(|column| !column.expr.is::<Column>()).count();
-    if computed == 0 && !repeats_columns(columns.iter().map(|column| &column.expr)) {
-        return operator;
-    }
-    WrapperExec::over(operator, move |operator, partition, context| {
-        let projection: &ProjectionExec = operator.downcast_ref().expect("it was one above");
-        let (columns, schema) = (projection.expr().to_vec(), operator.schema());
-        let compute = move |rows: &RecordBatch| {
-            let (_room, count) = (room_for(computed, rows)?, rows.num_rows());
-            let values = columns.iter().map(|column| column.expr.evaluate(rows)?.into_array_of_size(count));
-            let options = RecordBatchOptions::new().with_row_count(Some(count));
-            Ok(RecordBatch::try_new_with_options(schema.clone(), values.collect::<Result<_>>()?, &options)?)
-        };
-        let output = in_slices(projection.input().execute(partition, context)?, compute);
-        Ok(Box::pin(RecordBatchStreamAdapter::new(operator.schema(), portions(output))))
-    })
 }

@@ -7,7 +7,7 @@ use datafusion::datasource::source_as_provider;
 use datafusion::error::Result;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, WindowFrameUnits};
+use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, TableScan, WindowFrameUnits};
 
 /// Whether any operator of the plan, or of a subquery in it, passes the test.
 pub fn any_operator(plan: &LogicalPlan, mut test: impl FnMut(&LogicalPlan) -> Result<bool>) -> Result<bool> {
@@ -82,4 +82,19 @@ pub fn ignores_order(call: &Expr, gives_float: bool) -> bool {
             "sum" | "avg" => !gives_float,
             _ => false,
         }
+}
+
+/// For each of the grouping sets, which of `all` their keys it leaves NULL.
+pub fn nulled_in_each_set(sets: &GroupingSet, all: &[&Expr]) -> Vec<Vec<bool>> {
+    let without = |set: Vec<&Expr>| all.iter().map(|expr| !set.contains(expr)).collect();
+    match sets {
+        GroupingSet::GroupingSets(sets) => sets.iter().map(|set| without(set.iter().collect())).collect(),
+        GroupingSet::Rollup(exprs) => {
+            (0..=exprs.len()).map(|kept| without(exprs[..kept].iter().collect())).collect()
+        }
+        GroupingSet::Cube(exprs) => {
+            let chosen = |bits: u64| exprs.iter().enumerate().filter(move |(at, _)| bits >> at & 1 == 1);
+            (0..1 << exprs.len()).map(|bits| without(chosen(bits).map(|(_, expr)| expr).collect())).collect()
+        }
+    }
 }

@@ -13,6 +13,7 @@ pub mod hash;
 mod ids;
 mod link;
 mod manifest;
+mod operator_stats;
 mod partials;
 mod partitioning;
 mod runtime_filter;
@@ -36,6 +37,7 @@ pub use ids::{
 };
 pub use link::{Depth, Link};
 pub use manifest::{Manifest, Sealed, SealedFile, Seals};
+pub use operator_stats::OperatorStats;
 pub use partials::{Caching, PartialCounts, UNIT_ROWS_MIN};
 pub use partitioning::{PartitionInterval, Retention, TimePartitions};
 pub use runtime_filter::{Cutoff, KeySet, RuntimeFilter, Test, TextTest};

@@ -1,45 +1,36 @@
-//! The [`Expansion`] of an aggregate. In each grouping set a row may start a group, which has a copy of its keys and
-//! a state for each call, and some calls keep a copy of what they read.
+//! The [`Expansion`] of an aggregate. A row may start a group, which has a copy of its keys and a state for each call,
+//! and some calls keep a copy of what they read.
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::Schema;
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
-use datafusion::common::utils::memory::get_record_batch_memory_size;
 use datafusion::error::Result;
-use datafusion::execution::memory_pool::MemoryConsumer;
 use datafusion::physical_expr::PhysicalExpr;
 use datafusion::physical_expr::aggregate::AggregateFunctionExpr;
 use datafusion::physical_expr::expressions::{Column, Literal};
-use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::aggregates::{AggregateExec, AggregateInputMode, AggregateMode};
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use futures::TryStreamExt;
 
-use super::accumulators::metered;
-use super::expansion::{self, Expansion, LONG_TEXT_BYTES, PORTION_BYTES_MAX};
+use super::accumulators::Limits;
+use super::expansion::{Expansion, LONG_TEXT_BYTES, PORTION_BYTES_MAX};
 use super::expression::SHORT_BYTES_MAX;
-use crate::wrapper::WrapperExec;
 
 type Expr = Arc<dyn PhysicalExpr>;
 
 /// What an aggregate keeps of its input.
 pub(crate) struct Keeps {
     pub expansion: Expansion,
-    sets: usize,
     /// How many of the kept values it computes itself. Their lengths are not known before.
     computed: usize,
 }
 
 impl Keeps {
     pub(crate) fn new(
-        mode: AggregateMode,
-        sets: usize,
-        keys: &[Expr],
+        reads_states: bool,
+        keys: &[usize],
         calls: &[Arc<AggregateFunctionExpr>],
         input: &Schema,
     ) -> Result<Keeps> {
-        let mut keeps = Keeps { expansion: Expansion::default(), sets, computed: 0 };
+        let mut keeps = Keeps { expansion: Expansion::default(), computed: 0 };
         let mut group_bytes = (keys.len() + 1) * SLOT_BYTES;
         for call in calls {
             group_bytes += match keys.is_empty() || call.groups_accumulator_supported() {
@@ -48,11 +39,13 @@ impl Keeps {
             };
         }
         // A merge copies each of its columns once, as the reader of any portion may.
-        let reading = calls.iter().filter(|_| mode.input_mode() == AggregateInputMode::Raw);
-        let values = reading.flat_map(|call| kept_values(call)).chain(keys.iter().cloned());
+        let reading = calls.iter().filter(|_| !reads_states);
+        let values = reading
+            .flat_map(|call| kept_values(call))
+            .chain(keys.iter().map(|key| Arc::new(Column::new("", *key)) as Expr));
         for value in values.filter(|value| is_long(value, input)) {
             if let Some(column) = value.downcast_ref::<Column>() {
-                *keeps.expansion.copies.entry(column.index()).or_default() += sets;
+                *keeps.expansion.copies.entry(column.index()).or_default() += 1;
             } else if value.is::<Literal>() {
                 group_bytes += SHORT_BYTES_MAX;
             } else {
@@ -61,23 +54,19 @@ impl Keeps {
             }
         }
         keeps.expansion.copies.retain(|_, copies| *copies > 1);
-        keeps.expansion.row_bytes = sets * group_bytes;
+        keeps.expansion.row_bytes = group_bytes;
         Ok(keeps)
     }
 
-    /// The same call, asking the meter if it needs to. `raw` is the schema of the rows that the first phase reads.
-    pub(crate) fn metered(
-        &self,
-        call: &Arc<AggregateFunctionExpr>,
-        raw: &SchemaRef,
-    ) -> Result<Arc<AggregateFunctionExpr>> {
-        if self.sets == 1 && !keeps_values(call) {
-            return Ok(call.clone());
-        }
+    /// `None` if the call need not ask the meter. `raw` is the schema of the rows that the first phase reads.
+    pub(crate) fn limits(&self, call: &AggregateFunctionExpr, raw: &Schema) -> Option<Limits> {
         let is_computed =
             |value: &Expr| !value.is::<Column>() && !value.is::<Literal>() && is_long(value, raw);
-        let share_bytes = PORTION_BYTES_MAX.checked_div(self.sets * self.computed);
-        metered(call, share_bytes.filter(|_| kept_values(call).iter().any(is_computed)), raw)
+        keeps_values(call).then(|| Limits {
+            unreserved_bytes: (PORTION_BYTES_MAX.checked_div(self.computed))
+                .filter(|_| kept_values(call).iter().any(is_computed)),
+            has_long_result: !sizes::is_fixed(call.field().data_type()),
+        })
     }
 }
 
@@ -92,27 +81,4 @@ fn kept_values(call: &AggregateFunctionExpr) -> Vec<Expr> {
 
 fn is_long(value: &Expr, input: &Schema) -> bool {
     value.data_type(input).is_ok_and(|kind| !sizes::is_fixed(&kind))
-}
-
-/// One of DataFusion's aggregates, run in portions.
-pub(crate) fn in_portions(aggregate: &AggregateExec) -> Result<Arc<dyn ExecutionPlan>> {
-    let (groups, calls, raw) = (aggregate.group_expr(), aggregate.aggr_expr(), aggregate.input_schema());
-    let sets = groups.groups().len().max(1);
-    let keeps =
-        Keeps::new(*aggregate.mode(), sets, &groups.input_exprs(), calls, &aggregate.input().schema())?;
-    let calls = calls.iter().map(|call| keeps.metered(call, &raw)).collect::<Result<Vec<_>>>()?;
-    let aggregate = expansion::in_portions(Arc::new(aggregate.with_new_aggr_exprs(calls)), keeps.expansion)?;
-    Ok(if groups.has_grouping_set() { with_output_reserved(aggregate) } else { aggregate })
-}
-
-/// With grouping sets, DataFusion gives up its reservation when it flushes, and then gives slices of one large batch.
-fn with_output_reserved(aggregate: Arc<dyn ExecutionPlan>) -> Arc<dyn ExecutionPlan> {
-    WrapperExec::over(aggregate, |aggregate, partition, context| {
-        let reservation = MemoryConsumer::new("flushed groups").register(context.memory_pool());
-        // The memory is in use already, so it cannot be refused.
-        let slices = aggregate.execute(partition, context)?.inspect_ok(move |slice| {
-            reservation.resize(get_record_batch_memory_size(slice).saturating_sub(PORTION_BYTES_MAX));
-        });
-        Ok(Box::pin(RecordBatchStreamAdapter::new(aggregate.schema(), slices)))
-    })
 }

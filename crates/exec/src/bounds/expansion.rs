@@ -1,14 +1,14 @@
 //! Keeps one step of an operator small, however much the operator makes of each row.
 //!
 //! An operator takes a whole batch before it reserves memory or yields. That is safe only if it makes little of
-//! a row, and a statement can ask for thousands of grouping sets, aggregates, window functions or columns.
+//! a row, and a statement can ask for thousands of aggregates, window functions or columns.
 //!
 //! - An operator's **expansion** is the bytes that it may make of a row. It is known from the plan.
 //! - A **portion** is a run of rows of which the operator makes at most 8 MiB, or else a single row.
 //!
 //! ```text
-//!  count(*) GROUP BY a, b               64 bytes a row    a batch of 8,192 rows is one portion
-//!  count(*) GROUP BY CUBE (12 keys)    896 KiB a row      it is 1,024 portions of 8 rows
+//!  count(*) GROUP BY a, b           64 bytes a row    a batch of 8,192 rows is one portion
+//!  1,000 sums GROUP BY a, b         16 KiB a row      it is 16 portions of 512 rows
 //! ```
 //!
 //! Invariant: an operator reads portions, and between two of them it reserves what it kept and may be cancelled.
@@ -24,17 +24,9 @@ use berth_sql::bounds::meter;
 use berth_sql::bounds::sizes::{self, SLOT_BYTES};
 use berth_sql::session::CONFIG;
 use datafusion::error::Result;
-use datafusion::execution::TaskContext;
-use datafusion::physical_plan::aggregates::AggregateExec;
-use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{ExecutionPlan, replace_children_if_necessary};
 use futures::{Stream, StreamExt, stream};
 
-use super::wide_rows::with_fitting_batches;
 use crate::quantum::{quantum_is_over, yield_now};
-use crate::task::task;
-use crate::wrapper::WrapperExec;
 
 pub(crate) const PORTION_BYTES_MAX: usize = 8 << 20;
 /// A whole batch of shorter ones is within a portion.
@@ -52,6 +44,11 @@ pub(crate) struct Expansion {
 }
 
 impl Expansion {
+    /// The same aggregate's, when it merges states. That copies each value once, as the reader of any portion may.
+    pub(crate) fn of_states(&self) -> Arc<Expansion> {
+        Arc::new(Expansion { row_bytes: self.row_bytes, copies: BTreeMap::new() })
+    }
+
     fn bytes(&self, rows: &RecordBatch) -> usize {
         let copied = self.copies.iter().map(|(column, copies)| long_bytes(rows.column(*column)) * copies);
         self.row_bytes * rows.num_rows() + copied.sum::<usize>()
@@ -121,34 +118,4 @@ pub(crate) fn batch_rows(schema: &Schema) -> usize {
         false => 1,
     };
     (CONFIG.batch_size() / parts.max(schema.fields().len().div_ceil(FEW_COLUMNS_MAX))).max(1)
-}
-
-/// One of DataFusion's operators, reading portions of its `expansion` and giving portions.
-pub(crate) fn in_portions(
-    operator: Arc<dyn ExecutionPlan>,
-    expansion: Expansion,
-) -> Result<Arc<dyn ExecutionPlan>> {
-    let (expansion, rows) = (Arc::new(expansion), batch_rows(&operator.schema()));
-    let inputs = operator.children().into_iter().map(|input| {
-        let expansion = expansion.clone();
-        WrapperExec::over(input.clone(), move |input, partition, context| {
-            let batches = input.execute(partition, with_batch_rows(context, CONFIG.batch_size()))?;
-            Ok(Box::pin(RecordBatchStreamAdapter::new(input.schema(), expansion.clone().portions(batches))))
-        })
-    });
-    let inputs = inputs.collect();
-    let spills = operator.is::<SortExec>() || operator.is::<AggregateExec>();
-    let operator = replace_children_if_necessary(operator, inputs)?;
-    let operator = if spills { with_fitting_batches(operator) } else { operator };
-    Ok(WrapperExec::over(operator, move |operator, partition, context| {
-        let batches = operator.execute(partition, with_batch_rows(context, rows))?;
-        Ok(Box::pin(RecordBatchStreamAdapter::new(operator.schema(), portions(batches))))
-    }))
-}
-
-fn with_batch_rows(context: Arc<TaskContext>, rows: usize) -> Arc<TaskContext> {
-    match context.session_config().batch_size() == rows {
-        true => context,
-        false => task(context.session_config().clone().with_batch_size(rows), context.runtime_env()),
-    }
 }

@@ -53,7 +53,6 @@ pub(crate) fn charged(
     is_operand: bool,
     schema: &Schema,
 ) -> Arc<dyn PhysicalExpr> {
-    // The arguments of a final aggregate have no type in its schema, and are never computed.
     let has_type = |test: fn(&DataType) -> bool| expr.data_type(schema).is_ok_and(|kind| test(&kind));
     let is_broadcast = !is_operand
         && match kind {

@@ -5,4 +5,3 @@ pub(crate) mod aggregates;
 pub(crate) mod expansion;
 pub(crate) mod expression;
 pub(crate) mod repetition;
-pub(crate) mod wide_rows;

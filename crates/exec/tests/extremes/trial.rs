@@ -4,11 +4,10 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Once, mpsc};
 use std::time::Duration;
 
-use berth_exec::{FragmentPlan, InputNode, Memory, Request, RunContext, encode, physical, session};
+use berth_exec::{FragmentPlan, Memory, Plan, Request, RunContext, session};
 use berth_sql::error;
 use berth_types::{Code, Result};
 use datafusion::catalog::MemTable;
-use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::config::Dialect;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::prelude::SessionContext;
@@ -109,15 +108,14 @@ async fn plan(sql: &str) -> Result<(FragmentPlan, Vec<Vec<usize>>)> {
         .and_then(berth_sql::typing::follow_numbers)
         .map_err(error)?;
     let mut inputs = Vec::new();
-    let plan = session.optimize(&plan).map_err(error)?.transform_up_with_subqueries(|node| match node {
+    let plan = Plan::of_logical(&session.optimize(&plan).map_err(error)?, &mut |leaf| match leaf {
         LogicalPlan::TableScan(scan) if scan.table_name.table() == "x" => {
-            inputs.push(scan.projection.unwrap_or((0..TABLE.num_columns()).collect()));
-            Ok(Transformed::yes(InputNode::plan(inputs.len() - 1, scan.projected_schema, None)))
+            inputs.push(scan.projection.clone().unwrap_or((0..TABLE.num_columns()).collect()));
+            Some(Plan::input(inputs.len() - 1, leaf.schema().inner()))
         }
-        other => Ok(Transformed::no(other)),
+        _ => None,
     });
-    let plan = physical(&plan.data().map_err(error)?).await?;
-    Ok((FragmentPlan::decode(&encode(plan)?)?, inputs))
+    Ok((FragmentPlan::decode(&plan.map_err(error)?.encode())?, inputs))
 }
 
 /// Whether it got as far as to be run.

@@ -4,25 +4,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, RecordBatch, RecordBatchOptions,
-    StringViewArray,
+    Array, ArrayRef, AsArray, BooleanArray, Int32Array, Int64Array, RecordBatch, StringViewArray,
 };
 use arrow::compute::{cast, filter_record_batch};
 use arrow::datatypes::{DataType, Int64Type};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
-use berth_exec::{
-    Batches, FragmentPlan, InputExec, InputNode, Memory, Request, RunContext, encode, physical, session,
-    unordered,
-};
+use berth_exec::{Batches, FragmentPlan, Memory, Plan, Profile, Request, RunContext, session};
 use berth_sql::error;
 use berth_types::{Code, Result, RuntimeFilter, Test, fingerprint, text_hashes};
 use datafusion::catalog::MemTable;
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::config::Dialect;
-use datafusion::datasource::memory::MemorySourceConfig;
-use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_plan::execution_plan::reset_plan_states;
-use datafusion::physical_plan::{ExecutionPlan, collect};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{LogicalPlan, TableScan};
+use datafusion::physical_plan::collect;
+use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::SessionContext;
 use datafusion::sql::parser::Statement;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -33,11 +29,14 @@ pub const UNORDERED: &str = "-- unordered";
 
 pub struct Query {
     pub decoded: FragmentPlan,
-    plan: Arc<dyn ExecutionPlan>,
-    /// The columns that each input reads.
-    inputs: Vec<Vec<usize>>,
+    plan: LogicalPlan,
+    /// Each has a source of its own, to be told apart by.
+    inputs: Vec<TableScan>,
+    /// Of all its runs.
+    pub profile: Profile,
     /// The rows for each input, if not those of [`table`].
     pub tables: Vec<RecordBatch>,
+    pub batch_rows: usize,
     /// How many rows inputs have given so far.
     pub given: Arc<AtomicUsize>,
 }
@@ -71,36 +70,44 @@ impl Query {
         let mut inputs = Vec::new();
         let plan = session.optimize(&plan).map_err(error)?.transform_up_with_subqueries(|node| match node {
             LogicalPlan::TableScan(scan) if scan.table_name.table() == "t" => {
-                inputs.push(scan.projection.unwrap_or(vec![0, 1, 2]));
-                Ok(Transformed::yes(InputNode::plan(inputs.len() - 1, scan.projected_schema, Some(4))))
+                inputs.push(over(scan, table()));
+                Ok(Transformed::yes(LogicalPlan::TableScan(inputs[inputs.len() - 1].clone())))
             }
             other => Ok(Transformed::no(other)),
         });
-        let plan = physical(&plan.data().map_err(error)?).await?;
-        // As the planner does, unless something above may rely on a window's order.
-        let hidden = plan.clone().transform_up(|node| match node.name() {
-            "BoundedWindowAggExec" | "WindowAggExec" if sql.ends_with(UNORDERED) => {
-                Ok(Transformed::yes(unordered(node)))
-            }
-            _ => Ok(Transformed::no(node)),
+        let plan = plan.data().map_err(error)?;
+        let ours = Plan::of_logical(&plan, &mut |leaf| {
+            Some(Plan::input(position(&inputs, leaf)?, leaf.schema().inner()))
         });
-        let decoded = FragmentPlan::decode(&encode(hidden.data().map_err(error)?)?)?;
-        Ok(Query { decoded, plan, inputs, tables: Vec::new(), given: Arc::default() })
+        let decoded = FragmentPlan::decode(&ours.map_err(error)?.encode())?;
+        Ok(Query {
+            decoded,
+            plan,
+            inputs,
+            profile: Profile::default(),
+            tables: Vec::new(),
+            batch_rows: 8192,
+            given: Arc::default(),
+        })
+    }
+
+    fn table(&self, index: usize) -> RecordBatch {
+        self.tables.get(index).cloned().unwrap_or_else(table)
     }
 
     fn input(&self, index: usize) -> RecordBatch {
-        self.tables.get(index).cloned().unwrap_or_else(table).project(&self.inputs[index]).unwrap()
+        self.table(index).project(self.inputs[index].projection.as_deref().unwrap_or(&[0, 1, 2])).unwrap()
     }
 
     /// Inputs come in several batches, leave out all that they may, and may make the fragment plan wait for each.
     pub fn start(&self, context: &RunContext, waits: bool) -> Result<Batches> {
         let inputs: Vec<_> = (0..self.inputs.len()).map(|index| self.input(index)).collect();
-        let given = self.given.clone();
+        let (given, batch_rows) = (self.given.clone(), self.batch_rows);
         let open = move |Request { index, runtime_filters, .. }| {
             let (rows, given) = (inputs[index].clone(), given.clone());
             let count = rows.num_rows();
             given.fetch_add(count, Relaxed);
-            let step = count.div_ceil(2).clamp(1, 8192);
+            let step = count.div_ceil(2).clamp(1, batch_rows);
             let batches =
                 (0..=count).step_by(step).map(move |start| rows.slice(start, step.min(count - start)));
             let batches = batches.map(move |rows| {
@@ -116,7 +123,7 @@ impl Query {
             };
             stream::iter(batches).then(wait).boxed()
         };
-        self.decoded.run(open, None, context)
+        self.decoded.run_profiled(open, None, context, Some(&self.profile))
     }
 
     /// Rows are joined by `; `, and their values by `,`.
@@ -128,20 +135,34 @@ impl Query {
         Ok(spelled(self.start(context, waits)?.try_collect().await?))
     }
 
-    /// What DataFusion gives by itself, for the plan as it was before it was encoded.
+    /// What DataFusion's own planner and operators give.
     pub async fn expected_rows(&self) -> Result<Vec<String>> {
-        let plan = self.plan.clone().transform_up(|node| {
-            let Some(input) = node.downcast_ref::<InputExec>() else { return Ok(Transformed::no(node)) };
-            let rows = self.input(input.index());
-            let options = RecordBatchOptions::new().with_row_count(Some(rows.num_rows()));
-            let rows = RecordBatch::try_new_with_options(node.schema(), rows.columns().to_vec(), &options)?;
-            Ok(Transformed::yes(MemorySourceConfig::try_new_exec(&[vec![rows]], node.schema(), None)? as _))
-        });
-        collect(plan.data().and_then(reset_plan_states).map_err(error)?, session().task_ctx())
-            .await
-            .map(spelled)
-            .map_err(error)
+        let plan =
+            self.plan.clone().transform_up_with_subqueries(|node| match position(&self.inputs, &node) {
+                Some(at) => Ok(Transformed::yes(LogicalPlan::TableScan(over(
+                    self.inputs[at].clone(),
+                    self.table(at),
+                )))),
+                None => Ok(Transformed::no(node)),
+            });
+        let (plan, session) = (plan.data().map_err(error)?, session());
+        let plan =
+            DefaultPhysicalPlanner::default().create_physical_plan(&plan, &session).await.map_err(error)?;
+        collect(plan, session.task_ctx()).await.map(spelled).map_err(error)
     }
+}
+
+fn over(scan: TableScan, rows: RecordBatch) -> TableScan {
+    let rows = RecordBatch::try_new(table().schema(), rows.columns().to_vec()).unwrap();
+    TableScan {
+        source: provider_as_source(Arc::new(MemTable::try_new(rows.schema(), vec![vec![rows]]).unwrap())),
+        ..scan
+    }
+}
+
+fn position(inputs: &[TableScan], leaf: &LogicalPlan) -> Option<usize> {
+    let LogicalPlan::TableScan(scan) = leaf else { return None };
+    inputs.iter().position(|input| Arc::ptr_eq(&input.source, &scan.source))
 }
 
 fn filtered(rows: RecordBatch, runtime_filter: &RuntimeFilter) -> RecordBatch {

@@ -7,7 +7,7 @@ use berth_types::Code;
 use futures::{StreamExt, poll, stream};
 
 use crate::harness::{Query, limited};
-use crate::native::rows;
+use crate::operators::rows;
 
 const MIB: usize = 1 << 20;
 
@@ -26,39 +26,14 @@ fn a_query_is_held_to_its_own_limit_and_to_the_workers() {
 }
 
 #[tokio::test]
-async fn sorts_and_aggregates_spill() {
-    for (sql, expected) in [
-        ("SELECT value FROM range(4000000) ORDER BY value % 1000, value DESC OFFSET 3999999", "999"),
-        (
-            "SELECT count(*), max(n) FROM (SELECT count(*) AS n FROM range(4000000) GROUP BY value / 2) g",
-            "2000000,2",
-        ),
-        ("SELECT count(DISTINCT 'customer number ' || value) FROM range(2000000)", "2000000"),
-        (
-            "SELECT max(n) FROM (SELECT row_number() OVER (ORDER BY value % 999) AS n FROM range(4000000)) w",
-            "4000000",
-        ),
-    ] {
-        let (context, _dir) = limited(16 * MIB);
-        assert_eq!(Query::plan(sql).await.unwrap().answer(&context).await.as_deref(), Ok(expected), "{sql}");
-        assert_eq!(context.memory.used_bytes(), 0);
-    }
-}
-
-#[tokio::test]
 async fn what_cannot_spill_fails() {
-    let texts = "(SELECT value, substr(lpad(value::text, 100)::text, 2) AS s FROM range(400000)) texts";
     for sql in [
-        "SELECT count(*) FROM range(4000000) a JOIN range(4000000) b USING (value)",
         "SELECT repeat(s, 2000000000) FROM t",
         "SELECT lpad('x', 2000000000)",
         "SELECT generate_series(1, 1000000000000)",
         "SELECT range(TIMESTAMP '2000-01-01', TIMESTAMP '2100-01-01', INTERVAL '1 millisecond')",
         "SELECT cardinality(array_agg(value)) FROM range(4000000)",
-        "SELECT max(n) FROM (SELECT value + count(*) OVER () AS n FROM range(4000000)) w",
         "SELECT max(n) FROM (SELECT lead(value, 3999999) OVER (ORDER BY value) AS n FROM range(4000000)) w",
-        &format!("SELECT max(n), max(s) FROM (SELECT s, lag(value) OVER () AS n FROM {texts}) w"),
-        &format!("SELECT max(n), max(s) FROM (SELECT s, lead(value) OVER () AS n FROM {texts}) w"),
         "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n FROM r, t) SELECT count(*) FROM r",
     ] {
         let (context, _dir) = limited(16 * MIB);
@@ -69,7 +44,7 @@ async fn what_cannot_spill_fails() {
 }
 
 #[tokio::test]
-async fn a_nested_loop_join_does_not_spill_an_input_that_it_has_half_read() {
+async fn a_limit_that_holds_not_even_one_batch_is_an_error() {
     let (context, _dir) = limited(10);
     let answer =
         Query::plan("SELECT count(*) FROM t a JOIN t b ON a.v < b.v").await.unwrap().answer(&context).await;
@@ -84,8 +59,7 @@ async fn endless_work_yields_and_can_be_cancelled() {
     for sql in [
         format!("SELECT * FROM {side} a JOIN {side} b ON a.v + b.v < 0"),
         format!("SELECT * FROM {side} a JOIN {side} b ON a.k = b.k AND a.v + b.v < 0"),
-        format!("SELECT * FROM {side} a LEFT ANTI JOIN {side} b ON a.k = b.k"),
-        format!("SELECT * FROM {side} a WHERE k NOT IN (SELECT k FROM {side} b)"),
+        format!("SELECT * FROM {side} a LEFT ANTI JOIN {side} b ON a.k = b.k AND a.v + b.v < 0"),
         format!("SELECT max(a.v + b.v) FROM {side} a JOIN {side} b ON a.k = b.k"),
         format!("SELECT max(a.v + b.v) FROM {side} a, {side} b"),
         "SELECT max(value) FROM range(1000000000000000)".into(),

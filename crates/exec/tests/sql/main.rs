@@ -3,6 +3,7 @@
 mod harness;
 mod limits;
 mod meaning;
-mod native;
+mod operators;
 mod random;
 mod round_trip;
+mod spilling;

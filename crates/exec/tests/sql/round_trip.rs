@@ -1,4 +1,4 @@
-//! Every operator that the physical planner makes must survive encoding.
+//! Every step of a plan must survive encoding.
 
 use berth_types::Code;
 

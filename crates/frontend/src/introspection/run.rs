@@ -72,14 +72,14 @@ fn query(runtime: &Runtime, sql: &str, parameters: Vec<ScalarValue>, input: Byte
     with_plan(runtime, sql, input, async |state, plan| {
         let plan =
             plan.with_param_values(parameters).and_then(berth_sql::typing::follow_numbers).map_err(error)?;
-        let plan = state.create_physical_plan(&plan).await.map_err(error)?;
-        let mut writer = writer(&with_plain_names(&plan.schema()))?;
+        let plan = state.optimize(&plan).map_err(error)?;
+        let mut writer = writer(&with_plain_names(plan.schema().inner()))?;
         // A cancel kills this process.
         let context = RunContext {
             memory: Memory::without_disk(BYTES_MAX).query(BYTES_MAX),
             cancel: Default::default(),
         };
-        let mut stream = berth_exec::run_locally(plan, state.task_ctx(), &context)?;
+        let mut stream = berth_exec::run_locally(&plan, state, &context)?;
         while let Some(batch) = stream.try_next().await? {
             writer.write(&batch).map_err(Error::internal)?;
             if writer.get_ref().len() > BYTES_MAX {

@@ -159,7 +159,7 @@ fn listed(call: &Expr) -> Option<&AggregateFunctionParams> {
     (call.func.name() == "array_agg" && !call.params.distinct).then_some(&call.params)
 }
 
-pub fn needs_sorted_rows(call: &Expr) -> bool {
+fn needs_sorted_rows(call: &Expr) -> bool {
     let Expr::AggregateFunction(call) = call else { return false };
     let sensitivity = call.func.order_sensitivity();
     !call.params.order_by.is_empty() && !sensitivity.is_insensitive() && !sensitivity.is_beneficial()

@@ -45,7 +45,6 @@ use arrow::datatypes::DataType;
 use berth_types::Assembly;
 use datafusion::logical_expr::{Expr, lit};
 
-pub use aggregate::needs_sorted_rows;
 use cost::{Costs, Volume};
 use ranges::Page;
 

@@ -1,276 +1,229 @@
-//! One fragment's operators as DataFusion's physical ones.
-//!
-//! They are put together here rather than by DataFusion's physical planner: it cannot stop at an
-//! aggregate's state, and it would choose build sides again from worse estimates.
+//! One fragment's tree as the executor's plan, in which a column is known by its position.
 
-use std::sync::Arc;
+use std::collections::HashMap;
 
-use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_exec::{InputExec, InputNode, unordered};
-use berth_sql::session::SESSION;
+use arrow::datatypes::{Field, Schema};
+use berth_exec::{Aggregation, JoinColumn, JoinOn, Plan};
 use berth_types::{Fragment, Input};
-use datafusion::common::tree_node::{Transformed, TransformedResult};
-use datafusion::common::{Column, DFSchema, Result, internal_datafusion_err};
-use datafusion::error::DataFusionError;
-use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::common::{Column, DFSchema, Result};
 use datafusion::logical_expr::utils::conjunction;
-use datafusion::logical_expr::{Expr, LogicalPlan, Unnest, lit};
-use datafusion::physical_expr::{
-    LexOrdering, PhysicalExpr, PhysicalSortExpr, create_physical_expr, expressions,
-};
-use datafusion::physical_plan::filter::FilterExecBuilder;
-use datafusion::physical_plan::limit::GlobalLimitExec;
-use datafusion::physical_plan::projection::ProjectionExec;
-use datafusion::physical_plan::sorts::sort::SortExec;
-use datafusion::physical_plan::union::UnionExec;
-use datafusion::physical_plan::unnest::{ListUnnest, UnnestExec};
-use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
-use datafusion::physical_plan::{ExecutionPlan, InputOrderMode};
-use datafusion::physical_planner::create_window_expr_with_name;
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
 use super::positions;
-use crate::tree::{Col, Columns, Node, Op, SortKey, Window, substitute};
+use crate::tree::{Aggregate, Col, ColSet, Columns, InputNode, Join, Node, Op, Phase, SortKey, substitute};
 
-pub type Exec = Arc<dyn ExecutionPlan>;
-
-/// An operator, and its leading columns. Any others are aggregates' states.
-pub struct Lowered {
-    pub exec: Exec,
-    pub columns: Vec<Col>,
+/// A plan, and its leading columns. Any others are aggregates' states.
+struct Lowered {
+    plan: Plan,
+    columns: Vec<Col>,
 }
 
 pub struct Lowering<'a> {
-    pub columns: &'a Columns,
+    columns: &'a Columns,
     inputs: &'a [Input],
     fragments: &'a [Fragment],
     next_input: usize,
+    /// Nodes are lowered in the order of the outline's lines.
+    next_line: usize,
     /// A column is named by its position here, so that like fragments are the same bytes.
-    named: Vec<Col>,
-    pub context: PhysicalPlanningContext,
+    named: HashMap<Col, usize>,
     pub is_volatile: bool,
 }
 
 impl<'a> Lowering<'a> {
     pub fn new(columns: &'a Columns, inputs: &'a [Input], fragments: &'a [Fragment]) -> Lowering<'a> {
-        let context = PhysicalPlanningContext::default();
-        Lowering { columns, inputs, fragments, next_input: 0, named: Vec::new(), context, is_volatile: false }
+        Lowering {
+            columns,
+            inputs,
+            fragments,
+            next_input: 0,
+            next_line: 0,
+            named: HashMap::new(),
+            is_volatile: false,
+        }
     }
 
     /// Gives exactly the node's output.
-    pub fn output(&mut self, node: &Node) -> Result<Exec> {
-        Ok(self.exactly(node, &node.output)?.exec)
+    pub fn output(&mut self, node: &Node) -> Result<Plan> {
+        self.exactly(node, &node.output)
     }
 
-    pub fn answer(&mut self, root: &Node, result: &[(Col, String)]) -> Result<Exec> {
-        let (input, values) = self.before_compute(root)?;
-        self.project(&input, values, result.iter().cloned())
-    }
-
-    pub fn exactly(&mut self, node: &Node, columns: &[Col]) -> Result<Lowered> {
-        let (input, values) = self.before_compute(node)?;
-        self.select(input, values, columns)
+    pub fn exactly(&mut self, node: &Node, wanted: &[Col]) -> Result<Plan> {
+        let line = self.next_line;
+        let Lowered { plan, columns } = self.operator(node, wanted)?;
+        if columns == wanted { plan } else { plan.select(positions(wanted, &columns))? }.on_line(line)
     }
 
     /// Gives the node's output, in any order and perhaps with more: every operator is set up for each run,
     /// so a projection that only drops columns is left to the next one that copies rows.
-    pub fn lower(&mut self, node: &Node) -> Result<Lowered> {
-        match &node.op {
-            Op::Scan(_) | Op::Exchange { .. } => self.leaf(node),
-            Op::Compute(_) => self.exactly(node, &node.output),
+    fn lower(&mut self, node: &Node) -> Result<Lowered> {
+        let line = self.next_line;
+        let Lowered { plan, columns } = self.operator(node, &node.output)?;
+        Ok(Lowered { plan: plan.on_line(line)?, columns })
+    }
+
+    /// Gives at least the `wanted` columns.
+    fn operator(&mut self, node: &Node, wanted: &[Col]) -> Result<Lowered> {
+        self.next_line += 1;
+        let (plan, columns) = match &node.op {
+            Op::Scan(_) | Op::Exchange { .. } => return self.leaf(node),
+            Op::Compute(values) => return self.compute(&node.inputs[0], values, wanted),
             Op::Filter(conditions) => {
                 let input = self.lower(&node.inputs[0])?;
-                let condition = self.expr(&conjunction(conditions.clone()).unwrap_or(lit(true)), &input)?;
-                let kept = (node.output != input.columns).then(|| positions(&node.output, &input.columns));
-                let filter = FilterExecBuilder::new(condition, input.exec).apply_projection(kept)?.build()?;
-                Ok(Lowered { exec: Arc::new(filter), columns: node.output.clone() })
+                let condition = self.renamed(&conjunction(conditions.clone()).unwrap_or(lit(true)));
+                let (names, kept) = (self.names(&input)?, positions(&node.output, &input.columns));
+                (input.plan.filter(&condition, &names, kept)?, node.output.clone())
             }
-            Op::Join(join) => self.join(node, join),
-            Op::Aggregate(aggregate) => self.aggregate(node, aggregate),
-            Op::Window(window) => self.window(&node.inputs[0], window),
+            Op::Join(join) => (self.join(node, join)?, node.output.clone()),
+            Op::Aggregate(aggregate) => {
+                (self.aggregate(&node.inputs[0], aggregate)?, node.op.columns(&node.inputs))
+            }
+            Op::Window(window) => {
+                let input = self.narrow(&node.inputs[0])?;
+                let (calls, names) = (self.calls(&window.calls), self.names(&input)?);
+                let (partition, order) =
+                    (positions(&window.partition, &input.columns), input.keys(&window.order));
+                (input.plan.window(partition, order, &calls, &names)?, node.op.columns(&node.inputs))
+            }
             Op::Sort { order, fetch, .. } => {
-                let input = self.exactly(&node.inputs[0], &node.inputs[0].output)?;
-                Ok(self.sort(input, order, *fetch))
+                let input = self.narrow(&node.inputs[0])?;
+                let order = input.keys(order);
+                (input.plan.sort(order, *fetch)?, input.columns)
             }
             Op::Limit { skip, fetch, .. } => {
                 let input = self.lower(&node.inputs[0])?;
-                Ok(Lowered { exec: Arc::new(GlobalLimitExec::new(input.exec, *skip, *fetch)), ..input })
+                (input.plan.limit(*skip, *fetch)?, input.columns)
             }
             Op::Union => {
-                let arms = node.inputs.iter().map(|arm| Ok(self.exactly(arm, &node.output)?.exec));
-                let union = UnionExec::try_new(arms.collect::<Result<_>>()?)?;
-                Ok(Lowered { exec: berth_exec::concat(union), columns: node.output.clone() })
+                let arms = node.inputs.iter().map(|arm| self.exactly(arm, &node.output));
+                (Plan::union(arms.collect::<Result<_>>()?)?, node.output.clone())
             }
-            Op::Unnest { plan, from, to } => self.unnest(&node.inputs[0], plan, from, to),
-            Op::Opaque { plan, columns } => self.opaque(plan, node.inputs.len(), columns),
+            Op::Unnest { plan, from, to } => (self.exactly(&node.inputs[0], from)?.unnest(plan)?, to.clone()),
+            Op::Opaque { plan, columns } => (self.opaque(plan, node.inputs.len())?, columns.clone()),
             Op::Shared(_) => unreachable!("a shared tree has become an exchange"),
-        }
+        };
+        Ok(Lowered { plan, columns })
     }
 
-    pub fn name(&mut self, column: Col) -> String {
-        let known = self.named.iter().position(|other| *other == column);
-        let position = known.unwrap_or_else(|| {
-            self.named.push(column);
-            self.named.len() - 1
-        });
-        format!("c{position}")
+    /// For an operator that buffers its input.
+    fn narrow(&mut self, node: &Node) -> Result<Lowered> {
+        Ok(Lowered { plan: self.output(node)?, columns: node.output.clone() })
+    }
+
+    fn leaf(&mut self, node: &Node) -> Result<Lowered> {
+        let (index, columns) = (self.next_input, node.op.columns(&node.inputs));
+        self.next_input += 1;
+        let plan = match &self.inputs[index] {
+            Input::Exchange { from, .. } => Plan::input(index, &self.fragments[from.index()].schema)?,
+            Input::Scan(_) => Plan::input(index, &self.schema(&columns))?,
+        };
+        Ok(Lowered { plan, columns })
+    }
+
+    fn compute(&mut self, input: &Node, values: &[(Col, Expr)], wanted: &[Col]) -> Result<Lowered> {
+        let input = self.lower(input)?;
+        if wanted.iter().all(|column| input.columns.contains(column)) {
+            return Ok(input);
+        }
+        // A volatile value that is wanted twice is computed once.
+        let (mut seen, mut columns) = (ColSet::new(), wanted.to_vec());
+        columns.retain(|column| seen.insert(*column));
+        let value = |column: &Col| match values.iter().find(|(computed, _)| computed == column) {
+            Some((_, value)) => self.renamed(value),
+            None => self.renamed(&column.expr()),
+        };
+        let (values, names) = (Vec::from_iter(columns.iter().map(value)), self.names(&input)?);
+        Ok(Lowered { plan: input.plan.project(&values, &names)?, columns })
+    }
+
+    fn join(&mut self, node: &Node, join: &Join) -> Result<Plan> {
+        let (build, probe) = (self.narrow(&node.inputs[0])?, self.lower(&node.inputs[1])?);
+        let keys =
+            join.key_columns().into_iter().map(|(left, right)| [build.position(left), probe.position(right)]);
+        let source = |column: &Col| match build.columns.iter().position(|other| other == column) {
+            _ if join.mark == Some(*column) => JoinColumn::Mark,
+            Some(at) if join.gives_side(0) => JoinColumn::Build(at),
+            _ => JoinColumn::Probe(probe.position(*column)),
+        };
+        let condition = conjunction(join.conditions.clone()).map(|condition| self.renamed(&condition));
+        let names = [self.names(&build)?, self.names(&probe)?];
+        let on = JoinOn {
+            kind: join.kind,
+            keys: keys.collect(),
+            nulls_match: join.nulls_match,
+            condition: condition.map(|condition| (condition, names.each_ref())),
+            output: node.output.iter().map(source).collect(),
+        };
+        Plan::join(build.plan, probe.plan, on)
+    }
+
+    fn aggregate(&mut self, input: &Node, aggregate: &Aggregate) -> Result<Plan> {
+        let (input, calls, phase) = (self.lower(input)?, self.calls(&aggregate.calls), aggregate.phase);
+        let (keys, sets, names) = match phase {
+            Phase::Final => {
+                let mut arguments =
+                    Vec::from_iter(Col::used_by(aggregate.calls.iter().map(|(_, call)| call)));
+                arguments.sort_by_key(|column| self.named[column]);
+                (aggregate.keys(), None, DFSchema::try_from(self.schema(&arguments))?)
+            }
+            _ => (
+                aggregate.groups.clone(),
+                aggregate.sets.as_ref().map(|sets| sets.nulled.clone()),
+                self.names(&input)?,
+            ),
+        };
+        let keys = positions(&keys, &input.columns);
+        input.plan.aggregate(Aggregation { phase, keys, sets, calls: &calls, names: &names })
+    }
+
+    /// Its inputs are exchanges, each with a line of its own.
+    fn opaque(&mut self, plan: &LogicalPlan, inputs: usize) -> Result<Plan> {
+        let (first_input, first_line) = (self.next_input, self.next_line);
+        (self.next_input, self.next_line) = (first_input + inputs, first_line + inputs);
+        self.is_volatile |= matches!(plan, LogicalPlan::RecursiveQuery(_));
+        Plan::of_logical(plan, &mut |leaf| {
+            let LogicalPlan::Extension(extension) = leaf else { return None };
+            let index = extension.node.as_any().downcast_ref::<InputNode>()?.index;
+            Some(
+                Plan::input(first_input + index, leaf.schema().inner())
+                    .and_then(|plan| plan.on_line(first_line + index)),
+            )
+        })
+    }
+
+    fn name(&mut self, column: Col) -> String {
+        let next = self.named.len();
+        format!("c{}", self.named.entry(column).or_insert(next))
     }
 
     /// `expr` in this fragment's names.
-    pub fn renamed(&mut self, expr: &Expr) -> Expr {
+    fn renamed(&mut self, expr: &Expr) -> Expr {
         self.is_volatile |= expr.is_volatile();
         substitute(expr, |column| Expr::Column(Column::new_unqualified(self.name(column))))
     }
 
-    pub fn expr(&mut self, expr: &Expr, input: &Lowered) -> Result<Arc<dyn PhysicalExpr>> {
-        match Col::of(expr) {
-            Some(column) => Ok(self.column(column, input)),
-            None => self.expr_over(expr, input.exec.schema()),
-        }
+    fn calls(&mut self, calls: &[(Col, Expr)]) -> Vec<Expr> {
+        calls.iter().map(|(_, call)| self.renamed(call)).collect()
     }
 
-    pub fn expr_over(&mut self, expr: &Expr, schema: SchemaRef) -> Result<Arc<dyn PhysicalExpr>> {
-        create_physical_expr(
-            &self.renamed(expr),
-            &DFSchema::try_from(schema)?,
-            SESSION.execution_props(),
-            &self.context,
-        )
+    fn schema(&mut self, columns: &[Col]) -> Schema {
+        let field = |column: &Col| Field::new(self.name(*column), self.columns.kind(*column).clone(), true);
+        Schema::new(columns.iter().map(field).collect::<Vec<_>>())
     }
 
-    pub fn column(&mut self, column: Col, input: &Lowered) -> Arc<dyn PhysicalExpr> {
-        Arc::new(expressions::Column::new(&self.name(column), positions(&[column], &input.columns)[0]))
+    fn names(&mut self, input: &Lowered) -> Result<DFSchema> {
+        let fields = input.columns.iter().zip(input.plan.schema().fields());
+        let fields = fields.map(|(column, field)| field.as_ref().clone().with_name(self.name(*column)));
+        DFSchema::try_from(Schema::new(fields.collect::<Vec<_>>()))
+    }
+}
+
+impl Lowered {
+    fn position(&self, column: Col) -> usize {
+        positions(&[column], &self.columns)[0]
     }
 
-    pub fn fields(&mut self, columns: &[Col]) -> Vec<Field> {
-        columns
-            .iter()
-            .map(|column| Field::new(self.name(*column), self.columns.kind(*column).clone(), true))
-            .collect()
-    }
-
-    fn before_compute<'n>(&mut self, node: &'n Node) -> Result<(Lowered, &'n [(Col, Expr)])> {
-        match &node.op {
-            Op::Compute(values) => Ok((self.lower(&node.inputs[0])?, values)),
-            _ => Ok((self.lower(node)?, &[])),
-        }
-    }
-
-    /// Exactly `columns`, each from `values` or else from the input.
-    pub fn select(&mut self, input: Lowered, values: &[(Col, Expr)], columns: &[Col]) -> Result<Lowered> {
-        if input.columns == columns {
-            return Ok(input);
-        }
-        let names: Vec<_> = columns.iter().map(|column| (*column, self.name(*column))).collect();
-        Ok(Lowered { exec: self.project(&input, values, names)?, columns: columns.to_vec() })
-    }
-
-    fn project(
-        &mut self,
-        input: &Lowered,
-        values: &[(Col, Expr)],
-        names: impl IntoIterator<Item = (Col, String)>,
-    ) -> Result<Exec> {
-        let item = |(column, name)| match values.iter().find(|(computed, _)| *computed == column) {
-            Some((_, value)) => Ok((self.expr(value, input)?, name)),
-            None => Ok((self.column(column, input), name)),
-        };
-        let items = names.into_iter().map(item).collect::<Result<Vec<_>>>()?;
-        Ok(Arc::new(ProjectionExec::try_new(items, input.exec.clone())?))
-    }
-
-    fn leaf(&mut self, node: &Node) -> Result<Lowered> {
-        let columns = node.op.columns(&node.inputs);
-        let mut fields = self.fields(&columns);
-        if let Input::Exchange { from, .. } = &self.inputs[self.next_input] {
-            let sent = self.fragments[from.index()].schema.fields().iter().enumerate();
-            let name = |position: usize| {
-                fields.get(position).map_or(format!("s{position}"), |field| field.name().clone())
-            };
-            fields = sent.map(|(position, field)| field.as_ref().clone().with_name(name(position))).collect();
-        }
-        self.next_input += 1;
-        Ok(Lowered {
-            exec: Arc::new(InputExec::new(self.next_input - 1, Arc::new(Schema::new(fields)), None)),
-            columns,
-        })
-    }
-
-    fn sort(&mut self, input: Lowered, order: &[SortKey], fetch: Option<usize>) -> Lowered {
-        let keys =
-            order.iter().map(|key| PhysicalSortExpr::new(self.column(key.column, &input), key.options));
-        let exec: Exec = match (LexOrdering::new(keys), fetch) {
-            (_, Some(0)) | (None, Some(_)) => Arc::new(GlobalLimitExec::new(input.exec, 0, fetch)),
-            (Some(ordering), _) => Arc::new(SortExec::new(ordering, unordered(input.exec)).with_fetch(fetch)),
-            (None, None) => input.exec,
-        };
-        Lowered { exec, columns: input.columns }
-    }
-
-    fn window(&mut self, input: &Node, window: &Window) -> Result<Lowered> {
-        let input = self.exactly(input, &input.output)?;
-        let partition =
-            window.partition.iter().map(|column| SortKey { column: *column, options: Default::default() });
-        let order: Vec<SortKey> = partition.chain(window.order.iter().copied()).collect();
-        let Lowered { exec, mut columns } = self.sort(input, &order, None);
-        let schema = DFSchema::try_from(exec.schema())?;
-        let call = |(column, call): &(Col, Expr)| {
-            let (name, call) = (self.name(*column), self.renamed(call));
-            create_window_expr_with_name(&call, name, &schema, SESSION.execution_props(), &self.context)
-        };
-        let calls = window.whole_calls().iter().map(call).collect::<Result<Vec<_>>>()?;
-        let exec: Exec = match calls.iter().all(|call| call.uses_bounded_memory()) {
-            true => Arc::new(BoundedWindowAggExec::try_new(calls, exec, InputOrderMode::Sorted, false)?),
-            false => Arc::new(WindowAggExec::try_new(calls, exec, false)?),
-        };
-        columns.extend(window.calls.iter().map(|(column, _)| *column));
-        Ok(Lowered { exec: unordered(exec), columns })
-    }
-
-    fn unnest(&mut self, input: &Node, plan: &Unnest, from: &[Col], to: &[Col]) -> Result<Lowered> {
-        let input = self.exactly(input, from)?;
-        let lists = plan.list_type_columns.iter();
-        let lists =
-            lists.map(|(position, list)| ListUnnest { index_in_input_schema: *position, depth: list.depth });
-        let schema = Arc::new(Schema::new(self.fields(to)));
-        let exec = UnnestExec::new(
-            input.exec,
-            lists.collect(),
-            plan.struct_type_columns.clone(),
-            schema,
-            plan.options.clone(),
-        )?;
-        Ok(Lowered { exec: Arc::new(exec), columns: to.to_vec() })
-    }
-
-    fn opaque(&mut self, plan: &LogicalPlan, inputs: usize, columns: &[Col]) -> Result<Lowered> {
-        let first = self.next_input;
-        self.next_input += inputs;
-        self.is_volatile |= matches!(plan, LogicalPlan::RecursiveQuery(_));
-        let numbered = plan.clone().transform_up_with_subqueries(|part| match &part {
-            LogicalPlan::Extension(extension) => {
-                let leaf = extension.node.as_any().downcast_ref::<InputNode>();
-                let leaf =
-                    leaf.ok_or_else(|| internal_datafusion_err!("an unknown leaf in a recursive query"))?;
-                Ok(Transformed::yes(InputNode::plan(first + leaf.index, leaf.schema.clone(), leaf.rows)))
-            }
-            _ => Ok(Transformed::no(part)),
-        });
-        // With no files to look at, planning never waits, unless the calling task's budget makes it yield.
-        let exec = futures::executor::block_on(tokio::task::coop::unconstrained(berth_exec::physical(
-            &numbered.data()?,
-        )));
-        let exec = exec.map_err(|cause| DataFusionError::External(Box::new(cause)))?;
-        self.named(exec, columns, columns)
-    }
-
-    /// Exactly `kept`, from an operator that gives `columns` under names of its own.
-    pub fn named(&mut self, exec: Exec, columns: &[Col], kept: &[Col]) -> Result<Lowered> {
-        let schema = exec.schema();
-        let item = |(position, column): (usize, &Col)| {
-            let value = expressions::Column::new(schema.field(position).name(), position);
-            (Arc::new(value) as Arc<dyn PhysicalExpr>, self.name(*column))
-        };
-        let items: Vec<_> = positions(kept, columns).into_iter().zip(kept).map(item).collect();
-        Ok(Lowered { exec: Arc::new(ProjectionExec::try_new(items, exec)?), columns: kept.to_vec() })
+    fn keys(&self, order: &[SortKey]) -> Vec<berth_exec::SortKey> {
+        order.iter().map(|key| berth_exec::SortKey::new(self.position(key.column), key.options)).collect()
     }
 }

@@ -1,7 +1,5 @@
 //! Cuts a distributed tree at its exchanges into the fragments of a graph.
 
-mod aggregate;
-mod join;
 mod lower;
 mod outline;
 
@@ -10,13 +8,11 @@ use std::sync::Arc;
 
 use self::lower::Lowering;
 use arrow::datatypes::{Field, Schema, SchemaRef};
-use berth_exec::FragmentPlan;
 use berth_sql::error;
 use berth_types::{
     Assembly, BucketSet, Code, Fragment, FragmentId, Graph, HASH_PARTITIONS, Input, Layout, Output,
     Partitioning, Program, Result, SortColumn, Split, SplitBy, ViewScan,
 };
-use datafusion::physical_plan::ExecutionPlan;
 
 use crate::distribute::{self, Placed};
 use crate::prune;
@@ -59,14 +55,14 @@ impl Blueprint<'_> {
         let operators = operators(root);
         let mut lowering = Lowering::new(columns, &inputs, earlier);
         let plan = match named {
-            Some(named) => lowering.answer(root, named),
+            Some(named) => lowering.exactly(root, &Vec::from_iter(named.iter().map(|(column, _)| *column))),
             None => lowering.output(root),
         };
         let (plan, is_volatile) = (plan.map_err(error)?, lowering.is_volatile);
         let fragment = Fragment {
             name,
             partitioning,
-            schema: nullable(&plan.schema()),
+            schema: with_names(plan.schema(), named),
             outline: outline::of(root, &inputs, earlier, columns),
             merges_only: operators.iter().all(|node| merges_only(&node.op)),
             is_volatile,
@@ -76,7 +72,7 @@ impl Blueprint<'_> {
             estimated_rows: root.rows(),
             estimated_row_bytes: root.row_bytes(),
             program: Arc::new(Program {
-                plan: encode(plan)?,
+                plan: plan.encode(),
                 inputs,
                 output,
                 split,
@@ -298,17 +294,14 @@ fn positions(wanted: &[Col], among: &[Col]) -> Vec<usize> {
     wanted.iter().map(position).collect()
 }
 
-fn nullable(schema: &Schema) -> SchemaRef {
-    let fields =
-        schema.fields().iter().map(|field| Field::new(field.name(), field.data_type().clone(), true));
+fn with_names(schema: &Schema, named: Option<&[(Col, String)]>) -> SchemaRef {
+    let name = |at: usize| named.map_or_else(|| format!("c{at}"), |named| named[at].1.clone());
+    let fields = schema
+        .fields()
+        .iter()
+        .enumerate()
+        .map(|(at, field)| Field::new(name(at), field.data_type().clone(), true));
     Arc::new(Schema::new(fields.collect::<Vec<_>>()))
-}
-
-/// Decodes it too, so that what no worker could run is refused here, by name.
-fn encode(plan: Arc<dyn ExecutionPlan>) -> Result<bytes::Bytes> {
-    let plan = berth_exec::encode(plan)?;
-    FragmentPlan::decode(&plan)?;
-    Ok(plan)
 }
 
 fn merges_only(op: &Op) -> bool {

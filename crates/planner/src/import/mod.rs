@@ -10,11 +10,10 @@ use std::collections::HashMap;
 use self::domain::Outer;
 use self::repeated::Repeated;
 use arrow::compute::SortOptions;
-use berth_exec::InputNode;
 use berth_sql::Tables;
 use berth_sql::bind::{self, Bound, Source};
 use berth_sql::rewrite::{Fence, Lateral, SharedRef, SubqueryCall, has_call};
-use berth_sql::search::{recurses, takes_rows_in_order};
+use berth_sql::search::{nulled_in_each_set, recurses, takes_rows_in_order};
 use berth_types::View;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{
@@ -22,12 +21,14 @@ use datafusion::common::{
 };
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_conjunction};
 use datafusion::logical_expr::{
-    self as logical, Expr, FetchType, GroupingSet, LogicalPlan, LogicalPlanBuilder, Operator, SkipType,
-    SortExpr, binary_expr, lit,
+    self as logical, Expr, FetchType, LogicalPlan, LogicalPlanBuilder, Operator, SkipType, SortExpr,
+    binary_expr, lit,
 };
 
 use crate::prune;
-use crate::tree::{Aggregate, Col, Columns, GroupingSets, Join, Node, Op, Scan, SortKey, Tree, Window};
+use crate::tree::{
+    Aggregate, Col, Columns, GroupingSets, InputNode, Join, Node, Op, Scan, SortKey, Tree, Window,
+};
 
 /// A tree, and its columns in the order of the plan's schema.
 #[derive(Debug, Clone)]
@@ -314,7 +315,7 @@ impl Importer<'_> {
                 scope.pending.push((aggregate.groups[aggregate.groups.len() - 1], value));
             }
             let id = self.columns.add("grouping", plan.schema.field(exprs.len()).data_type());
-            aggregate.sets = Some(GroupingSets { nulled: nulled(sets, &exprs), id });
+            aggregate.sets = Some(GroupingSets { nulled: nulled_in_each_set(sets, &exprs), id });
             columns = aggregate.keys();
         } else {
             for expr in exprs {
@@ -389,7 +390,7 @@ impl Importer<'_> {
             }
             let names = self.number(part.schema());
             let tree = self.renamed(&part, &names)?;
-            let leaf = InputNode::plan(inputs.len(), part.schema().clone(), Some(tree.rows() as usize));
+            let leaf = InputNode::plan(inputs.len(), part.schema().clone());
             inputs.push(tree);
             Ok(Transformed::new(leaf, true, TreeNodeRecursion::Jump))
         })?;
@@ -410,18 +411,4 @@ fn refers_to(condition: &Expr, side: &DFSchema) -> Result<bool> {
     let is_call = |part: &Expr| SubqueryCall::of(part).is_some();
     condition
         .exists(|part| Ok(is_call(part) && part.column_refs().iter().any(|column| side.has_column(column))))
-}
-
-fn nulled(sets: &GroupingSet, all: &[&Expr]) -> Vec<Vec<bool>> {
-    let without = |set: Vec<&Expr>| all.iter().map(|expr| !set.contains(expr)).collect();
-    match sets {
-        GroupingSet::GroupingSets(sets) => sets.iter().map(|set| without(set.iter().collect())).collect(),
-        GroupingSet::Rollup(exprs) => {
-            (0..=exprs.len()).map(|kept| without(exprs[..kept].iter().collect())).collect()
-        }
-        GroupingSet::Cube(exprs) => {
-            let chosen = |bits: u64| exprs.iter().enumerate().filter(move |(at, _)| bits >> at & 1 == 1);
-            (0..1 << exprs.len()).map(|bits| without(chosen(bits).map(|(_, expr)| expr).collect())).collect()
-        }
-    }
 }

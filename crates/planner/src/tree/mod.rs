@@ -8,6 +8,7 @@ mod columns;
 pub mod conditions;
 pub mod distribution;
 pub mod estimate;
+mod input_node;
 mod order;
 
 use std::rc::Rc;
@@ -22,9 +23,11 @@ use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator, Unnest};
 use crate::JoinStrategy;
 use estimate::Estimate;
 
+pub use berth_exec::Phase;
 pub use bucket_sets::{intersect, unite};
 pub use columns::{Col, ColSet, Columns, substitute};
 pub use distribution::{Distribution, Route, Space};
+pub use input_node::InputNode;
 
 pub type Tree = Rc<Node>;
 
@@ -67,7 +70,7 @@ pub enum Op {
         from: Vec<Col>,
         to: Vec<Col>,
     },
-    /// VALUES, a table function or a recursive query, which DataFusion plans whole. Its `InputNode`s
+    /// VALUES, a table function or a recursive query, which runs as it stands. Its `InputNode`s
     /// name this node's inputs.
     Opaque {
         plan: LogicalPlan,
@@ -136,14 +139,6 @@ pub struct GroupingSets {
     /// For each set, which of the group columns it leaves NULL.
     pub nulled: Vec<Vec<bool>>,
     pub id: Col,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Phase {
-    Whole,
-    /// Its rows are the groups and then the calls' states, which have no `Col`: only a `Final` reads them.
-    Partial,
-    Final,
 }
 
 #[derive(Debug, Clone)]

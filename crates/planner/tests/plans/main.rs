@@ -11,7 +11,6 @@ mod statements;
 use std::fmt::Write;
 use std::path::Path;
 
-use berth_exec::FragmentPlan;
 use berth_freight::Generator;
 use berth_planner::Options;
 use berth_types::{BucketSet, Fragment, Output, Partitioning, SplitBy};
@@ -78,11 +77,5 @@ fn heading(fragment: &Fragment) -> String {
     let by_input =
         fragment.program.split.iter().flat_map(|split| &split.by_input).map(split_by).collect::<Vec<_>>();
     let split = if by_input.is_empty() { String::new() } else { format!(", split {}", by_input.join(" ")) };
-    // Those cost several times as much to set up.
-    let operators = if FragmentPlan::decode(&fragment.program.plan).unwrap().is_native() {
-        ""
-    } else {
-        ", DataFusion's operators"
-    };
-    format!("{}: {partitions} -> {output}{split}{operators}", fragment.name)
+    format!("{}: {partitions} -> {output}{split}", fragment.name)
 }

@@ -1,0 +1,129 @@
+//! One call of an aggregate function, and how rows or states get into its accumulator.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch, new_null_array};
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::SchemaRef;
+use datafusion::error::Result;
+use datafusion::execution::FunctionRegistry;
+use datafusion::logical_expr::{Accumulator, GroupsAccumulator};
+use datafusion::physical_expr::GroupsAccumulatorAdapter;
+use datafusion::physical_expr::aggregate::{AggregateExprBuilder, AggregateFunctionExpr};
+
+use super::distinct;
+use crate::bounds::accumulators::Limits;
+use crate::encoding::Functions;
+use crate::operators::{Expr, decode, decode_all, evaluate, evaluate_all, sort_expr};
+use crate::steps::AggregateCall;
+
+pub(super) struct Call {
+    pub function: Arc<AggregateFunctionExpr>,
+    /// Its arguments, and then the keys of its ORDER BY.
+    values: Vec<Expr>,
+    filter: Option<Expr>,
+    /// Its columns in a batch of states.
+    pub states: Range<usize>,
+    pub limits: Option<Limits>,
+}
+
+/// What a batch holds.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Form {
+    /// Rows that are read, or the calls' final values.
+    Values,
+    /// The keys, and then each call's states.
+    States,
+}
+
+impl Call {
+    /// `raw` is the schema of the rows that the first phase reads.
+    pub fn new(
+        step: &AggregateCall,
+        raw: &SchemaRef,
+        first_state: usize,
+        functions: &Functions,
+    ) -> Result<Call> {
+        let AggregateCall { call, order, filter } = step;
+        let arguments = decode_all(&call.arguments, raw, functions)?;
+        let order: Vec<_> = order.iter().map(sort_expr).collect();
+        let build = |function| {
+            let builder = AggregateExprBuilder::new(function, arguments.clone()).order_by(order.clone());
+            let builder = builder.with_distinct(call.is_distinct).with_ignore_nulls(call.ignores_nulls);
+            builder.schema(raw.clone()).alias(&call.function).build()
+        };
+        let function = build(functions.udaf(&call.function)?)?;
+        let function = Arc::new(distinct::in_place_of(&function).map_or(Ok(function), build)?);
+        Ok(Call {
+            values: arguments
+                .into_iter()
+                .chain(function.order_bys().iter().map(|key| key.expr.clone()))
+                .collect(),
+            filter: filter.as_ref().map(|filter| decode(filter, raw, functions)).transpose()?,
+            states: first_state..first_state + function.state_fields()?.len(),
+            limits: None,
+            function,
+        })
+    }
+
+    pub fn groups_accumulator(&self) -> Result<Box<dyn GroupsAccumulator>> {
+        if self.function.groups_accumulator_supported() {
+            return self.function.create_groups_accumulator();
+        }
+        let function = self.function.clone();
+        Ok(Box::new(GroupsAccumulatorAdapter::new(move || function.create_accumulator())))
+    }
+
+    /// An accumulator learns of `groups` only from rows, so each gets one that a filter rejects.
+    pub fn over_no_rows(&self, groups: &[usize], input: &SchemaRef) -> Result<Box<dyn GroupsAccumulator>> {
+        let values =
+            self.values.iter().map(|value| Ok(new_null_array(&value.data_type(input)?, groups.len())));
+        let (mut accumulator, none) =
+            (self.groups_accumulator()?, BooleanArray::from(vec![false; groups.len()]));
+        accumulator.update_batch(&values.collect::<Result<Vec<_>>>()?, groups, Some(&none), groups.len())?;
+        Ok(accumulator)
+    }
+
+    /// `groups` has each row's number, of `count` so far.
+    pub fn add_to_groups(
+        &self,
+        accumulator: &mut dyn GroupsAccumulator,
+        (rows, form): (&RecordBatch, Form),
+        groups: &[usize],
+        count: usize,
+    ) -> Result<()> {
+        if form == Form::States {
+            return accumulator.merge_batch(self.states_in(rows)?, groups, count);
+        }
+        let (values, wanted) = (self.values_in(rows)?, self.wanted(rows)?);
+        accumulator.update_batch(&values, groups, wanted.as_ref().map(AsArray::as_boolean), count)
+    }
+
+    pub fn add(&self, accumulator: &mut dyn Accumulator, (rows, form): (&RecordBatch, Form)) -> Result<()> {
+        if form == Form::States {
+            return accumulator.merge_batch(self.states_in(rows)?);
+        }
+        match self.wanted(rows)? {
+            None => accumulator.update_batch(&self.values_in(rows)?),
+            Some(wanted) => match filter_record_batch(rows, wanted.as_boolean())? {
+                none if none.num_rows() == 0 => Ok(()),
+                rows => accumulator.update_batch(&self.values_in(&rows)?),
+            },
+        }
+    }
+
+    fn values_in(&self, rows: &RecordBatch) -> Result<Vec<ArrayRef>> {
+        let values = evaluate_all(&self.values, rows)?;
+        self.limits.map_or(Ok(()), |limits| limits.admit_arguments(&values)).map(|()| values)
+    }
+
+    fn states_in<'a>(&self, rows: &'a RecordBatch) -> Result<&'a [ArrayRef]> {
+        let states = &rows.columns()[self.states.clone()];
+        self.limits.map_or(Ok(()), |limits| limits.admit_states(states)).map(|()| states)
+    }
+
+    fn wanted(&self, rows: &RecordBatch) -> Result<Option<ArrayRef>> {
+        self.filter.as_ref().map(|filter| evaluate(filter, rows)).transpose()
+    }
+}

@@ -1,0 +1,154 @@
+//! A join's keys of any type, as columns of 64-bit words.
+//!
+//! | Key | Its word | Also |
+//! |---|---|---|
+//! | integer, date, timestamp | the number | |
+//! | decimal | the low half | a word for the high half |
+//! | text | a hash | the text, which is compared too |
+//! | any other | a hash of Arrow's row format | those bytes, which are compared too |
+//!
+//! Where NULLs match, each key has one more word that says whether it is NULL, and its others are then zero.
+//!
+//! Invariant: two keys are equal exactly if all their words and texts are.
+
+use arrow::array::{Array, ArrayRef, AsArray, BinaryViewArray, MAX_INLINE_VIEW_LEN, RecordBatch};
+use arrow::buffer::{NullBuffer, ScalarBuffer};
+use arrow::compute::cast;
+use arrow::datatypes::{
+    DataType, Date32Type, Decimal128Type, Int16Type, Int32Type, Int64Type, TimeUnit, TimestampMicrosecondType,
+};
+use arrow::row::{RowConverter, SortField};
+use berth_sql::bounds::sizes::{self, SLOT_BYTES};
+use berth_sql::functions::with_one_nan;
+use berth_types::{hash, same_bytes, text_hashes};
+use datafusion::common::utils::normalize_float_zero;
+use datafusion::error::Result;
+
+/// 2^64 over the golden ratio. Being odd, it takes no two numbers to the same one.
+pub(super) const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+
+pub(super) struct Keys {
+    /// The word of each key, and then the further words of all.
+    pub columns: Vec<ScalarBuffer<i64>>,
+    pub texts: Vec<BinaryViewArray>,
+    pub hashes: Vec<u64>,
+    /// The rows that match nothing.
+    pub nulls: Option<NullBuffer>,
+}
+
+impl Keys {
+    /// At most what the keys of these rows take.
+    pub fn bytes(rows: &RecordBatch, keys: &[usize], nulls_match: bool) -> usize {
+        let of_key = |key: &ArrayRef| match key.data_type() {
+            kind if (is_whole(kind) || *kind == DataType::Utf8View) && !nulls_match => {
+                key.len() * size_of::<i64>()
+            }
+            _ => 4 * key.len() * SLOT_BYTES + 2 * sizes::all_bytes(key),
+        };
+        rows.num_rows() * size_of::<u64>() + keys.iter().map(|key| of_key(rows.column(*key))).sum::<usize>()
+    }
+
+    pub fn of(rows: &RecordBatch, keys: &[usize], nulls_match: bool) -> Result<Keys> {
+        let (mut columns, mut further, mut texts, mut nulls) = (Vec::new(), Vec::new(), Vec::new(), None);
+        for key in keys.iter().map(|key| rows.column(*key)) {
+            let (mut word, mut high, mut text) = words(key)?;
+            let key_nulls = key.logical_nulls();
+            if nulls_match {
+                let is_valid = key_nulls.unwrap_or_else(|| NullBuffer::new_valid(key.len()));
+                for words in [Some(&mut word), high.as_mut()].into_iter().flatten() {
+                    *words = words
+                        .iter()
+                        .zip(&is_valid)
+                        .map(|(word, is_valid)| word * i64::from(is_valid))
+                        .collect();
+                }
+                text = text.map(|text| text.iter().map(|text| Some(text.unwrap_or_default())).collect());
+                further.push(is_valid.iter().map(i64::from).collect());
+            } else {
+                nulls = NullBuffer::union(nulls.as_ref(), key_nulls.as_ref());
+            }
+            columns.push(word);
+            further.extend(high);
+            texts.extend(text);
+        }
+        columns.extend(further);
+        let mut hashes: Vec<u64> = match columns.first() {
+            Some(first) => first.iter().map(|value| (*value as u64).wrapping_mul(MULTIPLIER)).collect(),
+            None => vec![0; rows.num_rows()],
+        };
+        for column in columns.iter().skip(1) {
+            for (hash, value) in hashes.iter_mut().zip(column.iter()) {
+                *hash = (hash.rotate_left(32) ^ *value as u64).wrapping_mul(MULTIPLIER);
+            }
+        }
+        Ok(Keys { columns, texts, hashes, nulls })
+    }
+
+    /// The greatest key less the least, if the key is one column.
+    pub fn span(&self) -> Option<u64> {
+        let [column] = &self.columns[..] else { return None };
+        Some(column.iter().max()?.abs_diff(*column.iter().min()?))
+    }
+
+    /// Keys that lie close together, as a dimension's do, then each have a slot to themselves. So a batch
+    /// takes one round, and its rows stay in their order.
+    pub fn hash_by_low_bits(&mut self, slots: usize) {
+        for (hash, key) in self.hashes.iter_mut().zip(self.columns[0].iter()) {
+            *hash = (*key as u64).rotate_right(slots.trailing_zeros());
+        }
+    }
+}
+
+type Words = (ScalarBuffer<i64>, Option<ScalarBuffer<i64>>, Option<BinaryViewArray>);
+
+fn words(key: &ArrayRef) -> Result<Words> {
+    Ok(match key.data_type() {
+        _ if let Some(numbers) = whole_numbers(key) => (numbers, None, None),
+        DataType::Decimal128(..) => {
+            let halves = |shift: u32| {
+                key.as_primitive::<Decimal128Type>().values().iter().map(move |n| (n >> shift) as i64)
+            };
+            (halves(0).collect(), Some(halves(64).collect()), None)
+        }
+        DataType::Utf8View => {
+            let texts = key.as_string_view();
+            (text_hashes(texts).map(|hash| hash as i64).collect(), None, Some(texts.clone().to_binary_view()))
+        }
+        DataType::Utf8 | DataType::LargeUtf8 => words(&cast(key, &DataType::Utf8View)?)?,
+        other => {
+            let converter = RowConverter::new(vec![SortField::new(other.clone())])?;
+            let rows = converter.convert_columns(&[with_one_nan(normalize_float_zero(key))])?;
+            let rows = || rows.iter().map(|row| row.data());
+            (
+                rows().map(|row| hash::bytes(row) as i64).collect(),
+                None,
+                Some(BinaryViewArray::from_iter_values(rows())),
+            )
+        }
+    })
+}
+
+/// Whether [`whole_numbers`] takes it.
+pub(super) fn is_whole(kind: &DataType) -> bool {
+    use DataType::*;
+    matches!(kind, Int16 | Int32 | Int64 | Date32 | Timestamp(TimeUnit::Microsecond, _))
+}
+
+/// Integers, dates and timestamps as the 64 bits that a runtime filter compares.
+pub(super) fn whole_numbers(key: &ArrayRef) -> Option<ScalarBuffer<i64>> {
+    Some(match key.data_type() {
+        DataType::Int16 => key.as_primitive::<Int16Type>().values().iter().map(|n| i64::from(*n)).collect(),
+        DataType::Int32 => key.as_primitive::<Int32Type>().values().iter().map(|n| i64::from(*n)).collect(),
+        DataType::Date32 => key.as_primitive::<Date32Type>().values().iter().map(|n| i64::from(*n)).collect(),
+        DataType::Int64 => key.as_primitive::<Int64Type>().values().clone(),
+        _ => key.as_primitive_opt::<TimestampMicrosecondType>()?.values().clone(),
+    })
+}
+
+#[inline]
+pub(super) fn same_text(a: &BinaryViewArray, a_row: usize, b: &BinaryViewArray, b_row: usize) -> bool {
+    match a.views()[a_row] {
+        view if view as u32 <= MAX_INLINE_VIEW_LEN => view == b.views()[b_row],
+        _ => same_bytes(a.value(a_row), b.value(b_row)),
+    }
+}

@@ -1,0 +1,124 @@
+//! Where an operator puts the rows that do not fit in memory.
+//!
+//! An operator's [`SpillFile`] has no name, and is gone with the last [`Spilled`] that has a block in it.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::SchemaRef;
+use berth_exchange::Extent;
+use berth_sql::error::wrap;
+use berth_types::{Code, batch_bytes};
+use datafusion::error::Result;
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+
+use crate::profile::Line;
+use crate::quantum::pause;
+
+/// Operators may spill into half of the disk that is free at the start, and at least this much.
+const DISK_BYTES_MIN: u64 = 1 << 30;
+
+#[derive(Debug)]
+pub(crate) struct Disk {
+    directory: PathBuf,
+    limit_bytes: u64,
+    used_bytes: AtomicU64,
+}
+
+pub(crate) struct SpillFile {
+    file: Mutex<berth_exchange::SpillFile>,
+    bytes: AtomicU64,
+    schema: SchemaRef,
+    disk: Arc<Disk>,
+    line: Option<Line>,
+}
+
+/// Blocks of rows, which are read back in the order in which they were written.
+pub(crate) struct Spilled {
+    file: Arc<SpillFile>,
+    blocks: Vec<Extent>,
+    pub rows: usize,
+    /// These two are as the rows were in memory.
+    pub bytes: usize,
+    pub largest_block_bytes: usize,
+}
+
+impl Disk {
+    pub fn new(directory: PathBuf) -> berth_types::Result<Disk> {
+        let free = std::fs::create_dir_all(&directory).and_then(|()| Ok(rustix::fs::statvfs(&directory)?));
+        let free = free.map_err(|cause| {
+            Code::Unavailable.error(format!("cannot spill to {}: {cause}", directory.display()))
+        })?;
+        let limit_bytes = (free.f_bavail * free.f_frsize / 2).max(DISK_BYTES_MIN);
+        Ok(Disk { directory, limit_bytes, used_bytes: AtomicU64::new(0) })
+    }
+}
+
+impl SpillFile {
+    pub fn create(
+        disk: berth_types::Result<Arc<Disk>>,
+        schema: SchemaRef,
+        line: Option<Line>,
+    ) -> Result<Arc<SpillFile>> {
+        let disk = disk.map_err(wrap)?;
+        let file = Mutex::new(berth_exchange::SpillFile::create(&disk.directory).map_err(wrap)?);
+        Ok(Arc::new(SpillFile { file, bytes: AtomicU64::new(0), schema, disk, line }))
+    }
+
+    fn append(&self, rows: &RecordBatch) -> Result<Extent> {
+        let extent = self.file.lock().append(rows).map_err(wrap)?;
+        self.line.iter().for_each(|line| line.count(|counts| counts.stats.spilled_bytes += extent.bytes()));
+        self.bytes.fetch_add(extent.bytes(), Relaxed);
+        if self.disk.used_bytes.fetch_add(extent.bytes(), Relaxed) > self.disk.limit_bytes {
+            return Err(wrap(Code::DiskFull.error(format!(
+                "queries have spilled all the {} MiB that a node's disk has for them: filter earlier, or try again later",
+                self.disk.limit_bytes >> 20
+            ))));
+        }
+        Ok(extent)
+    }
+
+    fn read(&self, extent: Extent) -> Result<RecordBatch> {
+        self.line.iter().for_each(|line| line.count(|counts| counts.stats.read_back_bytes += extent.bytes()));
+        let (_, columns, rows) = self.file.lock().read(extent).map_err(wrap)?.into_parts();
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        Ok(RecordBatch::try_new_with_options(self.schema.clone(), columns, &options)?)
+    }
+}
+
+impl Drop for SpillFile {
+    fn drop(&mut self) {
+        self.disk.used_bytes.fetch_sub(*self.bytes.get_mut(), Relaxed);
+    }
+}
+
+impl Spilled {
+    pub fn new(file: &Arc<SpillFile>) -> Spilled {
+        Spilled { file: file.clone(), blocks: Vec::new(), rows: 0, bytes: 0, largest_block_bytes: 0 }
+    }
+
+    pub fn push(&mut self, block: &RecordBatch) -> Result<()> {
+        self.blocks.push(self.file.append(block)?);
+        let bytes = batch_bytes(block);
+        self.rows += block.num_rows();
+        self.bytes += bytes;
+        self.largest_block_bytes = self.largest_block_bytes.max(bytes);
+        Ok(())
+    }
+
+    pub fn read(&self) -> BoxStream<'static, Result<RecordBatch>> {
+        let file = self.file.clone();
+        let read = move |extent| {
+            let file = file.clone();
+            async move {
+                pause().await;
+                file.read(extent)
+            }
+        };
+        stream::iter(self.blocks.clone()).then(read).boxed()
+    }
+}
