@@ -55,7 +55,7 @@ struct Shared {
 /// A version that stays readable on the workers until this is dropped.
 pub struct Pinned {
     snapshot: Arc<Snapshot>,
-    _guard: VersionGuard,
+    guard: Arc<VersionGuard>,
 }
 
 /// Whether the log is known to be no older than what the workers remember of it.
@@ -161,8 +161,15 @@ impl Catalog {
     /// Like [`Catalog::sync`], and the watermark stays at or below it for as long as it is held.
     pub async fn pin(&self) -> Result<Pinned> {
         self.sync().await?;
-        let (snapshot, _guard) = self.shared.pins.take(&self.shared.log);
-        Ok(Pinned { snapshot, _guard })
+        let (snapshot, guard) = self.shared.pins.take(&self.shared.log);
+        Ok(Pinned { snapshot, guard: Arc::new(guard) })
+    }
+
+    /// The same version, with the drafts that were made since. A transaction that reads an old version still sees the
+    /// tables that it creates.
+    pub fn with_new_drafts(&self, pinned: &Pinned) -> Pinned {
+        let snapshot = Arc::new(pinned.snapshot.with_drafts_of(&self.cached()));
+        Pinned { snapshot, guard: pinned.guard.clone() }
     }
 
     /// Says that segments are being staged by the cached bucket maps or later ones. Moves that are planned

@@ -89,6 +89,9 @@ pub enum Edit {
     /// Gives a visible table another definition, which [holds](Table::holds) the rows that it has. Refused unless its
     /// present one is `before`.
     Alter { before: Arc<Table>, after: Arc<Table> },
+    /// Says that the draft `new` is what TRUNCATE makes of `old`, whose drop and replacement follow. Refused unless that
+    /// is the table's present definition.
+    Replace { old: Arc<Table>, new: TableId },
     /// Changes nothing, but is refused if another commit has changed the table's rows after this version.
     Unchanged { table: TableId, since: Version },
 }

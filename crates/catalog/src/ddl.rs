@@ -10,7 +10,7 @@
 //! fence that follows a rollback, or the retirement of a dead coordinator's writer, therefore drops the draft.
 //!
 //! [`Edit::Alter`] gives a visible table its next definition. Rows that were prepared under an earlier one may still be
-//! committed, and are read as the table's older rows are.
+//! committed, and are read as the table's older rows are. TRUNCATE drops a table, and publishes an empty draft just like it.
 //!
 //! Invariant: visible tables have distinct names, and so do the groups that have a visible table.
 
@@ -23,6 +23,9 @@ use crate::change::{conflict, require};
 use crate::history::History;
 use crate::snapshot::{Draft, Retained};
 use crate::{ColumnSummary, Edit, Group, NewGroup, Snapshot};
+
+/// A transaction that outlasts more truncations of a table is told that the table was dropped.
+const REPLACED_IDS_MAX: usize = 16;
 
 impl Snapshot {
     /// The tables as a transaction sees them that has made `edits` and not committed them. Its own table hides one
@@ -41,6 +44,7 @@ impl Snapshot {
                     }
                 }
                 Edit::Alter { ref before, ref after } => Arc::make_mut(&mut view).alter(before, after)?,
+                Edit::Replace { ref old, .. } => view.check_definition(old)?,
                 Edit::Unchanged { .. } => {}
             }
         }
@@ -72,10 +76,11 @@ impl Snapshot {
                 self.publish(draft.state)
             }
             Edit::Drop(id) => {
-                if let Some(state) = self.visible_table(id).cloned() {
-                    self.tables.remove(&state.table.name);
-                    self.retain_dropped(state);
-                }
+                let Some(state) = self.visible_table(id).cloned() else {
+                    return self.check_not_truncated(id);
+                };
+                self.tables.remove(&state.table.name);
+                self.retain_dropped(state);
                 Ok(())
             }
             Edit::Alter { ref before, ref after } => {
@@ -83,6 +88,13 @@ impl Snapshot {
                     return Err(name_is_taken(&after.name));
                 }
                 self.alter(before, after)
+            }
+            Edit::Replace { ref old, new } => {
+                self.check_definition(old)?;
+                let earlier = [old.id].into_iter().chain(self.retained[&old.id].replaces.clone());
+                self.retained.get_mut(&new).ok_or_else(draft_is_gone)?.replaces =
+                    earlier.take(REPLACED_IDS_MAX).collect();
+                Ok(())
             }
             Edit::Unchanged { .. } => Ok(()),
         }
@@ -104,17 +116,45 @@ impl Snapshot {
         Ok(())
     }
 
+    /// Fails unless this is a visible table's present definition.
+    pub fn check_definition(&self, table: &Arc<Table>) -> Result<()> {
+        if self.visible_table(table.id).is_some_and(|state| state.table == *table) {
+            return Ok(());
+        }
+        Err(Code::Conflict.error(format!(
+            "another transaction has meanwhile altered, truncated or dropped table \"{}\"; nothing was committed, \
+             so try again",
+            table.name
+        )))
+    }
+
+    /// Fails if the table lives on under another id, so that a statement that named it may be run again.
+    pub fn check_not_truncated(&self, id: TableId) -> Result<()> {
+        match self.retained.values().find(|table| table.dropped.is_none() && table.replaces.contains(&id)) {
+            Some(Retained { name, .. }) => Err(Code::Conflict.error(format!(
+                "another transaction has meanwhile truncated table \"{name}\"; nothing was committed, so try again"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// This version, with the drafts that `newer` has besides, and what they stand on.
+    pub(crate) fn with_drafts_of(&self, newer: &Snapshot) -> Snapshot {
+        let mut both = Snapshot { workers: newer.workers.clone(), ..self.clone() };
+        for (&id, draft) in newer.drafts.iter().filter(|(id, _)| !self.retained.contains_key(id)) {
+            let group = draft.state.table.group;
+            both.drafts.insert(id, draft.clone());
+            both.retained.insert(id, newer.retained[&id].clone());
+            both.groups.entry(group).or_insert_with(|| newer.groups[&group].clone());
+        }
+        both
+    }
+
     fn alter(&mut self, before: &Arc<Table>, after: &Arc<Table>) -> Result<()> {
         let is_same_table =
             (after.id, after.group, &after.layout) == (before.id, before.group, &before.layout);
         require(is_same_table && after.holds(before), "a definition does not hold its table's rows")?;
-        if self.visible_table(before.id).is_none_or(|state| state.table != *before) {
-            return Err(Code::Conflict.error(format!(
-                "another transaction has meanwhile altered, truncated or dropped table \"{}\"; nothing was \
-                 committed, so try again",
-                before.name
-            )));
-        }
+        self.check_definition(before)?;
         let mut state = self.tables.remove(&before.name).expect("it was just found");
         let altered = Arc::make_mut(&mut state);
         let retained = self.retained.get_mut(&after.id).expect("a live table is retained");
@@ -156,6 +196,7 @@ impl Snapshot {
             name: table.name.clone(),
             since: self.version,
             written_at: self.version,
+            replaces: Vec::new(),
             history: History::new(vec![Head::EMPTY; buckets as usize]),
             columns: Arc::new(vec![ColumnSummary::default(); table.columns.len()]),
             seals: Arc::default(),

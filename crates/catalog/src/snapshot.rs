@@ -57,6 +57,9 @@ pub(crate) struct Retained {
     /// The last version that changed its rows.
     #[serde(default)]
     pub written_at: Version,
+    /// The last few ids that it had before a TRUNCATE, the newest first.
+    #[serde(default)]
+    pub replaces: Vec<TableId>,
     pub history: History,
     /// By bucket. Empty until its first seal.
     #[serde(default)]

@@ -190,7 +190,8 @@ pub fn answer(lines: Vec<String>, version: Version) -> Answer {
         schema,
         batches: stream::iter([Ok(batch)]).boxed(),
         reading: Default::default(),
-        insert_into: None,
+        change: None,
+        view: None,
         version,
     }
 }

@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use arrow::datatypes::{DataType, Schema, SchemaRef};
 use berth_catalog::Snapshot;
 use berth_exec::FragmentPlan;
-use berth_planner::{Options, Plan};
+use berth_planner::{Change, Options, Plan};
 use berth_scheduler::supervisor::Sizes;
 use berth_types::{Error, Graph, Partitioning, Result, Table, TableId};
 use bytes::Bytes;
@@ -29,7 +29,7 @@ pub struct Planned {
     pub graph: Arc<Graph>,
     /// The result's schema. Any column may be NULL, since an outer join or a union can belie a planner's promise.
     pub schema: SchemaRef,
-    pub insert_into: Option<Arc<Table>>,
+    pub change: Option<Change>,
     /// Each fragment's program, encoded once for all of its attempts.
     pub programs: Vec<Bytes>,
     /// The result fragment's plan, if a coordinator may run it.
@@ -121,7 +121,7 @@ impl Plans {
         let decoding =
             self.compute.spawn(async move { Planned::new(reply.decode()?, job.text(), &snapshot, &shapes) });
         let planned = Arc::new(AbortOnDropHandle::new(decoding).await.map_err(Error::internal)??);
-        if planned.is_reusable && planned.insert_into.is_none() {
+        if planned.is_reusable && planned.change.is_none() {
             self.cache.insert(key, planned.clone());
         }
         Ok(planned)
@@ -148,19 +148,14 @@ impl Planned {
             merge: (result.merges_only && result.partitioning == Partitioning::Single)
                 .then(|| FragmentPlan::decode(&result.program.plan).map(Arc::new))
                 .transpose()?,
-            tables: plan
-                .tables
-                .iter()
-                .chain(&plan.insert_into)
-                .map(|table| (table.clone(), rows(table)))
-                .collect(),
+            tables: plan.tables.iter().map(|table| (table.clone(), rows(table))).collect(),
             views: plan.tables.iter().map(|table| snapshot.views_of(&table.name).to_vec()).collect(),
             notes: plan.notes,
             is_reusable: plan.reusable,
             costs: shapes.costs(text, &graph),
             fingerprints: graph.fragments.iter().map(Fingerprint::of).collect(),
             has_run: AtomicBool::new(false),
-            insert_into: plan.insert_into,
+            change: plan.change,
             graph: Arc::new(graph),
         })
     }
@@ -168,7 +163,15 @@ impl Planned {
     /// Whether any two runs at one version may as well give the same rows.
     pub fn may_be_shared(&self) -> bool {
         let is_volatile = self.graph.fragments.iter().any(|fragment| fragment.is_volatile);
-        self.is_reusable && !is_volatile && self.insert_into.is_none() && self.names_tables()
+        self.is_reusable && !is_volatile && self.change.is_none() && self.names_tables()
+    }
+
+    pub fn scans(&self, table: TableId) -> bool {
+        self.graph
+            .fragments
+            .iter()
+            .flat_map(|fragment| fragment.program.scans())
+            .any(|scan| scan.table == table)
     }
 
     pub fn names_tables(&self) -> bool {

@@ -11,7 +11,9 @@ use berth_planner::{Description, Tables};
 use berth_protocol::coordinators::QueryState;
 use berth_scheduler::admission::Estimate;
 use berth_scheduler::tuning::FIXED_COST_US;
+use berth_sql::change::Kind;
 use berth_types::{Code, Error, Result, View, batch_bytes};
+use berth_writer::Transaction;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use futures::{StreamExt, stream};
@@ -45,13 +47,28 @@ struct Bounds {
 struct Admitted {
     execution: QueryExecution,
     /// Lets lost rows be made again. A cursor that sits idle on a finished result gives it up.
-    pinned: Option<Pinned>,
+    pinned: Option<Pin>,
+}
+
+/// Keeps what a query reads on the workers.
+enum Pin {
+    Committed {
+        _version: Arc<Pinned>,
+    },
+    /// With its transaction's own changes.
+    View(berth_writer::View),
 }
 
 impl Coordinator {
     /// Returns once the first rows are ready. A small result is complete by then, and a large one is
     /// made as it is read.
-    pub async fn query(self: &Arc<Self>, request: Request) -> Result<Answer> {
+    ///
+    /// The query sees the `writes` of its transaction. A statement that changes rows must be given them.
+    pub async fn query(
+        self: &Arc<Self>,
+        request: Request,
+        writes: Option<&mut Transaction>,
+    ) -> Result<Answer> {
         let limits = &self.limits;
         let timeout = match request.settings.statement_timeout.unwrap_or(limits.statement_timeout) {
             Duration::ZERO => limits.statement_timeout_max,
@@ -66,13 +83,21 @@ impl Coordinator {
                 return Ok((self.explain(&request).await?, None));
             }
             let planned = self.plan(&request, &live).await?;
-            let flight = match self.flights.join(&request, &planned.0, &self.catalog).await? {
+            let role = match writes {
+                Some(_) => Role::Alone,
+                None => self.flights.join(&request, &planned.0, &self.catalog).await?,
+            };
+            let flight = match role {
                 Role::Leader(flight) => Some(flight),
                 Role::Served(shared) => return Ok((self.served(shared, &request, &live)?, None)),
                 Role::Alone => None,
             };
-            let mut admitted = self.admit(&request, &live, planned, flight.as_ref()).await?;
+            let mut admitted = self.admit(&request, writes, &live, planned, flight.as_ref()).await?;
             let (first, charge) = admitted.execution.run().await?;
+            let view = match &admitted.pinned {
+                Some(Pin::View(view)) if admitted.execution.planned.change.is_some() => Some(view.clone()),
+                _ => None,
+            };
             live.record().totals.rows = first.iter().map(|batch| batch.num_rows() as u64).sum();
             while request.mode == Mode::Analyze && !admitted.execution.outbox.is_finished() {
                 admitted.execution.step().await?;
@@ -92,9 +117,9 @@ impl Coordinator {
                 });
             }
             let batches = stream::iter(first).map(Ok).boxed();
-            let (schema, insert_into) = (planned.schema.clone(), planned.insert_into.clone());
+            let (schema, change) = (planned.schema.clone(), planned.change.clone());
             let (reading, charge, version) = (Arc::default(), Some(charge), snapshot.version);
-            let answer = Answer { schema, batches, reading, charge, insert_into, version };
+            let answer = Answer { schema, batches, reading, charge, change, view, version };
             Ok((answer, (!admitted.execution.outbox.is_finished()).then_some(admitted)))
         };
         match bounds.enforce(answering).await {
@@ -171,8 +196,11 @@ impl Coordinator {
     }
 
     async fn explain(self: &Arc<Self>, request: &Request) -> Result<Answer> {
-        let Request { source, settings, mode, user, edits, .. } = request;
-        let snapshot = self.catalog.latest().await?.as_edited(edits)?;
+        let Request { source, settings, mode, user, edits, version, .. } = request;
+        let snapshot = match version {
+            Some(version) => version.snapshot().as_edited(edits)?,
+            None => self.catalog.latest().await?.as_edited(edits)?,
+        };
         if *mode == Mode::Export {
             let json = self.plans.export(user, source, &settings.planner, snapshot.clone()).await?;
             return Ok(explain::answer(vec![json], snapshot.version));
@@ -183,12 +211,15 @@ impl Coordinator {
 
     /// The query counts as queued from then on.
     async fn plan(&self, request: &Request, live: &Live) -> Result<(Arc<Planned>, Arc<Snapshot>)> {
-        let Request { source, settings, user, edits, .. } = request;
+        let Request { source, settings, user, edits, version, .. } = request;
         let plan = |snapshot: Arc<Snapshot>| async move {
             let planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
             Ok((planned, snapshot))
         };
-        let planned = self.with_fresh_names(edits, plan).await?;
+        let planned = match version {
+            Some(version) => plan(version.snapshot().as_edited(edits)?).await?,
+            None => self.with_fresh_names(edits, plan).await?,
+        };
         let mut record = live.record();
         (record.state, record.planned_us) = (QueryState::Queued, live.elapsed_us());
         Ok(planned)
@@ -206,18 +237,19 @@ impl Coordinator {
         (record.version, record.totals.is_coalesced) = (Some(version), true);
         record.totals.rows = batches.iter().map(|batch| batch.num_rows() as u64).sum();
         let batches = stream::iter(batches).map(Ok).boxed();
-        Ok(Answer { schema, batches, reading: Arc::default(), charge, insert_into: None, version })
+        Ok(Answer { schema, batches, reading: Arc::default(), charge, change: None, view: None, version })
     }
 
     /// Waits for admission, and pins the version that the query will read.
     async fn admit(
         self: &Arc<Self>,
         request: &Request,
+        writes: Option<&mut Transaction>,
         live: &Arc<Live>,
         (mut planned, mut snapshot): (Arc<Planned>, Arc<Snapshot>),
         flight: Option<&Flight<'_>>,
     ) -> Result<Admitted> {
-        let Request { source, settings, user, edits, .. } = request;
+        let Request { source, settings, user, edits, version, .. } = request;
         let estimate_us = |ns_per_row| {
             let (sizes, workers) = (planned.sizes(&snapshot, ns_per_row), snapshot.workers.len());
             berth_scheduler::supervisor::estimate_us(&planned.graph, &sizes, FIXED_COST_US.into(), workers)
@@ -235,12 +267,24 @@ impl Coordinator {
         live.record().state = QueryState::Running;
 
         // Pinned only now, so that the version is no older than the admission.
-        let pinned = if planned.names_tables() { Some(self.catalog.pin().await?) } else { None };
-        if let Some(pinned) = &pinned {
-            snapshot = pinned.snapshot().as_edited(edits)?;
+        let mut pinned = None;
+        if planned.names_tables() {
+            let base = match version {
+                Some(version) => version.clone(),
+                None => Arc::new(self.catalog.pin().await?),
+            };
+            snapshot = base.snapshot().as_edited(edits)?;
             if !planned.is_valid(&snapshot) {
                 planned = self.plans.get(user, source, &settings.planner, snapshot.clone()).await?;
             }
+            pinned = Some(match writes.filter(|writes| needs_view(&planned, writes, version.is_some())) {
+                Some(writes) => {
+                    let view = writes.view(base).await?;
+                    snapshot = view.snapshot().clone();
+                    Pin::View(view)
+                }
+                None => Pin::Committed { _version: base },
+            });
         }
         flight.inspect(|flight| flight.runs_at(snapshot.version));
         {
@@ -262,6 +306,18 @@ impl Coordinator {
         self.fleet.follow(&snapshot);
         Workers { coordinator: self.clone(), snapshot, settings: settings.clone(), just_split: Vec::new() }
     }
+}
+
+/// A view costs the workers a write, so a transaction that only adds rows never takes one.
+fn needs_view(planned: &Planned, writes: &Transaction, is_repeatable: bool) -> bool {
+    let is_checked = match planned.change.as_ref().map(|change| change.kind) {
+        None | Some(Kind::Insert) => false,
+        // The client may have computed the rows from what an earlier statement read. And only a view knows the
+        // committed definition of a table that the transaction has altered.
+        Some(Kind::Upsert) => is_repeatable || !writes.edits().is_empty(),
+        Some(Kind::Delete | Kind::Replace) => true,
+    };
+    is_checked || writes.written().any(|table| planned.scans(table.id))
 }
 
 /// A task of its own runs the rest of the query, so that the bounds hold even if the client stops reading.

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use arrow::datatypes::SchemaRef;
-use berth_catalog::Edit;
+use berth_catalog::{Edit, Pinned};
 use berth_exec::Batches;
-use berth_types::{Table, Version};
+use berth_planner::Change;
+use berth_types::Version;
+use berth_writer::View;
 use datafusion::common::ScalarValue;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -20,6 +22,8 @@ pub struct Request {
     pub cancel: CancellationToken,
     /// The DDL that its transaction has yet to commit.
     pub edits: Vec<Edit>,
+    /// What it reads in place of the newest version, under REPEATABLE READ.
+    pub version: Option<Arc<Pinned>>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -57,7 +61,9 @@ pub struct Answer {
     pub reading: Arc<Notify>,
     /// For the rows that the coordinator holds. Keep it for as long as `batches`.
     pub charge: Option<Charge>,
-    /// The table that the statement wants these rows in. Inserting them is the caller's job.
-    pub insert_into: Option<Arc<Table>>,
+    /// What the rows mean, unless the statement is a query. Making the change is the caller's job.
+    pub change: Option<Change>,
+    /// What the statement read, if its change is to be checked against that.
+    pub view: Option<View>,
     pub version: Version,
 }

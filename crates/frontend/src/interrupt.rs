@@ -20,6 +20,10 @@ impl Interrupt {
         Interrupt { cancel: CancellationToken::new(), deadline }
     }
 
+    pub fn with_cancel_of(self, other: &Interrupt) -> Interrupt {
+        Interrupt { cancel: other.cancel.clone(), ..self }
+    }
+
     /// Waits for the cancel or the timeout.
     pub async fn fired(&self) -> Error {
         let timed_out = async {

@@ -12,6 +12,7 @@ mod interrupt;
 mod introspection;
 mod portable;
 mod postgres;
+mod row_queues;
 mod rows;
 mod session;
 mod settings;
@@ -59,6 +60,7 @@ pub struct Frontend {
     connections_max: usize,
     http_tls: Option<tokio_rustls::TlsAcceptor>,
     introspection: introspection::Introspection,
+    row_queues: row_queues::RowQueues,
     stopping: CancellationToken,
     /// What a drain waits for: every session, and its connection and commit, which can outlast it.
     sessions: TaskTracker,
@@ -71,6 +73,7 @@ impl Frontend {
         }
         let users = users::Users::new(&config.users)?;
         Ok(Arc::new(Frontend {
+            row_queues: row_queues::RowQueues::new(),
             introspection: introspection::Introspection::new(
                 coordinator.clone(),
                 users.all().cloned().collect(),

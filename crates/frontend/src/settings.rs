@@ -9,7 +9,10 @@ use berth_types::{Code, Result};
 
 use crate::users::{Login, Role};
 
-const READ_ONLY: &str = "default_transaction_read_only";
+pub const READ_ONLY: &str = "default_transaction_read_only";
+pub const ISOLATION: &str = "default_transaction_isolation";
+/// Lasts until its transaction ends.
+pub const TRANSACTION_ISOLATION: &str = "transaction_isolation";
 /// A session may lower it, but nobody can keep staged rows or a query alive for longer by doing nothing.
 pub const IDLE_MAX: Duration = Duration::from_secs(600);
 const IDLE_MIN: Duration = Duration::from_millis(1);
@@ -22,6 +25,7 @@ enum Accepts {
     /// Only these ways to spell its one value, in lower case and without punctuation.
     Only(&'static [&'static str]),
     Boolean,
+    Isolation,
     IdleTimeout,
     TimeZone,
 }
@@ -43,7 +47,6 @@ const fn reported(name: &'static str, default: &'static str, accepts: Accepts) -
 }
 
 const SERVER_VERSION: &str = concat!("15.0 (Berth ", env!("CARGO_PKG_VERSION"), ")");
-const ISOLATION: &[&str] = &["readcommitted", "readuncommitted"];
 const DEFINITIONS: &[Definition] = &[
     reported("application_name", "", Accepts::Anything),
     setting("bytea_output", "hex", Accepts::Only(&["hex"])),
@@ -51,7 +54,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("client_min_messages", "notice", Accepts::Anything),
     reported("DateStyle", "ISO, MDY", Accepts::Only(&["iso", "isomdy"])),
     setting("default_table_access_method", "heap", Accepts::Nothing),
-    setting("default_transaction_isolation", "read committed", Accepts::Only(ISOLATION)),
+    setting(ISOLATION, "read committed", Accepts::Isolation),
     reported(READ_ONLY, "off", Accepts::Boolean),
     setting("extra_float_digits", "1", Accepts::Anything),
     setting("idle_in_transaction_session_timeout", "600000ms", Accepts::IdleTimeout),
@@ -74,7 +77,7 @@ const DEFINITIONS: &[Definition] = &[
     reported("session_authorization", "", Accepts::Nothing),
     reported("standard_conforming_strings", "on", Accepts::Only(&["on", "true"])),
     reported("TimeZone", "UTC", Accepts::TimeZone),
-    setting("transaction_isolation", "read committed", Accepts::Only(ISOLATION)),
+    setting(TRANSACTION_ISOLATION, "read committed", Accepts::Isolation),
 ];
 
 #[derive(Clone)]
@@ -95,6 +98,22 @@ fn definition(name: &str) -> Result<&'static Definition> {
 /// The name as PostgreSQL capitalises it.
 pub fn spelling(name: &str) -> &str {
     definition(name).map_or(name, |known| known.name)
+}
+
+/// Whether an isolation level gives one version to all the statements of a transaction.
+pub fn is_repeatable(level: &str) -> Result<bool> {
+    match &*level.to_lowercase() {
+        "read committed" | "read uncommitted" => Ok(false),
+        "repeatable read" => Ok(true),
+        "serializable" => Err(Code::Unsupported.error(
+            "SERIALIZABLE is not supported: use REPEATABLE READ, and LOCK the tables that it only reads",
+        )),
+        _ => Err(Code::InvalidSetting.error(format!("'{level}' is no isolation level"))),
+    }
+}
+
+pub fn isolation_level(is_repeatable: bool) -> &'static str {
+    if is_repeatable { "repeatable read" } else { "read committed" }
 }
 
 impl Settings {
@@ -154,6 +173,7 @@ impl Settings {
                     .error(format!("{name} '{value}' is not supported: it is always '{default}'")));
             }
             Accepts::Boolean => if boolean(value)? { "on" } else { "off" }.to_owned(),
+            Accepts::Isolation => isolation_level(is_repeatable(value)?).to_owned(),
             Accepts::TimeZone => {
                 self.query.set_time_zone(Zone::of_session(value)?);
                 self.time_zone().name().to_owned()
@@ -190,7 +210,18 @@ impl Settings {
         self.changed.get(READ_ONLY).is_some_and(|value| value == "on")
     }
 
+    pub fn is_repeatable(&self) -> bool {
+        self.isolation() == Some(isolation_level(true))
+    }
+
+    fn isolation(&self) -> Option<&str> {
+        self.changed.get(TRANSACTION_ISOLATION).or_else(|| self.changed.get(ISOLATION)).map(String::as_str)
+    }
+
     fn value(&self, known: &Definition) -> &str {
+        if known.name == TRANSACTION_ISOLATION {
+            return self.isolation().unwrap_or(known.default);
+        }
         self.changed.get(known.name).map_or(known.default, String::as_str)
     }
 }

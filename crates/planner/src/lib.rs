@@ -19,6 +19,7 @@ use datafusion::sql::parser::Statement;
 use serde::{Deserialize, Serialize};
 
 use berth_sql::bind::{self, Bound, Provider};
+pub use berth_sql::change::Change;
 pub use berth_sql::{Description, Tables};
 use import::{Relation, import};
 use tree::{Col, Columns};
@@ -30,22 +31,22 @@ pub struct Plan {
     pub graph: Graph,
     /// Every table that it reads. The plan is good for as long as these exist.
     pub tables: Vec<Arc<Table>>,
-    /// The result's rows are for this table, and have exactly its column types and order.
-    pub insert_into: Option<Arc<Table>>,
+    /// What the result's rows mean, unless the statement is a query.
+    pub change: Option<Change>,
     /// False if it holds a value that is only good for one run, such as that of `now()`.
     pub reusable: bool,
     /// For EXPLAIN: which materialized views it uses, and why it does not use others.
     pub notes: Vec<String>,
 }
 
-/// Plans a query or an INSERT.
+/// Plans a query, or the query of a statement that changes rows.
 pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, options: &Options) -> Result<Plan> {
     berth_sql::parse::with_statement(sql, |statement| {
         let Distributed { bound, columns, root, assembly, result, notes } =
             distributed(statement, parameters, tables, options)?;
         let graph = fragment::graph(&root, assembly, &result, &columns)?;
-        let Bound { tables, insert_into, reusable, .. } = bound;
-        Ok(Plan { graph, tables, insert_into, reusable, notes })
+        let Bound { tables, change, reusable, .. } = bound;
+        Ok(Plan { graph, tables, change, reusable, notes })
     })
 }
 

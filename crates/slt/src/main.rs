@@ -2,9 +2,11 @@
 
 mod server;
 
+use std::error::Error;
 use std::fmt::Write;
 use std::future::ready;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use clap::Parser;
@@ -100,7 +102,7 @@ fn is_query(record: &Record) -> bool {
     matches!(record, Record::Query { .. } | Record::Statement { expected: StatementExpect::Count(0), .. })
 }
 
-/// Rewrites the file's queries. The library's own rewriting would replace each SQLSTATE with a message.
+/// Rewrites what the file's queries expect, and its statements but for `statement ok`. The library's own rewriting would replace each SQLSTATE with a message.
 async fn record(file: &Path, server: &Server) -> Result<()> {
     let mut runner = runner(server);
     let mut text = String::new();
@@ -108,31 +110,59 @@ async fn record(file: &Path, server: &Server) -> Result<()> {
     for mut record in records {
         if let Record::Include { filename, .. } = &record {
             runner.run_file_async(file.with_file_name(filename)).await?;
-        } else if let Record::Query { .. } = record {
+        } else if let Record::Statement { expected: StatementExpect::Ok, .. } = record {
+            runner.run_async(record.clone()).await?;
+        } else {
             let output = runner.apply_record(record.clone()).await;
             expect(&mut record, output)?;
-        } else {
-            runner.run_async(record.clone()).await?;
+            record = counted_if_empty(record);
         }
         writeln!(text, "{record}")?;
     }
     Ok(std::fs::write(file, format!("{}\n", text.trim_end().replace("\n\n\n", "\n\n")))?)
 }
 
-/// Makes `output` what a query expects, unless the query was skipped.
-fn expect(query: &mut Record, output: RecordOutput<DefaultColumnType>) -> Result<()> {
-    let (Record::Query { expected, .. }, RecordOutput::Query { types, rows, error }) = (query, output) else {
-        return Ok(());
-    };
-    let sort_mode = if let QueryExpect::Results { sort_mode, .. } = expected { *sort_mode } else { None };
-    *expected = match error {
-        Some(error) => {
-            let failure: &Failure = error.downcast_ref().with_context(|| error.to_string())?;
-            QueryExpect::Error(ExpectedError::SqlState(failure.sqlstate.clone()))
+/// A query that expects no rows is refused, so one that has given none must be written as a statement.
+fn counted_if_empty(record: Record) -> Record {
+    match record {
+        Record::Query {
+            loc,
+            conditions,
+            connection,
+            sql,
+            expected: QueryExpect::Results { results, .. },
+            retry,
+        } if results.is_empty() => {
+            Record::Statement { loc, conditions, connection, sql, expected: StatementExpect::Count(0), retry }
         }
-        None => {
-            QueryExpect::Results { types, sort_mode, result_mode: None, label: None, results: lines(&rows) }
-        }
+        other => other,
+    }
+}
+
+/// Makes `output` what a record expects, unless the record was skipped.
+fn expect(record: &mut Record, output: RecordOutput<DefaultColumnType>) -> Result<()> {
+    let sqlstate = |error: Arc<dyn Error + Send + Sync>| {
+        let failure: &Failure = error.downcast_ref().with_context(|| error.to_string())?;
+        anyhow::Ok(ExpectedError::SqlState(failure.sqlstate.clone()))
     };
+    match (record, output) {
+        (Record::Query { expected, .. }, RecordOutput::Query { error: Some(error), .. }) => {
+            *expected = QueryExpect::Error(sqlstate(error)?)
+        }
+        (Record::Query { expected, .. }, RecordOutput::Query { types, rows, error: None }) => {
+            let sort_mode =
+                if let QueryExpect::Results { sort_mode, .. } = expected { *sort_mode } else { None };
+            let results = lines(&rows);
+            *expected = QueryExpect::Results { types, sort_mode, result_mode: None, label: None, results };
+        }
+        (Record::Statement { expected, .. }, RecordOutput::Statement { error: Some(error), .. }) => {
+            *expected = StatementExpect::Error(sqlstate(error)?)
+        }
+        (Record::Statement { expected, .. }, RecordOutput::Statement { count, error: None }) => {
+            let is_counted = matches!(expected, StatementExpect::Count(_));
+            *expected = if is_counted { StatementExpect::Count(count) } else { StatementExpect::Ok };
+        }
+        _ => {}
+    }
     Ok(())
 }

@@ -2,10 +2,11 @@
 
 use std::ops::ControlFlow;
 
+use berth_types::ColumnType;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CastKind, DataType, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArgumentList,
-    FunctionArguments, Ident, Query, SelectItem, SetExpr, TableFactor, Value, ValueWithSpan, Visit,
-    visit_expressions,
+    BinaryOperator, CastKind, DataType, ExactNumberInfo, Expr, Function, FunctionArg, FunctionArgExpr,
+    FunctionArgumentList, FunctionArguments, Ident, Query, SelectItem, SetExpr, TableFactor, TimezoneInfo,
+    Value, ValueWithSpan, Visit, visit_expressions,
 };
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -30,21 +31,6 @@ pub fn is_name(expr: &Expr) -> bool {
 
 pub fn has_subquery(tree: &impl Visit) -> bool {
     has_part(tree, |part| matches!(part, Expr::Subquery(_) | Expr::Exists { .. } | Expr::InSubquery { .. }))
-}
-
-/// Whether it is only a VALUES list, perhaps in parentheses, with no query inside. As the source of an INSERT, such
-/// a list takes the table's types cell by cell.
-pub fn is_plain_values(query: &Query) -> bool {
-    let is_bare = query.with.is_none()
-        && query.order_by.is_none()
-        && query.limit_clause.is_none()
-        && query.fetch.is_none();
-    is_bare
-        && match &*query.body {
-            SetExpr::Values(rows) => !has_subquery(rows),
-            SetExpr::Query(inner) => is_plain_values(inner),
-            _ => false,
-        }
 }
 
 /// `None` for a `*`.
@@ -129,6 +115,24 @@ pub fn whole(number: u64) -> Expr {
 
 pub fn cast(value: Expr, data_type: DataType) -> Expr {
     Expr::Cast { kind: CastKind::Cast, expr: Box::new(value), data_type, array: false, format: None }
+}
+
+pub fn sql_type(kind: ColumnType) -> DataType {
+    match kind {
+        ColumnType::Boolean => DataType::Boolean,
+        ColumnType::SmallInt => DataType::SmallInt(None),
+        ColumnType::Integer => DataType::Integer(None),
+        ColumnType::BigInt => DataType::BigInt(None),
+        ColumnType::Real => DataType::Real,
+        ColumnType::Double => DataType::DoublePrecision,
+        ColumnType::Decimal { precision, scale } => {
+            DataType::Decimal(ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()))
+        }
+        ColumnType::Text => DataType::Text,
+        ColumnType::Date => DataType::Date,
+        ColumnType::Timestamp => DataType::Timestamp(None, TimezoneInfo::None),
+        ColumnType::TimestampTz => DataType::Timestamp(None, TimezoneInfo::Tz),
+    }
 }
 
 pub fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {

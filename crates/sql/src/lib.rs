@@ -19,6 +19,7 @@
 //! | To change | Go to |
 //! |---|---|
 //! | what a function or an operator computes | `functions`, and give it a cost in `bounds` |
+//! | what INSERT, UPDATE, DELETE or MERGE does | `resolve::change`, which writes each as a query, and `change` |
 //! | the type of a result | `typing` |
 //! | how text is read as a number, a date or an interval | `literals` |
 //! | how a value is sent to a client, or received from one | `values` |
@@ -44,6 +45,7 @@
 pub mod ast;
 pub mod bind;
 pub mod bounds;
+pub mod change;
 pub mod desugar;
 pub mod error;
 pub mod functions;
@@ -57,6 +59,7 @@ pub mod rewrite;
 pub mod rules;
 pub mod search;
 pub mod session;
+mod source;
 pub mod suffix;
 pub mod typing;
 pub mod values;

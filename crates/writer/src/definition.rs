@@ -7,7 +7,7 @@ use berth_types::{
     TimePartitions, View,
 };
 
-const COLUMNS_MAX: usize = 1600;
+pub(crate) const COLUMNS_MAX: usize = 1600;
 const BUCKETS_MAX: u32 = 65_536;
 const REPLICAS_MAX: u32 = 7;
 const REPLICAS_DEFAULT: u32 = 3;

@@ -17,15 +17,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use berth_types::{Code, Error, Result, Version};
+use berth_types::{Code, Error, Result, Table, Version};
 use futures::future::{join_all, select_all};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::Context;
+use crate::commit::Conditions;
 use crate::rows::Rows;
-use crate::runner::{self, Contents};
+use crate::runner::{self, Contents, Terms};
 
 pub(crate) const WAITING_MAX: usize = 1024;
 const GROUP_BYTES_MAX: usize = 16 << 20;
@@ -35,6 +36,8 @@ const RUNNING_GROUPS_MAX: usize = 64;
 
 pub(crate) struct Request {
     rows: Rows,
+    /// See [`Conditions::definitions`].
+    definitions: Vec<Arc<Table>>,
     /// Set by whoever comes first: a group that takes it from the queue, or its transaction, which withdraws it.
     is_claimed: Arc<AtomicBool>,
     interrupted: CancellationToken,
@@ -45,11 +48,18 @@ pub(crate) struct Request {
 pub(crate) async fn join(
     queue: &mpsc::Sender<Request>,
     rows: Rows,
+    definitions: Vec<Arc<Table>>,
     interrupt: impl Future<Output = Error>,
 ) -> Result<Version> {
     let (is_claimed, interrupted) = (Arc::new(AtomicBool::new(false)), CancellationToken::new());
     let (outcome, mut answer) = oneshot::channel();
-    let request = Request { rows, is_claimed: is_claimed.clone(), interrupted: interrupted.clone(), outcome };
+    let request = Request {
+        rows,
+        definitions,
+        is_claimed: is_claimed.clone(),
+        interrupted: interrupted.clone(),
+        outcome,
+    };
     queue
         .try_send(request)
         .map_err(|_| Code::Busy.error("too many commits are waiting; try again in a moment"))?;
@@ -126,7 +136,9 @@ async fn commit(context: &Context, group: &[Request]) -> Result<Version> {
         select_all(group.iter().map(|request| Box::pin(request.interrupted.cancelled()))).await;
         Code::Cancelled.error("the commit was interrupted; nothing was committed")
     };
-    runner::commit(context, ready(Ok(Contents { rest, ..Contents::default() })), interrupt).await
+    let definitions = group.iter().flat_map(|request| request.definitions.clone()).collect();
+    let terms = Terms { conditions: Conditions { definitions, ..Conditions::default() }, ..Terms::default() };
+    runner::commit(context, ready(Ok(Contents { rest, terms, ..Contents::default() })), interrupt).await
 }
 
 impl Request {

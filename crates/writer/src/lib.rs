@@ -10,6 +10,7 @@
 //! through a [`View`].
 
 mod additions;
+mod alteration;
 mod commit;
 mod definition;
 mod feed;
@@ -32,6 +33,7 @@ use berth_rpc::Network;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+pub use alteration::Alteration;
 pub use definition::TableSpec;
 pub use transaction::{Savepoint, Transaction};
 pub use view::View;

@@ -119,7 +119,8 @@ fn by_recipient(
     let mut by_worker: BTreeMap<WorkerId, Vec<StagedSegment>> = BTreeMap::new();
     for segment in segments {
         let ReplicaKey { table, bucket } = segment.key;
-        let group = &snapshot.groups[&snapshot.table(table).ok_or_else(dropped)?.table.group];
+        let group =
+            &snapshot.groups[&snapshot.table(table).ok_or_else(|| dropped(snapshot, table))?.table.group];
         for worker in group.recipients(bucket) {
             by_worker.entry(worker).or_default().push(segment.clone());
         }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
-use berth_catalog::{Change, Edit, Label, Pinned};
+use berth_catalog::{Change, Edit, Label, Pinned, Snapshot};
 use berth_types::{Code, Error, Result, Table, TableId, Version};
 
 use crate::commit::Conditions;
@@ -94,6 +94,28 @@ impl Transaction {
 
     /// Returns notices for the client too. An error, or dropping the future, leaves the transaction as it was.
     pub async fn create_table(&mut self, spec: &TableSpec) -> Result<(Arc<Table>, Vec<String>)> {
+        self.publish_draft(|view| spec.define(view)).await
+    }
+
+    /// Puts an empty table with the same definition and buckets in the place of `old`, as this transaction sees it.
+    pub async fn truncate(&mut self, old: Arc<Table>) -> Result<()> {
+        let empty = |view: &Snapshot| {
+            view.check_definition(&old)?;
+            let table = Table { id: view.next_table, ..Table::clone(&old) };
+            Ok(Definition { table, group: None, notices: Vec::new() })
+        };
+        let (new, _) = self.publish_draft(empty).await?;
+        let before_publish = self.edits.len() - 1;
+        let edits = [Edit::Replace { old: old.clone(), new: new.id }, Edit::Drop(old.id)];
+        self.edits.splice(before_publish..before_publish, edits);
+        Ok(())
+    }
+
+    /// `define` is given the newest version, with this transaction's edits.
+    async fn publish_draft(
+        &mut self,
+        define: impl Fn(&Snapshot) -> Result<Definition>,
+    ) -> Result<(Arc<Table>, Vec<String>)> {
         let context = &self.writer.context;
         let owner = match &self.owner {
             Some(owner) => owner.id,
@@ -102,7 +124,7 @@ impl Transaction {
         let mut created = None;
         let draft = context.catalog.change(|snapshot| {
             let view = Arc::new(snapshot.clone()).as_edited(&self.edits)?;
-            let Definition { table, group, notices } = spec.define(&view)?;
+            let Definition { table, group, notices } = define(&view)?;
             created = Some((Arc::new(table.clone()), notices));
             Ok(Some(Change::Draft { table, group, owner }))
         });
@@ -157,8 +179,12 @@ impl Transaction {
         self.write(table, Rows::appended(table, self.statement, &rows)?).await
     }
 
-    /// Each row replaces the one with its key, unless [`Table::version_by`] says that it is late.
+    /// Each row replaces the one with its key, unless [`Table::version_by`] says that it is late. `table` is as it was
+    /// committed. It is a conflict if its columns change before this commits, since the rows would overwrite a new one.
     pub async fn upsert(&mut self, table: &Arc<Table>, rows: RecordBatch) -> Result<()> {
+        if !self.conditions.definitions.contains(table) {
+            self.conditions.definitions.push(table.clone());
+        }
         let deletes = BooleanArray::new(BooleanBuffer::new_unset(rows.num_rows()), None);
         self.feed(table, rows, deletes).await
     }
@@ -290,7 +316,10 @@ impl Transaction {
             State::Failed(error) => Err(error),
             State::Loading(load) if !is_small => load.commit(terms, interrupt).await,
             _ if is_plain && rest.is_empty() => Ok(context.catalog.cached().version),
-            _ if is_plain => group_commit::join(&self.writer.small_commits, rest, interrupt).await,
+            _ if is_plain => {
+                group_commit::join(&self.writer.small_commits, rest, terms.conditions.definitions, interrupt)
+                    .await
+            }
             // By itself, since an edit that is refused would fail a whole group, and a check would not see the others.
             _ => {
                 runner::commit(context, ready(Ok(Contents { rest, terms, ..Contents::default() })), interrupt)

@@ -9,10 +9,10 @@ mod text_column;
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, new_null_array};
+use arrow::array::{ArrayRef, RecordBatch};
 use berth_sql::literals::Zone;
 use berth_sql::values::Form;
-use berth_types::{Code, Column, Error, Result, Table};
+use berth_types::{Code, Column, Constant, Error, Result, Table};
 
 pub use convert::convert;
 pub use ipc_messages::Messages;
@@ -78,10 +78,12 @@ impl Dialect {
     }
 }
 
-/// The columns of a table that the input gives, in its order. The others become NULL.
+/// The columns of a table that the input gives, in its order. The others get their defaults.
 pub struct Target {
-    table: Arc<Table>,
+    pub table: Arc<Table>,
     given: Vec<usize>,
+    /// The table's columns, as if the input were older than those that it leaves out.
+    fillers: Vec<Column>,
     /// The session's.
     zone: Zone,
 }
@@ -92,22 +94,35 @@ impl Target {
         for name in names {
             let unknown =
                 || Code::UndefinedColumn.error(format!("table {} has no column {name}", table.name));
-            let index = table.columns.iter().position(|column| column.name == *name).ok_or_else(unknown)?;
+            let index = table.position(name).ok_or_else(unknown)?;
             if given.contains(&index) {
                 return Err(Code::InvalidStatement.error(format!("column {name} is named twice")));
             }
             given.push(index);
         }
         if names.is_empty() {
-            given.extend(0..table.columns.len());
+            given.extend(table.visible_columns().map(|(position, _)| position));
         }
-        let left_out = |(index, column): &(usize, &Column)| !column.nullable && !given.contains(index);
-        if let Some((_, column)) = table.columns.iter().enumerate().find(left_out) {
-            return Err(
-                Code::NotNullViolation.error(format!("column {} is NOT NULL: give it too", column.name))
-            );
+        let fillers = table.columns.iter().map(|column| Column { missing: None, ..column.clone() }).collect();
+        Ok(Target { table, given, fillers, zone })
+    }
+
+    pub fn left_out(&self) -> impl Iterator<Item = usize> {
+        (0..self.table.columns.len()).filter(|position| !self.given.contains(position))
+    }
+
+    /// One for each column that is [left out](Target::left_out).
+    pub fn with_defaults(mut self, defaults: Vec<Option<Constant>>) -> Result<Target> {
+        for (position, default) in Vec::from_iter(self.left_out()).into_iter().zip(defaults) {
+            let column = &mut self.fillers[position];
+            if default.is_none() && !column.nullable {
+                return Err(
+                    Code::NotNullViolation.error(format!("column {} is NOT NULL: give it too", column.name))
+                );
+            }
+            column.missing = default;
         }
-        Ok(Target { table, given, zone })
+        Ok(self)
     }
 
     pub fn columns(&self) -> impl ExactSizeIterator<Item = &Column> {
@@ -115,11 +130,11 @@ impl Target {
     }
 
     fn batch(&self, given: Vec<ArrayRef>) -> Result<RecordBatch> {
-        let column = |(index, column): (usize, &Column)| match self.given.iter().position(|at| *at == index) {
-            Some(position) => given[position].clone(),
-            None => new_null_array(&column.kind.arrow(), given[0].len()),
+        let column = |(index, filler): (usize, &Column)| match self.given.iter().position(|at| *at == index) {
+            Some(position) => Ok(given[position].clone()),
+            None => filler.conform(None, given[0].len()),
         };
-        let columns = self.table.columns.iter().enumerate().map(column).collect();
+        let columns = self.fillers.iter().enumerate().map(column).collect::<Result<_>>()?;
         RecordBatch::try_new(self.table.schema(), columns).map_err(Error::internal)
     }
 

@@ -19,7 +19,7 @@ use crate::copy::{Format, Messages};
 use crate::rows::Rows;
 use crate::session::{Outcome, Prepared, Session, columns_for};
 use crate::settings::IDLE_MAX;
-use crate::sql::{self, Statement};
+use crate::sql::{self, Change, Statement};
 
 /// As the PostgreSQL protocol would carry it: a type's id, and the value as text.
 type Parameter = (u32, Option<String>);
@@ -52,14 +52,16 @@ impl Handle {
             Some(
                 statement @ (Statement::Query(_)
                 | Statement::Show(_)
-                | Statement::Insert(_)
+                | Statement::Change(Change { returns: false, .. })
+                | Statement::AlterTable { .. }
+                | Statement::Truncate(_)
                 | Statement::CreateTable { .. }
                 | Statement::DropTables { .. }
                 | Statement::DrainWorker(_)
                 | Statement::CancelQuery(_)),
             ) => Ok(statement),
             _ => Err(Code::Unsupported.error(
-                "Flight SQL has no session: transactions, SET, cursors and COPY need the PostgreSQL protocol",
+                "Flight SQL has no session: transactions, SET, cursors, RETURNING and COPY need the PostgreSQL protocol",
             )),
         }
     }
@@ -110,21 +112,21 @@ impl Handle {
         {
             has_parameters |= batch.num_columns() > 0;
             for row in (0..batch.num_rows()).filter(|_| has_parameters) {
-                count += run(&mut session, &statement, &row_as_text(&batch, row)?).await?;
+                let parameters = values(&row_as_text(&batch, row)?)?;
+                count += row_count(session.run(&statement, &parameters, &session.interrupt()).await?);
             }
         }
         if !has_parameters {
-            count = run(&mut session, &statement, &self.parameters).await?;
+            count = row_count(
+                session.run_last(&statement, &values(&self.parameters)?, &session.interrupt()).await?,
+            );
         }
         session.sync(&session.interrupt()).await.map(|()| count as i64)
     }
 }
 
-async fn run(session: &mut Session, statement: &Statement, parameters: &[Parameter]) -> Result<u64> {
-    match session.run(statement, &values(parameters)?, &session.interrupt()).await? {
-        Outcome::Done { rows, .. } => Ok(rows.unwrap_or(0)),
-        _ => Ok(0),
-    }
+fn row_count(outcome: Outcome) -> u64 {
+    if let Outcome::Done { rows, .. } = outcome { rows.unwrap_or(0) } else { 0 }
 }
 
 fn values(parameters: &[Parameter]) -> Result<Vec<ScalarValue>> {
@@ -186,7 +188,8 @@ pub async fn ingest(
         let spec =
             TableSpec { name: command.table.clone(), columns: columns_for(schema)?, ..TableSpec::default() };
         let if_not_exists = options.if_exists() == TableExistsOption::Append;
-        run(&mut session, &Statement::CreateTable { spec, if_not_exists, rows_from: None }, &[]).await?;
+        let create = Statement::CreateTable { spec: Box::new(spec), if_not_exists, rows_from: None };
+        session.run(&create, &[], &session.interrupt()).await?;
     }
     let columns = schema.fields().iter().map(|field| field.name().clone()).collect();
     let copy = Statement::CopyFrom { table: command.table, columns, format: Format::Arrow };

@@ -63,8 +63,9 @@ pub async fn sql(
     let Json(request) = request.map_err(|rejection| malformed(rejection.body_text()))?;
     let mut reply = Reply::new(Session::new(frontend, login)?, request.limit);
     if request.parameters.is_empty() {
-        for text in skim::statements(&request.sql) {
-            reply.run(&sql::parse_off_thread(text).await?, &[]).await?;
+        let mut statements = skim::statements(&request.sql).peekable();
+        while let Some(text) = statements.next() {
+            reply.run(&sql::parse_off_thread(text).await?, &[], statements.peek().is_none()).await?;
         }
     } else {
         let prepared = Prepared::new(&request.sql, &[]).await?;
@@ -73,7 +74,9 @@ pub async fn sql(
             &request.parameters,
             reply.session.settings.time_zone(),
         )?;
-        reply.run(prepared.statement.as_ref().ok_or_else(|| malformed("sql is empty"))?, &values).await?;
+        reply
+            .run(prepared.statement.as_ref().ok_or_else(|| malformed("sql is empty"))?, &values, true)
+            .await?;
     }
     Ok(reply.finish().await?)
 }
@@ -92,7 +95,7 @@ pub async fn plan(
         Some(Explain::Analyze) => Mode::Analyze,
     };
     let mut reply = Reply::new(Session::new(frontend, login)?, limit);
-    reply.run(&Statement::Query(Query { text, reads: Reads::Plan, mode }), &[]).await?;
+    reply.run(&Statement::Query(Query { text, reads: Reads::Plan, mode }), &[], true).await?;
     Ok(reply.finish().await?)
 }
 
@@ -133,14 +136,21 @@ impl Reply {
         Reply { session, charge, limit: limit.unwrap_or(u64::MAX), json: b"{\"results\":[".to_vec() }
     }
 
-    async fn run(&mut self, statement: &Statement, parameters: &[ScalarValue]) -> Result<()> {
+    async fn run(&mut self, statement: &Statement, parameters: &[ScalarValue], is_last: bool) -> Result<()> {
         if matches!(statement, Statement::CopyFrom { .. } | Statement::CopyTo { .. }) {
             return Err(Code::Unsupported.error("COPY needs the PostgreSQL protocol"));
         }
         self.comma();
         let interrupt = self.session.interrupt();
-        match self.session.run(statement, parameters, &interrupt).await? {
-            Outcome::Rows(rows) => self.rows(rows, &interrupt).await?,
+        let outcome = match is_last {
+            true => self.session.run_last(statement, parameters, &interrupt).await?,
+            false => self.session.run(statement, parameters, &interrupt).await?,
+        };
+        match outcome {
+            Outcome::Rows(rows) => {
+                let interrupt = self.session.interrupt_after(interrupt);
+                self.rows(rows, &interrupt).await.map_err(|error| self.session.as_reported(error))?
+            }
             Outcome::Done { tag, rows } => {
                 self.write(&json!({"command": tag.trim_end_matches(" 0"), "count": rows}))
             }
@@ -213,7 +223,7 @@ impl Reply {
             return Err(Code::InvalidStatement.error("the request ends inside BEGIN: nothing was committed"));
         }
         // Charged before the commit, after which nothing may fail.
-        self.charge.grow_to(self.json.capacity())?;
+        self.charge.grow_to(self.json.capacity()).map_err(|error| self.session.as_reported(error))?;
         self.session.sync(&self.session.interrupt()).await?;
         self.json.extend(b"],\"notices\":");
         let notices = std::mem::take(&mut self.session.notices);

@@ -81,7 +81,7 @@ FROM facts.relations WHERE NOT is_table AND definition IS NULL;
 
 CREATE VIEW information_schema.columns AS
 SELECT current_database() AS table_catalog, r.schema_name AS table_schema, r.name AS table_name,
-       a.name AS column_name, a.number AS ordinal_position, NULL::text AS column_default,
+       a.name AS column_name, a.number AS ordinal_position, a.default_sql AS column_default,
        CASE WHEN a.not_null THEN 'NO' ELSE 'YES' END AS is_nullable,
        format_type(a.type_oid, NULL) AS data_type, NULL::int AS character_maximum_length,
        CASE t.typname WHEN 'int2' THEN 16 WHEN 'int4' THEN 32 WHEN 'int8' THEN 64 WHEN 'float4' THEN 24

@@ -6,11 +6,11 @@ use std::sync::{Arc, LazyLock};
 use arrow::array::{
     ArrayRef, BooleanArray, Int32Array, Int64Array, ListBuilder, RecordBatch, StringArray, StringBuilder,
 };
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_catalog::Snapshot;
 use berth_coordinator::system_schema;
 use berth_sql::values::{pg_type, type_modifier, type_size};
-use berth_types::{Layout, Table};
+use berth_types::{Column, Layout, Table};
 use datafusion_pg_catalog::pg_catalog::PgCatalogStaticTables;
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,8 @@ pub const SCHEMAS: [(i32, &str); 4] =
 pub const FIRST_USER_OID: i32 = 16_384;
 /// PostgreSQL's first superuser. It stands for the admins together, who own every table.
 pub const OWNER: (i32, &str) = (10, "admin");
+
+const DEFAULT: &str = "default";
 
 pub struct Facts {
     pub relations: Vec<Relation>,
@@ -66,7 +68,7 @@ pub fn relations(snapshot: &Snapshot) -> Vec<Relation> {
         oid: FIRST_USER_OID.wrapping_add(state.table.id.0 as i32),
         schema: "public".to_owned(),
         name: state.table.name.clone(),
-        columns: state.table.schema(),
+        columns: visible_schema(&state.table),
         rows: state.rows,
         bytes: state.bytes,
         options: state.table.view.is_none().then(|| options(&state.table, snapshot)),
@@ -86,6 +88,15 @@ pub fn relations(snapshot: &Snapshot) -> Vec<Relation> {
         })
     });
     users.chain(system).collect()
+}
+
+/// Each field has its column's default, if there is one, as metadata.
+fn visible_schema(table: &Table) -> SchemaRef {
+    let field = |(_, column): (usize, &Column)| {
+        let default = column.default.iter().map(|default| (DEFAULT.to_owned(), default.clone()));
+        Field::new(&column.name, column.kind.arrow(), column.nullable).with_metadata(default.collect())
+    };
+    Arc::new(Schema::new(Vec::from_iter(table.visible_columns().map(field))))
 }
 
 fn options(table: &Table, snapshot: &Snapshot) -> Vec<String> {
@@ -176,6 +187,10 @@ impl Facts {
             ("type_oid", integers(&fields, |field| pg_type(field.data_type()).oid() as i32)),
             ("type_size", integers(&fields, |field| type_size(&pg_type(field.data_type())).into())),
             ("modifier", integers(&fields, |field| type_modifier(field.data_type()))),
+            (
+                "default_sql",
+                Arc::new(StringArray::from_iter(fields.iter().map(|field| field.metadata().get(DEFAULT)))),
+            ),
             ("not_null", booleans(&fields, |field| !field.is_nullable())),
         ]
     }

@@ -6,7 +6,7 @@ use berth_coordinator::Charge;
 use berth_types::{Code, Error, Result};
 use bytes::{Buf, BytesMut};
 use pgwire::messages::copy::{CopyData, MESSAGE_TYPE_BYTE_COPY_DATA};
-use pgwire::messages::extendedquery::MESSAGE_TYPE_BYTE_PARSE;
+use pgwire::messages::extendedquery::{MESSAGE_TYPE_BYTE_PARSE, MESSAGE_TYPE_BYTE_SYNC};
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::simplequery::MESSAGE_TYPE_BYTE_QUERY;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage, ProtocolVersion};
@@ -99,6 +99,14 @@ impl Wire {
                 Err(why) => return Err(self.fatal(Code::ProtocolViolation, why)),
             }
         }
+    }
+
+    /// Waits for the next message to begin, which a client that wants an answer has sent.
+    pub async fn next_is_sync(&mut self) -> Result<bool> {
+        while self.input.is_empty() {
+            self.read().await?;
+        }
+        Ok(self.input[0] == MESSAGE_TYPE_BYTE_SYNC)
     }
 
     /// Runs `work`, and drops it at once if the client leaves.

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use berth_coordinator::Charge;
-use berth_sql::literals::Zone;
 use berth_sql::values::Form;
-use berth_types::{Error, Result, Table};
+use berth_types::{Column, Error, Result, Table};
+use tokio_util::sync::CancellationToken;
 
 use super::Session;
+use super::alter::check_constant;
 use crate::copy::{Decoder, Format, Target, decoder};
 
 /// Clients send as little as a row at a time, which is not worth a trip to another thread.
@@ -30,12 +31,26 @@ pub struct CopyIn {
     charge: Option<Charge>,
 }
 
+impl Session {
+    pub(super) async fn copy_target(
+        &mut self,
+        table: &str,
+        columns: &[String],
+        cancel: &CancellationToken,
+    ) -> Result<Target> {
+        let table = self.table_to_write(table).await?;
+        let target = Target::new(table.clone(), columns, self.settings.time_zone().clone())?;
+        let left_out: Vec<&Column> = target.left_out().map(|position| &table.columns[position]).collect();
+        left_out.iter().try_for_each(|column| check_constant(column, "COPY"))?;
+        target.with_defaults(self.defaults(&left_out, cancel).await?)
+    }
+}
+
 impl CopyIn {
-    pub(super) fn new(table: Arc<Table>, columns: &[String], format: &Format, zone: Zone) -> Result<CopyIn> {
-        let target = Target::new(table.clone(), columns, zone)?;
+    pub(super) fn new(target: Target, format: &Format) -> CopyIn {
         let columns = target.columns().len();
-        Ok(CopyIn {
-            table,
+        CopyIn {
+            table: target.table.clone(),
             columns,
             form: format.form(),
             decoder: Some(decoder(target, format)),
@@ -45,7 +60,7 @@ impl CopyIn {
             rows: 0,
             undecoded_bytes: 0,
             charge: None,
-        })
+        }
     }
 
     pub async fn push(&mut self, session: &mut Session, bytes: &[u8]) -> Result<()> {

@@ -1,8 +1,12 @@
 //! One user's session, whatever protocol carries it: its settings, its transaction and its cursors.
 //!
-//! A protocol calls [`Session::run`] for each statement, [`Session::fail`] after any error, and
+//! A protocol calls [`Session::run`] for each statement or [`Session::run_last`] for the last of a request,
+//! [`Session::fail`] after any error, and
 //! [`Session::sync`] where statements outside BEGIN are to be committed. Dropping `run` stops a statement.
 
+mod alter;
+mod autocommit;
+mod change;
 mod copy_in;
 mod cursors;
 mod prepared;
@@ -17,7 +21,7 @@ use arrow::array::{RecordBatch, StringArray};
 use arrow::datatypes::SchemaRef;
 use berth_coordinator::{Answer, Mode, Quota, Request, Source};
 use berth_planner::Description;
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Result};
 use datafusion::scalar::ScalarValue;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -26,7 +30,7 @@ use crate::Frontend;
 use crate::interrupt::Interrupt;
 use crate::rows::Rows;
 use crate::settings::Settings;
-use crate::sql::{Control, Query, Reads, Statement, relations};
+use crate::sql::{Change, Control, Query, Reads, Statement};
 use crate::users::{Login, Role};
 
 pub use copy_in::CopyIn;
@@ -42,6 +46,10 @@ pub struct Session {
     /// What RESET goes back to: the settings that the client connected with.
     defaults: Settings,
     transaction: transaction::Transaction,
+    /// A digest of the first row that the last statement changed, if it changed only a few.
+    contended_row: Option<u64>,
+    /// The last statement has committed, before the sync that follows it.
+    has_committed_early: bool,
     /// For the client to be told, before the statement's outcome.
     pub notices: Vec<String>,
     _awaited_by_drain: TaskTrackerToken,
@@ -74,6 +82,8 @@ impl Session {
             defaults: settings.clone(),
             settings,
             transaction: Default::default(),
+            contended_row: None,
+            has_committed_early: false,
             notices: Vec::new(),
         })
     }
@@ -108,30 +118,30 @@ impl Session {
             Statement::Query(query) | Statement::CopyTo { query, .. } => {
                 Outcome::Rows(self.rows(query, parameters, cancel).await?)
             }
-            Statement::Insert(query) => {
-                let answer = self.answer(query, parameters, cancel).await?;
-                let table =
-                    answer.insert_into.clone().ok_or_else(|| Error::internal("an INSERT has no table"))?;
-                let rows = self.insert(&table, answer.into()).await?;
-                Outcome::Done { tag: "INSERT 0", rows: Some(rows) }
-            }
+            Statement::Change(change) => self.change(change, parameters, cancel).await?,
             Statement::CreateTable { spec, if_not_exists, rows_from: None } => {
+                self.defaults(&Vec::from_iter(&spec.columns), cancel).await?;
                 self.create_table(spec, *if_not_exists).await.map(|_| done("CREATE TABLE"))?
             }
             Statement::CreateTable { spec, if_not_exists, rows_from: Some(query) } => {
                 let rows = self.rows(query, parameters, cancel).await?;
-                self.create_table_as(spec.clone(), *if_not_exists, rows).await?
+                self.create_table_as(*spec.clone(), *if_not_exists, rows).await?
             }
             Statement::DropTables { names, if_exists, cascade } => {
                 self.drop_tables(names, *if_exists, *cascade).await?
             }
             Statement::View(statement) => self.view_statement(statement).await?,
+            Statement::AlterTable { name, if_exists, alterations } => {
+                self.alter_table(name, *if_exists, alterations, cancel).await?
+            }
+            Statement::Truncate(names) => self.truncate(names).await?,
+            Statement::Lock { names, excludes_writes } => self.lock(names, *excludes_writes).await?,
             Statement::CopyFrom { table, columns, format } => {
-                let zone = self.settings.time_zone().clone();
-                Outcome::CopyIn(CopyIn::new(self.table_to_write(table).await?, columns, format, zone)?)
+                Outcome::CopyIn(CopyIn::new(self.copy_target(table, columns, cancel).await?, format))
             }
             Statement::Control(control) => self.control(control, interrupt).await?,
             Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,
+            Statement::SetDefaultModes(modes) => self.set_default_modes(*modes)?,
             Statement::ResetAll => {
                 self.reset_settings();
                 done("RESET")
@@ -171,7 +181,7 @@ impl Session {
             Statement::Query(query) if query.mode != Mode::Run => {
                 Some(text_row(&[("QUERY PLAN", "")]).schema())
             }
-            Statement::Query(query) => {
+            Statement::Query(query) | Statement::Change(Change { query, returns: true, .. }) => {
                 if query.reads != Reads::SystemTables {
                     // The client decodes rows by these columns, and a table may just have been replaced.
                     self.frontend.coordinator.catalog().sync().await?;
@@ -204,7 +214,10 @@ impl Session {
             return Err(transaction::aborted());
         }
         let change = match statement {
-            Statement::Insert(_) => "INSERT",
+            Statement::Change(change) => change.tag.trim_end_matches(" 0"),
+            Statement::AlterTable { .. } => "ALTER TABLE",
+            Statement::Truncate(_) => "TRUNCATE TABLE",
+            Statement::Lock { excludes_writes: true, .. } => "LOCK TABLE",
             Statement::CopyFrom { .. } => "COPY FROM",
             Statement::CreateTable { .. } => "CREATE TABLE",
             Statement::DropTables { .. } => "DROP TABLE",
@@ -225,7 +238,7 @@ impl Session {
     }
 
     async fn rows(
-        &self,
+        &mut self,
         query: &Query,
         parameters: &[ScalarValue],
         cancel: &CancellationToken,
@@ -238,44 +251,28 @@ impl Session {
                 .await;
         }
         let answer = self.answer(query, parameters, cancel).await?;
-        if answer.insert_into.is_some() && query.mode == Mode::Run {
+        if answer.change.is_some() {
             return Err(Code::Unsupported
-                .error("WITH before INSERT is not supported: put it after INSERT INTO table"));
+                .error("INSERT, UPDATE, DELETE or MERGE inside another statement is not supported"));
         }
         Ok(answer.into())
     }
 
     async fn answer(
-        &self,
+        &mut self,
         query: &Query,
         parameters: &[ScalarValue],
         cancel: &CancellationToken,
     ) -> Result<Answer> {
-        self.check_reads_nothing_uncommitted(query)?;
+        let version = self.repeatable_version().await?;
         let source = match query.reads {
             Reads::Plan => Source::Plan(query.text.as_str().into()),
             _ => Source::Sql { text: query.text.as_str().into(), parameters: parameters.to_vec() },
         };
         let (user, settings) = (self.login.name.to_string(), self.settings.query.clone());
         let (cancel, edits) = (cancel.clone(), self.edits().to_vec());
-        self.frontend
-            .coordinator
-            .query(Request { source, mode: query.mode, user, settings, cancel, edits })
-            .await
-    }
-
-    /// Workers read committed versions only, so such a query would silently miss the transaction's own rows.
-    fn check_reads_nothing_uncommitted(&self, query: &Query) -> Result<()> {
-        let changed = self.tables_written();
-        let table = match query.reads {
-            _ if changed.is_empty() => None,
-            Reads::Plan => changed.first().cloned(),
-            _ => relations::any_read(&query.text, &changed)?,
-        };
-        let Some(table) = table else { return Ok(()) };
-        Err(Code::Unsupported.error(format!(
-            "reading a table that this transaction has added rows to is not supported: COMMIT before reading {table}"
-        )))
+        let request = Request { source, mode: query.mode, user, settings, cancel, edits, version };
+        self.frontend.coordinator.query(request, self.transaction.writes.as_mut()).await
     }
 }
 

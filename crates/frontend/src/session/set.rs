@@ -3,10 +3,11 @@
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, StringArray};
-use berth_types::{Error, Result};
+use berth_types::{Code, Error, Result};
 
 use super::{Outcome, Session, done, text_row};
 use crate::settings::{self, Settings};
+use crate::sql::Modes;
 
 impl Session {
     /// From here on, RESET goes back to the present values.
@@ -21,6 +22,14 @@ impl Session {
     }
 
     pub(super) fn set(&mut self, name: &str, value: Option<&str>, local: bool) -> Result<Outcome> {
+        let is_isolation = name == settings::TRANSACTION_ISOLATION;
+        if is_isolation
+            && self.transaction.has_read
+            && value.map(settings::is_repeatable).transpose()? != Some(self.settings.is_repeatable())
+        {
+            return Err(Code::ActiveTransaction.error("the isolation level must be set before any query"));
+        }
+        let local = local || is_isolation;
         let change = |settings: &mut Settings| match value {
             Some(value) => settings.set(name, value),
             None => settings.reset(name, &self.defaults),
@@ -34,6 +43,24 @@ impl Session {
         }
         change(&mut self.settings)?;
         Ok(done(if value.is_some() { "SET" } else { "RESET" }))
+    }
+
+    pub(super) fn set_default_modes(&mut self, modes: Modes) -> Result<Outcome> {
+        if let Some(read_only) = modes.read_only {
+            self.set(settings::READ_ONLY, Some(if read_only { "on" } else { "off" }), false)?;
+        }
+        if let Some(is_repeatable) = modes.is_repeatable {
+            self.set(settings::ISOLATION, Some(settings::isolation_level(is_repeatable)), false)?;
+        }
+        Ok(done("SET"))
+    }
+
+    pub(super) fn set_modes(&mut self, modes: Modes) -> Result<()> {
+        if let Some(is_repeatable) = modes.is_repeatable {
+            self.set(settings::TRANSACTION_ISOLATION, Some(settings::isolation_level(is_repeatable)), true)?;
+        }
+        self.transaction.read_only = modes.read_only.or(self.transaction.read_only);
+        Ok(())
     }
 
     pub(super) fn show(&self, name: &str) -> Result<RecordBatch> {

@@ -1,15 +1,14 @@
-//! CREATE TABLE, DROP TABLE and INSERT.
+//! CREATE TABLE and DROP TABLE.
 
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, Schema};
+use berth_catalog::Snapshot;
 use berth_sql::values::column_type;
-use berth_types::{Code, Column, Error, Result, Table};
+use berth_types::{Code, Column, Result, Table};
 use berth_writer::TableSpec;
 
 use super::{Outcome, Session, done};
-use crate::copy::convert;
 use crate::rows::Rows;
 
 /// The columns of a table that can hold such rows.
@@ -24,13 +23,16 @@ pub fn columns_for(schema: &Schema) -> Result<Vec<Column>> {
     schema.fields().iter().map(column).collect()
 }
 
+pub(super) fn table_named(snapshot: &Snapshot, name: &str) -> Result<Arc<Table>> {
+    let missing = || Code::UndefinedTable.error(format!("table \"{name}\" does not exist"));
+    let table = &snapshot.tables.get(name).ok_or_else(missing)?.table;
+    table.check_writable().map(|()| table.clone())
+}
+
 impl Session {
     /// As of now: another coordinator may just have made it, or made it again.
-    pub(super) async fn table_to_write(&self, name: &str) -> Result<Arc<Table>> {
-        let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
-        let missing = || Code::UndefinedTable.error(format!("table \"{name}\" does not exist"));
-        let table = &snapshot.tables.get(name).ok_or_else(missing)?.table;
-        table.check_writable().map(|()| table.clone())
+    pub(super) async fn table_to_write(&mut self, name: &str) -> Result<Arc<Table>> {
+        table_named(&*self.snapshot().await?, name)
     }
 
     /// None if it was there already.
@@ -59,13 +61,19 @@ impl Session {
         &mut self,
         mut spec: TableSpec,
         if_not_exists: bool,
-        rows: Rows,
+        mut rows: Rows,
     ) -> Result<Outcome> {
         spec.columns = columns_for(&rows.schema)?;
         let Some(table) = self.create_table(&spec, if_not_exists).await? else {
             return Ok(done("CREATE TABLE AS"));
         };
-        Ok(Outcome::Done { tag: "SELECT", rows: Some(self.insert(&table, rows).await?) })
+        let mut count = 0;
+        while let Some(batch) = rows.next(u64::MAX).await? {
+            count += batch.num_rows() as u64;
+            let batch = self.stored(&table, batch.columns())?;
+            self.writes().append(&table, batch).await?;
+        }
+        Ok(Outcome::Done { tag: "SELECT", rows: Some(count) })
     }
 
     pub(super) async fn drop_tables(
@@ -91,21 +99,5 @@ impl Session {
             self.writes().drop_table(table.id);
         }
         Ok(done("DROP TABLE"))
-    }
-
-    pub(super) async fn insert(&mut self, table: &Arc<Table>, mut rows: Rows) -> Result<u64> {
-        let (schema, mut count) = (table.schema(), 0);
-        while let Some(batch) = rows.next(u64::MAX).await? {
-            let columns = batch.columns().iter().zip(&table.columns).map(|(values, column)| {
-                convert(values, column, self.settings.time_zone()).map_err(|misfit| {
-                    misfit.error.at(format_args!("column {} of {}", column.name, table.name))
-                })
-            });
-            let batch = RecordBatch::try_new(schema.clone(), columns.collect::<Result<_>>()?)
-                .map_err(Error::internal)?;
-            count += batch.num_rows() as u64;
-            self.writes().append(table, batch).await?;
-        }
-        Ok(count)
     }
 }

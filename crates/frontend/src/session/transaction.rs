@@ -5,12 +5,15 @@
 //!    ▲ ◄─ COMMIT, ROLLBACK ─┘ ◄── ROLLBACK TO ──┤
 //!    └──────────── ROLLBACK, COMMIT ────────────┘
 //! ```
+//!
+//! Under READ COMMITTED each statement reads the newest version. Under REPEATABLE READ the first pins one for them all.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use arrow::datatypes::SchemaRef;
-use berth_catalog::Edit;
+use berth_catalog::{Edit, Pinned, Snapshot};
 use berth_types::{Code, Error, Result};
 use tokio::sync::Mutex;
 
@@ -21,6 +24,8 @@ use crate::settings::Settings;
 use crate::sql::Control;
 
 const SAVEPOINTS_MAX: usize = 1000;
+/// A pinned version keeps every worker from freeing what was deleted or merged since.
+const REPEATABLE_FOR: Duration = Duration::from_secs(15 * 60);
 
 /// By name. The rows are shared with the FETCH that is reading them.
 type Cursors = HashMap<String, (SchemaRef, Arc<Mutex<Rows>>)>;
@@ -37,8 +42,12 @@ pub enum Block {
 #[derive(Default)]
 pub struct Transaction {
     block: Block,
-    read_only: Option<bool>,
-    writes: Option<berth_writer::Transaction>,
+    pub read_only: Option<bool>,
+    /// Its isolation level is settled once it has.
+    pub has_read: bool,
+    /// Under REPEATABLE READ, what it reads and since when.
+    version: Option<(Arc<Pinned>, Instant)>,
+    pub writes: Option<berth_writer::Transaction>,
     savepoints: Vec<Savepoint>,
     pub cursors: Cursors,
     /// The settings to go back to after a rollback, and after a commit if SET LOCAL was used.
@@ -66,9 +75,52 @@ impl Session {
         self.transaction.block
     }
 
-    /// Whether waiting for the client keeps staged rows, new tables or a running query alive.
+    /// Whether waiting for the client keeps staged rows, new tables, a version or a running query alive.
     pub fn holds_resources(&self) -> bool {
-        self.transaction.writes.is_some() || !self.transaction.cursors.is_empty()
+        let Transaction { writes, version, cursors, .. } = &self.transaction;
+        writes.is_some() || version.is_some() || !cursors.is_empty()
+    }
+
+    pub(super) fn forget_writes(&mut self) {
+        let Transaction { writes, version, has_read, .. } = &mut self.transaction;
+        (*writes, *version, *has_read) = (None, None, false);
+    }
+
+    /// The version of all the transaction's statements, if it has just one.
+    pub(super) async fn repeatable_version(&mut self) -> Result<Option<Arc<Pinned>>> {
+        let catalog = self.frontend.coordinator.catalog();
+        if !self.transaction.has_read && self.settings.is_repeatable() {
+            self.transaction.version = Some((Arc::new(catalog.pin().await?), Instant::now()));
+        }
+        self.transaction.has_read = true;
+        let Some((version, since)) = &self.transaction.version else { return Ok(None) };
+        if since.elapsed() > REPEATABLE_FOR {
+            // No savepoint may bring the transaction back, and so the version is let go.
+            self.transaction.savepoints.clear();
+            return Err(Code::Conflict
+                .error(format!("a REPEATABLE READ transaction may read for {REPEATABLE_FOR:?} at most")));
+        }
+        Ok(Some(if self.edits().is_empty() {
+            version.clone()
+        } else {
+            Arc::new(catalog.with_new_drafts(version))
+        }))
+    }
+
+    /// What the next statement would read.
+    pub(super) async fn pin(&mut self) -> Result<Arc<Pinned>> {
+        match self.repeatable_version().await? {
+            Some(version) => Ok(version),
+            None => self.frontend.coordinator.catalog().pin().await.map(Arc::new),
+        }
+    }
+
+    /// The tables as the next statement would see them.
+    pub(super) async fn snapshot(&mut self) -> Result<Arc<Snapshot>> {
+        match self.repeatable_version().await? {
+            Some(version) => version.snapshot().as_edited(self.edits()),
+            None => self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits()),
+        }
     }
 
     pub(super) fn is_read_only(&self) -> bool {
@@ -76,37 +128,45 @@ impl Session {
     }
 
     pub async fn sync(&mut self, interrupt: &Interrupt) -> Result<()> {
+        self.has_committed_early = false;
         if self.block() == Block::Implicit { self.commit(interrupt).await } else { Ok(()) }
     }
 
     pub fn fail(&mut self) {
+        self.has_committed_early = false;
         if self.block() == Block::Implicit {
             return self.roll_back();
         }
         self.transaction.block = Block::Failed;
         self.transaction.cursors.clear();
         if self.transaction.savepoints.is_empty() {
-            self.transaction.writes = None;
+            self.forget_writes();
         }
     }
 
     async fn commit(&mut self, interrupt: &Interrupt) -> Result<()> {
-        let mut ended = std::mem::take(&mut self.transaction);
-        if let Some(settings) = ended.settings_after.take() {
+        let writes = self.transaction.writes.take();
+        let Transaction { settings_before, settings_after, .. } = std::mem::take(&mut self.transaction);
+        if let Some(settings) = settings_after {
             self.settings = settings;
         }
-        let Some(writes) = ended.writes.take() else { return Ok(()) };
-        let (settings_before, interrupt) = (ended.settings_before.take(), interrupt.clone());
-        drop(ended);
-        // In a task of its own, so that it ends properly even if the client has gone.
-        let committing =
-            self.frontend.sessions.spawn(async move { writes.commit(interrupt.fired()).await.map(drop) });
-        let outcome =
-            committing.await.map_err(|error| Code::OutcomeUnknown.error(Error::internal(error).message))?;
+        let outcome = self.commit_writes(writes, interrupt).await;
         if let (Err(_), Some(settings)) = (&outcome, settings_before) {
             self.settings = settings;
         }
         outcome
+    }
+
+    pub(super) async fn commit_writes(
+        &self,
+        writes: Option<berth_writer::Transaction>,
+        interrupt: &Interrupt,
+    ) -> Result<()> {
+        let (Some(writes), interrupt) = (writes, interrupt.clone()) else { return Ok(()) };
+        // In a task of its own, so that it ends properly even if the client has gone.
+        let committing =
+            self.frontend.sessions.spawn(async move { writes.commit(interrupt.fired()).await.map(drop) });
+        committing.await.map_err(|error| Code::OutcomeUnknown.error(Error::internal(error).message))?
     }
 
     fn roll_back(&mut self) {
@@ -124,15 +184,10 @@ impl Session {
         self.transaction.writes.as_ref().map_or(&[], berth_writer::Transaction::edits)
     }
 
-    pub(super) fn tables_written(&self) -> BTreeSet<String> {
-        let tables = self.transaction.writes.iter().flat_map(berth_writer::Transaction::written);
-        tables.map(|table| table.name.clone()).collect()
-    }
-
     pub(super) async fn control(&mut self, control: &Control, interrupt: &Interrupt) -> Result<Outcome> {
         let implicit = self.block() == Block::Implicit;
         match control {
-            Control::Begin { .. } if !implicit => {
+            Control::Begin(_) if !implicit => {
                 self.notices.push("there is already a transaction in progress".into())
             }
             Control::Commit | Control::Rollback if implicit => {
@@ -145,15 +200,11 @@ impl Session {
         }
         let transaction = &mut self.transaction;
         Ok(match control {
-            Control::Begin { read_only } => {
+            Control::Begin(modes) => {
                 transaction.block = Block::Explicit;
-                transaction.read_only = read_only.or(transaction.read_only);
-                done("BEGIN")
+                self.set_modes(*modes).map(|()| done("BEGIN"))?
             }
-            Control::SetMode { read_only } => {
-                transaction.read_only = read_only.or(transaction.read_only);
-                done("SET")
-            }
+            Control::SetModes(modes) => self.set_modes(*modes).map(|()| done("SET"))?,
             Control::Commit if transaction.block != Block::Failed => {
                 self.commit(interrupt).await.map(|()| done("COMMIT"))?
             }

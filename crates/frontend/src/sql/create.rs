@@ -1,6 +1,6 @@
 //! CREATE TABLE.
 
-use berth_sql::parse::skim;
+use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Column, ColumnType, Result};
 use berth_writer::TableSpec;
 use datafusion::sql::sqlparser::ast::{DataType, ExactNumberInfo, TimezoneInfo};
@@ -34,7 +34,7 @@ pub fn table(reader: &mut Reader) -> Result<Statement> {
         }
         rows_from = Some(query(rows)?);
     }
-    Ok(Statement::CreateTable { spec, if_not_exists, rows_from })
+    Ok(Statement::CreateTable { spec: Box::new(spec), if_not_exists, rows_from })
 }
 
 /// A column, or the primary key.
@@ -47,19 +47,29 @@ fn element(reader: &mut Reader, spec: &mut TableSpec) -> Result<()> {
             set_primary_key(spec, names)
         };
     }
+    let (column, is_key) = column(reader)?;
+    if is_key {
+        set_primary_key(spec, vec![column.name.clone()])?;
+    }
+    spec.columns.push(column);
+    Ok(())
+}
+
+/// Also says whether it is declared the primary key.
+pub fn column(reader: &mut Reader) -> Result<(Column, bool)> {
     refuse_constraint(reader)?;
-    let mut column = Column::new(reader.name()?, column_type(&reader.data_type()?)?);
+    let (mut column, mut is_key) = (Column::new(reader.name()?, column_type(&reader.data_type()?)?), false);
     loop {
         if reader.eat("not null") {
             column.nullable = false;
+        } else if column.default.is_none() && reader.eat("default") {
+            column.default = Some(default(reader)?);
         } else if eat_primary_key(reader)? {
-            set_primary_key(spec, vec![column.name.clone()])?;
+            is_key = true;
         } else if !reader.eat("null") {
-            break;
+            return refuse_constraint(reader).map(|()| (column, is_key));
         }
     }
-    spec.columns.push(column);
-    refuse_constraint(reader)
 }
 
 /// A constraint's name is not kept.
@@ -78,18 +88,34 @@ fn set_primary_key(spec: &mut TableSpec, names: Vec<String>) -> Result<()> {
     }
 }
 
+/// What follows DEFAULT. The session checks it further, by computing it.
+pub fn default(reader: &mut Reader) -> Result<String> {
+    /// The catalog holds it, and sends it with each plan.
+    const BYTES_MAX: usize = 8 << 10;
+    let text =
+        reader.expression(&["not", "null", "primary", "unique", "check", "references", "constraint"])?;
+    let is_unfit = |(lexeme, _): (Lexeme, _)| {
+        matches!(lexeme, Lexeme::Parameter(_))
+            || ["select", "table", "values", "over"].iter().any(|word| lexeme.is_word(word))
+    };
+    if text.len() > BYTES_MAX || skim::lexemes(text).any(is_unfit) {
+        return Err(unsupported("a DEFAULT with a subquery, a parameter or a window, or of over 8 KiB,"));
+    }
+    Ok(text.to_owned())
+}
+
 fn refuse_constraint(reader: &Reader) -> Result<()> {
-    let constraints = ["foreign key", "unique", "check", "references", "default", "collate", "like"];
+    let constraints = ["foreign key", "unique", "check", "references", "collate", "like"];
     match constraints.into_iter().find(|words| reader.sees(words)) {
         Some(words) => Err(Code::Unsupported.error(format!(
-            "{} is not supported: a column has a type, and may be NOT NULL or the PRIMARY KEY",
+            "{} is not supported: a column has a type, and may have a DEFAULT and be NOT NULL or the PRIMARY KEY",
             words.to_uppercase()
         ))),
         None => Ok(()),
     }
 }
 
-fn column_type(declared: &DataType) -> Result<ColumnType> {
+pub fn column_type(declared: &DataType) -> Result<ColumnType> {
     use DataType as T;
     Ok(match declared {
         T::Bool | T::Boolean => ColumnType::Boolean,

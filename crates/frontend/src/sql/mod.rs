@@ -1,17 +1,19 @@
 //! Statements. Those that hold a query keep its text as it is, for the planner.
 
+mod alter;
+mod change;
 mod copy;
 mod create;
 mod parse;
 mod query;
 mod reader;
-pub mod relations;
+mod relations;
 mod views;
 
 use berth_coordinator::Mode;
 use berth_sql::parse::skim;
 use berth_types::{Code, Error, Result};
-use berth_writer::TableSpec;
+use berth_writer::{Alteration, TableSpec};
 use tokio::sync::Semaphore;
 
 use crate::copy::Format;
@@ -25,9 +27,9 @@ static LONG_PARSES: Semaphore = Semaphore::const_new(2);
 #[derive(Debug, Clone)]
 pub enum Statement {
     Query(Query),
-    Insert(Query),
+    Change(Change),
     CreateTable {
-        spec: TableSpec,
+        spec: Box<TableSpec>,
         if_not_exists: bool,
         rows_from: Option<Query>,
     },
@@ -38,6 +40,16 @@ pub enum Statement {
         cascade: bool,
     },
     View(ViewStatement),
+    AlterTable {
+        name: String,
+        if_exists: bool,
+        alterations: Vec<Alteration>,
+    },
+    Truncate(Vec<String>),
+    Lock {
+        names: Vec<String>,
+        excludes_writes: bool,
+    },
     CopyFrom {
         table: String,
         columns: Vec<String>,
@@ -54,6 +66,8 @@ pub enum Statement {
         value: Option<String>,
         local: bool,
     },
+    /// SET SESSION CHARACTERISTICS.
+    SetDefaultModes(Modes),
     ResetAll,
     Show(String),
     Declare {
@@ -95,13 +109,30 @@ pub enum ViewStatement {
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Control {
-    Begin { read_only: Option<bool> },
-    SetMode { read_only: Option<bool> },
+    Begin(Modes),
+    SetModes(Modes),
     Commit,
     Rollback,
     Savepoint(String),
     Release(String),
     RollbackTo(String),
+}
+
+/// Of a transaction. `None` where the statement does not say.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Modes {
+    pub read_only: Option<bool>,
+    pub is_repeatable: Option<bool>,
+}
+
+/// An INSERT, UPDATE, DELETE or MERGE.
+#[derive(Debug, Clone)]
+pub struct Change {
+    pub query: Query,
+    /// What PostgreSQL answers it with, before the count of rows.
+    pub tag: &'static str,
+    /// Whether it has a RETURNING clause.
+    pub returns: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -122,11 +153,16 @@ pub enum Reads {
 }
 
 impl Statement {
+    /// Whether it can fail only because another transaction changed the same rows or table first.
+    pub fn may_conflict(&self) -> bool {
+        matches!(self, Statement::Change(_) | Statement::AlterTable { .. } | Statement::Truncate(_))
+    }
+
     /// The query that the statement's parameters belong to.
     pub fn query(&self) -> Option<&Query> {
         match self {
             Statement::Query(query)
-            | Statement::Insert(query)
+            | Statement::Change(Change { query, .. })
             | Statement::CopyTo { query, .. }
             | Statement::Declare { query, .. } => Some(query),
             Statement::CreateTable { rows_from, .. } => rows_from.as_ref(),

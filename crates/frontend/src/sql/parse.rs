@@ -5,12 +5,14 @@ use berth_sql::parse::skim;
 use berth_types::{Code, Result};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
+use super::change::change;
 use super::query::{query, starts_query};
 use super::reader::{Reader, boolean, unsupported};
-use super::{Control, Query, Reads, Statement, copy, create, views};
+use super::{Control, Modes, Query, Reads, Statement, alter, copy, create, views};
+use crate::settings::is_repeatable;
 
 /// Statements that PostgreSQL has and Berth lacks, by their first word.
-const ABSENT: &str = "alter analyze call checkpoint cluster comment do execute grant import listen load lock notify \
+const ABSENT: &str = "analyze call checkpoint cluster comment do execute grant import listen load notify \
     prepare reassign refresh reindex revoke security unlisten vacuum";
 
 /// Parsing takes a few hundred bytes for each word or symbol.
@@ -20,11 +22,11 @@ pub fn parse(sql: &str) -> Result<Statement> {
     if sql.len() > LEXEMES_MAX && skim::lexemes(sql).nth(LEXEMES_MAX).is_some() {
         return Err(Code::TooComplex.error("the statement is too long: use COPY to send many rows"));
     }
+    if let Some(change) = change(sql) {
+        return Ok(Statement::Change(change));
+    }
     if starts_query(sql) {
         return Ok(Statement::Query(query(sql)?));
-    }
-    if skim::starts_with(sql, "insert") {
-        return Ok(Statement::Insert(Query { text: sql.to_owned(), reads: Reads::Tables, mode: Mode::Run }));
     }
     whole_statement(sql).map_err(|error| berth_sql::parse::unless_valid(sql, error))
 }
@@ -47,6 +49,9 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
         "refresh" if reader.eat("materialized view") => views::refresh(reader)?,
         "create" => create::table(reader)?,
         "drop" => drop_tables(reader)?,
+        "alter" => alter::table(reader)?,
+        "truncate" => alter::truncate(reader)?,
+        "lock" => alter::lock(reader)?,
         "copy" => copy::statement(reader)?,
         "explain" => Statement::Query(explain(reader)?),
         "submit" => Statement::Query(Query { text: reader.value()?, reads: Reads::Plan, mode: Mode::Run }),
@@ -65,10 +70,6 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
         "discard" if reader.eat("all") => Statement::DiscardAll,
         "drain" if reader.eat("worker") => Statement::DrainWorker(reader.value()?),
         "cancel" if reader.eat("query") => Statement::CancelQuery(reader.value()?),
-        "update" | "delete" | "merge" | "truncate" => {
-            let verb = verb.to_uppercase();
-            return Err(Code::Unsupported.error(format!("{verb} is not supported: rows can only be added")));
-        }
         _ if ABSENT.split(' ').any(|absent| absent == verb) => return Err(unsupported(verb.to_uppercase())),
         _ => return Err(Code::Syntax.error(format!("syntax error at or near \"{verb}\""))),
     })
@@ -83,7 +84,7 @@ fn control(reader: &mut Reader) -> Result<Option<Control>> {
         seen
     };
     Ok(Some(if verb("begin") || verb("start transaction") {
-        Control::Begin { read_only: modes(reader)? }
+        Control::Begin(modes(reader)?)
     } else if verb("commit") || verb("end") {
         Control::Commit
     } else if verb("rollback") || verb("abort") {
@@ -97,31 +98,29 @@ fn control(reader: &mut Reader) -> Result<Option<Control>> {
     } else if reader.eat_any(&["release savepoint", "release"]) {
         Control::Release(reader.name()?)
     } else if reader.eat("set transaction") {
-        Control::SetMode { read_only: modes(reader)? }
+        Control::SetModes(modes(reader)?)
     } else {
         return Ok(None);
     }))
 }
 
-/// Reads transaction modes, of which only READ ONLY and READ WRITE change anything.
-fn modes(reader: &mut Reader) -> Result<Option<bool>> {
-    let mut read_only = None;
+fn modes(reader: &mut Reader) -> Result<Modes> {
+    let mut modes = Modes::default();
     while !reader.at_end() {
         if reader.eat("isolation level") {
-            if !reader.eat_any(&["read committed", "read uncommitted"]) {
-                return Err(Code::Unsupported.error(
-                    "READ COMMITTED is the only isolation level: each statement reads the newest version",
-                ));
-            }
+            let level = ["read committed", "read uncommitted", "repeatable read", "serializable"];
+            let level = level.into_iter().find(|level| reader.eat(level));
+            modes.is_repeatable =
+                Some(is_repeatable(level.ok_or_else(|| reader.expected("an isolation level"))?)?);
         } else if reader.eat("read only") {
-            read_only = Some(true);
+            modes.read_only = Some(true);
         } else if reader.eat("read write") {
-            read_only = Some(false);
+            modes.read_only = Some(false);
         } else if !reader.eat_any(&["deferrable", "not deferrable"]) && !reader.eat_token(Token::Comma) {
             return Err(reader.expected("a transaction mode"));
         }
     }
-    Ok(read_only)
+    Ok(modes)
 }
 
 fn drop_tables(reader: &mut Reader) -> Result<Statement> {
@@ -162,13 +161,16 @@ fn explain(reader: &mut Reader) -> Result<Query> {
     if reader.eat("submit") {
         return Ok(Query { text: reader.value()?, reads: Reads::Plan, mode });
     }
-    if reader.sees("insert") {
+    let text = reader.rest()?;
+    if let Some(change) = change(text) {
         if analyze {
-            return Err(Code::Unsupported.error("EXPLAIN ANALYZE INSERT is not supported: analyze its query"));
+            return Err(Code::Unsupported.error(
+                "EXPLAIN ANALYZE of a statement that changes rows is not supported: analyze its query",
+            ));
         }
-        return Ok(Query { text: reader.rest()?.to_owned(), reads: Reads::Tables, mode });
+        return Ok(Query { mode, ..change.query });
     }
-    match query(reader.rest()?)? {
+    match query(text)? {
         Query { reads: Reads::SystemTables, .. } => Err(unsupported("EXPLAIN of a query on system tables")),
         query => Ok(Query { mode, ..query }),
     }
@@ -176,11 +178,7 @@ fn explain(reader: &mut Reader) -> Result<Query> {
 
 fn set(reader: &mut Reader) -> Result<Statement> {
     if reader.eat("session characteristics as transaction") {
-        let (name, value) = match modes(reader)? {
-            Some(read_only) => ("default_transaction_read_only", if read_only { "on" } else { "off" }),
-            None => ("default_transaction_isolation", "read committed"),
-        };
-        return Ok(Statement::Set { name: name.to_owned(), value: Some(value.to_owned()), local: false });
+        return modes(reader).map(Statement::SetDefaultModes);
     }
     if reader.sees("role") || reader.sees("session authorization") {
         return Err(unsupported("changing a session's role"));
@@ -270,7 +268,7 @@ mod tests {
     #[test]
     fn what_is_absent_is_told_apart_from_what_is_misspelt() {
         for (sql, code) in [
-            ("UPDATE t SET a = 1", Code::Unsupported),
+            ("ALTER TABLE t OWNER TO admin", Code::Unsupported),
             ("CREATE VIEW v AS SELECT 1", Code::Unsupported),
             ("CREATE TABLE t (a INT PRIMARY KEY)", Code::Unsupported),
             ("CREATE TABLE t (a JSONB)", Code::Unsupported),

@@ -9,6 +9,7 @@ use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Error, Result};
 use datafusion::sql::sqlparser::ast::DataType;
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
@@ -166,13 +167,20 @@ impl<'a> Reader<'a> {
 
     /// sqlparser follows nested types without a limit. None of ours nests, and each ends within a few tokens.
     pub fn data_type(&mut self) -> Result<DataType> {
-        let ends = |ahead| {
-            matches!(self.parser.peek_nth_token_ref(ahead).token, Token::Comma | Token::RParen | Token::EOF)
+        let ahead = |distance| &self.parser.peek_nth_token_ref(distance).token;
+        let ends = |token: &Token| match token {
+            Token::Word(word) => matches!(word.keyword, Keyword::DEFAULT | Keyword::NOT | Keyword::USING),
+            other => matches!(other, Token::Comma | Token::RParen | Token::EOF),
         };
-        let nests =
-            |ahead| matches!(self.parser.peek_nth_token_ref(ahead).token, Token::LBracket | Token::Lt);
-        if !(0..8).any(ends) || (0..8).any(nests) || self.sees("table") || self.sees("nested") {
-            return Err(unsupported("a column with a nested type, a default or a constraint"));
+        let own: Vec<&Token> = (0..12).map(ahead).take_while(|token| !ends(token)).collect();
+        let nests = own.iter().any(|token| matches!(token, Token::LBracket | Token::Lt));
+        // After the `(p)` or `(p, s)` that it may end with.
+        let rest = [Token::Comma, Token::RParen]
+            .contains(ahead(own.len()))
+            .then(|| (1..4).map(|more| ahead(own.len() + more)));
+        let is_array = rest.is_some_and(|mut rest| rest.any(|token| *token == Token::LBracket));
+        if own.len() == 12 || nests || is_array || self.sees("table") || self.sees("nested") {
+            return Err(unsupported("a column with a nested type"));
         }
         self.parser.parse_data_type().map_err(syntax)
     }
@@ -203,6 +211,30 @@ impl<'a> Reader<'a> {
             self.parser.advance_token();
         }
         Ok(rest)
+    }
+
+    /// Takes the text of an expression, unread. It ends before a comma or one of `stop_words`, outside brackets.
+    pub fn expression(&mut self, stop_words: &[&str]) -> Result<&'a str> {
+        let (start, mut depth, mut is_first) = (self.offset(), 0usize, true);
+        while !self.at_end() {
+            let is_stop_word = !is_first && stop_words.iter().any(|word| self.sees(word));
+            match self.peek() {
+                Token::Comma | Token::RParen if depth == 0 => break,
+                _ if depth == 0 && is_stop_word => break,
+                Token::LParen | Token::LBracket => depth += 1,
+                Token::RParen | Token::RBracket => depth = depth.saturating_sub(1),
+                _ if self.sees("case") => depth += 1,
+                _ if self.sees("end") => depth = depth.saturating_sub(1),
+                _ => {}
+            }
+            self.parser.advance_token();
+            is_first = false;
+        }
+        let text = &self.sql[start..self.offset()];
+        match skim::lexemes(text).last() {
+            Some((_, last)) if depth == 0 => Ok(&text[..last.end]),
+            _ => Err(self.expected("an expression")),
+        }
     }
 
     /// Takes the text inside the parentheses that open here, unread.

@@ -1,13 +1,9 @@
 //! Which tables a query reads. It is parsed only where a skim of its words leaves that in doubt.
 
-use std::collections::BTreeSet;
-
 use berth_sql::parse::skim::{self, Lexeme};
 use berth_types::{Code, Result};
 use datafusion::common::TableReference;
-use datafusion::sql::parser::Statement as Parsed;
 use datafusion::sql::resolve::resolve_table_references;
-use datafusion::sql::sqlparser::ast::Statement;
 
 use super::Reads;
 use crate::introspection;
@@ -42,27 +38,6 @@ pub fn reads(sql: &str) -> Result<Reads> {
     }
 }
 
-/// One of `tables` that the query or the INSERT reads. A long one is taken to read whatever it names.
-pub fn any_read(sql: &str, tables: &BTreeSet<String>) -> Result<Option<String>> {
-    let inserts = skim::starts_with(sql, "insert");
-    let selects =
-        |(lexeme, _): (Lexeme, _)| ["select", "from", "table"].iter().any(|word| lexeme.is_word(word));
-    let named = |(lexeme, _): (Lexeme, _)| lexeme.name().is_some_and(|name| tables.contains(&*name));
-    if (inserts && !skim::lexemes(sql).any(selects)) || !skim::lexemes(sql).any(named) {
-        return Ok(None);
-    }
-    if is_long(sql) {
-        let mut lexemes = skim::lexemes(sql).map(|(lexeme, _)| lexeme);
-        // An INSERT's own table and columns come before its query.
-        let starts_rows =
-            |lexeme: Lexeme| ["select", "with", "values", "table"].iter().any(|word| lexeme.is_word(word));
-        lexemes.any(starts_rows);
-        return Ok(lexemes.filter_map(Lexeme::name).find(|name| tables.contains(&**name)).map(String::from));
-    }
-    let mut read = read_by(sql)?.into_iter().map(|table| table.table().to_owned());
-    Ok(read.find(|table| tables.contains(table)))
-}
-
 /// The name after each FROM and JOIN. A wrong guess from these makes the query fail, as each kind of query knows
 /// only its own tables.
 fn first_after_from(sql: &str) -> Vec<TableReference> {
@@ -82,13 +57,7 @@ fn first_after_from(sql: &str) -> Vec<TableReference> {
 }
 
 fn read_by(sql: &str) -> Result<Vec<TableReference>> {
-    berth_sql::parse::with_statement(sql, |mut statement| {
-        if let Parsed::Statement(inner) = &mut statement
-            && let Statement::Insert(insert) = &mut **inner
-            && let Some(source) = insert.source.take()
-        {
-            **inner = Statement::Query(source);
-        }
+    berth_sql::parse::with_statement(sql, |statement| {
         Ok(resolve_table_references(&statement, true).map_err(berth_sql::error)?.0)
     })
 }
@@ -108,16 +77,6 @@ mod tests {
     }
 
     #[test]
-    fn a_long_insert_reads_the_tables_that_its_query_names() {
-        let (written, spaces) = (BTreeSet::from(["t".to_owned()]), " ".repeat(PARSED_BYTES_MAX));
-        assert_eq!(any_read(&format!("INSERT INTO t{spaces}SELECT * FROM u"), &written), Ok(None));
-        assert_eq!(
-            any_read(&format!("INSERT INTO t{spaces}SELECT * FROM u, t"), &written),
-            Ok(Some("t".into()))
-        );
-    }
-
-    #[test]
     fn a_long_query_is_told_without_parsing() {
         let list = ", 1".repeat(PARSED_LEXEMES_MAX);
         assert_eq!(reads(&format!("SELECT version FROM builds WHERE id IN (1{list}")), Ok(Reads::Tables));
@@ -125,19 +84,5 @@ mod tests {
             reads(&format!("SELECT 1 FROM system.workers WHERE id IN (1{list}")),
             Ok(Reads::SystemTables)
         );
-    }
-
-    #[test]
-    fn an_insert_does_not_read_its_target() {
-        let written = BTreeSet::from(["t".to_owned()]);
-        for (sql, read) in [
-            ("INSERT INTO t VALUES (1)", false),
-            ("INSERT INTO t SELECT t FROM u", false),
-            ("INSERT INTO u VALUES ((SELECT max(a) FROM T))", true),
-            ("SELECT 1 FROM u WHERE a IN (SELECT a FROM public.\"t\")", true),
-            ("WITH t AS (SELECT * FROM t) SELECT * FROM t", true),
-        ] {
-            assert_eq!(any_read(sql, &written).unwrap().is_some(), read, "{sql}");
-        }
     }
 }

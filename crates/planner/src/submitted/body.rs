@@ -96,8 +96,10 @@ fn input(id: &str, specs: &[Spec]) -> Result<usize> {
 
 /// The fragment, and the table to whose buckets it sends its rows.
 fn assemble(spec: &Spec, bound: &Bound, context: &Context) -> Result<(Fragment, Option<Arc<Table>>)> {
-    if bound.insert_into.is_some() {
-        return Err(Code::Unsupported.error("a body is a query, and cannot be an INSERT"));
+    if bound.change.is_some() {
+        return Err(
+            Code::Unsupported.error("a body is a query, and cannot be an INSERT, UPDATE, DELETE or MERGE")
+        );
     }
     if !bound.shared.is_empty() {
         let message = "a WITH query that is read twice could differ between the two: make it a fragment";

@@ -40,7 +40,7 @@ pub async fn plan(json: &str, tables: &Tables, options: &Options) -> Result<Plan
     Ok(Plan {
         graph: without_unread(Graph { fragments, assembly: Default::default() }),
         tables,
-        insert_into: None,
+        change: None,
         reusable,
         notes: Vec::new(),
     })

@@ -1,6 +1,6 @@
 //! What goes in and comes out beside the graph: parameters, names, INSERT, and refusals.
 
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, FieldRef};
 use berth_planner::{Options, Plan};
 use berth_types::{BucketSet, Code, Partitioning, Result};
 use datafusion::common::ScalarValue;
@@ -39,7 +39,10 @@ async fn a_description_has_the_names_and_types_of_the_answer() {
 async fn an_insert_gives_the_rows_of_its_table() {
     for source in ["VALUES ('late', 1), (NULL, 2)", "SELECT status, containers FROM shipments"] {
         let planned = plan(&format!("INSERT INTO claims (reason, claim_id) {source}"), &[]).await.unwrap();
-        assert_eq!(planned.graph.result().schema, planned.insert_into.unwrap().schema());
+        let (result, table) = (&planned.graph.result().schema, planned.change.unwrap().table.schema());
+        let kinds =
+            |fields: &[FieldRef]| Vec::from_iter(fields.iter().map(|field| field.data_type().clone()));
+        assert_eq!(kinds(&result.fields()[1..]), kinds(table.fields()));
     }
 }
 
@@ -72,7 +75,7 @@ async fn bad_statements_say_what_is_wrong() {
         ("SELECT * FROM '/etc/passwd'", Code::UndefinedTable, "passwd"),
         ("SELECT tonnage FROM ports", Code::UndefinedColumn, "tonnage"),
         ("SELECT * FROM ports WHERE port_id = $1", Code::InvalidStatement, "$1"),
-        ("DELETE FROM ports", Code::Unsupported, "DELETE"),
+        ("DROP TABLE ports", Code::Unsupported, "DROP"),
         ("SELECT * INTO copy FROM ports", Code::Unsupported, "SELECT INTO"),
         ("SELECT * FROM ports LIMIT (SELECT 1)", Code::Unsupported, "LIMIT"),
     ] {

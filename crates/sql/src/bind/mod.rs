@@ -4,7 +4,6 @@
 //! DataFusion's `SqlToRel`. A plan is *reusable* if planning computed nothing that the next run must compute again:
 //! `WHERE day = DATE '2024-01-01'` is, and `WHERE day = current_date` is not.
 
-mod insert;
 mod parameters;
 mod provider;
 
@@ -12,19 +11,15 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use berth_types::{Table, TableState, View, ViewSource};
-use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue, not_impl_err};
 use datafusion::error::DataFusionError;
-use datafusion::logical_expr::dml::InsertOp;
-use datafusion::logical_expr::expr_rewriter::coerce_plan_expr_for_schema;
-use datafusion::logical_expr::{Expr, LogicalPlan, Projection, Values, Volatility, WriteOp};
+use datafusion::logical_expr::{Expr, LogicalPlan, Volatility};
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 use datafusion::optimizer::{AnalyzerRule, OptimizerContext};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, PlannerContext, SqlToRel};
-use datafusion::sql::sqlparser::ast;
 
-use self::insert::InsertedQuery;
+use crate::change::Change;
 use crate::literals::Zone;
 use crate::repair::{frame_bounds, labels, repair};
 use crate::resolve::{column_name, resolve_names};
@@ -35,24 +30,23 @@ use crate::session::{SESSION, analyse};
 use crate::{Description, Tables};
 
 pub use parameters::parameter_types;
-pub use provider::{Provider, Source};
+pub use provider::Provider;
+
+pub use crate::source::Source;
 
 pub struct Bound {
     pub plan: LogicalPlan,
     /// What each [`shared::SharedRef`] stands for. Each refers only to earlier ones.
     pub shared: Vec<LogicalPlan>,
     pub tables: Vec<Arc<Table>>,
-    pub insert_into: Option<Arc<Table>>,
+    /// What the rows of `plan` mean, unless the statement is a query.
+    pub change: Option<Change>,
     pub reusable: bool,
 }
 
 pub fn bind(statement: Statement, parameters: &[ScalarValue], provider: Provider) -> Result<Bound> {
-    let (plan, insert_into) = resolve(statement, parameters, &provider)?;
-    let mut plan = complete(plan, parameters)?;
-    if let Some(table) = &insert_into {
-        plan = coerce_plan_expr_for_schema(plan, &table.schema().try_into()?)?;
-    }
-    optimise(plan, insert_into, provider)
+    let (plan, change) = resolve(statement, parameters, &provider)?;
+    optimise(complete(plan, parameters)?, change, provider)
 }
 
 /// Binds a materialized view's query as it was meant, and calls `work` with it. What `work` returns must not be deep.
@@ -74,7 +68,7 @@ pub fn with_view<T>(
 }
 
 /// `provider` is the one that `plan` was resolved with.
-pub fn optimise(plan: LogicalPlan, insert_into: Option<Arc<Table>>, provider: Provider) -> Result<Bound> {
+pub fn optimise(plan: LogicalPlan, change: Option<Change>, provider: Provider) -> Result<Bound> {
     let reusable = !provider.folded_time() && !is_folded_too_early(&plan)?;
     let context = OptimizerContext::new_with_config_options(SESSION.config_options().clone());
     let finish = |plan| {
@@ -85,11 +79,11 @@ pub fn optimise(plan: LogicalPlan, insert_into: Option<Arc<Table>>, provider: Pr
     let optimise = |plan| finish(hider.hide(prepare(plan)?)?.data);
     let (plan, shared) = shared::extract(plan, &provider.with_names.take(), &optimise)?;
     let plan = optimise(plan)?;
-    Ok(Bound { plan, shared, tables: provider.into_tables(), insert_into, reusable })
+    Ok(Bound { plan, shared, tables: provider.into_tables(), change, reusable })
 }
 
 pub fn describe(statement: Statement, tables: &Tables) -> Result<Description> {
-    let (plan, _) = resolve(statement, &[], &Provider::new(tables))?;
+    let (plan, change) = resolve(statement, &[], &Provider::new(tables))?;
     let parameters = parameter_types(&plan)?;
     let null = |kind: &Option<DataType>| ScalarValue::try_from(kind.as_ref().unwrap_or(&DataType::Null));
     let plan = prepare(complete(plan, &parameters.iter().map(null).collect::<Result<Vec<_>>>()?)?)?;
@@ -97,25 +91,20 @@ pub fn describe(statement: Statement, tables: &Tables) -> Result<Description> {
     let plan = analyse(Hider::new(&analyse).hide(plan)?.data)?;
     let fields = plan.schema().fields().iter();
     let fields = fields.map(|field| Field::new(column_name(field.name()), field.data_type().clone(), true));
-    Ok(Description { parameters, schema: Arc::new(Schema::new(fields.collect::<Vec<_>>())) })
+    let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
+    Ok(Description { parameters, schema: change.map_or(schema.clone(), |change| change.returned(&schema)) })
 }
 
-/// The query, or the rows that an INSERT adds and its table.
 fn resolve(
     statement: Statement,
     parameters: &[ScalarValue],
     provider: &Provider,
-) -> Result<(LogicalPlan, Option<Arc<Table>>)> {
-    let mut statement = match statement {
-        Statement::Statement(ours)
-            if matches!(*ours, ast::Statement::Query(_) | ast::Statement::Insert(_)) =>
-        {
-            ours
-        }
-        other => return not_impl_err!("{}", other.to_string().split_whitespace().next().unwrap_or_default()),
+) -> Result<(LogicalPlan, Option<Change>)> {
+    let Statement::Statement(mut statement) = statement else {
+        return not_impl_err!("{}", statement.to_string().split_whitespace().next().unwrap_or_default());
     };
     let ours = |cause: berth_types::Error| DataFusionError::External(cause.into());
-    resolve_names(&mut statement, provider).map_err(ours)?;
+    let change = resolve_names(&mut statement, provider).map_err(ours)?;
     *provider.with_names.borrow_mut() = repair(&mut statement)?;
     crate::desugar::check_available(&statement, &SESSION).map_err(ours)?;
     let binder =
@@ -125,46 +114,11 @@ fn resolve(
         offset.and_then(|offset| Ok(provider.computed(offset)?.as_literal().cloned())).transpose()
     })?;
     labels::add(&mut statement);
-    let bind = |statement| {
-        let context =
-            &mut PlannerContext::new().with_prepare_param_data_types(parameters::fields(parameters));
-        let plan = binder.sql_statement_to_plan_with_context(statement, context)?;
-        crate::parse::check_size(&plan).map(|()| plan)
-    };
-    let inserted = InsertedQuery::take(&mut statement, bind)?;
-    match bind(*statement)? {
-        LogicalPlan::Dml(dml) => match (&dml.op, dml.target.downcast_ref::<Source>()) {
-            (WriteOp::Insert(InsertOp::Append), Some(Source(state))) => {
-                state.table.check_writable().map_err(ours)?;
-                let rows = match inserted {
-                    Some(query) => query.into_rows_of(&state.table)?,
-                    None => with_nullable_values(Arc::unwrap_or_clone(dml.input))?,
-                };
-                Ok((rows, Some(state.table.clone())))
-            }
-            (op, _) => not_impl_err!("{op}"),
-        },
+    let context = &mut PlannerContext::new().with_prepare_param_data_types(parameters::fields(parameters));
+    match binder.sql_statement_to_plan_with_context(*statement, context)? {
         LogicalPlan::Ddl(_) => not_impl_err!("SELECT INTO"),
-        query => Ok((query, None)),
+        plan => crate::parse::check_size(&plan).map(|()| (plan, change)),
     }
-}
-
-/// The VALUES of an INSERT are declared like the table's columns, but nothing has checked them for NULL yet.
-fn with_nullable_values(rows: LogicalPlan) -> Result<LogicalPlan> {
-    let relaxed = rows.transform_up(|node| match node {
-        LogicalPlan::Values(Values { schema, values }) => {
-            let fields = schema.fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
-            let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()).try_into()?);
-            Ok(Transformed::yes(LogicalPlan::Values(Values { schema, values })))
-        }
-        LogicalPlan::Projection(Projection { ref input, .. })
-            if matches!(**input, LogicalPlan::Values(_)) =>
-        {
-            node.recompute_schema().map(Transformed::yes)
-        }
-        other => Ok(Transformed::no(other)),
-    });
-    Ok(relaxed?.data)
 }
 
 /// Fills in the parameters, and settles what depends on their types.

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
-use berth_types::{Table, TableState};
+use berth_types::Table;
 use datafusion::catalog::TableFunctionArgs;
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::tree_node::TreeNode;
@@ -24,16 +24,7 @@ use crate::reference::missing_table;
 use crate::repair::labels::LABELLED;
 use crate::repair::series;
 use crate::session::SESSION;
-
-/// One of our tables, in a logical plan.
-#[derive(Debug)]
-pub struct Source(pub Arc<TableState>);
-
-impl TableSource for Source {
-    fn schema(&self) -> SchemaRef {
-        self.0.table.schema()
-    }
-}
+use crate::source::Source;
 
 /// Finds the `ID` of `fragment.ID`.
 type Fragments<'a> = &'a dyn Fn(&str) -> Result<Arc<dyn TableSource>>;

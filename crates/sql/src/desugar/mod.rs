@@ -15,12 +15,12 @@ mod rows;
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, CharacterLength, DataType, Expr, Function, Insert, NamedWindowDefinition,
-    NamedWindowExpr, Query, Select, SetExpr, Statement, TableFactor, UnaryOperator, Value, ValueWithSpan,
-    VisitMut, VisitorMut, WindowType,
+    BinaryOperator, CharacterLength, DataType, Expr, Function, NamedWindowDefinition, NamedWindowExpr, Query,
+    Select, SetExpr, Statement, TableFactor, UnaryOperator, Value, ValueWithSpan, VisitMut, VisitorMut,
+    WindowType,
 };
 
-use crate::ast::{binary, call, cast, has_part, is_name, is_plain_values, quoted, text, whole};
+use crate::ast::{binary, call, cast, has_part, is_name, quoted, text, whole};
 use crate::functions::datetime::time::ROUND;
 use crate::functions::text::regex::{SUBSTRING, TO_REGEX};
 
@@ -28,21 +28,16 @@ pub use available::check_available;
 
 /// Call this on every statement before planning it.
 pub fn desugar(statement: &mut Statement) {
-    let rows_are_inserted =
-        matches!(statement, Statement::Insert(Insert { source: Some(rows), .. }) if is_plain_values(rows));
-    let _ = VisitMut::visit(statement, &mut Desugarer { rows_are_inserted });
+    let _ = VisitMut::visit(statement, &mut Desugarer);
 }
 
-struct Desugarer {
-    /// The statement's only query is the VALUES list of an INSERT, whose table decides its types.
-    rows_are_inserted: bool,
-}
+struct Desugarer;
 
 impl VisitorMut for Desugarer {
     type Break = ();
 
     fn pre_visit_query(&mut self, query: &mut Query) -> ControlFlow<()> {
-        if let (false, SetExpr::Values(rows)) = (self.rows_are_inserted, query.body.as_mut()) {
+        if let SetExpr::Values(rows) = query.body.as_mut() {
             literals::type_quoted_cells(rows);
         }
         ControlFlow::Continue(())

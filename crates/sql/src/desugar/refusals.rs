@@ -2,6 +2,8 @@
 //!
 //! Each is written into the syntax tree as an operator that no statement can spell, and raised when that is bound.
 
+use arrow::datatypes::DataType;
+use berth_types::{Code, Column, ColumnType};
 use datafusion::common::{DFSchema, not_impl_err};
 use datafusion::error::Result;
 use datafusion::logical_expr::ExprSchemable;
@@ -11,10 +13,15 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use crate::ast::{folded, has_part, is_name, item_value, text, whole};
+use crate::error::wrap;
+use crate::values::{pg_type, sql_name};
 
 const ALWAYS: &str = "refused";
 const IF_INPUT_HAS: &str = "refused if the input has";
 const IF_BYTEA: &str = "refused if it is a bytea";
+const UNLESS_NUMBER: &str = "refused unless it is a number";
+const UNLESS_TIME: &str = "refused unless it is a date or a timestamp";
+const UNLESS_BOOLEAN: &str = "refused unless it is a boolean";
 
 pub(crate) fn refusal(feature: &str) -> Expr {
     marked(Expr::value(Value::Null), ALWAYS, feature)
@@ -23,6 +30,27 @@ pub(crate) fn refusal(feature: &str) -> Expr {
 /// `value`, unless it turns out to be a bytea.
 pub(super) fn unless_bytea(value: Expr, feature: &str) -> Expr {
     marked(value, IF_BYTEA, feature)
+}
+
+/// `value`, unless its type turns out to be of another family than the column's. Text passes, since the binder cannot
+/// yet tell it from a quoted constant.
+pub(crate) fn if_assignable(value: Expr, column: &Column) -> Expr {
+    let operator = match column.kind {
+        ColumnType::Text => return value,
+        ColumnType::Boolean => UNLESS_BOOLEAN,
+        ColumnType::Date | ColumnType::Timestamp | ColumnType::TimestampTz => UNLESS_TIME,
+        _ => UNLESS_NUMBER,
+    };
+    marked(value, operator, &column.name)
+}
+
+/// None for a type that may yet become another.
+fn family(kind: &DataType) -> Option<&'static str> {
+    match kind {
+        DataType::Boolean => Some(UNLESS_BOOLEAN),
+        DataType::Date32 | DataType::Timestamp(..) => Some(UNLESS_TIME),
+        _ => kind.is_numeric().then_some(UNLESS_NUMBER),
+    }
 }
 
 fn marked(expr: Expr, operator: &str, detail: &str) -> Expr {
@@ -85,6 +113,17 @@ impl ExprPlanner for Refusals {
             ),
             (IF_BYTEA, feature) if raw.left.get_type(schema).is_ok_and(|kind| kind.is_binary()) => {
                 not_impl_err!("{feature}")
+            }
+            (wanted @ (UNLESS_NUMBER | UNLESS_TIME | UNLESS_BOOLEAN), column) => {
+                match raw.left.get_type(schema) {
+                    Ok(kind) if family(&kind).is_some_and(|own| own != wanted) => {
+                        let kind = sql_name(&pg_type(&kind));
+                        let message =
+                            format!("column \"{column}\" cannot take a value of type {kind}: cast it");
+                        Err(wrap(Code::DatatypeMismatch.error(message)))
+                    }
+                    _ => Ok(PlannerResult::Planned(raw.left)),
+                }
             }
             (IF_INPUT_HAS | IF_BYTEA, _) => Ok(PlannerResult::Planned(raw.left)),
             _ => Ok(PlannerResult::Original(raw)),

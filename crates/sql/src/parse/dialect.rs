@@ -91,10 +91,15 @@ impl Dialect for Postgres {
     }
 
     /// sqlparser also reserves the words of other databases, such as `sample`, `top` and `view`.
-    fn is_table_alias(&self, word: &Keyword, _: &mut Parser) -> bool {
+    fn is_table_alias(&self, word: &Keyword, parser: &mut Parser) -> bool {
         use Keyword::*;
         self.step();
+        let assigns = || {
+            parser.peek_token_ref().token == Token::LParen
+                || matches!(parser.peek_nth_token_ref(1).token, Token::Eq | Token::Period)
+        };
         !ends_clause(word)
+            && (*word != SET || !assigns())
             && !matches!(
                 word,
                 CROSS | FULL | INNER | JOIN | LEFT | NATURAL | OUTER | RIGHT | TABLESAMPLE | USING

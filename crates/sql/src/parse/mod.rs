@@ -11,4 +11,6 @@ pub mod skim;
 mod tokens;
 
 pub use grammar::unless_valid;
+pub(crate) use nesting::expression;
 pub use nesting::{check_size, with_statement};
+pub(crate) use tokens::{DEFAULT_VALUES, DO_NOTHING};

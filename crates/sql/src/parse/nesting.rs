@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::ast::{
     BinaryOperator, Expr, GroupByExpr, ObjectName, Query, Select, Visit, Visitor,
 };
 use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::dialect::{OutOfSteps, Postgres};
@@ -44,11 +45,7 @@ const GROUPING_SETS_MAX: usize = 4096;
 
 /// Parses one statement and calls `work` with it. What `work` returns must not be deep.
 pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -> Result<T> {
-    let dialect = Postgres::with_steps(usize::MAX);
-    let tokens = Tokenizer::new(&dialect, sql).tokenize_with_location();
-    let tokens = tokens
-        .map(super::tokens::repaired)
-        .map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))?;
+    let tokens = tokenise(sql)?;
     let depth = depth(&tokens).filter(|depth| *depth <= DEPTH_MAX).ok_or_else(too_deep)?;
     let stack_bytes = STACK_BYTES_MIN + depth * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
@@ -60,6 +57,19 @@ pub fn with_statement<T>(sql: &str, work: impl FnOnce(Statement) -> Result<T>) -
             _ => Err(Code::Syntax.error("expected exactly one statement")),
         }
     })
+}
+
+/// An expression that the catalog keeps, and that has been through [`with_statement`] before.
+pub(crate) fn expression(sql: &str) -> Result<Expr> {
+    let dialect = Postgres::with_steps(usize::MAX);
+    let mut parser =
+        Parser::new(&dialect).with_recursion_limit(2 * DEPTH_MAX).with_tokens_with_locations(tokenise(sql)?);
+    parser.parse_expr().map_err(Error::internal)
+}
+
+fn tokenise(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    let tokens = Tokenizer::new(&Postgres::with_steps(usize::MAX), sql).tokenize_with_location();
+    tokens.map(super::tokens::repaired).map_err(|cause| Code::Syntax.error(format!("syntax error: {cause}")))
 }
 
 fn parse(tokens: Vec<TokenWithSpan>) -> Result<VecDeque<Statement>> {

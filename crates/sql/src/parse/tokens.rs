@@ -11,6 +11,10 @@ use crate::reference::is_operator;
 /// Stands before the `*` of `OPERATOR(pg_catalog.*)`, in place of all the rest.
 pub const QUALIFIED_OPERATOR: Token = Token::Char('\0');
 
+/// Names that stand for the two actions of a MERGE that the parser lacks, as the one value of an INSERT or an UPDATE.
+pub const DO_NOTHING: &str = "\0do nothing";
+pub const DEFAULT_VALUES: &str = "\0default values";
+
 /// Also drops the white space.
 pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
     let mut rest = tokens.into_iter().filter(|each| !matches!(each.token, Token::Whitespace(_))).peekable();
@@ -33,10 +37,22 @@ pub fn repaired(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
             word if is_word(word, "from") && done.ends_with(&["trim", "("]) => vec![],
             // It takes ONLY for a table, and the table for its alias. No table of ours has children to leave out.
             word if is_word(word, "only")
-                && done.ends_with(&["from|join|,"])
+                && done.ends_with(&["from|join|,|update|into|using"])
                 && matches!(next, Token::Word(_) | Token::LParen) =>
             {
                 vec![]
+            }
+            word if is_word(word, "nothing") && done.ends_with(&["then", "do"]) => {
+                done.0.pop();
+                let (keyword, mark) = (Token::make_keyword, Token::make_word(DO_NOTHING, Some('"')));
+                match done.is_in_unmatched_clause() {
+                    true => vec![keyword("INSERT"), keyword("VALUES"), Token::LParen, mark, Token::RParen],
+                    false => vec![keyword("UPDATE"), keyword("SET"), mark.clone(), Token::Eq, mark],
+                }
+            }
+            word if is_word(word, "values") && done.ends_with(&["then", "insert", "default"]) => {
+                done.0.pop();
+                vec![token, Token::LParen, Token::make_word(DEFAULT_VALUES, Some('"')), Token::RParen]
             }
             // It reads `TABLE t` as three tokens, whatever they are.
             word if is_word(word, "table") && done.expects_query() => {
@@ -113,6 +129,16 @@ impl Done {
         let operator = self.0.pop_if(|last| is_operator(&last.token.to_string()))?;
         self.0.truncate(self.0.len() - form.len());
         Some(operator.token)
+    }
+
+    /// Whether the last WHEN clause of a MERGE began with `WHEN NOT MATCHED`.
+    fn is_in_unmatched_clause(&self) -> bool {
+        let is_start = |words: &[&str], back| self.has_before(back, words);
+        let mut starts = (0..self.0.len()).filter_map(|back| {
+            let is_unmatched = is_start(&["when", "not", "matched"], back);
+            (is_unmatched || is_start(&["when", "matched"], back)).then_some(is_unmatched)
+        });
+        starts.next().unwrap_or(false)
     }
 
     fn expects_query(&self) -> bool {

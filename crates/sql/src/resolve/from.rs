@@ -10,6 +10,7 @@ use datafusion::sql::sqlparser::ast::{
 use super::scope::{Column, Output, Relation, Resolver, Scope, exact, only, suffixed, unsupported};
 use crate::ast::{binary, call, folded, joined};
 use crate::error;
+use crate::source::Source;
 
 /// Whose columns a join gives, and whose value a merged column has.
 #[derive(Clone, Copy)]
@@ -149,9 +150,14 @@ impl Resolver<'_> {
             }
             None => {
                 let reference = object_name_to_table_reference(name.clone(), true).map_err(error)?;
-                let schema = self.tables.get_table_source(reference).map_err(error)?.schema();
-                let names = schema.fields().iter().map(|field| field.name());
-                names.map(|name| Output { name: name.clone(), field: name.clone() }).collect()
+                let source = self.tables.get_table_source(reference).map_err(error)?;
+                let names: Vec<String> = match source.downcast_ref() {
+                    Some(Source(state)) => {
+                        state.table.visible_columns().map(|(_, own)| own.name.clone()).collect()
+                    }
+                    None => source.schema().fields().iter().map(|field| field.name().clone()).collect(),
+                };
+                names.into_iter().map(|name| Output { field: name.clone(), name }).collect()
             }
         };
         let scope = self.named(&own, outputs, alias)?;

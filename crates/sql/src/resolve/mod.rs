@@ -22,24 +22,29 @@
 //!
 //! Upstream gap: two outputs cannot have one name.
 
+mod change;
 mod expression;
 mod from;
-mod insert;
 mod query;
 mod scope;
 mod select;
 
 use berth_types::Result;
 use datafusion::logical_expr::planner::ContextProvider;
-use datafusion::sql::sqlparser::ast::Statement;
+use datafusion::sql::sqlparser::ast::{SetExpr, Statement};
+
+use crate::change::Change;
 
 pub use scope::column_name;
 
-pub fn resolve_names(statement: &mut Statement, tables: &dyn ContextProvider) -> Result<()> {
+/// Leaves a query, also in the place of a statement that changes rows.
+pub fn resolve_names(statement: &mut Statement, tables: &dyn ContextProvider) -> Result<Option<Change>> {
     let mut resolver = scope::Resolver::new(tables);
+    let is_change = |body: &SetExpr| {
+        matches!(body, SetExpr::Insert(_) | SetExpr::Update(_) | SetExpr::Delete(_) | SetExpr::Merge(_))
+    };
     match statement {
-        Statement::Query(query) => resolver.query(query).map(drop),
-        Statement::Insert(insert) => resolver.insert(insert),
-        _ => Ok(()),
+        Statement::Query(query) if !is_change(&query.body) => resolver.query(query).map(|_| None),
+        _ => resolver.change(statement).map(Some),
     }
 }

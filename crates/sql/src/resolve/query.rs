@@ -70,7 +70,7 @@ impl Resolver<'_> {
                 let names = (1..=width).map(|number| format!("column{number}"));
                 Ok(names.map(|name| Output { field: name.clone(), name }).collect())
             }
-            _ => Err(unsupported("INSERT, UPDATE, DELETE or MERGE in or after WITH")),
+            _ => Err(unsupported("INSERT, UPDATE, DELETE or MERGE inside a query or a WITH clause")),
         }
     }
 
@@ -92,7 +92,7 @@ impl Resolver<'_> {
         self.within(&mut scope, |resolver| resolver.expressions(key, &[]))
     }
 
-    fn with(&mut self, with: &mut With) -> Result<()> {
+    pub fn with(&mut self, with: &mut With) -> Result<()> {
         let first = self.with_queries.len();
         if with.recursive {
             with.cte_tables.iter().try_for_each(|each| self.declare(&each.alias, first))?;

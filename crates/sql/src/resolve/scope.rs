@@ -16,7 +16,7 @@ pub struct Resolver<'a> {
 }
 
 /// What a FROM clause, or a part of one, brings into sight.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Scope {
     pub relations: Vec<Relation>,
     /// What a bare name can mean, and `*` does.
@@ -25,6 +25,7 @@ pub struct Scope {
     pub fields: Vec<String>,
 }
 
+#[derive(Clone)]
 pub struct Relation {
     pub name: String,
     pub columns: Vec<Column>,

@@ -85,7 +85,7 @@ impl Resolver<'_> {
         fields.find(is_free).expect("there is no last number")
     }
 
-    fn item(&mut self, item: SelectItem, has_no_from: bool) -> Result<Vec<Column>> {
+    pub fn item(&mut self, item: SelectItem, has_no_from: bool) -> Result<Vec<Column>> {
         let (name, mut value) = match item {
             SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
                 return Err(Code::Syntax.error(format!("syntax error at or near {alias}")));

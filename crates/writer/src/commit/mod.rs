@@ -60,7 +60,7 @@ pub(crate) struct Proposal {
 pub(crate) struct Conditions {
     /// These drafts are published only if their names are free.
     pub optional_drafts: BTreeSet<TableId>,
-    /// The tables that it deletes from must still be defined as they were when it read them.
+    /// The tables whose rows it deletes or overwrites must still be defined as they were when it read them.
     pub definitions: Vec<Arc<Table>>,
 }
 
@@ -316,7 +316,9 @@ impl Conditions {
 }
 
 fn violated(snapshot: &Snapshot, table: TableId, violation: Violation) -> Error {
-    let Some(table) = snapshot.table(table).map(|state| &state.table) else { return dropped() };
+    let Some(table) = snapshot.table(table).map(|state| &state.table) else {
+        return dropped(snapshot, table);
+    };
     match violation {
         Violation::Duplicate(values) => {
             let names = Vec::from_iter(table.primary_key.iter().map(|&at| table.columns[at].name.as_str()));
@@ -343,8 +345,9 @@ pub(crate) fn too_slow() -> Error {
         .error(format!("the workers did not store the rows within {DURATION_MAX:?}; nothing was committed"))
 }
 
-pub(crate) fn dropped() -> Error {
-    Code::UndefinedTable.error("a table was dropped while rows were being added to it; nothing was committed")
+pub(crate) fn dropped(snapshot: &Snapshot, table: TableId) -> Error {
+    let message = "a table was dropped while rows were being added to it; nothing was committed";
+    snapshot.check_not_truncated(table).err().unwrap_or_else(|| Code::UndefinedTable.error(message))
 }
 
 /// `failures` are those of the bucket's voters. A full disk keeps its code.

@@ -131,7 +131,7 @@ impl Quorums {
         let mut is_relinked = false;
         for quorum in &mut self.quorums {
             let ReplicaKey { table, bucket } = quorum.write.key;
-            let state = snapshot.table(table).ok_or_else(dropped)?;
+            let state = snapshot.table(table).ok_or_else(|| dropped(snapshot, table))?;
             let group = &snapshot.groups[&state.table.group];
             let parent = quorum.write.private.map_or(state.buckets[bucket as usize].head, |link| link.parent);
             if std::mem::replace(&mut quorum.parent, parent) != parent {

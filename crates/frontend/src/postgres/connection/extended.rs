@@ -154,7 +154,7 @@ impl Connection {
         let interrupt = self.interrupt();
         if let (State::Bound(parameters), Some(query @ Statement::Query(_))) =
             (&portal.state, &portal.named.prepared.statement)
-            && let Started::Rows(rows) = self.start(query, parameters, &interrupt).await?
+            && let Started::Rows(rows) = self.start(query, parameters, false, &interrupt).await?
         {
             portal.state = State::Described(rows, interrupt.clone());
         }
@@ -187,9 +187,10 @@ impl Connection {
             self.wire.send(EmptyQueryResponse::new());
             return Ok(());
         };
+        let ends_request = self.session.may_commit_early(statement) && self.wire.next_is_sync().await?;
         let mut interrupt = self.interrupt();
         let started = match state {
-            State::Bound(parameters) => self.start(statement, &parameters, &interrupt).await?,
+            State::Bound(parameters) => self.start(statement, &parameters, ends_request, &interrupt).await?,
             State::Described(rows, earlier) => {
                 interrupt = self.resume(earlier);
                 Started::Rows(rows)
@@ -200,7 +201,7 @@ impl Connection {
                 return Err(Code::InvalidStatement.error(format!("portal \"{name}\" has already run")));
             }
         };
-        let mut state = State::Done;
+        let (mut state, interrupt) = (State::Done, self.session.interrupt_after(interrupt));
         match started {
             Started::Done(tag) => self.unconfirmed = Some(tag),
             Started::Rows(mut rows) => {

@@ -145,13 +145,15 @@ impl Connection {
     async fn simple_query(&mut self, text: &str) -> Result<()> {
         self.statements.remove("");
         self.portals.remove("");
-        let mut empty = true;
-        for text in skim::statements(text) {
-            empty = false;
+        let mut statements = skim::statements(text).peekable();
+        let empty = statements.peek().is_none();
+        while let Some(text) = statements.next() {
             self.confirm();
             let interrupt = self.interrupt();
             let statement = sql::parse_off_thread(text).await?;
-            self.unconfirmed = Some(match self.start(&statement, &[], &interrupt).await? {
+            let started = self.start(&statement, &[], statements.peek().is_none(), &interrupt).await?;
+            let interrupt = self.session.interrupt_after(interrupt);
+            self.unconfirmed = Some(match started {
                 Started::Done(tag) => tag,
                 Started::Rows(mut rows) => {
                     let formats = Formats::default();
@@ -183,9 +185,13 @@ impl Connection {
         &mut self,
         statement: &Statement,
         parameters: &[ScalarValue],
+        ends_request: bool,
         interrupt: &Interrupt,
     ) -> Result<Started> {
-        let outcome = self.wire.watch(self.session.run(statement, parameters, interrupt)).await?;
+        let outcome = match ends_request {
+            true => self.wire.watch(self.session.run_last(statement, parameters, interrupt)).await?,
+            false => self.wire.watch(self.session.run(statement, parameters, interrupt)).await?,
+        };
         self.send_notices();
         match statement {
             Statement::Deallocate(Some(name)) => {
@@ -225,6 +231,7 @@ impl Connection {
     }
 
     fn report(&mut self, error: &Error) {
+        let error = &self.session.as_reported(error.clone());
         if error.code == Code::Internal {
             tracing::error!(user = &*self.session.login.name, %error, "a statement failed");
         }

@@ -60,6 +60,7 @@ pub fn format_code(form: Form) -> i16 {
 pub fn row_tag(statement: &Statement, rows: u64) -> String {
     match statement {
         Statement::Show(_) => "SHOW".to_owned(),
+        Statement::Change(change) => format!("{} {rows}", change.tag),
         Statement::Fetch { .. } => format!("FETCH {rows}"),
         _ => format!("SELECT {rows}"),
     }

@@ -21,8 +21,8 @@ pub async fn export(sql: &str, tables: &Tables, options: &Options) -> Result<Str
     let options = &Options { for_export: true, ..options.clone() };
     let fragments = berth_sql::parse::with_statement(sql, |statement| {
         let Distributed { bound, columns, root, result, .. } = distributed(statement, &[], tables, options)?;
-        if bound.insert_into.is_some() {
-            return Err(unsupported("an INSERT"));
+        if bound.change.is_some() {
+            return Err(unsupported("a statement that changes rows"));
         }
         let mut exporter = Exporter { tables, writer: Writer::new(&columns), fragments: Vec::new() };
         exporter.add_inputs(&root.tree)?;

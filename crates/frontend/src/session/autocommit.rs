@@ -1,0 +1,107 @@
+//! A statement that is a transaction by itself is run again if it conflicts. The client has seen nothing of it, so this
+//! is as if it had come a little later, and many clients that do `SET n = n + 1` on one row all succeed.
+//!
+//! ```text
+//! run ─► is the row's queue empty? ── yes ─► commit ─► done
+//!  ▲           │ no                            │ 40001
+//!  ├── wait for its turn                       │
+//!  └───────────────────────────────────────────┘
+//! ```
+//!
+//! The queues only save work: of n statements that race for one row, n - 1 would fail each time. They are this
+//! coordinator's own, and decide nothing. It is the commit's check that keeps an update from being lost.
+
+use std::time::Duration;
+
+use berth_types::{Code, Error, Result};
+use datafusion::scalar::ScalarValue;
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::{Block, Outcome, Session};
+use crate::interrupt::Interrupt;
+use crate::sql::Statement;
+
+/// From the end of a statement's first run.
+const RETRY_FOR: Duration = Duration::from_secs(30);
+/// The head of a queue that never empties would always start before another coordinator's, which has just lost to it.
+/// So it pauses this often, for about as long as that one needs.
+const YIELD_ONE_IN: u32 = 8;
+const YIELD_MAX: Duration = Duration::from_secs(1);
+
+impl Session {
+    /// Whether [`Session::run_last`] would differ from [`Session::run`].
+    pub fn may_commit_early(&self, statement: &Statement) -> bool {
+        statement.may_conflict() && self.block() == Block::Implicit && !self.holds_resources()
+    }
+
+    /// Like [`Session::run`], for a statement that only [`Session::sync`] will follow. It may commit.
+    pub async fn run_last(
+        &mut self,
+        statement: &Statement,
+        parameters: &[ScalarValue],
+        interrupt: &Interrupt,
+    ) -> Result<Outcome> {
+        if !self.may_commit_early(statement) {
+            return self.run(statement, parameters, interrupt).await;
+        }
+        let (frontend, notices) = (self.frontend.clone(), self.notices.len());
+        let (mut give_up_at, mut turn, mut has_queued) = (None, None, false);
+        self.contended_row = None;
+        loop {
+            let began = Instant::now();
+            let outcome = self.run(statement, parameters, interrupt).await;
+            let give_up_at = *give_up_at.get_or_insert(Instant::now() + RETRY_FOR);
+            let queue =
+                self.contended_row.take().filter(|_| !has_queued).map(|row| frontend.row_queues.of(row));
+            has_queued |= queue.is_some();
+            turn = turn.or_else(|| queue?.try_lock().ok());
+            if let (Ok(_), Some(queue), None) = (&outcome, queue, &turn) {
+                // Whoever is ahead is about to change the row that this has read.
+                let run_took = began.elapsed();
+                self.start_again(notices);
+                turn = interrupt.guard(async { Ok(timeout_at(give_up_at, queue.lock()).await.ok()) }).await?;
+                if !frontend.coordinator.catalog().is_embedded() && rand::random_ratio(1, YIELD_ONE_IN) {
+                    sleep((4 * run_took).min(YIELD_MAX)).await;
+                }
+                continue;
+            }
+            let committed = match outcome {
+                Ok(outcome) => {
+                    // A commit's timeout is counted from its own start.
+                    let interrupt = self.interrupt().with_cancel_of(interrupt);
+                    let writes = self.transaction.writes.take();
+                    self.commit_writes(writes, &interrupt).await.map(|()| outcome)
+                }
+                failed => failed,
+            };
+            match committed {
+                Err(error) if error.code == Code::Conflict && Instant::now() < give_up_at => {
+                    self.start_again(notices)
+                }
+                outcome => {
+                    self.has_committed_early = outcome.is_ok();
+                    return outcome;
+                }
+            }
+        }
+    }
+
+    /// What still ends the statement that [`Session::run_last`] was given `interrupt` for.
+    pub fn interrupt_after(&self, interrupt: Interrupt) -> Interrupt {
+        if self.has_committed_early { Interrupt::default() } else { interrupt }
+    }
+
+    /// What to tell the client of an error that comes before [`Session::sync`]. Any but one says that nothing was
+    /// committed.
+    pub fn as_reported(&self, error: Error) -> Error {
+        match self.has_committed_early {
+            true => Code::OutcomeUnknown.error(format!("the statement was committed, but then: {error}")),
+            false => error,
+        }
+    }
+
+    fn start_again(&mut self, notices: usize) {
+        self.notices.truncate(notices);
+        self.forget_writes();
+    }
+}

@@ -1,0 +1,96 @@
+//! INSERT, UPDATE, DELETE and MERGE: the rows of the statement's query stream to the transaction's writer.
+
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use berth_sql::change::{Kind, Parts};
+use berth_types::{Error, Result, Table, batch_bytes};
+use datafusion::scalar::ScalarValue;
+use tokio_util::sync::CancellationToken;
+
+use super::{Block, Outcome, Session};
+use crate::copy::convert;
+use crate::rows::Rows;
+use crate::sql::Change;
+
+/// A statement that changes more is unlikely to be one of many that all want the same rows.
+const CONTENDED_ROWS_MAX: u64 = 100;
+
+impl Session {
+    pub(super) async fn change(
+        &mut self,
+        statement: &Change,
+        parameters: &[ScalarValue],
+        cancel: &CancellationToken,
+    ) -> Result<Outcome> {
+        self.writes();
+        let mut answer = self.answer(&statement.query, parameters, cancel).await?;
+        let change =
+            answer.change.take().ok_or_else(|| Error::internal("a change was planned as a query"))?;
+        let (table, view, schema) = (&change.table, answer.view.take(), change.returned(&answer.schema));
+        let (mut rows, mut count, mut first_key) = (Rows::from(answer), 0, None);
+        // Held until the statement has ended, since it may yet fail or be run again.
+        let (mut returned, mut charge) = (Vec::new(), self.quota.empty_charge());
+        while let Some(batch) = rows.next(u64::MAX).await? {
+            count += batch.num_rows() as u64;
+            let Parts { old_keys, new_rows, returned: more } = change.split(&batch)?;
+            let new_rows =
+                (change.kind != Kind::Delete).then(|| self.stored(table, &new_rows)).transpose()?;
+            let old_keys = match (change.kind, &new_rows) {
+                (Kind::Upsert, Some(rows)) if view.is_some() => rows.project(&table.primary_key).map(Some),
+                (Kind::Delete | Kind::Replace, _) => old_keys_of(table, old_keys).map(Some),
+                _ => Ok(None),
+            };
+            let old_keys = old_keys.map_err(Error::internal)?;
+            let is_blind = change.kind == Kind::Upsert && old_keys.is_none();
+            if let Some(keys) = old_keys.filter(|keys| keys.num_rows() > 0) {
+                first_key = first_key.or_else(|| digest_of_first(table, &keys));
+                let read = view.as_ref().ok_or_else(|| Error::internal("a delete has no view"))?;
+                self.writes().delete(table, keys, read).await?;
+            }
+            match new_rows {
+                Some(rows) if is_blind => self.writes().upsert(table, rows).await?,
+                Some(rows) => self.writes().append(table, rows).await?,
+                None => {}
+            }
+            if statement.returns {
+                charge.grow(batch_bytes(&more))?;
+                returned.push(more);
+            }
+        }
+        self.contended_row = first_key.filter(|_| count <= CONTENDED_ROWS_MAX);
+        // Outside a block the commit follows at once, and finds a duplicate as well.
+        if change.may_duplicate_key && count > 0 && self.block() == Block::Explicit {
+            let version = self.pin().await?;
+            self.writes().view(version).await?;
+        }
+        Ok(match statement.returns {
+            true => Outcome::Rows(Rows::held(schema, returned, charge)),
+            false => Outcome::Done { tag: statement.tag, rows: Some(count) },
+        })
+    }
+
+    /// Checks values for all of the table's columns.
+    pub(super) fn stored(&self, table: &Table, values: &[ArrayRef]) -> Result<RecordBatch> {
+        let columns = values.iter().zip(&table.columns).map(|(values, column)| {
+            convert(values, column, self.settings.time_zone())
+                .map_err(|misfit| misfit.error.at(format_args!("column {} of {}", column.name, table.name)))
+        });
+        RecordBatch::try_new(table.schema(), columns.collect::<Result<_>>()?).map_err(Error::internal)
+    }
+}
+
+fn old_keys_of(table: &Table, keys: Vec<ArrayRef>) -> Result<RecordBatch, arrow::error::ArrowError> {
+    RecordBatch::try_new(Arc::new(table.schema().project(&table.identity())?), keys)
+}
+
+/// By the primary key, or else the first column: the others are likely to be what changes.
+fn digest_of_first(table: &Table, keys: &RecordBatch) -> Option<u64> {
+    let mut hasher = DefaultHasher::new();
+    table.id.hash(&mut hasher);
+    for values in keys.columns().iter().take(table.primary_key.len().max(1)) {
+        ScalarValue::try_from_array(values, 0).ok()?.hash(&mut hasher);
+    }
+    Some(hasher.finish())
+}

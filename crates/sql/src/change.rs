@@ -1,0 +1,94 @@
+//! What the rows of an INSERT, UPDATE, DELETE or MERGE mean. Each is planned as a query (`resolve::change`), which
+//! gives one row for each row that the statement affects:
+//!
+//! ```text
+//! UPDATE t SET n = n + 1 RETURNING n * 2       action    old key   new row   returned
+//!                                              Replace   7         7, 41     82
+//! ```
+//!
+//! The *old key* is the table's [identity](Table::identity), and the *new row* has all of its columns. A statement
+//! that never deletes has no old key, and one that never adds has no new row.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, BooleanArray, RecordBatch};
+use arrow::compute::filter_record_batch;
+use arrow::datatypes::{Int16Type, Schema, SchemaRef};
+use berth_types::{Code, Error, Result, Table};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Change {
+    pub table: Arc<Table>,
+    pub kind: Kind,
+    /// Whether a new row can have a primary key that is taken.
+    pub may_duplicate_key: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Kind {
+    /// New rows, whose keys must be free.
+    Insert,
+    /// New rows that take the place of any with their keys, and do not depend on those.
+    Upsert,
+    Delete,
+    /// Old keys and new rows.
+    Replace,
+}
+
+/// What is to be done with one row.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Action {
+    Add,
+    Delete,
+    Replace,
+    /// Another row of the result affects the same row of the table.
+    Repeated,
+}
+
+/// One batch of a change's result, taken apart.
+pub struct Parts {
+    pub old_keys: Vec<ArrayRef>,
+    pub new_rows: Vec<ArrayRef>,
+    pub returned: RecordBatch,
+}
+
+impl Change {
+    fn old_key(&self) -> Range<usize> {
+        let deletes = matches!(self.kind, Kind::Delete | Kind::Replace);
+        1..1 + if deletes { self.table.identity().len() } else { 0 }
+    }
+
+    fn new_row(&self) -> Range<usize> {
+        let start = self.old_key().end;
+        start..start + if self.kind == Kind::Delete { 0 } else { self.table.columns.len() }
+    }
+
+    /// The columns of RETURNING, among those of the `result`. None if the statement has no RETURNING.
+    pub fn returned(&self, result: &Schema) -> SchemaRef {
+        Arc::new(Schema::new(result.fields()[self.new_row().end..].to_vec()))
+    }
+
+    pub fn split(&self, result: &RecordBatch) -> Result<Parts> {
+        let actions = result.column(0).as_primitive::<Int16Type>();
+        if actions.values().contains(&(Action::Repeated as i16)) {
+            return Err(Code::Cardinality.error(format!(
+                "the statement cannot affect a row of \"{}\" a second time: make sure that no two of its source \
+                 rows have one key, or match one row",
+                self.table.name
+            )));
+        }
+        let project =
+            |columns: Range<usize>| result.project(&Vec::from_iter(columns)).map_err(Error::internal);
+        let unless = |action: Action, columns| {
+            let wanted = BooleanArray::from_unary(actions, |each| each != action as i16);
+            Ok(filter_record_batch(&project(columns)?, &wanted).map_err(Error::internal)?.columns().to_vec())
+        };
+        Ok(Parts {
+            old_keys: unless(Action::Add, self.old_key())?,
+            new_rows: unless(Action::Delete, self.new_row())?,
+            returned: project(self.new_row().end..result.num_columns())?,
+        })
+    }
+}

@@ -1,0 +1,218 @@
+//! Writes an INSERT, UPDATE, DELETE or MERGE as the query that gives its [`Change`], with every name resolved.
+//!
+//! From here on it is a query like any other: pruned, distributed, retried, and as large as it needs to be.
+//!
+//! ```text
+//! UPDATE t SET n = n + d FROM u WHERE t.k = u.k RETURNING n
+//!
+//! SELECT Replace, k, k, new_n, new_n FROM (                          action, old key, new row, returned
+//!     SELECT k, n + d AS new_n FROM (
+//!         SELECT t.k, n, d, row_number() OVER (PARTITION BY t.k) AS nth FROM t, u WHERE t.k = u.k)
+//!     WHERE nth = 1)                                                 a row that is joined twice changes once
+//! ```
+//!
+//! Invariant: no two rows of the result delete the same row of the table, unless one is [`Action::Repeated`].
+
+mod assign;
+mod insert;
+mod merge;
+mod rows;
+mod update;
+
+use std::mem::replace;
+use std::sync::Arc;
+
+use berth_types::{Code, Layout, Result, Table};
+use datafusion::sql::planner::object_name_to_table_reference;
+use datafusion::sql::sqlparser::ast::{
+    DataType, Expr, ObjectName, Query, SelectItem, SetExpr, Statement, TableAlias, TableFactor,
+    TableWithJoins,
+};
+
+use self::rows::{Fields, Rows, Slot};
+use super::scope::{Resolver, exact, unsupported};
+use crate::ast::{call, cast, query, whole};
+use crate::change::{Action, Change, Kind};
+use crate::error;
+use crate::source::Source;
+
+struct Lowering<'a, 'b> {
+    resolver: &'a mut Resolver<'b>,
+    table: Arc<Table>,
+    fields: Fields,
+    /// Whether a new row may get a key that the statement has not looked up.
+    sets_key: bool,
+}
+
+/// The table that a statement changes, as one of the relations that it reads.
+struct Target {
+    /// By position. `None` for a dropped column.
+    columns: Vec<Option<Slot>>,
+    /// Random numbers that tell equal rows apart, in a table without a key that is joined.
+    tags: Vec<Slot>,
+}
+
+/// A query's last step, before its RETURNING is resolved.
+struct Lowered {
+    rows: Rows,
+    kind: Kind,
+    action: Expr,
+    /// The identity's columns.
+    old_key: Vec<Slot>,
+    /// All of the table's columns.
+    new_row: Vec<Slot>,
+}
+
+impl Resolver<'_> {
+    /// Leaves a query in the place of a statement that changes rows, perhaps after a WITH clause.
+    pub fn change(&mut self, statement: &mut Statement) -> Result<Change> {
+        let (mut with, mut written) = (None, replace(statement, Statement::Query(query("SELECT 1"))));
+        if let Statement::Query(outer) = written {
+            (with, written) = match *outer.body {
+                SetExpr::Insert(inner)
+                | SetExpr::Update(inner)
+                | SetExpr::Delete(inner)
+                | SetExpr::Merge(inner)
+                    if outer.order_by.is_none() && outer.limit_clause.is_none() && outer.fetch.is_none() =>
+                {
+                    (outer.with, inner)
+                }
+                _ => return Err(syntax("an INSERT, UPDATE, DELETE or MERGE has no ORDER BY or LIMIT")),
+            };
+        }
+        with.iter_mut().try_for_each(|with| self.with(with))?;
+        let (mut lowered, change) = match written {
+            Statement::Insert(insert) => insert::lower(self, insert),
+            Statement::Update(update) => update::lower_update(self, update),
+            Statement::Delete(delete) => update::lower_delete(self, delete),
+            Statement::Merge(merge) => merge::lower(self, merge),
+            other => Err(unsupported(other.to_string().split_whitespace().next().unwrap_or_default())),
+        }?;
+        lowered.with = with;
+        *statement = Statement::Query(lowered);
+        Ok(change)
+    }
+}
+
+impl<'a, 'b> Lowering<'a, 'b> {
+    fn new(resolver: &'a mut Resolver<'b>, name: &ObjectName) -> Result<Lowering<'a, 'b>> {
+        let reference = object_name_to_table_reference(name.clone(), true).map_err(error)?;
+        let source = resolver.tables.get_table_source(reference).map_err(error)?;
+        let Some(Source(state)) = source.downcast_ref() else {
+            return Err(unsupported(format!("changing the rows of {name}")));
+        };
+        state.table.check_writable()?;
+        Ok(Lowering { table: state.table.clone(), resolver, fields: Fields::default(), sets_key: false })
+    }
+
+    /// Also gives the table's alias.
+    fn of(
+        resolver: &'a mut Resolver<'b>,
+        target: TableFactor,
+    ) -> Result<(Lowering<'a, 'b>, Option<TableAlias>)> {
+        match target {
+            TableFactor::Table { name, alias, args: None, sample: None, .. }
+                if alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) =>
+            {
+                Ok((Lowering::new(resolver, &name)?, alias))
+            }
+            other => Err(syntax(format!("expected the name of a table, found {other}"))),
+        }
+    }
+
+    /// The table's rows. They are tagged if they have no key and `is_joined`, as a join may repeat them.
+    fn target(&mut self, alias: Option<TableAlias>, is_joined: bool) -> Result<(Rows, Target)> {
+        let SetExpr::Select(mut select) = *query("SELECT 1 FROM t").body else {
+            unreachable!("it is a SELECT")
+        };
+        if let TableFactor::Table { name, alias: own, .. } = &mut select.from[0].relation {
+            // With its schema, since a WITH query of the same name does not hide it.
+            (*name, *own) = (vec![exact("public"), exact(&self.table.name)].into(), alias);
+        }
+        let mut rows = self.rows_of(select.from)?;
+        let mut columns = vec![None; self.table.columns.len()];
+        for ((position, column), seen) in self.table.visible_columns().zip(rows.scope.columns.clone()) {
+            columns[position] = Some(rows.add(self.fields.named(&column.name), seen.value));
+        }
+        let mut tags = Vec::new();
+        if is_joined && self.table.primary_key.is_empty() {
+            // Two have 106 bits: of a trillion rows, some pair shares them once in 100 million statements.
+            tags = (0..2).map(|_| rows.add(self.fields.named("tag"), call("random", []))).collect();
+            rows.nest(&mut self.fields);
+        }
+        Ok((rows, Target { columns, tags }))
+    }
+
+    fn rows_of(&mut self, mut from: Vec<TableWithJoins>) -> Result<Rows> {
+        let scope = self.resolver.from(&mut from)?;
+        Ok(Rows::new(from, scope))
+    }
+
+    /// With the tags, these columns tell one row of the table from all others. They include the bucket key, so that
+    /// rows need not move to be compared.
+    fn distinguishing_columns(&self) -> Vec<usize> {
+        match &self.table.layout {
+            Layout::Bucketed { key, .. } if self.table.primary_key.is_empty() => key.clone(),
+            _ => self.table.primary_key.clone(),
+        }
+    }
+
+    fn old_key(&self, target: &Target) -> Vec<Slot> {
+        self.table.identity().into_iter().map(|position| target.column(position)).collect()
+    }
+
+    /// Adds a value for each of the table's columns.
+    fn add_row(&mut self, rows: &mut Rows, values: Vec<Expr>) -> Vec<Slot> {
+        let columns = self.table.columns.iter().zip(values);
+        columns.map(|(column, value)| rows.add(self.fields.named(&column.name), value)).collect()
+    }
+
+    /// The table must be the first relation in the scope of `lowered.rows`.
+    fn finish(
+        mut self,
+        lowered: Lowered,
+        returning: Option<Vec<SelectItem>>,
+    ) -> Result<(Box<Query>, Change)> {
+        let Lowered { mut rows, kind, action, old_key, new_row } = lowered;
+        let action = rows.add(self.fields.named("action"), cast(action, DataType::SmallInt(None)));
+        if returning.is_some() && !new_row.is_empty() {
+            // So that what is returned is what is stored, even if it is random.
+            rows.nest(&mut self.fields);
+            let stored = self.table.visible_columns().map(|(position, _)| rows.value(&new_row[position]));
+            for (index, value) in stored.collect::<Vec<_>>().into_iter().enumerate() {
+                rows.scope.relations[0].columns[index].value = value.clone();
+                rows.scope.columns[index].value = value;
+            }
+        }
+        let slots = [&[action][..], &old_key, &new_row].concat();
+        let mut outputs: Vec<_> =
+            slots.iter().map(|slot| (slot.name().to_owned(), rows.value(slot))).collect();
+        for item in returning.into_iter().flatten() {
+            assign::check_one_value_per_row(&item, "RETURNING")?;
+            let columns = self.resolver.within(&mut rows.scope, |resolver| resolver.item(item, false))?;
+            outputs.extend(columns.into_iter().map(|column| (column.name, column.value)));
+        }
+        let outputs = outputs.into_iter().map(|(name, value)| (self.fields.named(&name), value));
+        let query = rows.select(outputs.collect());
+        let may_duplicate_key = !self.table.primary_key.is_empty() && (self.sets_key || kind == Kind::Insert);
+        Ok((query, Change { table: self.table, kind, may_duplicate_key }))
+    }
+}
+
+impl Target {
+    fn values(&self, rows: &Rows) -> Vec<Option<Expr>> {
+        self.columns.iter().map(|slot| Some(rows.value(slot.as_ref()?))).collect()
+    }
+
+    fn column(&self, position: usize) -> Slot {
+        self.columns[position].clone().expect("a dropped column is in no key")
+    }
+}
+
+fn code(action: Action) -> Expr {
+    whole(action as u64)
+}
+
+fn syntax(message: impl Into<String>) -> berth_types::Error {
+    Code::Syntax.error(message)
+}

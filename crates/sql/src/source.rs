@@ -1,0 +1,17 @@
+//! One of the catalog's tables, as DataFusion knows it.
+
+use std::sync::Arc;
+
+use arrow::datatypes::SchemaRef;
+use berth_types::TableState;
+use datafusion::logical_expr::TableSource;
+
+/// Its schema has the dropped columns too, so that a field's index is its column's position.
+#[derive(Debug)]
+pub struct Source(pub Arc<TableState>);
+
+impl TableSource for Source {
+    fn schema(&self) -> SchemaRef {
+        self.0.table.schema()
+    }
+}

@@ -1,0 +1,179 @@
+//! From what ALTER TABLE asks for to a table's next definition.
+//!
+//! Invariant: the next definition [holds](Table::holds) the rows of the one before, so none is rewritten, and rows that
+//! another transaction prepared meanwhile are still right. Whatever would break that is refused.
+
+use berth_types::{Code, Column, ColumnType, Error, Layout, Result, Table};
+
+use crate::definition::COLUMNS_MAX;
+
+#[derive(Debug, Clone)]
+pub enum Alteration {
+    /// With [`Column::missing`] computed from its default.
+    AddColumn {
+        column: Column,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        name: String,
+        if_exists: bool,
+    },
+    RenameColumn {
+        from: String,
+        to: String,
+    },
+    Widen {
+        name: String,
+        kind: ColumnType,
+    },
+    SetDefault {
+        name: String,
+        default: Option<String>,
+    },
+    SetNullable {
+        name: String,
+        nullable: bool,
+    },
+    Rename(String),
+    /// With no value, back to the default.
+    SetOptions(Vec<(String, Option<String>)>),
+}
+
+impl Alteration {
+    /// Returns a notice for the client if there was nothing to do.
+    pub fn apply(self, table: &mut Table) -> Result<Option<String>> {
+        match self {
+            Alteration::AddColumn { column, if_not_exists } => match check_free(table, &column.name) {
+                Err(taken) if if_not_exists => return Ok(Some(format!("{taken}, skipping"))),
+                free => free.and_then(|()| add(table, column))?,
+            },
+            Alteration::DropColumn { name, if_exists } => match position(table, &name) {
+                Err(absent) if if_exists => return Ok(Some(format!("{absent}, skipping"))),
+                found => drop_column(table, found?)?,
+            },
+            Alteration::RenameColumn { from, to } => {
+                let position = position(table, &from)?;
+                check_free(table, &to)?;
+                table.columns[position].name = to;
+            }
+            Alteration::Widen { name, kind } => widen(table, position(table, &name)?, kind)?,
+            Alteration::SetDefault { name, default } => {
+                let position = position(table, &name)?;
+                table.columns[position].default = default;
+            }
+            Alteration::SetNullable { name, nullable } => {
+                set_nullable(table, position(table, &name)?, nullable)?
+            }
+            Alteration::Rename(name) => table.name = name,
+            Alteration::SetOptions(options) => {
+                options.iter().try_for_each(|(name, value)| set_option(table, name, value.as_deref()))?
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn add(table: &mut Table, column: Column) -> Result<()> {
+    if table.columns.len() == COLUMNS_MAX {
+        return Err(needs_a_copy(format!("a table with over {COLUMNS_MAX} columns, counting dropped ones,")));
+    }
+    if !column.nullable && column.missing.is_none() {
+        let message = format!("adding \"{}\" as NOT NULL needs a DEFAULT for the rows so far", column.name);
+        return Err(Code::Unsupported.error(message));
+    }
+    table.columns.push(column);
+    Ok(())
+}
+
+fn drop_column(table: &mut Table, position: usize) -> Result<()> {
+    let (name, kind) = (&table.columns[position].name, table.columns[position].kind);
+    let role = key_role(table, position).or(table.sort_by.contains(&position).then_some("sort_by"));
+    if let Some(role) = role {
+        return Err(needs_a_copy(format!("dropping \"{name}\", which is in {role},")));
+    }
+    if table.visible_columns().count() == 1 {
+        return Err(Code::Unsupported.error("dropping a table's last column is not supported"));
+    }
+    let hidden = Column::new(format!("........pg.dropped.{}........", position + 1), kind);
+    table.columns[position] = Column { is_dropped: true, ..hidden };
+    Ok(())
+}
+
+fn widen(table: &mut Table, position: usize, wider: ColumnType) -> Result<()> {
+    let Column { name, kind, .. } = &table.columns[position];
+    if !kind.widens_to(wider) {
+        return Err(Code::Unsupported.error(format!(
+            "this change to the type of \"{name}\" is not supported, as it would rewrite the table: an integer can \
+             be widened, a REAL made DOUBLE PRECISION, and a DECIMAL given more digits at the same scale"
+        )));
+    }
+    if let Some(role) = key_role(table, position).filter(|_| *kind != wider) {
+        return Err(needs_a_copy(format!("changing the type of \"{name}\", which is in {role},")));
+    }
+    table.columns[position].kind = wider;
+    Ok(())
+}
+
+fn set_nullable(table: &mut Table, position: usize, nullable: bool) -> Result<()> {
+    let column = &mut table.columns[position];
+    if nullable && table.primary_key.contains(&position) {
+        return Err(Code::InvalidDefinition.error(format!("column \"{}\" is in a primary key", column.name)));
+    }
+    if !nullable && column.nullable {
+        return Err(needs_a_copy("SET NOT NULL"));
+    }
+    column.nullable = nullable;
+    Ok(())
+}
+
+/// Files that are sealed already keep the partitions that they have.
+fn set_option(table: &mut Table, name: &str, value: Option<&str>) -> Result<()> {
+    let partitioning = table
+        .partitioning
+        .as_mut()
+        .ok_or_else(|| Code::InvalidDefinition.error(format!("{name} needs partition_by")));
+    match name {
+        "retention" => partitioning?.retention = value.map(str::parse).transpose()?,
+        "partition_interval" => {
+            partitioning?.interval = value.map(str::parse).transpose()?.unwrap_or_default()
+        }
+        "bucket_by" | "buckets" | "colocate_with" | "partition_by" | "replicas" | "replicated"
+        | "sort_by" | "version_by" => {
+            return Err(needs_a_copy(format!("changing {name}")));
+        }
+        _ => return Err(Code::InvalidDefinition.error(format!("unknown table option {name}"))),
+    }
+    Ok(())
+}
+
+/// What decides, by this column, where a row is or which row it is.
+fn key_role(table: &Table, position: usize) -> Option<&'static str> {
+    let roles = [
+        (table.primary_key.contains(&position), "the primary key"),
+        (matches!(&table.layout, Layout::Bucketed { key, .. } if key.contains(&position)), "bucket_by"),
+        (table.partitioning.is_some_and(|partitioning| partitioning.column == position), "partition_by"),
+        (table.version_by == Some(position), "version_by"),
+    ];
+    roles.into_iter().find_map(|(has_it, role)| has_it.then_some(role))
+}
+
+fn position(table: &Table, name: &str) -> Result<usize> {
+    table.position(name).ok_or_else(|| {
+        Code::UndefinedColumn
+            .error(format!("column \"{name}\" of relation \"{}\" does not exist", table.name))
+    })
+}
+
+fn check_free(table: &Table, name: &str) -> Result<()> {
+    if table.columns.iter().all(|column| column.name != name) {
+        return Ok(());
+    }
+    Err(Code::DuplicateColumn
+        .error(format!("column \"{name}\" of relation \"{}\" already exists", table.name)))
+}
+
+fn needs_a_copy(change: impl std::fmt::Display) -> Error {
+    Code::Unsupported.error(format!(
+        "{change} is not supported: in one transaction, LOCK the table, copy it to a new one, drop it and rename that"
+    ))
+}
