@@ -110,6 +110,7 @@ impl Cluster {
 fn scan(cost_us: f32, skew: f32) -> Vec<Work> {
     let work = |partition| Work {
         partition,
+        may_be_copied: true,
         skew_split: None,
         cost_us: if partition == 77 { skew * cost_us } else { cost_us },
     };
@@ -121,7 +122,10 @@ fn popular(random: &mut StdRng) -> Vec<Work> {
     let rank = |_| 1000f64.powf(random.random()) as u64;
     let bucket = |rank| (berth_types::hash::mix(rank) % u64::from(BUCKETS)) as Bucket;
     let buckets: BTreeSet<Bucket> = (0..3).map(rank).map(bucket).collect();
-    buckets.into_iter().map(|partition| Work { partition, skew_split: None, cost_us: 5_000.0 }).collect()
+    buckets
+        .into_iter()
+        .map(|partition| Work { partition, may_be_copied: true, skew_split: None, cost_us: 5_000.0 })
+        .collect()
 }
 
 /// Each with whether popular buckets have read replicas.

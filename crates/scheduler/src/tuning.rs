@@ -154,6 +154,9 @@ pub(crate) mod read_replicas {
     /// A guess at what a copy costs at both ends. A bucket has no more read replicas than its demand so far would
     /// have paid for, so that copying at worst doubles what it has cost.
     pub const COPY_US_A_BYTE: f64 = 0.005;
+    /// As Arrow. A read replica copies all of a bucket, while the queries that were sent to it wait. A larger one would
+    /// take minutes, and could fill the disk.
+    pub const COPIED_BYTES_MAX: u64 = 2 << 30;
     /// With three voters that makes 32 copies, each of which must fetch every commit.
     pub const FOR_A_BUCKET_MAX: usize = 29;
     /// Only this many of the most popular buckets get read replicas, which bounds the copies and the time to choose

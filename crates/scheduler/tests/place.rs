@@ -30,7 +30,9 @@ impl Case {
             prefer: None,
             workers: members.iter().map(|member| WorkerView::idle(member.zone, 1)).collect(),
             avoid: Vec::new(),
-            work: (0..buckets).map(|partition| Work { partition, skew_split: None, cost_us }).collect(),
+            work: (0..buckets)
+                .map(|partition| Work { partition, may_be_copied: true, skew_split: None, cost_us })
+                .collect(),
             reread: Some(0.1),
             policy: Policy::default(),
             seed: 7,
@@ -120,7 +122,7 @@ prop_compose! {
         let members: Vec<_> = (0..).zip(&workers).map(|(id, view)| Member { id: WorkerId(id), zone: view.zone }).collect();
         let work = costs.into_iter().flat_map(|(partition, (cost_us, is_split))| {
             let skew_splits = if is_split { [0, 2].map(|index| Some(SkewSplit { partition, index, of: 3 })).to_vec() } else { vec![None] };
-            skew_splits.into_iter().map(move |skew_split| Work { partition, skew_split, cost_us })
+            skew_splits.into_iter().map(move |skew_split| Work { partition, may_be_copied: true, skew_split, cost_us })
         });
         let ids = |ids: Vec<u32>| ids.into_iter().map(WorkerId).collect();
         Case {
@@ -298,9 +300,18 @@ fn partitions_go_in_runs_to_as_many_workers_as_they_pay_for() {
 }
 
 #[test]
+fn a_bucket_that_is_too_large_to_copy_is_split_among_its_voters_alone() {
+    let mut case = Case::even(60, 820, 0.0);
+    case.work = vec![Work { partition: 17, may_be_copied: true, skew_split: None, cost_us: 10e6 }];
+    assert!(case.place().len() > 3);
+    case.work[0].may_be_copied = false;
+    assert_eq!(case.place().len(), 3);
+}
+
+#[test]
 fn late_copies_of_a_split_bucket_are_for_a_queue_and_not_for_a_faster_core() {
     let mut case = Case::even(60, 820, 0.0);
-    case.work = vec![Work { partition: 17, skew_split: None, cost_us: 60_000.0 }];
+    case.work = vec![Work { partition: 17, may_be_copied: true, skew_split: None, cost_us: 60_000.0 }];
     let mut copies = case.map.voters(17).to_vec();
     let read_replicas: Vec<_> =
         (0..60).map(WorkerId).filter(|worker| !copies.contains(worker)).take(29).collect();

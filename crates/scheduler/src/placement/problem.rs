@@ -45,6 +45,8 @@ pub struct Work {
     pub skew_split: Option<SkewSplit>,
     /// CPU time on a worker of normal speed.
     pub cost_us: f32,
+    /// False for a bucket that is too large for read replicas.
+    pub may_be_copied: bool,
 }
 
 /// Where the work's input is.

@@ -55,7 +55,7 @@ impl ReadReplicas {
         let notable_us = notable_us(work, workers);
         self.all.since_tick_us += work.iter().map(|work| work.cost_us).sum::<f32>() as f64;
         let fixed_us = fixed_cost_us / work.len() as f32;
-        for work in work.iter().filter(|work| work.cost_us > notable_us) {
+        for work in work.iter().filter(|work| work.cost_us > notable_us && work.may_be_copied) {
             self.charge(group, work.partition, work.cost_us + fixed_us);
         }
     }

@@ -73,7 +73,9 @@ impl<'a> SkewSplitter<'a> {
                 (wanted.min(REREAD_OVER_WORK_MAX * (1.0 - reread) / reread) as u16).clamp(1, SPLITS_MAX);
             let at_home = wanted.min(cores.min(u32::from(SPLITS_MAX)) as u16).max(1);
             let saved_us = work.cost_us / f32::from(at_home) - work.cost_us / f32::from(wanted);
-            if rank < WITH_READ_REPLICAS_MAX && saved_us > SAVING_FOR_A_COPY_MIN * self.problem.fixed_cost_us
+            if work.may_be_copied
+                && rank < WITH_READ_REPLICAS_MAX
+                && saved_us > SAVING_FOR_A_COPY_MIN * self.problem.fixed_cost_us
             {
                 (wanted, usize::from(wanted - at_home))
             } else {

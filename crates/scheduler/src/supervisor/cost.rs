@@ -9,6 +9,7 @@ use berth_types::{
 };
 
 use crate::placement::{Affinity, Work};
+use crate::tuning::read_replicas::COPIED_BYTES_MAX;
 
 /// What is known of a query's size before it runs.
 #[derive(Debug, Clone, Default)]
@@ -60,12 +61,14 @@ pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled
         let scanned = tables
             .iter()
             .filter(|(read, _)| read.contains(partition))
-            .map(|(_, all)| all[partition as usize].rows);
-        let rows = scanned.sum::<u64>() + shuffled.heavy.get(&partition).unwrap_or(&0);
+            .map(|(_, all)| &all[partition as usize]);
+        let (rows, bytes) = scanned.fold((0, 0), |sum, bucket| (sum.0 + bucket.rows, sum.1 + bucket.bytes));
+        let rows = rows + shuffled.heavy.get(&partition).unwrap_or(&0);
         (rows > 0 || shuffled.rows > 0).then_some(Work {
             partition,
             skew_split: None,
             cost_us: (rows as f32 + mean_shuffled) * us_per_row,
+            may_be_copied: bytes <= COPIED_BYTES_MAX,
         })
     };
     let mut work = Vec::new();
@@ -83,18 +86,13 @@ pub(crate) fn work(fragment: &Fragment, ns_per_row: f64, sizes: &Sizes, shuffled
 
 /// The part of `all` that is in `assignment`, to be placed again.
 pub(crate) fn work_in(all: &[Work], assignment: &Assignment) -> Vec<Work> {
-    let cost_us = |partition| {
-        all[all.binary_search_by_key(&partition, |work| work.partition).expect("a placed partition")].cost_us
+    let of = |partition| {
+        all[all.binary_search_by_key(&partition, |work| work.partition).expect("a placed partition")]
     };
-    let whole = assignment.whole.iter().map(|&partition| Work {
-        partition,
-        skew_split: None,
-        cost_us: cost_us(partition),
-    });
-    let skew_splits = assignment.skew_splits.iter().map(|&skew_split| Work {
-        partition: skew_split.partition,
-        skew_split: Some(skew_split),
-        cost_us: cost_us(skew_split.partition) / f32::from(skew_split.of),
+    let whole = assignment.whole.iter().map(|&partition| of(partition));
+    let skew_splits = assignment.skew_splits.iter().map(|&skew_split| {
+        let whole = of(skew_split.partition);
+        Work { skew_split: Some(skew_split), cost_us: whole.cost_us / f32::from(skew_split.of), ..whole }
     });
     let mut work: Vec<Work> = whole.chain(skew_splits).collect();
     work.sort_by_key(|work| (work.partition, work.skew_split));

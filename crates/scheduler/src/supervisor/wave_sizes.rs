@@ -100,7 +100,12 @@ mod tests {
 
     /// Over 1,000 equal partitions, for waves of 1,000 bytes.
     fn sizes(rows: f64, bytes: f64) -> WaveSizes {
-        let work = (0..1000).map(|partition| Work { partition, skew_split: None, cost_us: 1.0 });
+        let work = (0..1000).map(|partition| Work {
+            partition,
+            skew_split: None,
+            cost_us: 1.0,
+            may_be_copied: true,
+        });
         WaveSizes::new(work.collect(), 1000, (rows, bytes), true)
     }
 
