@@ -136,7 +136,7 @@ pub enum Failure {
 pub struct WorkerLoad {
     /// The estimated cost of what other coordinators have running here.
     pub others_us: u64,
-    /// Time spent with work to do, over the CPU time that it got.
+    /// Time spent with work to do or waiting for the disk, over the CPU time that it got.
     pub slowdown: f32,
     pub is_draining: bool,
     pub has_failed_disk: bool,

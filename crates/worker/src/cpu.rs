@@ -73,6 +73,9 @@ pub struct Job<T> {
     task: Option<Task<Result<T>>>,
 }
 
+/// While it lives, a scan is waiting for the disk.
+pub struct DiskWait(Arc<Mutex<SlowdownMeter>>);
+
 impl Cpu {
     /// On the runtime that does the worker's I/O.
     pub fn new(threads: usize) -> Arc<Cpu> {
@@ -103,6 +106,11 @@ impl Cpu {
 
     pub fn slowdown(&self) -> f32 {
         self.meter.lock().slowdown()
+    }
+
+    pub fn wait_for_disk(&self) -> DiskWait {
+        self.meter.lock().disk_wait_began();
+        DiskWait(self.meter.clone())
     }
 
     pub fn open_account(&self, urgency: Urgency, query_us: Arc<AtomicU64>) -> Arc<CpuAccount> {
@@ -169,6 +177,12 @@ impl Cpu {
     fn start(&self, name: &'static str, niceness: i32) -> Arc<RunQueue> {
         let meter = self.meter.clone();
         RunQueue::start(name, self.threads, niceness, &self.runtime, move || meter.lock().quantum_ended())
+    }
+}
+
+impl Drop for DiskWait {
+    fn drop(&mut self) {
+        self.0.lock().disk_wait_ended();
     }
 }
 

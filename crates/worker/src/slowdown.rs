@@ -1,4 +1,6 @@
 //! How slow this worker is: recent time with work to do, divided by the CPU time that the work received.
+//!
+//! Waiting for its disk counts as having work, so a slow or crowded disk makes a slow worker.
 
 use std::time::{Duration, Instant};
 
@@ -10,6 +12,7 @@ pub struct SlowdownMeter {
     threads: usize,
     /// The quanta that wait or run. A job that waits for the network or for others has none.
     runnable: usize,
+    scans_awaiting_disk: usize,
     updated: Instant,
     busy_s: f64,
     cpu_s: f64,
@@ -17,7 +20,14 @@ pub struct SlowdownMeter {
 
 impl SlowdownMeter {
     pub fn new(threads: usize) -> SlowdownMeter {
-        SlowdownMeter { threads, runnable: 0, updated: Instant::now(), busy_s: 0.0, cpu_s: 0.0 }
+        SlowdownMeter {
+            threads,
+            runnable: 0,
+            scans_awaiting_disk: 0,
+            updated: Instant::now(),
+            busy_s: 0.0,
+            cpu_s: 0.0,
+        }
     }
 
     pub fn quantum_waits(&mut self) {
@@ -28,6 +38,16 @@ impl SlowdownMeter {
     pub fn quantum_ended(&mut self) {
         self.catch_up();
         self.runnable -= 1;
+    }
+
+    pub fn disk_wait_began(&mut self) {
+        self.catch_up();
+        self.scans_awaiting_disk += 1;
+    }
+
+    pub fn disk_wait_ended(&mut self) {
+        self.catch_up();
+        self.scans_awaiting_disk -= 1;
     }
 
     pub fn got(&mut self, cpu_time: Duration) {
@@ -47,7 +67,8 @@ impl SlowdownMeter {
         let now = Instant::now();
         let elapsed = now - std::mem::replace(&mut self.updated, now);
         let kept = 0.5f64.powf(elapsed.div_duration_f64(HALF_LIFE));
-        self.busy_s = self.busy_s * kept + self.runnable.min(self.threads) as f64 * elapsed.as_secs_f64();
+        let wanted_threads = (self.runnable + self.scans_awaiting_disk).min(self.threads);
+        self.busy_s = self.busy_s * kept + wanted_threads as f64 * elapsed.as_secs_f64();
         self.cpu_s *= kept;
     }
 }

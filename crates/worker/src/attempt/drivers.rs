@@ -255,11 +255,7 @@ impl Drivers {
                         all.filter(|other| other.partition == skew_split.partition).collect();
                     scanner = scanner.skew_split(skew_split, &siblings, by);
                 }
-                let mut scanner = scanner.through(runtime_filters).charged_to(attempt.disk.clone());
-                let batches =
-                    stream::poll_fn(move |context| scanner.poll_next(context)).inspect_ok(move |batch| {
-                        _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed)
-                    });
+                let batches = attempt.batches_of(scanner.through(runtime_filters));
                 match (assignment.skew_splits.as_slice(), program.split_by(index).clone()) {
                     (&[skew_split], SplitBy::By(by)) if !scan.replicated => batches
                         .map(move |batch| berth_exchange::keep_skew_split(&batch?, &by, skew_split))

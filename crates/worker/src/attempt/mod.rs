@@ -6,15 +6,18 @@ mod view;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::task::Poll;
 use std::time::Duration;
 
+use arrow::array::RecordBatch;
 use berth_exchange::{Budget, Buffer, Builder, Storage};
 use berth_exec::{QueryMemory, Reservation};
 use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
-use berth_storage::{Contents, DiskAccount};
+use berth_storage::{Contents, DiskAccount, Scanner};
 use berth_telemetry::thread_cpu_time;
 use berth_types::{Assignment, Bucket, Code, Error, Head, Input, Output, Partition, Result, Scan, SplitBy};
 use bytes::Bytes;
+use futures::{Stream, stream};
 use tokio::sync::RwLock;
 use tokio_util::sync::CancellationToken;
 
@@ -181,6 +184,23 @@ impl Attempt {
             fetch::collect(&self.worker, wanted, &mut builder).await?;
         }
         Ok(builder.finish()?)
+    }
+
+    /// Counts the scan's rows, its reads and its waits for the disk.
+    fn batches_of(self: &Arc<Self>, scanner: Scanner) -> impl Stream<Item = Result<RecordBatch>> + use<> {
+        let (attempt, mut scanner, mut wait) = (self.clone(), scanner.charged_to(self.disk.clone()), None);
+        stream::poll_fn(move |context| {
+            drop(wait.take());
+            let polled = scanner.poll_next(context);
+            match &polled {
+                Poll::Ready(Some(Ok(batch))) => {
+                    _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed)
+                }
+                Poll::Ready(_) => {}
+                Poll::Pending => wait = Some(attempt.worker.cpu.wait_for_disk()),
+            }
+            polled
+        })
     }
 
     /// Some operators hold far more than they reserve. So when the process itself has grown too large, the

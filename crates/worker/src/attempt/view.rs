@@ -2,7 +2,6 @@
 //! rows of all others.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use berth_exec::{Batches, FragmentPlan, Request, RunContext};
 use berth_storage::Contents;
@@ -79,8 +78,5 @@ fn read(
 ) -> Batches {
     let scanner =
         attempt.worker.replicas.scan(contents.clone(), scan).only(positions).through(runtime_filters);
-    let (mut scanner, attempt) = (scanner.charged_to(attempt.disk.clone()), attempt.clone());
-    stream::poll_fn(move |context| scanner.poll_next(context))
-        .inspect_ok(move |batch| _ = attempt.scanned_rows.fetch_add(batch.num_rows() as u64, Relaxed))
-        .boxed()
+    attempt.batches_of(scanner).boxed()
 }
