@@ -1,5 +1,6 @@
 """Buckets are sealed into the same files on every replica, under commits and faults, and partitions expire."""
 
+import contextlib
 import threading
 
 import psycopg
@@ -101,6 +102,30 @@ def test_seals_go_on_under_a_feed_without_a_worker_and_an_empty_one_gets_the_sam
     second.start()
     first.kill()
     wait_until(lambda: feed.check() or lost.exists() and rotten.read_bytes() == sound, "repair", timeout=120)
+
+
+def test_a_damaged_block_is_repaired_alone_even_if_every_replica_has_one(start_cluster):
+    cluster = start_cluster(workers=3, flags=OFTEN)
+    feed = Feed(cluster)
+    await_same_files(cluster.workers)
+    name, sound = max(
+        ((name, path.read_bytes()) for name, path in files(cluster.workers[0]).items()), key=lambda it: len(it[1])
+    )
+    for worker in cluster.workers:
+        worker.kill()
+    for quarters, worker in enumerate(cluster.workers, 1):
+        at = len(sound) * quarters // 4
+        files(worker)[name].write_bytes(sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1 :])
+        worker.start(wait=False)
+
+    def are_repaired():
+        with contextlib.suppress(psycopg.errors.SystemError):
+            feed.check()
+        return all(files(worker)[name].read_bytes() == sound for worker in cluster.workers)
+
+    wait_until(are_repaired, "repair", timeout=120)
+    feed.check()
+    assert all(worker.metric("berth_pulled_bytes_total") < len(sound) / 2 for worker in cluster.workers)
 
 
 def test_another_coordinator_finishes_the_seals_of_one_that_dies(start_cluster):

@@ -20,6 +20,7 @@ mod checks;
 mod commit;
 mod desired_state;
 mod disk;
+mod download;
 mod folder;
 mod gaps;
 mod heartbeat;
@@ -87,6 +88,7 @@ pub struct Replicas {
     sealer: Sealer,
     /// Pages and ranges that are being read for peers.
     serving: Semaphore,
+    download_writes: Semaphore,
     current: watch::Sender<Option<Current>>,
     /// The one that last answered a heartbeat.
     coordinator: Mutex<Option<SocketAddr>>,
@@ -106,6 +108,7 @@ impl Replicas {
         let store = Store::open(&config.data_dir.join(folder::PACKS), config.cache_bytes)?;
         Ok(Arc::new(Replicas {
             sealer: Sealer::new(&config),
+            download_writes: Semaphore::new(1),
             serving: Semaphore::new(PAGES_SERVED_MAX),
             rollups: Rollups::new(store.clone(), config.data_dir.join(folder::ROLLUPS)),
             lookups: Semaphore::new(2 * config.cores.max(1) as usize),

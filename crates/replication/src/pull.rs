@@ -1,6 +1,5 @@
 //! Fetches heads from peers: first the links that prove them, then only the segments that are not here.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +17,7 @@ use tokio::sync::{Notify, Semaphore};
 
 use crate::Replicas;
 use crate::desired_state::Current;
-use crate::transfer::Urgency;
+use crate::download::{Peers, Sources};
 
 pub(crate) const KEYS_PER_PULL: usize = 256;
 /// A peer may compact, or find its own copy damaged, between describing a head and sending it. And the voters of a
@@ -28,6 +27,13 @@ const TIMEOUT: Duration = Duration::from_secs(3);
 /// For a peer that answers probes while its disk hangs.
 const CALL_DEADLINE: Duration = Duration::from_secs(30);
 const AWAITED_PULLS_MAX: usize = 4;
+
+#[derive(Clone, Copy)]
+enum Urgency {
+    /// A query or a commit waits for it.
+    Awaited,
+    Background,
+}
 
 pub(crate) struct Pulls {
     /// Notified after every write, and every pull.
@@ -68,13 +74,9 @@ impl Replicas {
     }
 
     /// The other workers that have any of `keys`, each with those that it has.
-    pub(crate) async fn locate(
-        &self,
-        coordinator: SocketAddr,
-        keys: Vec<ReplicaKey>,
-    ) -> Result<BTreeMap<SocketAddr, Vec<ReplicaKey>>> {
+    pub(crate) async fn locate(&self, coordinator: SocketAddr, keys: Vec<ReplicaKey>) -> Result<Peers> {
         let locate = Locate { keys };
-        let mut peers: BTreeMap<SocketAddr, Vec<_>> = BTreeMap::new();
+        let mut peers = Peers::new();
         for (&key, voters) in locate.keys.iter().zip(self.call(coordinator, &locate).await?) {
             for voter in voters.into_iter().filter(|voter| *voter != self.config.address) {
                 peers.entry(voter).or_default().push(key);
@@ -172,6 +174,7 @@ impl Pull {
             return Ok(false);
         };
         let asks = self.replicas.locate(coordinator, lacking.keys().copied().collect()).await?;
+        let sources = Sources::new(cluster, &asks);
         let is_read_replica = |current: &Current| lacking.keys().all(|key| current.vote(*key).is_none());
         let depth = if self.replicas.current.borrow().as_ref().is_some_and(is_read_replica) {
             Depth::Head
@@ -200,13 +203,19 @@ impl Pull {
             may_get_more = true;
             let shortfalls =
                 offers.into_iter().map(|(key, chain)| (key, store.shortfall(key, chain, depth))).collect();
-            match self.replicas.transfer(cluster, peer, self.urgency).copy(shortfalls).await {
+            match self.replicas.transfer(&sources, peer).copy(shortfalls).await {
                 Err(error) if error.code == Code::DiskFull => return Err(error),
                 Err(error) => tracing::debug!(%error, %peer, "cannot fetch from a peer"),
                 Ok(()) => {}
             }
             self.derive().await?;
             lacking = store.lacking(lacking).into_iter().collect();
+        }
+        // No peer can prove these heads, but between them they may have every range of a damaged file.
+        let lost_files = store.lost_files(lacking.keys().copied());
+        if !lost_files.is_empty() {
+            self.replicas.download(&sources, lost_files).await?;
+            self.derive().await?;
         }
         Ok(may_get_more && !lacking.is_empty())
     }

@@ -16,8 +16,8 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 
+use crate::download::Sources;
 use crate::pull::KEYS_PER_PULL;
-use crate::transfer::Urgency;
 use crate::{Config, Replicas};
 
 /// Small buckets are done by then, and need no second call.
@@ -167,6 +167,7 @@ impl Replicas {
             return Ok(());
         };
         let peers = self.locate(coordinator, wanted.keys().copied().collect()).await?;
+        let sources = Sources::new(cluster, &peers);
         let ask = |(peer, keys): (_, Vec<ReplicaKey>)| {
             let describe =
                 DescribeSeals { cluster, manifests: keys.iter().map(|key| (*key, wanted[key])).collect() };
@@ -183,7 +184,7 @@ impl Replicas {
                 continue;
             }
             let shortfalls = self.write(0, |store| store.propose(offers)).await?;
-            if let Err(error) = self.transfer(cluster, peer, Urgency::Background).copy(shortfalls).await {
+            if let Err(error) = self.transfer(&sources, peer).copy(shortfalls).await {
                 tracing::debug!(%error, %peer, "cannot copy a seal from a peer");
             }
             wanted.retain(|key, id| self.store.seal(*key, *id).is_none());

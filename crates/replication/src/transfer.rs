@@ -3,41 +3,27 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
 
 use berth_protocol::data::FetchSegments;
 use berth_protocol::seals::FetchRange;
 use berth_rpc::Router;
 use berth_storage::{Arrival, Shortfall};
-use berth_types::{ClusterId, Code, CommitId, Link, ReplicaKey, Result, SealedFile};
+use berth_types::{Code, Link, ReplicaKey, Result};
 use bytes::Bytes;
-use futures::stream::{self, StreamExt, TryStreamExt};
-use rustc_hash::FxHashSet;
 
 use crate::Replicas;
+use crate::download::{RANGE_BYTES, Sources};
 
 /// A page holds this much, and one more segment.
 const PAGE_BYTES: usize = 4 << 20;
 pub(crate) const SEGMENTS_PER_PAGE_MAX: usize = 4096;
 pub(crate) const PAGES_SERVED_MAX: usize = 4;
-const RANGE_BYTES: u32 = 4 << 20;
-const RANGES_IN_FLIGHT: usize = 2;
-const BACKGROUND_BYTES_PER_SECOND: f64 = 100e6;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Urgency {
-    /// A query or a commit waits for it.
-    Awaited,
-    /// At a bounded rate.
-    Background,
-}
-
-/// From one peer to this worker.
+/// From one peer to this worker. Large files come from all the `sources`.
 pub(crate) struct Transfer<'a> {
     replicas: &'a Arc<Replicas>,
-    cluster: ClusterId,
+    sources: &'a Sources,
     peer: SocketAddr,
-    urgency: Urgency,
 }
 
 impl Replicas {
@@ -80,37 +66,31 @@ impl Replicas {
         self.on_disk(move |store| store.export_range(key, id, offset, length.min(RANGE_BYTES))).await
     }
 
-    pub(crate) fn transfer<'a>(
-        self: &'a Arc<Self>,
-        cluster: ClusterId,
-        peer: SocketAddr,
-        urgency: Urgency,
-    ) -> Transfer<'a> {
-        Transfer { replicas: self, cluster, peer, urgency }
+    pub(crate) fn transfer<'a>(self: &'a Arc<Self>, sources: &'a Sources, peer: SocketAddr) -> Transfer<'a> {
+        Transfer { replicas: self, sources, peer }
     }
 }
 
 impl Transfer<'_> {
     /// Adopts each replica's links if the peer gives all that they lack. What arrives is readable, but not yet synced.
     pub async fn copy(&self, shortfalls: Vec<(ReplicaKey, Shortfall)>) -> Result<()> {
-        let (mut links, mut missing, mut spoiled) = (Vec::new(), Vec::new(), FxHashSet::default());
+        let (mut links, mut missing, mut files) = (Vec::new(), Vec::new(), Vec::new());
         for (key, shortfall) in shortfalls {
-            for (commit, file) in shortfall.files {
-                if !self.copy_file(key, commit, file).await? {
-                    spoiled.insert(key);
-                }
-            }
+            files.extend(shortfall.files.into_iter().map(|(commit, file)| (key, commit, file)));
             links.extend(shortfall.links.into_iter().map(|link| (key, link)));
             missing.extend(shortfall.segments.into_iter().map(|(commit, id)| (key, commit, id)));
         }
+        let mut spoiled = self.replicas.download(self.sources, files).await?;
         let (mut rest, mut arrivals) = (&missing[..], Vec::new());
         while !rest.is_empty() {
             if !arrivals.is_empty() {
                 self.adopt(std::mem::take(&mut arrivals), Vec::new()).await?;
             }
             let segments = rest.iter().take(SEGMENTS_PER_PAGE_MAX).map(|&(key, _, id)| (key, id)).collect();
-            let page =
-                self.replicas.call(self.peer, &FetchSegments { cluster: self.cluster, segments }).await?;
+            let page = self
+                .replicas
+                .call(self.peer, &FetchSegments { cluster: self.sources.cluster(), segments })
+                .await?;
             let Some((answered, later)) = rest.split_at_checked(page.len()).filter(|_| !page.is_empty())
             else {
                 return Err(Code::Unavailable.error(format!("{} sent a malformed page", self.peer)));
@@ -128,41 +108,10 @@ impl Transfer<'_> {
         self.adopt(arrivals, links).await
     }
 
-    /// Says whether the peer had a good copy.
-    async fn copy_file(&self, key: ReplicaKey, commit: CommitId, file: SealedFile) -> Result<bool> {
-        let Transfer { replicas, cluster, peer, .. } = *self;
-        let (id, length, wanted) = (file.id, file.length, file.clone());
-        let begun = replicas.on_disk(move |store| store.begin_download(key, commit, &wanted)).await??;
-        let Some(download) = begun.map(Arc::new) else { return Ok(true) };
-        let copy_range = |offset: u32| {
-            let download = download.clone();
-            async move {
-                let fetch = FetchRange { cluster, key, id, offset, length: RANGE_BYTES.min(length - offset) };
-                let Some(bytes) = replicas.call(peer, &fetch).await? else { return Ok(false) };
-                replicas.on_disk(move |_| download.write_at(offset.into(), &bytes)).await??;
-                self.pace(fetch.length as usize).await;
-                Result::<_>::Ok(true)
-            }
-        };
-        let ranges = stream::iter((0..length).step_by(RANGE_BYTES as usize)).map(copy_range);
-        if !ranges.buffer_unordered(RANGES_IN_FLIGHT).try_all(std::future::ready).await? {
-            return Ok(false);
-        }
-        replicas.on_disk(move |store| store.finish_download(key, commit, &file, &download)).await?
-    }
-
     async fn adopt(&self, segments: Vec<Arrival>, links: Vec<(ReplicaKey, Link)>) -> Result<()> {
         let bytes: usize = segments.iter().map(|segment| segment.bytes.len()).sum();
         self.replicas.write(bytes, |store| store.adopt(segments, links)).await?;
-        self.pace(bytes).await;
+        self.replicas.counters.pulled_bytes.fetch_add(bytes as u64, Relaxed);
         Ok(())
-    }
-
-    async fn pace(&self, arrived_bytes: usize) {
-        self.replicas.counters.pulled_bytes.fetch_add(arrived_bytes as u64, Relaxed);
-        if self.urgency == Urgency::Background {
-            tokio::time::sleep(Duration::from_secs_f64(arrived_bytes as f64 / BACKGROUND_BYTES_PER_SECOND))
-                .await;
-        }
     }
 }

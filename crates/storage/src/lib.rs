@@ -48,5 +48,5 @@ pub use part::{Overlap, PartName};
 pub use reclaim::ScrubCursor;
 pub use rollups::{RollupKey, RollupSize, Rollups};
 pub use scan::Scanner;
-pub use sealed::{Built, SealLimits};
+pub use sealed::{Built, Download, SealLimits};
 pub use store::{Arrival, Shortfall, Store, Usage};

@@ -129,9 +129,9 @@ fn batch(rows: &[Row]) -> RecordBatch {
 /// As much of it as the peer can give.
 fn copy(peer: &Store, store: &Store, Shortfall { links, segments, files }: Shortfall) -> Option<()> {
     for (commit, file) in files {
-        if let Some(mut temporary) = store.begin_download(KEY, commit, &file).unwrap() {
-            temporary.write_all(&peer.export_range(KEY, file.id, 0, file.length)?).unwrap();
-            store.finish_download(KEY, commit, &file, &temporary).unwrap().then_some(())?;
+        if let Some((download, _)) = store.begin_download(KEY, commit, file.clone()).unwrap() {
+            download.write_at(0, &peer.export_range(KEY, file.id, 0, file.length)?).unwrap();
+            store.finish_download(&download).unwrap().is_empty().then_some(())?;
         }
     }
     let fetch = |(commit, id)| Some(Arrival { key: KEY, id, commit, bytes: peer.export(KEY, id)? });

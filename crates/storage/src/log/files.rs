@@ -10,6 +10,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -189,6 +190,11 @@ impl Temporary {
     /// Ranges may come in any order, and from several threads.
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {
         self.file.write_all_at(bytes, offset).and_then(|()| self.sync_if_due(bytes.len())).map_err(disk_error)
+    }
+
+    pub(crate) fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.file.read_exact_at(&mut bytes, range.start).map(|()| bytes)
     }
 
     pub(crate) fn hashes_to(&self, id: SegmentId) -> io::Result<bool> {

@@ -15,20 +15,17 @@
 //! heard of a later head has heard of the base too. And a replica gives up its own segments only when it has the files.
 
 mod build;
+mod download;
 mod layout;
 mod merge;
 mod output;
 mod plan;
 
-use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use berth_types::{
-    Code, CommitId, Error, Link, ManifestId, ReplicaKey, Result, Sealed, SealedFile, SegmentId,
-};
-use bytes::Bytes;
+use berth_types::{CommitId, Error, Link, ManifestId, ReplicaKey, Result, Sealed, SealedFile};
 
 use crate::log::files::{OwnFile, Temporary};
 use crate::log::frame::{Label, Listing};
@@ -39,6 +36,7 @@ use crate::stored::Segment;
 use crate::{Store, Vote};
 
 pub use self::build::Built;
+pub use self::download::Download;
 pub use self::plan::SealLimits;
 
 impl Store {
@@ -114,51 +112,6 @@ impl Store {
         self.derive(keys);
         self.seals_installed.fetch_add(installed, Relaxed);
         Ok(missing)
-    }
-
-    /// Part of a file of its own, for a peer, which checks the whole against its name.
-    pub fn export_range(&self, key: ReplicaKey, id: SegmentId, offset: u32, length: u32) -> Option<Bytes> {
-        let segment = self.replicas.read().get(&key)?.segment(id)?.clone();
-        let end = offset.checked_add(length).filter(|end| *end <= segment.label.length)?;
-        let place = segment.place.lock().clone();
-        let damaged = |error: &io::Error| {
-            let cause = format!("bytes {offset} to {end} of a file of {key} cannot be read: {error}");
-            self.quarantine(&segment, &Code::Unavailable.error(cause))
-        };
-        self.cache
-            .disk
-            .read_in_background(&place, offset.into()..end.into())
-            .inspect_err(damaged)
-            .ok()
-            .map(Bytes::from)
-    }
-
-    /// Takes the file from this disk, if it is there and sound after all. Otherwise returns where to write it.
-    pub fn begin_download(
-        &self,
-        key: ReplicaKey,
-        commit: CommitId,
-        file: &SealedFile,
-    ) -> Result<Option<Temporary>> {
-        if self.recover_file(key, commit, file) {
-            return Ok(None);
-        }
-        self.log.create_temporary().map(Some).map_err(disk_error)
-    }
-
-    /// Keeps what was downloaded, synced, if it matches its name, and says whether it does.
-    pub fn finish_download(
-        &self,
-        key: ReplicaKey,
-        commit: CommitId,
-        file: &SealedFile,
-        bytes: &Temporary,
-    ) -> Result<bool> {
-        if !bytes.hashes_to(file.id).map_err(disk_error)? {
-            return Ok(false);
-        }
-        self.adopt_file(self.keep_file(key, commit, file, bytes)?);
-        Ok(true)
     }
 
     pub(crate) fn recover_file(&self, key: ReplicaKey, commit: CommitId, file: &SealedFile) -> bool {

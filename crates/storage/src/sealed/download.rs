@@ -1,0 +1,116 @@
+//! A sealed file on its way from one replica to another, by byte range.
+
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+
+use berth_types::{Code, CommitId, ReplicaKey, Result, SealedFile, SegmentId};
+use bytes::Bytes;
+
+use crate::Store;
+use crate::log::disk_error;
+use crate::log::files::{OwnFile, Temporary, own_files};
+use crate::segment::damaged_ranges;
+
+/// A damaged file is copied in pieces of this size, so that a bad sector spoils only one.
+const COPIED_AT_ONCE_BYTES: u32 = 256 << 10;
+
+/// It has no name until it is whole. Dropping it deletes it.
+pub struct Download {
+    key: ReplicaKey,
+    commit: CommitId,
+    file: SealedFile,
+    bytes: Temporary,
+}
+
+impl Download {
+    /// Ranges may come in any order, and from several threads.
+    pub fn write_at(&self, offset: u32, bytes: &[u8]) -> Result<()> {
+        self.bytes.write_at(offset.into(), bytes)
+    }
+
+    /// What can be read of it. The original stays until a good copy has taken its name.
+    fn copy_from(&self, damaged: &OwnFile) -> Result<()> {
+        let Ok(file) = damaged.open() else { return Ok(()) };
+        for offset in (0..self.file.length).step_by(COPIED_AT_ONCE_BYTES as usize) {
+            let mut piece = vec![0; COPIED_AT_ONCE_BYTES.min(self.file.length - offset) as usize];
+            if let Ok(read) = file.read_at(&mut piece, offset.into()) {
+                self.write_at(offset, &piece[..read])?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For a file that does not match its name: all of it, unless checksums tell which parts are wrong.
+    fn suspect_ranges(&self) -> Vec<Range<u32>> {
+        let damaged = damaged_ranges(self.file.length.into(), |range| self.bytes.read(range).ok());
+        match damaged.is_empty() {
+            true => self.everything(),
+            false => damaged.into_iter().map(|range| range.start as u32..range.end as u32).collect(),
+        }
+    }
+
+    fn everything(&self) -> Vec<Range<u32>> {
+        Vec::from_iter(Some(0..self.file.length))
+    }
+}
+
+impl Store {
+    /// Part of a file of its own, for a peer. The peer checks the whole against its name, so a damaged file is
+    /// offered too.
+    pub fn export_range(&self, key: ReplicaKey, id: SegmentId, offset: u32, length: u32) -> Option<Bytes> {
+        let segment = self.replicas.read().get(&key)?.segments.get(&id)?.clone();
+        let end = offset.checked_add(length).filter(|end| *end <= segment.label.length)?;
+        let place = segment.place.lock().clone();
+        let damaged = |error: &io::Error| {
+            let cause = format!("bytes {offset} to {end} of a file of {key} cannot be read: {error}");
+            self.quarantine(&segment, &Code::Unavailable.error(cause))
+        };
+        let read = self.cache.disk.read_in_background(&place, offset.into()..end.into());
+        read.inspect_err(damaged).ok().map(Bytes::from)
+    }
+
+    /// The files that its own links list, and that are damaged or gone. Never waits for the disk.
+    pub fn lost_files(
+        &self,
+        keys: impl Iterator<Item = ReplicaKey>,
+    ) -> Vec<(ReplicaKey, CommitId, SealedFile)> {
+        let (replicas, mut lost) = (self.replicas.read(), Vec::new());
+        for (key, replica) in keys.filter_map(|key| Some((key, replicas.get(&key)?))) {
+            for link in replica.entries.iter().map(|entry| &entry.link) {
+                let files = own_files(link).filter(|file| replica.segment(file.id).is_none());
+                lost.extend(files.map(|file| (key, link.commit, file.clone())));
+            }
+        }
+        lost
+    }
+
+    /// Takes the file from this disk, if it is there and sound after all. Otherwise says which ranges to fetch.
+    pub fn begin_download(
+        &self,
+        key: ReplicaKey,
+        commit: CommitId,
+        file: SealedFile,
+    ) -> Result<Option<(Download, Vec<Range<u32>>)>> {
+        if self.recover_file(key, commit, &file) {
+            return Ok(None);
+        }
+        let download =
+            Download { key, commit, file, bytes: self.log.create_temporary().map_err(disk_error)? };
+        let wanted = match self.log.files.claim((key, download.file.id), download.file.length) {
+            Some(damaged) => download.copy_from(&damaged).map(|()| download.suspect_ranges())?,
+            None => download.everything(),
+        };
+        Ok(Some((download, wanted)))
+    }
+
+    /// Keeps it, synced, if it matches its name. Otherwise says which ranges to fetch again.
+    pub fn finish_download(&self, download: &Download) -> Result<Vec<Range<u32>>> {
+        let Download { key, commit, file, bytes } = download;
+        if !bytes.hashes_to(file.id).map_err(disk_error)? {
+            return Ok(download.suspect_ranges());
+        }
+        self.adopt_file(self.keep_file(*key, *commit, file, bytes)?);
+        Ok(Vec::new())
+    }
+}
