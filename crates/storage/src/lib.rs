@@ -18,6 +18,8 @@ mod deleted;
 mod dictionary;
 mod disk;
 mod gather;
+mod key_cache;
+mod keys;
 mod log;
 mod merging;
 mod part;

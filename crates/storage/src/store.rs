@@ -13,7 +13,7 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use crate::changes::Lookups;
+use crate::key_cache::KeyCache;
 use crate::log::files::own_files;
 use crate::log::frame::{Label, Listing};
 use crate::log::{Log, Place, Tail, disk_error};
@@ -40,7 +40,7 @@ pub struct Store {
     /// Links and segments are added and removed only under [`Log::tail`].
     pub(crate) replicas: RwLock<FxHashMap<ReplicaKey, Replica>>,
     pub(crate) cache: Arc<Cache>,
-    pub(crate) lookups: Lookups,
+    pub(crate) key_cache: KeyCache,
     pub(crate) merges: AtomicU64,
     pub(crate) seals_installed: AtomicU64,
     /// When a pack was last set aside, or else when the store was opened.
@@ -112,7 +112,7 @@ impl Store {
             log,
             replicas: RwLock::default(),
             cache: Arc::new(Cache::new(cache_bytes)),
-            lookups: Lookups::new(cache_bytes / LOOKUPS_SHARE),
+            key_cache: KeyCache::new(cache_bytes / LOOKUPS_SHARE),
             merges: AtomicU64::new(0),
             seals_installed: AtomicU64::new(0),
             set_aside_at: Mutex::new(Instant::now()),
@@ -390,7 +390,7 @@ impl Store {
             written_bytes: self.log.written_bytes.load(Relaxed),
             set_aside_bytes: self.set_aside_bytes(),
             cache_bytes: self.cache.used_bytes.load(Relaxed) as u64,
-            key_cache_bytes: self.lookups.bytes(),
+            key_cache_bytes: self.key_cache.bytes(),
             cache_misses: self.cache.misses.load(Relaxed),
             damaged_segments: self.damaged_segments(),
             merges: self.merges.load(Relaxed),

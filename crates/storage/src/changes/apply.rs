@@ -5,10 +5,10 @@ use std::sync::Arc;
 use berth_types::{Effect, Operation, Result, Violation};
 use roaring::RoaringBitmap;
 
-use super::keys::NONE;
 use super::lookup::Lookup;
 use crate::contents::{Hits, Part};
 use crate::deleted::Deleted;
+use crate::keys::NONE;
 use crate::stored::Segment;
 use crate::{Contents, Store};
 

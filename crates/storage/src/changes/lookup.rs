@@ -12,81 +12,15 @@ use std::sync::Arc;
 use arrow::array::{Array, ArrayRef};
 use arrow::compute::concat;
 use berth_types::{Column, Effect, Error, Key, KeyColumn, Operation, Result};
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 
-use super::keys::{Comparison, Keys, Probe};
 use crate::Store;
+use crate::key_cache::{Cached, Match, Name};
+use crate::keys::{Comparison, Keys, Probe};
 use crate::stored::Segment;
 use crate::zone::Zone;
 
 /// Of a whole row's columns, only so many are checked against zones.
 const PRUNING_COLUMNS_MAX: usize = 4;
-/// What an entry of the cache costs besides its values.
-const ENTRY_BYTES: u64 = 512;
-
-/// A row of the target that has the key of a change's row.
-#[derive(Clone, Copy)]
-pub(super) struct Match {
-    /// One of [`Probe::distinct`].
-    pub row: u32,
-    pub position: u32,
-    /// The change has a lower version than the target's row.
-    pub is_late: bool,
-}
-
-/// A cache of all that lookups compute, bounded in bytes. Segments are named by their serial numbers.
-pub(crate) struct Lookups(Cache<Name, Cached, Bytes>);
-
-#[derive(PartialEq, Eq, Hash)]
-enum Name {
-    Probe { change: u64 },
-    Group { target: u64, group: usize, key: Arc<Key> },
-    Matches { change: u64, target: u64 },
-}
-
-#[derive(Clone)]
-enum Cached {
-    Probe(Arc<Probe>),
-    Group(Arc<Keys>),
-    Matches(Arc<[Match]>),
-}
-
-#[derive(Clone)]
-struct Bytes;
-
-impl Weighter<Name, Cached> for Bytes {
-    fn weight(&self, _: &Name, cached: &Cached) -> u64 {
-        ENTRY_BYTES
-            + match cached {
-                Cached::Probe(probe) => probe.bytes(),
-                Cached::Group(keys) => keys.bytes(),
-                Cached::Matches(matches) => size_of_val(&**matches) as u64,
-            }
-    }
-}
-
-impl Lookups {
-    pub fn new(capacity_bytes: usize) -> Lookups {
-        // One shard, since no entry may be larger than its shard.
-        let options = OptionsBuilder::new()
-            .shards(1)
-            .weight_capacity(capacity_bytes as u64)
-            .estimated_items_capacity((capacity_bytes / 8192).max(16))
-            .build();
-        let options = options.expect("both capacities are given");
-        Lookups(Cache::with_options(
-            options,
-            Bytes,
-            DefaultHashBuilder::default(),
-            DefaultLifecycle::default(),
-        ))
-    }
-
-    pub fn bytes(&self) -> u64 {
-        self.0.weight()
-    }
-}
 
 /// One change, as it is looked for in one target after another.
 pub(super) struct Lookup<'a> {
@@ -115,14 +49,14 @@ impl<'a> Lookup<'a> {
         sort_by: &[usize],
     ) -> Result<Lookup<'a>> {
         let name = Name::Probe { change: change.serial };
-        let probe = match store.lookups.0.get(&name) {
+        let probe = match store.key_cache.get(&name) {
             Some(Cached::Probe(probe)) => probe,
             _ => {
                 let columns = effect.key.positions().map(|position| {
                     store.whole_column(change, column_of(change, position).expect("a change has its own key"))
                 });
                 let probe = Arc::new(Probe::new(&effect.key, columns.collect::<Result<_>>()?)?);
-                store.lookups.0.insert(name, Cached::Probe(probe.clone()));
+                store.key_cache.insert(name, Cached::Probe(probe.clone()));
                 probe
             }
         };
@@ -152,7 +86,7 @@ impl<'a> Lookup<'a> {
             return Ok(Arc::default());
         }
         let name = Name::Matches { change: self.change.serial, target: target.serial };
-        if let Some(Cached::Matches(matches)) = self.store.lookups.0.get(&name) {
+        if let Some(Cached::Matches(matches)) = self.store.key_cache.get(&name) {
             return Ok(matches);
         }
         let (mut matches, mut has_read) = (Vec::new(), false);
@@ -176,7 +110,7 @@ impl<'a> Lookup<'a> {
         }
         let matches: Arc<[Match]> = matches.into();
         if has_read {
-            self.store.lookups.0.insert(name, Cached::Matches(matches.clone()));
+            self.store.key_cache.insert(name, Cached::Matches(matches.clone()));
         }
         Ok(matches)
     }
@@ -213,7 +147,7 @@ impl<'a> Lookup<'a> {
 
     fn group_keys(&self, target: &Arc<Segment>, group: usize) -> Result<Arc<Keys>> {
         let name = Name::Group { target: target.serial, group, key: self.key.clone() };
-        if let Some(Cached::Group(keys)) = self.store.lookups.0.get(&name) {
+        if let Some(Cached::Group(keys)) = self.store.key_cache.get(&name) {
             return Ok(keys);
         }
         let stored = Vec::from_iter(self.key.positions().filter_map(|position| column_of(target, position)));
@@ -229,7 +163,7 @@ impl<'a> Lookup<'a> {
         };
         let keys =
             Arc::new(Keys::new(&self.key, self.key.all_columns().map(column).collect::<Result<_>>()?)?.0);
-        self.store.lookups.0.insert(name, Cached::Group(keys.clone()));
+        self.store.key_cache.insert(name, Cached::Group(keys.clone()));
         Ok(keys)
     }
 }

@@ -13,7 +13,7 @@
 //!
 //! | Module | Idea |
 //! |---|---|
-//! | `keys`, `lookup` | where a change's keys are in one target, whether those rows are live or not |
+//! | `lookup` | where a change's keys are in one target, whether those rows are live or not |
 //! | `apply` | what the change then does to the bitmaps |
 //! | `derive` | which heads of a replica need that done, and doing it under no lock |
 //! | `check` | a commit's duplicates and conflicts, found as it is linked |
@@ -26,12 +26,10 @@
 mod apply;
 mod check;
 mod derive;
-mod keys;
 mod lookup;
 mod merge;
 
 #[cfg(doc)]
 use berth_types::Effect;
 pub use check::{CheckedLink, Verdict};
-pub(crate) use lookup::Lookups;
 pub(crate) use merge::MergedTail;

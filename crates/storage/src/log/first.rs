@@ -1,52 +1,29 @@
 //! Frames of format 1, which had no sealed files. These types never change.
 
-use berth_types::{CommitId, Head, ReplicaKey, SegmentId};
+use berth_types::{CommitId, Head, ReplicaKey};
 use serde::Deserialize;
-
-use super::frame;
 
 #[derive(Deserialize)]
 pub(super) struct Listing {
-    synced_bytes: u64,
-    segments: Vec<Label>,
-    links: Vec<(ReplicaKey, Link)>,
+    pub synced_bytes: u64,
+    pub segments: Vec<Label>,
+    pub links: Vec<(ReplicaKey, Link)>,
 }
 
 #[derive(Deserialize)]
-struct Label {
-    key: ReplicaKey,
-    id: u64,
-    commit: CommitId,
-    length: u32,
+pub(super) struct Label {
+    pub key: ReplicaKey,
+    pub id: u64,
+    pub commit: CommitId,
+    pub length: u32,
 }
 
 #[derive(Deserialize)]
-struct Link {
-    head: Head,
-    parent: Head,
-    height: u64,
-    commit: CommitId,
-    compacted: bool,
-    segments: Vec<u64>,
-}
-
-impl From<Listing> for frame::Listing {
-    fn from(Listing { synced_bytes, segments, links }: Listing) -> frame::Listing {
-        let label = |Label { key, id, commit, length }| frame::Label {
-            key,
-            id: SegmentId(id.into()),
-            commit,
-            length,
-        };
-        let link = |(key, Link { head, parent, height, commit, compacted, segments })| {
-            let segments = segments.into_iter().map(|id| SegmentId(id.into())).collect();
-            (key, berth_types::Link { head, parent, height, commit, compacted, segments, manifest: None })
-        };
-        frame::Listing {
-            synced_bytes,
-            segments: segments.into_iter().map(label).collect(),
-            links: links.into_iter().map(link).collect(),
-            candidates: Vec::new(),
-        }
-    }
+pub(super) struct Link {
+    pub head: Head,
+    pub parent: Head,
+    pub height: u64,
+    pub commit: CommitId,
+    pub compacted: bool,
+    pub segments: Vec<u64>,
 }

@@ -46,6 +46,27 @@ pub(crate) struct Listing {
     pub candidates: Vec<(ReplicaKey, Link)>,
 }
 
+impl From<first::Listing> for Listing {
+    fn from(first::Listing { synced_bytes, segments, links }: first::Listing) -> Listing {
+        let label = |first::Label { key, id, commit, length }| Label {
+            key,
+            id: SegmentId(id.into()),
+            commit,
+            length,
+        };
+        let link = |(key, first::Link { head, parent, height, commit, compacted, segments })| {
+            let segments = segments.into_iter().map(|id| SegmentId(id.into())).collect();
+            (key, Link { head, parent, height, commit, compacted, segments, manifest: None })
+        };
+        Listing {
+            synced_bytes,
+            segments: segments.into_iter().map(label).collect(),
+            links: links.into_iter().map(link).collect(),
+            candidates: Vec::new(),
+        }
+    }
+}
+
 /// A frame that was found in a pack.
 pub(crate) struct Frame {
     pub listing: Listing,

@@ -264,7 +264,7 @@ impl Filter {
                     visits.push(self.visit(part, group, columns))
                 }
                 None => {
-                    group.resident_directory().inspect(|directory| directory.prefetch(&self.wanted));
+                    group.resident_directory().inspect(|directory| directory.prefetch(self.wanted.columns()));
                     prefetch(&*part.segment);
                     misses.push((part, index))
                 }

@@ -20,7 +20,6 @@ use serde::{Deserialize, Serialize};
 use super::codec::Codec;
 use super::{Extent, Shape};
 use crate::prefetch::prefetch;
-use crate::stored::cache::Wanted;
 use crate::zone::Zone;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -91,10 +90,10 @@ impl Directory {
     }
 
     /// What a miss looks at.
-    pub fn prefetch(&self, wanted: &Wanted) {
+    pub fn prefetch(&self, columns: impl Iterator<Item = usize>) {
         prefetch(&*self.pages);
         prefetch(&*self.fences.keys);
-        wanted.columns().filter_map(|column| self.chunks.get(column)).for_each(prefetch);
+        columns.filter_map(|column| self.chunks.get(column)).for_each(prefetch);
     }
 
     /// What it takes of the cache.

@@ -10,9 +10,9 @@ use crate::segment::arrow_bytes;
 use crate::zone::Zone;
 
 /// Ends a chain of rows.
-pub(super) const NONE: u32 = u32::MAX;
+pub(crate) const NONE: u32 = u32::MAX;
 
-pub(super) struct Keys {
+pub(crate) struct Keys {
     pub columns: Vec<ArrayRef>,
     pub version: Option<ArrayRef>,
     /// By slot, a row that hashes to it. By row, the next one.
@@ -21,7 +21,7 @@ pub(super) struct Keys {
 }
 
 /// The keys of a change, ready to be looked for.
-pub(super) struct Probe {
+pub(crate) struct Probe {
     pub keys: Keys,
     pub hashes: Vec<u64>,
     /// One row for each distinct key, which stands for all that have it.
@@ -31,7 +31,7 @@ pub(super) struct Probe {
 }
 
 /// Compares rows of two [`Keys`], whose columns may have been widened in between. NULL equals NULL.
-pub(super) struct Comparison {
+pub(crate) struct Comparison {
     columns: Vec<DynComparator>,
     version: Option<DynComparator>,
 }
