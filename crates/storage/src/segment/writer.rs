@@ -136,3 +136,34 @@ fn row_bytes(columns: &[ArrayRef], rows: usize) -> Vec<u64> {
     }
     bytes
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::{Int64Array, StringViewArray};
+
+    use super::*;
+
+    #[test]
+    fn the_bytes_do_not_depend_on_the_batches() {
+        let shape = Shape { kinds: vec![ColumnType::BigInt, ColumnType::Text], sort_by: vec![0] };
+        // The last has rows so long that bytes end its row groups.
+        for (rows, text_bytes) in [(1000, 20), (50_000, 20), (5000, 9000)] {
+            let text = |row: usize| (row % 7 > 0).then(|| format!("{:1$}", row % 1500, text_bytes));
+            let columns: [ArrayRef; 2] = [
+                Arc::new(Int64Array::from_iter_values(0..rows as i64)),
+                Arc::new(StringViewArray::from_iter((0..rows).map(text))),
+            ];
+            let mut writer = Writer::new(&shape, rows as u64, Vec::new());
+            for start in (0..rows).step_by(777) {
+                writer
+                    .write(&columns.clone().map(|column| column.slice(start, 777.min(rows - start))))
+                    .unwrap();
+            }
+            let (bytes, outline) = writer.finish().unwrap();
+            assert!(bytes == shape.encode_sorted(&columns).unwrap());
+            assert!(outline.arrow_bytes / u64::from(outline.groups) <= GROUP_BYTES_MAX);
+        }
+    }
+}

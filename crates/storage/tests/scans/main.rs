@@ -1,5 +1,8 @@
 //! What is scanned is what was stored, for every type, with any ranges and any cache.
 
+mod files;
+mod first_format;
+
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;
 
@@ -168,8 +171,11 @@ fn fill(store: &Store, random: &mut SmallRng, most_rows: usize) -> Fixture {
                 };
                 rows.push(table.columns.iter().zip(&spreads).map(cell).collect());
             }
-            let bytes =
-                segment::encode(&table, &batch(&table, &rows[first..].iter().collect::<Vec<_>>())).unwrap();
+            let own = batch(&table, &rows[first..].iter().collect::<Vec<_>>());
+            let bytes = match random.random_bool(0.2) {
+                true => first_format::encode(&table, &own),
+                false => segment::encode(&table, &own).unwrap(),
+            };
             store
                 .stage(vec![Arrival { key, id: SegmentId::staged(COMMIT, ordinal), commit: COMMIT, bytes }])
                 .unwrap();
@@ -255,8 +261,13 @@ fn passes(value: &Option<Value>, test: &Test) -> bool {
 fn check(seed: u64, most_rows: usize) {
     let (random, directory) = (&mut SmallRng::seed_from_u64(seed), tempfile::tempdir().unwrap());
     let cache_bytes = [0, 3000, 1 << 30][random.random_range(0..3)];
-    let store = Store::open(directory.path(), cache_bytes).unwrap();
+    let mut store = Store::open(directory.path(), cache_bytes).unwrap();
     let fixture = fill(&store, random, most_rows);
+    // That empties the kernel's cache, so that the scans must wait for the disk.
+    if most_rows > 200 && random.random() {
+        store.sync().unwrap();
+        store = Store::open(directory.path(), cache_bytes).unwrap();
+    }
     let Fixture { table, rows, heads, .. } = &fixture;
     for _ in 0..6 {
         let columns: Vec<usize> = (0..random.random_range(0..5)).map(|_| random.random_range(0..4)).collect();
@@ -335,6 +346,15 @@ proptest! {
     fn small_segments(seed: u64) {
         check(seed, 200);
         check_skew_splits(seed, 200);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(150))]
+    #[test]
+    fn segments_of_several_packed_pages(seed: u64) {
+        check(seed, 3000);
+        check_skew_splits(seed, 3000);
     }
 }
 
