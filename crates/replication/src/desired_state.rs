@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use berth_protocol::members::DesiredState;
-use berth_storage::{Intent, Vote};
+use berth_storage::{IndexKey, Intent, Vote};
 use berth_types::{CommitId, Head, Layout, ReplicaKey, TableId};
 
 /// Much longer than a desired state can be out of date, so that one which predates a move never drops the learner's
@@ -43,6 +43,16 @@ impl Current {
 
     pub fn is_sealing(&self, key: ReplicaKey) -> bool {
         self.vote(key).is_some_and(|vote| vote.seals.next_base.is_some())
+    }
+
+    pub fn indexes(&self) -> Vec<IndexKey> {
+        let tables = self.desired_state.tables.iter().map(|desired| &desired.table);
+        let mut keys = Vec::from_iter(
+            tables.flat_map(|table| table.indexes.iter().map(|index| (table.id, index.column))),
+        );
+        keys.sort_unstable();
+        keys.dedup();
+        keys
     }
 
     fn table(&self, table: TableId) -> Option<&berth_protocol::members::DesiredTable> {

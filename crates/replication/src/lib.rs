@@ -145,6 +145,7 @@ impl Replicas {
             self.keep_salvaging(),
             self.keep_installing_seals(),
             self.keep_compacting(),
+            self.keep_indexing(),
             self.keep_scrubbing(),
             self.keep_probing(),
         );

@@ -19,6 +19,8 @@ const JOBS_MAX: u32 = 8;
 const SCRUB_STEP_BYTES: u64 = 32 << 20;
 const SCRUB_STEP_PAUSE: Duration = Duration::from_secs(5);
 const SCRUB_PASS_PAUSE: Duration = Duration::from_secs(60);
+const INDEX_STEP_PAUSE: Duration = Duration::from_millis(50);
+const INDEX_IDLE_PAUSE: Duration = Duration::from_secs(2);
 
 impl Replicas {
     pub(crate) async fn keep_compacting(self: &Arc<Self>) {
@@ -73,6 +75,23 @@ impl Replicas {
         let jobs = stream::iter(chunks)
             .map(|votes| async move { self.on_disk(move |store| work(store, &votes)).await? });
         jobs.buffer_unordered((self.config.cores / 2).clamp(1, JOBS_MAX) as usize).try_collect().await
+    }
+
+    pub(crate) async fn keep_indexing(&self) {
+        let (mut desired_states, mut last_error) = (self.current.subscribe(), None);
+        while let Ok(Some(wanted)) =
+            desired_states.wait_for(Option::is_some).await.map(|it| it.as_ref().map(Current::indexes))
+        {
+            let outcome = self.on_disk(move |store| store.update_indexes(&wanted)).await.flatten();
+            match &outcome {
+                Ok(progress) => *self.counters.indexing.lock() = *progress,
+                Err(error) if last_error.as_ref() == Some(error) => {}
+                Err(error) => tracing::warn!(%error, "cannot build an index, and will keep trying"),
+            }
+            let is_behind = outcome.as_ref().is_ok_and(|progress| progress.pending_rows > 0);
+            last_error = outcome.err();
+            tokio::time::sleep(if is_behind { INDEX_STEP_PAUSE } else { INDEX_IDLE_PAUSE }).await;
+        }
     }
 
     pub(crate) async fn keep_scrubbing(&self) {

@@ -4,6 +4,8 @@ use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use berth_storage::IndexProgress;
+use parking_lot::Mutex;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
@@ -19,6 +21,7 @@ pub(crate) struct Counters {
     pub pulled_links: AtomicU64,
     pub pulled_bytes: AtomicU64,
     pub refused_reads: AtomicU64,
+    pub indexing: Mutex<IndexProgress>,
 }
 
 #[derive(Debug)]
@@ -42,6 +45,7 @@ impl Collector for Metrics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         let Some(replicas) = self.0.upgrade() else { return Ok(()) };
         let (usage, disk, counters) = (replicas.usage(), replicas.disk_load(), &replicas.counters);
+        let indexing = *counters.indexing.lock();
         let gauges = [
             ("berth_replicas", "Replicas held, read replicas too", usage.replicas),
             (
@@ -60,6 +64,8 @@ impl Collector for Metrics {
             ),
             ("berth_disk_failed", "1 while the disk fails or hangs", replicas.check_disk().is_err().into()),
             ("berth_cache_bytes", "Size of the decoded columns and their directories", usage.cache_bytes),
+            ("berth_indexed_rows", "Rows that indexes cover, once for each index", indexing.indexed_rows),
+            ("berth_index_pending_rows", "Rows that indexes are yet to cover", indexing.pending_rows),
             ("berth_disk_queue_bytes", "Bytes of the reads that wait for the disk", disk.outstanding_bytes),
         ];
         for (name, help, value) in gauges {

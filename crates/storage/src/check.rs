@@ -81,13 +81,15 @@ impl Check {
 
     /// The only numbers or fingerprints that can pass, if they are few.
     pub fn few_keys(&self) -> Option<SmallVec<[i64; FEW_KEYS_MAX]>> {
+        self.keys_up_to(FEW_KEYS_MAX)
+    }
+
+    pub fn keys_up_to(&self, count_max: usize) -> Option<SmallVec<[i64; FEW_KEYS_MAX]>> {
         match &self.passes {
             Passes::Within(zone) if zone.least == zone.greatest => {
                 Some(smallvec![zone.least.try_into().ok()?])
             }
-            Passes::Among(keys) => {
-                keys.listed().filter(|keys| keys.len() <= FEW_KEYS_MAX).map(SmallVec::from)
-            }
+            Passes::Among(keys) => keys.listed().filter(|keys| keys.len() <= count_max).map(SmallVec::from),
             _ => None,
         }
     }

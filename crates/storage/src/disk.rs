@@ -14,16 +14,17 @@ use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, IoSliceMut};
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::channel::oneshot;
 use futures::executor::block_on;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use rustix::fs::fstatfs;
+use rustix::io::{Errno, ReadWriteFlags, pread, preadv2};
 
-use crate::log::Place;
+use crate::log::{LastOpened, Place};
 
 const THREADS_MAX: usize = 16;
 const THREAD_IDLE_MAX: Duration = Duration::from_secs(10);
@@ -43,6 +44,7 @@ pub(crate) type Reply = oneshot::Receiver<io::Result<Vec<u8>>>;
 pub(crate) struct Disk {
     queue: Mutex<Queue>,
     has_work: Condvar,
+    is_in_memory: OnceLock<bool>,
     /// These two are copies, for those who would not take the lock.
     queued_bytes: AtomicU64,
     outstanding_bytes: AtomicU64,
@@ -119,15 +121,25 @@ impl Disk {
     pub fn read_if_cached(
         &self,
         place: &Place,
+        last: &mut LastOpened,
         range: &Range<u64>,
         account: &DiskAccount,
     ) -> Option<Vec<u8>> {
         if self.queued_bytes.load(Relaxed) > 0 && !account.postponement().is_zero() {
             return None;
         }
-        let mut bytes = vec![0; length(range) as usize];
-        let read = |file: &File, offset: u64| read_without_waiting(file, &mut bytes, offset + range.start);
-        (place.with_file(read).ok()?.ok()? == bytes.len()).then_some(bytes)
+        let ((file, offset), mut bytes) = (place.file(last).ok()?, vec![0; length(range) as usize]);
+        (self.read_without_waiting(file, &mut bytes, offset + range.start).ok()? == bytes.len())
+            .then_some(bytes)
+    }
+
+    fn read_without_waiting(&self, file: &File, bytes: &mut [u8], offset: u64) -> Result<usize, Errno> {
+        // Such a file system refuses the flag, and never waits.
+        let is_in_memory = || fstatfs(file).is_ok_and(|system| system.f_type as u64 == TMPFS_MAGIC);
+        match self.is_in_memory.get_or_init(is_in_memory) {
+            true => pread(file, bytes, offset),
+            false => preadv2(file, &mut [IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT),
+        }
     }
 
     /// Dropping the reply calls the read off.
@@ -153,7 +165,7 @@ impl Disk {
         }
         let account = DiskAccount::new(true);
         if length(&range) <= PIECE_BYTES
-            && let Some(bytes) = self.read_if_cached(place, &range, &account)
+            && let Some(bytes) = self.read_if_cached(place, &mut LastOpened::default(), &range, &account)
         {
             return Ok(bytes);
         }
@@ -221,12 +233,4 @@ impl Queue {
 
 fn length(range: &Range<u64>) -> u64 {
     range.end - range.start
-}
-
-fn read_without_waiting(file: &File, bytes: &mut [u8], offset: u64) -> Result<usize, Errno> {
-    let is_in_memory = || rustix::fs::fstatfs(file).is_ok_and(|system| system.f_type as u64 == TMPFS_MAGIC);
-    match preadv2(file, &mut [IoSliceMut::new(bytes)], offset, ReadWriteFlags::NOWAIT) {
-        Err(Errno::OPNOTSUPP) if is_in_memory() => rustix::io::pread(file, bytes, offset),
-        outcome => outcome,
-    }
 }

@@ -28,6 +28,7 @@ impl Store {
                 "part of a pack is torn or damaged: setting it aside until every replica here is complete"
             );
         }
+        store.log.packs().iter().for_each(|pack| pack.stop_reading_ahead());
         Ok(Arc::new(store))
     }
 

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 
 use crate::key_cache::KeyCache;
 use crate::log::files::own_files;
+use crate::index::{IndexKey, IndexProgress, Indexes};
 use crate::log::frame::{Label, Listing};
 use crate::log::{Log, Place, Tail, disk_error};
 use crate::prefetch::prefetch;
@@ -41,6 +42,7 @@ pub struct Store {
     pub(crate) replicas: RwLock<FxHashMap<ReplicaKey, Replica>>,
     pub(crate) cache: Arc<Cache>,
     pub(crate) key_cache: KeyCache,
+    pub(crate) indexes: Indexes,
     pub(crate) merges: AtomicU64,
     pub(crate) seals_installed: AtomicU64,
     /// When a pack was last set aside, or else when the store was opened.
@@ -109,6 +111,7 @@ impl Store {
     /// An index of nothing, until the log is replayed.
     pub(crate) fn over(log: Log, cache_bytes: usize) -> Store {
         Store {
+            indexes: Indexes::new(log.directory.join("indexes")),
             log,
             replicas: RwLock::default(),
             cache: Arc::new(Cache::new(cache_bytes)),
@@ -140,6 +143,17 @@ impl Store {
             shapes.retain(|known| Arc::strong_count(known) > 1);
             shapes.push_mut(Arc::new(shape.clone())).clone()
         })
+    }
+
+    /// Drops the indexes that are not `wanted`, and brings each of the others one step nearer to covering its table.
+    pub fn update_indexes(&self, wanted: &[IndexKey]) -> Result<IndexProgress> {
+        self.log.check_directory().map_err(disk_error)?;
+        let segments_of = |table: TableId| {
+            let replicas = self.replicas.read();
+            let own = replicas.iter().filter(|(key, _)| key.table == table);
+            own.flat_map(|(_, replica)| replica.segments.values().cloned()).collect()
+        };
+        self.indexes.update(wanted, segments_of, |segment, error| self.quarantine(segment, error))
     }
 
     pub fn disk_load(&self) -> DiskLoad {

@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use berth_types::{Link, ReplicaKey, Result, SealedFile, SegmentId, TableId};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::fs::{Advice, fadvise};
 
 use super::disk_error;
 
@@ -80,8 +81,9 @@ impl OwnFile {
         OwnFile { path: path.into() }
     }
 
+    /// The kernel reads no more of it than it is asked for. Scans know better what they will need next.
     pub fn open(&self) -> io::Result<File> {
-        File::open(&self.path)
+        File::open(&self.path).inspect(|file| _ = fadvise(file, 0, None, Advice::Random))
     }
 
     /// Reads all of it.

@@ -48,6 +48,10 @@ pub(crate) enum Place {
     File(Arc<OwnFile>),
 }
 
+/// Spares a reader opening one file again and again.
+#[derive(Default)]
+pub(crate) struct LastOpened(Option<(Arc<OwnFile>, File)>);
+
 pub(crate) struct Log {
     pub directory: PathBuf,
     pub files: Files,
@@ -112,6 +116,12 @@ impl Pack {
         self.file.metadata().is_ok_and(|file| file.nlink() == 0)
     }
 
+    /// From now on the kernel reads no more of it than it is asked for. Scans know better what they will need next.
+    pub fn stop_reading_ahead(&self) {
+        // It is only advice.
+        _ = fadvise(&self.file, 0, None, Advice::Random);
+    }
+
     /// Makes the next reads come from the disk.
     pub fn drop_cached_pages(&self) -> io::Result<()> {
         Ok(fadvise(&self.file, 0, None, Advice::DontNeed)?)
@@ -140,11 +150,15 @@ impl Pack {
 }
 
 impl Place {
-    /// Gives `work` the file that holds the segment, and the segment's offset in it.
-    pub fn with_file<T>(&self, work: impl FnOnce(&File, u64) -> T) -> io::Result<T> {
+    /// The file that holds the segment, and the segment's offset in it.
+    pub fn file<'a>(&'a self, last: &'a mut LastOpened) -> io::Result<(&'a File, u64)> {
         match self {
-            Place::Pack { pack, offset } => Ok(work(&pack.file, *offset)),
-            Place::File(own) => Ok(work(&own.open()?, 0)),
+            Place::Pack { pack, offset } => Ok((&pack.file, *offset)),
+            Place::File(own) => {
+                let kept = last.0.take().filter(|(opened, _)| Arc::ptr_eq(opened, own));
+                let opened = kept.map_or_else(|| own.open().map(|file| (own.clone(), file)), Ok)?;
+                Ok((&last.0.insert(opened).1, 0))
+            }
         }
     }
 
@@ -282,6 +296,7 @@ impl Log {
             .create_new(true)
             .open(self.directory.join(name(number, FORMAT_VERSION)))?;
         let pack = Pack::new(number, FORMAT_VERSION, file, 0);
+        pack.stop_reading_ahead();
         self.packs.lock().push(pack.clone());
         Ok(tail.active.insert(pack).clone())
     }

@@ -29,6 +29,7 @@ use crate::batches::Batches;
 use crate::bloom::Bloom;
 use crate::decoded::Decoded;
 use crate::disk::{DiskAccount, Reply};
+use crate::log::{LastOpened, Place};
 use crate::segment::Located;
 use crate::segment::directory::Directory;
 use crate::select::{Rows, Selection};
@@ -43,6 +44,7 @@ const ALWAYS_ADMITTED_BYTES: u64 = 64 << 10;
 pub(super) struct Reader {
     pub cache: Arc<Cache>,
     pub account: Arc<DiskAccount>,
+    last_opened: LastOpened,
     /// These two are added to the store's counts now and then, since all cores share those.
     read_bytes: u64,
     decoded_columns: u64,
@@ -84,10 +86,18 @@ struct Step<'a> {
 
 impl Reader {
     pub fn new(cache: Arc<Cache>) -> Reader {
-        Reader { cache, account: Arc::default(), read_bytes: 0, decoded_columns: 0 }
+        Reader {
+            cache,
+            account: Arc::default(),
+            last_opened: LastOpened::default(),
+            read_bytes: 0,
+            decoded_columns: 0,
+        }
     }
 
-    pub fn report(&mut self) {
+    /// Whenever the scan gives its thread back. Thousands of paused ones must not each keep a file open.
+    pub fn pause(&mut self) {
+        self.last_opened = LastOpened::default();
         if self.read_bytes > 0 || self.decoded_columns > 0 {
             self.cache.disk.read_bytes.fetch_add(take(&mut self.read_bytes), Relaxed);
             self.cache.misses.fetch_add(take(&mut self.decoded_columns), Relaxed);
@@ -95,10 +105,10 @@ impl Reader {
     }
 
     /// The bytes, or else the promise of them.
-    pub fn read(&mut self, place: &crate::log::Place, range: Range<u64>) -> Result<Vec<u8>, Reply> {
+    pub fn read(&mut self, place: &Place, range: Range<u64>) -> Result<Vec<u8>, Reply> {
         self.read_bytes += range.end - range.start;
         let disk = &self.cache.disk;
-        disk.read_if_cached(place, &range, &self.account)
+        disk.read_if_cached(place, &mut self.last_opened, &range, &self.account)
             .ok_or_else(|| disk.submit(place.clone(), range, &self.account))
     }
 }

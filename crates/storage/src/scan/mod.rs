@@ -5,19 +5,22 @@
 //! by as many as may wait.
 
 mod filter;
+mod lookup;
 mod miss;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use arrow::array::RecordBatch;
-use berth_types::{Result, RuntimeFilter, Scan, SkewSplit};
+use berth_types::{Result, RuntimeFilter, Scan, SkewSplit, TableId};
 use smallvec::SmallVec;
 
 use self::filter::Filter;
+use self::lookup::{Hits, Lookup};
 use self::miss::{Miss, Reader};
 use crate::batches::Batches;
+use crate::check::Check;
 use crate::deal::deal;
 use crate::prefetch::prefetch;
 use crate::{Contents, DiskAccount, Part, Store};
@@ -28,6 +31,8 @@ const WINDOW_BYTES: u64 = 3 << 20;
 /// No window is begun while this much waits for the disk. Nobody has reserved that either.
 const WAITING_GROUPS_MAX: usize = 32;
 const WAITING_BYTES_MAX: u64 = 4 << 20;
+/// With more, an index is not asked.
+const LOOKUP_KEYS_MAX: usize = 1024;
 /// A scan that finds no rows gives its thread back after it has decoded from this many.
 const ROWS_BETWEEN_YIELDS: usize = 1 << 19;
 
@@ -46,6 +51,10 @@ struct Reading {
     filter: Filter,
     batches: Batches,
     reader: Reader,
+    table: TableId,
+    /// None until the first poll, when the runtime filters are all there.
+    lookups: Option<Vec<Lookup>>,
+    is_looked_up: bool,
     /// Oldest first, each with about what it reads.
     waiting: VecDeque<(Part, Miss, u64)>,
 }
@@ -78,7 +87,15 @@ impl Store {
             let filter = Filter::new(segment.shape.sort_by.first().copied(), scan);
             let columns = scan.columns.iter().map(|&column| (column, filter.definition(column).kind));
             let batches = Batches::new(columns.collect(), rows_hint);
-            Reading { filter, batches, reader: Reader::new(self.cache.clone()), waiting: VecDeque::new() }
+            Reading {
+                filter,
+                batches,
+                reader: Reader::new(self.cache.clone()),
+                table: scan.table,
+                lookups: None,
+                is_looked_up: false,
+                waiting: VecDeque::new(),
+            }
         });
         Scanner {
             store: self.clone(),
@@ -129,7 +146,7 @@ impl Scanner {
     pub fn poll_next(&mut self, context: &mut Context) -> Poll<Option<Result<RecordBatch>>> {
         let Some(reading) = &mut self.reading else { return Poll::Ready(None) };
         let filled = reading.fill(&self.store, &self.buckets, &mut self.position, context);
-        reading.reader.report();
+        reading.reader.pause();
         match filled {
             Poll::Ready(Ok(())) => Poll::Ready(reading.batches.take()),
             Poll::Ready(Err(error)) => {
@@ -158,6 +175,9 @@ impl Reading {
         position: &mut Position,
         context: &mut Context,
     ) -> Poll<Result<()>> {
+        if !self.is_looked_up {
+            ready!(self.look_up(store, buckets, context));
+        }
         // The sooner a top N sees rows, the sooner it narrows its cutoff.
         let rows_enough = if self.filter.cutoff.is_some() { 1 } else { usize::MAX };
         let mut rows_decoded = 0;
@@ -169,7 +189,7 @@ impl Reading {
             let waiting_bytes: u64 = self.waiting.iter().map(|(.., bytes)| bytes).sum();
             let may_go_ahead = self.waiting.len() < WAITING_GROUPS_MAX && waiting_bytes < WAITING_BYTES_MAX;
             if may_go_ahead && buckets.get(position.bucket).is_some() {
-                let window = position.advance(store, buckets, &self.filter, &self.batches)?;
+                let window = position.advance(store, buckets, self)?;
                 for (part, group) in self.filter.read_cached(window, &mut self.batches) {
                     self.run(store, part, Miss::new(group))?;
                     rows_decoded += (part.rows / part.groups) as usize;
@@ -183,6 +203,21 @@ impl Reading {
             }
         }
         Poll::Ready(Ok(()))
+    }
+
+    fn look_up(&mut self, store: &Store, buckets: &Buckets, context: &mut Context) -> Poll<()> {
+        let lookup = |check: &Check| {
+            let keys = check.keys_up_to(LOOKUP_KEYS_MAX)?;
+            let parts = buckets.parts().filter(|part| self.filter.may_search(part, &part.sort_zone));
+            Some(Lookup::new(store.indexes.get((self.table, check.column))?, keys.into_vec(), parts))
+        };
+        for lookup in
+            self.lookups.get_or_insert_with(|| self.filter.checks.iter().filter_map(lookup).collect())
+        {
+            ready!(lookup.poll_answers(&mut self.reader, context));
+        }
+        self.is_looked_up = true;
+        Poll::Ready(())
     }
 
     fn run(&mut self, store: &Store, part: &Part, mut miss: Miss) -> Result<()> {
@@ -223,8 +258,7 @@ impl Position {
         &mut self,
         store: &Store,
         contents: &'a Buckets,
-        filter: &Filter,
-        batches: &Batches,
+        Reading { filter, batches, lookups, .. }: &Reading,
     ) -> Result<Window<'a>> {
         let (mut window, mut bytes) = (Window::new(), 0);
         'window: while let Some(bucket) = contents.get(self.bucket) {
@@ -233,13 +267,18 @@ impl Position {
             ahead(WINDOW_GROUPS).and_then(|layer| layer.below.top()).map(prefetch);
             let row_bytes = batches.row_bytes().unwrap_or_else(|| bucket.bytes() / bucket.rows().max(1));
             for part in bucket.parts().skip(self.part) {
-                if filter.may_search(part, &part.sort_zone) && filter.may_have_dates(part) {
+                let is_searched = filter.may_search(part, &part.sort_zone) && filter.may_have_dates(part);
+                let lookups = lookups.iter().flatten().filter(|_| is_searched);
+                let hits: SmallVec<[_; 1]> = lookups.filter_map(|lookup| lookup.hits_in(part)).collect();
+                if is_searched && !hits.iter().any(Hits::is_empty) {
                     part.segment.prefetch_groups();
                     while self.group < part.groups as usize {
                         if window.len() == WINDOW_GROUPS || bytes >= WINDOW_BYTES {
                             break 'window;
                         }
-                        if filter.stride.takes(self.groups_before + self.group) {
+                        if filter.stride.takes(self.groups_before + self.group)
+                            && hits.iter().all(|hits| hits.has(self.group))
+                        {
                             window.push((part, self.group));
                             bytes += u64::from(part.rows / part.groups) * row_bytes;
                         }
