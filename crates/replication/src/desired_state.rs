@@ -48,7 +48,7 @@ impl Current {
     pub fn indexes(&self) -> Vec<IndexKey> {
         let tables = self.desired_state.tables.iter().map(|desired| &desired.table);
         let mut keys = Vec::from_iter(
-            tables.flat_map(|table| table.indexes.iter().map(|index| (table.id, index.column))),
+            tables.flat_map(|table| table.indexes.iter().map(|index| (table.id, index.columns[0]))),
         );
         keys.sort_unstable();
         keys.dedup();

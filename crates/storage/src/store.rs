@@ -16,6 +16,7 @@ use smallvec::SmallVec;
 use crate::key_cache::KeyCache;
 use crate::log::files::own_files;
 use crate::index::{IndexKey, IndexProgress, Indexes};
+use crate::log::files::own_files;
 use crate::log::frame::{Label, Listing};
 use crate::log::{Log, Place, Tail, disk_error};
 use crate::prefetch::prefetch;

@@ -43,5 +43,5 @@ pub use partitioning::{PartitionInterval, Retention, TimePartitions};
 pub use runtime_filter::{Cutoff, KeySet, RuntimeFilter, Test, TextTest};
 pub use segment_id::SegmentId;
 pub use table::view::{RollupId, View, ViewSource};
-pub use table::{BucketState, ColumnStats, Layout, Table, TableState};
+pub use table::{BucketState, ColumnStats, Index, Layout, Table, TableState};
 pub use text::{fingerprint, same_bytes, text_hash, text_hashes};

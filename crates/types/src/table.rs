@@ -33,6 +33,15 @@ pub struct Table {
     /// An upsert or a delete from a feed is ignored if it is older, by this column, than the row that it meets.
     #[serde(default)]
     pub version_by: Option<usize>,
+    #[serde(default)]
+    pub indexes: Vec<Index>,
+}
+
+/// Workers keep track of which row groups hold which values of its first column. No answer depends on it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Index {
+    pub name: String,
+    pub columns: Vec<usize>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -105,6 +105,7 @@ impl TableSpec {
             },
             sort_by,
             partitioning,
+            indexes: Vec::new(),
             view: self.view.clone().map(Box::new),
             primary_key,
             version_by,

@@ -9,6 +9,7 @@ mod autocommit;
 mod change;
 mod copy_in;
 mod cursors;
+mod indexes;
 mod prepared;
 mod set;
 mod tables;
@@ -130,6 +131,7 @@ impl Session {
             Statement::DropTables { names, if_exists, cascade } => {
                 self.drop_tables(names, *if_exists, *cascade).await?
             }
+            Statement::Index(statement) => self.index_statement(statement).await?,
             Statement::View(statement) => self.view_statement(statement).await?,
             Statement::AlterTable { name, if_exists, alterations } => {
                 self.alter_table(name, *if_exists, alterations, cancel).await?
@@ -221,6 +223,7 @@ impl Session {
             Statement::CopyFrom { .. } => "COPY FROM",
             Statement::CreateTable { .. } => "CREATE TABLE",
             Statement::DropTables { .. } => "DROP TABLE",
+            Statement::Index(statement) => statement.tag(),
             Statement::View(statement) => statement.tag(),
             Statement::DrainWorker(_) => "DRAIN WORKER",
             _ => return Ok(()),

@@ -4,6 +4,7 @@ mod alter;
 mod change;
 mod copy;
 mod create;
+mod indexes;
 mod parse;
 mod query;
 mod reader;
@@ -50,6 +51,7 @@ pub enum Statement {
         names: Vec<String>,
         excludes_writes: bool,
     },
+    Index(IndexStatement),
     CopyFrom {
         table: String,
         columns: Vec<String>,
@@ -89,6 +91,12 @@ pub enum Statement {
     DiscardAll,
     DrainWorker(String),
     CancelQuery(String),
+}
+
+#[derive(Debug, Clone)]
+pub enum IndexStatement {
+    Create { name: Option<String>, if_not_exists: bool, table: String, columns: Vec<String> },
+    Drop { names: Vec<String>, if_exists: bool },
 }
 
 #[derive(Debug, Clone)]

@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use super::change::change;
 use super::query::{query, starts_query};
 use super::reader::{Reader, boolean, unsupported};
-use super::{Control, Modes, Query, Reads, Statement, alter, copy, create, views};
+use super::{Control, Modes, Query, Reads, Statement, alter, copy, create, indexes, views};
 use crate::settings::is_repeatable;
 
 /// Statements that PostgreSQL has and Berth lacks, by their first word.
@@ -47,6 +47,11 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
         "create" if reader.eat("materialized view") => views::create(reader)?,
         "drop" if reader.eat("materialized view") => views::drop(reader)?,
         "refresh" if reader.eat("materialized view") => views::refresh(reader)?,
+        "create" if reader.eat("index") => indexes::create(reader)?,
+        "create" if reader.eat("unique index") => {
+            return Err(unsupported("a unique index, unlike a PRIMARY KEY,"));
+        }
+        "drop" if reader.eat("index") => indexes::drop(reader)?,
         "create" => create::table(reader)?,
         "drop" => drop_tables(reader)?,
         "alter" => alter::table(reader)?,

@@ -24,9 +24,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::decoded::{Decoded, Values, each_width, number};
 use crate::log::Place;
+use crate::log::disk_error;
 use crate::log::files::OwnFile;
 use crate::segment::Extent;
-use crate::log::disk_error;
 use crate::stored::Segment;
 
 const PAGE_BYTES: u64 = 4096;

@@ -2,6 +2,7 @@
 
 mod files;
 mod first_format;
+mod indexes;
 
 use std::ops::{Bound, RangeBounds};
 use std::sync::Arc;

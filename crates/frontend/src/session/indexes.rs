@@ -1,0 +1,101 @@
+//! Indexes. Creating one only records it: workers build it in the background, and until then queries read the rows.
+
+use std::sync::Arc;
+
+use berth_catalog::Snapshot;
+use berth_types::{Code, Index, Result, Table};
+
+use super::{Outcome, Session, done};
+use crate::sql::IndexStatement;
+
+/// Every replica builds each, and every worker is sent every definition.
+const INDEXES_OF_A_TABLE_MAX: usize = 64;
+
+impl IndexStatement {
+    pub fn tag(&self) -> &'static str {
+        match self {
+            IndexStatement::Create { .. } => "CREATE INDEX",
+            IndexStatement::Drop { .. } => "DROP INDEX",
+        }
+    }
+}
+
+impl Session {
+    pub(super) async fn index_statement(&mut self, statement: &IndexStatement) -> Result<Outcome> {
+        match statement {
+            IndexStatement::Create { name, if_not_exists, table, columns } => {
+                self.create_index(name.as_deref(), *if_not_exists, table, columns).await?
+            }
+            IndexStatement::Drop { names, if_exists } => {
+                for name in names {
+                    self.drop_index(name, *if_exists).await?;
+                }
+            }
+        }
+        Ok(done(statement.tag()))
+    }
+
+    async fn create_index(
+        &mut self,
+        name: Option<&str>,
+        if_not_exists: bool,
+        table: &str,
+        columns: &[String],
+    ) -> Result<()> {
+        let before = self.table_to_write(table).await?;
+        let position = |column: &String| {
+            before
+                .position(column)
+                .ok_or_else(|| Code::UndefinedColumn.error(format!("column \"{column}\" does not exist")))
+        };
+        let positions = columns.iter().map(position).collect::<Result<_>>()?;
+        let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
+        let is_taken =
+            |name: &str| snapshot.tables.contains_key(name) || table_with_index(&snapshot, name).is_some();
+        let name = match name {
+            Some(name) if is_taken(name) => {
+                let taken = Code::DuplicateTable.error(format!("relation \"{name}\" already exists"));
+                return self.skip_if(if_not_exists, taken);
+            }
+            Some(name) => name.to_owned(),
+            None => {
+                let stem = format!("{table}_{}_idx", columns.join("_"));
+                let mut names =
+                    [stem.clone()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
+                names.find(|name| !is_taken(name)).expect("only so many names are taken")
+            }
+        };
+        if before.indexes.len() >= INDEXES_OF_A_TABLE_MAX {
+            return Err(Code::TooComplex
+                .error(format!("table \"{table}\" has {INDEXES_OF_A_TABLE_MAX} indexes: drop one first")));
+        }
+        let mut after = Table::clone(&before);
+        after.indexes.push(Index { name, columns: positions });
+        self.writes().alter_table(before, Arc::new(after));
+        Ok(())
+    }
+
+    async fn drop_index(&mut self, name: &str, if_exists: bool) -> Result<()> {
+        let snapshot = self.frontend.coordinator.catalog().latest().await?.as_edited(self.edits())?;
+        let Some(before) = table_with_index(&snapshot, name) else {
+            if snapshot.tables.contains_key(name) {
+                return Err(Code::WrongObjectType.error(format!("\"{name}\" is not an index")));
+            }
+            return self
+                .skip_if(if_exists, Code::UndefinedObject.error(format!("index \"{name}\" does not exist")));
+        };
+        let mut after = Table::clone(before);
+        after.indexes.retain(|index| index.name != name);
+        self.writes().alter_table(before.clone(), Arc::new(after));
+        Ok(())
+    }
+
+    fn skip_if(&mut self, may_skip: bool, error: berth_types::Error) -> Result<()> {
+        may_skip.then(|| self.notices.push(format!("{error}, skipping"))).ok_or(error)
+    }
+}
+
+fn table_with_index<'a>(snapshot: &'a Snapshot, name: &str) -> Option<&'a Arc<Table>> {
+    let mut tables = snapshot.tables.values().map(|state| &state.table);
+    tables.find(|table| table.indexes.iter().any(|index| index.name == name))
+}
