@@ -13,9 +13,8 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use smallvec::SmallVec;
 
-use crate::key_cache::KeyCache;
-use crate::log::files::own_files;
 use crate::index::{IndexKey, IndexProgress, Indexes};
+use crate::key_cache::KeyCache;
 use crate::log::files::own_files;
 use crate::log::frame::{Label, Listing};
 use crate::log::{Log, Place, Tail, disk_error};

@@ -162,7 +162,7 @@ mod tests {
                     .unwrap();
             }
             let (bytes, outline) = writer.finish().unwrap();
-            assert!(bytes == shape.encode_sorted(&columns).unwrap());
+            assert!(bytes == shape.encode_sorted(&columns, None).unwrap());
             assert!(outline.arrow_bytes / u64::from(outline.groups) <= GROUP_BYTES_MAX);
         }
     }
