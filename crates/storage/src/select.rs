@@ -156,3 +156,9 @@ pub(crate) fn pick<T>(first: usize, items: &[T], passes: impl Fn(&T) -> bool, pi
         }));
     }
 }
+
+/// The rows that are in both.
+pub(crate) fn overlap(a: Range<usize>, b: Range<usize>) -> Range<usize> {
+    let start = a.start.max(b.start);
+    start..a.end.min(b.end).max(start)
+}

@@ -37,7 +37,7 @@ pub struct Table {
     pub indexes: Vec<Index>,
 }
 
-/// Workers keep track of which row groups hold which values of its first column. No answer depends on it.
+/// Workers keep track of where each value of its first column is. No answer depends on it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Index {
     pub name: String,

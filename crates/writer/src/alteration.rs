@@ -96,6 +96,7 @@ fn drop_column(table: &mut Table, position: usize) -> Result<()> {
     }
     let hidden = Column::new(format!("........pg.dropped.{}........", position + 1), kind);
     table.columns[position] = Column { is_dropped: true, ..hidden };
+    table.indexes.retain(|index| !index.columns.contains(&position));
     Ok(())
 }
 

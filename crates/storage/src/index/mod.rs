@@ -1,4 +1,4 @@
-//! Indexes: for one column of one table, in which row groups on this worker a value may be.
+//! Indexes: for one column of one table, where in this worker's segments a value may be.
 //!
 //! An index is derived, and lies beside the segments in a few [runs](run). Each run covers whole segments of any
 //! buckets, which it names. A scan asks the runs about the segments that they cover, and reads the others as if there
@@ -21,7 +21,7 @@ use berth_types::{Result, TableId};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 
-use self::run::{GROUPS_MAX, KEYS_IN_MEMORY_MAX, Run, SegmentName};
+use self::run::{KEYS_IN_MEMORY_MAX, Run, STRIPE_ROWS, STRIPES_MAX, SegmentName};
 use crate::stored::Segment;
 use crate::zone::Zone;
 
@@ -42,7 +42,7 @@ pub(crate) struct Indexes {
 pub(crate) struct Index {
     /// Each with the number in its file's name.
     pub runs: Vec<(u64, Arc<Run>)>,
-    /// A segment's position in `runs`, and the ordinal of its first row group.
+    /// A segment's position in `runs`, and the ordinal of its first stripe.
     covered: FxHashMap<SegmentName, (u32, u16)>,
 }
 
@@ -124,7 +124,7 @@ impl Indexes {
         uncovered.sort_by_key(|segment| segment.label.key.bucket);
         let mut new = Lot::default();
         for segment in uncovered {
-            if new.has_room_for(segment.rows, segment.group_count.into()) {
+            if new.has_room_for(segment.rows, segment.rows.div_ceil(STRIPE_ROWS)) {
                 new.add(segment);
             }
         }
@@ -132,7 +132,7 @@ impl Indexes {
         runs.sort_by_key(|(_, live)| live.rows);
         runs.retain(|((_, run), live)| {
             let is_due = live.rows <= 2 * new.rows || 2 * live.rows < run.header.rows;
-            let goes = live.rows == 0 || is_due && new.has_room_for(live.rows, live.groups);
+            let goes = live.rows == 0 || is_due && new.has_room_for(live.rows, live.stripes);
             live.segments.iter().filter(|_| goes).for_each(|segment| new.add(segment));
             !goes
         });
@@ -191,24 +191,26 @@ impl Indexes {
 struct Lot {
     segments: Vec<Arc<Segment>>,
     rows: u64,
-    groups: u64,
+    stripes: u64,
 }
 
 impl Lot {
-    fn has_room_for(&self, rows: u64, groups: u64) -> bool {
-        (self.rows == 0 || self.rows + rows <= KEYS_IN_MEMORY_MAX) && self.groups + groups <= GROUPS_MAX
+    fn has_room_for(&self, rows: u64, stripes: u64) -> bool {
+        (self.rows == 0 || self.rows + rows <= KEYS_IN_MEMORY_MAX) && self.stripes + stripes <= STRIPES_MAX
     }
 
     fn add(&mut self, segment: &Arc<Segment>) {
         self.segments.push(segment.clone());
         self.rows += segment.rows;
-        self.groups += u64::from(segment.group_count);
+        self.stripes += segment.rows.div_ceil(STRIPE_ROWS);
     }
 }
 
 fn is_worth_indexing(segment: &Segment, column: usize) -> bool {
     let is_searchable = segment.shape.kinds.get(column).is_some_and(|kind| Zone::ranks(*kind));
-    is_searchable && segment.rows >= SEGMENT_ROWS_MIN && segment.is_sound()
+    is_searchable
+        && (SEGMENT_ROWS_MIN..=STRIPES_MAX * STRIPE_ROWS).contains(&segment.rows)
+        && segment.is_sound()
 }
 
 fn parse_name(name: &str) -> Option<(IndexKey, u64)> {

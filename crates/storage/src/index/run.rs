@@ -1,14 +1,14 @@
-//! A run: one file of an index, which says for some segments in which of their row groups a key may be.
+//! A run: one file of an index, which says for some segments where in them a key may be.
 //!
 //! ```text
 //! | page 0 | page 1 | ... | header | its length | its checksum |        page = | entries, sorted | checksum |
 //! ```
 //!
 //! A key's hash chooses its page, so one read of 4 KiB answers for millions of rows. An entry is 16 more bits of the
-//! hash, and the *ordinal* of a row group: its place among those of all the run's segments. One absent key in about 80
-//! finds an entry, and costs the scan one row group.
+//! hash, and the *ordinal* of a *stripe*, which is 1,024 rows of a segment: its place among those of all the run's
+//! segments. One absent key in about 80 finds an entry, and costs the scan one stripe.
 //!
-//! Invariant: for every key of every row group, its page has an entry with that ordinal, or with [`ANY_GROUP`].
+//! Invariant: for every key of every stripe, its page has an entry with that ordinal, or with [`ANY_STRIPE`].
 
 use std::fs::{self, File};
 use std::io::{self, BufWriter, Write};
@@ -22,29 +22,30 @@ use berth_types::hash::mix;
 use berth_types::{Bucket, Result, SegmentId, text_hashes};
 use serde::{Deserialize, Serialize};
 
-use crate::decoded::{Decoded, Values, each_width, number};
+use crate::decoded::{Decoded, Values, each_width, entry, number};
 use crate::log::Place;
 use crate::log::disk_error;
 use crate::log::files::OwnFile;
 use crate::segment::Extent;
 use crate::stored::Segment;
 
+pub(crate) const STRIPE_ROWS: u64 = 1024;
 const PAGE_BYTES: u64 = 4096;
 const PAGE_ENTRIES: usize = PAGE_BYTES as usize / size_of::<u32>() - 1;
 /// On average. Chance alone then overfills a page far less than once in a million.
 const PAGE_KEYS: u64 = 850;
-/// A key that is in too many row groups to list.
-const ANY_GROUP: u16 = u16::MAX - 1;
+/// A key that is in too many stripes to list.
+const ANY_STRIPE: u16 = u16::MAX - 1;
 /// Fills the rest of a page.
 const NO_ENTRY: u32 = u32::MAX;
 /// The one entry of a page that has too many keys to list.
 const OVERFULL: u32 = u16::MAX as u32;
-pub(super) const GROUPS_MAX: u64 = ANY_GROUP as u64;
+pub(super) const STRIPES_MAX: u64 = ANY_STRIPE as u64;
 /// At 5 bytes each. The column of a larger segment is read once for each so many.
 pub(super) const KEYS_IN_MEMORY_MAX: u64 = 8 << 20;
 const VERSION: u8 = 1;
 
-/// Replicas may give one id to the same rows in different row groups, and a repair may bring another's. The digest
+/// Replicas may give one id to the same rows in another order, and a repair may bring another's. The digest
 /// tells those apart.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct SegmentName {
@@ -68,7 +69,7 @@ pub(crate) struct Header {
     salt: u32,
     pages: u64,
     pub rows: u64,
-    /// Each with the ordinal of its first row group.
+    /// Each with the ordinal of its first stripe.
     pub segments: Vec<(SegmentName, u16)>,
 }
 
@@ -86,12 +87,12 @@ impl Run {
         column: usize,
         failed: impl Fn(&Segment, &berth_types::Error),
     ) -> Result<Run> {
-        let (mut groups, mut names) = (0, Vec::new());
+        let (mut stripes, mut names) = (0, Vec::new());
         for segment in segments {
-            names.push((SegmentName::of(segment), groups as u16));
-            groups += u64::from(segment.group_count);
+            names.push((SegmentName::of(segment), stripes as u16));
+            stripes += segment.rows.div_ceil(STRIPE_ROWS);
         }
-        assert!(groups <= GROUPS_MAX, "a run's ordinals fit 16 bits");
+        assert!(stripes <= STRIPES_MAX, "a run's ordinals fit 16 bits");
         let rows: u64 = segments.iter().map(|segment| segment.rows).sum();
         let salt = crc32fast::hash(&postcard::to_stdvec(&(column, &names)).expect("names are plain data"));
         let header =
@@ -103,12 +104,12 @@ impl Run {
             let pages = first..header.pages.min(first + pages_at_once);
             let mut entries = Vec::from_iter(pages.clone().map(|_| Vec::with_capacity(PAGE_ENTRIES)));
             for (segment, (_, first_ordinal)) in segments.iter().zip(&header.segments) {
-                for group in 0..segment.group_count as u16 {
-                    let keys = segment
-                        .decode_columns(group.into(), &[column])
-                        .inspect_err(|it| failed(segment, it))?;
-                    keys.into_iter()
-                        .for_each(|keys| header.enter(keys, first_ordinal + group, &pages, &mut entries));
+                for group in 0..segment.group_count as usize {
+                    let mut keys =
+                        segment.decode_columns(group, &[column]).inspect_err(|it| failed(segment, it))?;
+                    let first_row =
+                        u64::from(*first_ordinal) * STRIPE_ROWS + segment.group(group).first_row as u64;
+                    header.enter(keys.remove(0), first_row, &pages, &mut entries);
                 }
             }
             for (page, entries) in pages.zip(entries) {
@@ -142,8 +143,8 @@ impl Run {
         start..start + PAGE_BYTES
     }
 
-    /// The ordinals of the row groups that may have `key`, or None if any may. `page` is what the disk gave for it.
-    pub fn groups_with(&self, key: i64, page: &[u8]) -> io::Result<Option<Vec<u16>>> {
+    /// The ordinals of the stripes that may have `key`, or None if any may. `page` is what the disk gave for it.
+    pub fn stripes_with(&self, key: i64, page: &[u8]) -> io::Result<Option<Vec<u16>>> {
         let (number, tag) = self.header.place(key);
         let (entries, checksum) = page.split_last_chunk().ok_or(io::ErrorKind::UnexpectedEof)?;
         if self.header.checksum(number, entries) != u32::from_le_bytes(*checksum) {
@@ -156,7 +157,7 @@ impl Run {
         let from = entries.partition_point(|entry| u32::from_le_bytes(*entry) < tag);
         let own = entries[from..].iter().map(|entry| u32::from_le_bytes(*entry));
         let own = own.take_while(|entry| *entry != NO_ENTRY && entry >> 16 == tag >> 16);
-        Ok(own.map(|entry| Some(entry as u16).filter(|ordinal| *ordinal != ANY_GROUP)).collect())
+        Ok(own.map(|entry| Some(entry as u16).filter(|ordinal| *ordinal != ANY_STRIPE)).collect())
     }
 }
 
@@ -168,14 +169,16 @@ impl Header {
     }
 
     /// Adds those keys of a row group that belong in `pages`. They are numbers, or the fingerprints of strings, as in a
-    /// [`KeySet`](berth_types::KeySet).
-    fn enter(&self, mut keys: Decoded, ordinal: u16, pages: &Range<u64>, entries: &mut [Vec<u32>]) {
+    /// [`KeySet`](berth_types::KeySet). `row` counts from the run's first stripe.
+    fn enter(&self, mut keys: Decoded, mut row: u64, pages: &Range<u64>, entries: &mut [Vec<u32>]) {
         let mut enter = |key: i64| {
-            let (page, tag) = self.place(key);
-            let Some(page) = entries.get_mut(page.wrapping_sub(pages.start) as usize) else { return };
+            let ((page, tag), ordinal) = (self.place(key), (row / STRIPE_ROWS) as u32);
+            row += 1;
             // A key that many rows have would otherwise be here once for each.
-            if page.last() != Some(&(tag | u32::from(ordinal))) {
-                page.push(tag | u32::from(ordinal));
+            if let Some(page) = entries.get_mut(page.wrapping_sub(pages.start) as usize)
+                && page.last() != Some(&(tag | ordinal))
+            {
+                page.push(tag | ordinal);
             }
         };
         keys.add_fingerprints();
@@ -184,7 +187,12 @@ impl Header {
                 each_width!(offsets, offsets => offsets.iter().for_each(|offset| enter(number(*base, *offset))))
             }
             Values::Wide(values) => values.iter().for_each(|value| enter(*value as i64)),
-            Values::Text { fingerprints, .. } => fingerprints.iter().for_each(|each| enter((*each).into())),
+            Values::Text { codes: None, fingerprints, .. } => {
+                fingerprints.iter().for_each(|each| enter((*each).into()))
+            }
+            Values::Text { codes: Some(codes), fingerprints, .. } => {
+                each_width!(codes, codes => codes.iter().for_each(|code| enter(fingerprints[entry(*code)].into())))
+            }
         }
     }
 
@@ -199,7 +207,7 @@ impl Header {
                 break;
             };
             let (start, count) = (entries.partition_point(|entry| *entry < commonest[0]), commonest.len());
-            entries[start] = entries[start] >> 16 << 16 | u32::from(ANY_GROUP);
+            entries[start] = entries[start] >> 16 << 16 | u32::from(ANY_STRIPE);
             entries.drain(start + 1..start + count);
         }
         entries.resize(PAGE_ENTRIES, NO_ENTRY);

@@ -18,7 +18,7 @@ use crate::decoded::Decoded;
 use crate::prefetch::prefetch;
 use crate::search::guess;
 use crate::segment::directory::Directory;
-use crate::select::{Rows, Selection};
+use crate::select::{Rows, Selection, overlap};
 use crate::stored::cache::{Columns, Wanted};
 use crate::stored::{Group, Segment};
 use crate::zone::Zone;
@@ -296,7 +296,7 @@ impl Filter {
     fn gather(&mut self, visits: &mut [Visit], batches: &mut Batches) {
         self.begin_window();
         for visit in visits.iter_mut() {
-            self.narrow(visit, true);
+            self.narrow(visit, Some(0..visit.group.rows));
             self.prefetch(visit, 0, batches);
         }
         for turn in 0..self.checks.len() {
@@ -322,11 +322,12 @@ impl Filter {
         }
     }
 
-    /// To the rows that are in the searched range, unless `searches` is false, and in the wanted skew splits.
-    pub fn narrow(&mut self, Visit { part, columns, rows, .. }: &mut Visit, searches: bool) {
-        let (search, mut run) = (self.search.filter(|_| searches), rows.run());
+    /// To the rows that are in the searched range, and in the wanted skew splits. The search is `within` these
+    /// rows, or is left out.
+    pub fn narrow(&mut self, Visit { part, columns, rows, .. }: &mut Visit, within: Option<Range<usize>>) {
+        let (search, mut run) = (self.search.filter(|_| within.is_some()), rows.run());
         if let Some((column, zone)) = search.filter(|(column, _)| part.is_sorted_by(*column)) {
-            run = columns.get(column).search(&zone, run);
+            run = within.into_iter().fold(columns.get(column).search(&zone, run), overlap);
         }
         *rows = match &mut self.dealer {
             Some(dealer) => {

@@ -1,6 +1,7 @@
-//! Asks an [index](crate::index) in which row groups a few keys may be, before a scan reads any.
+//! Asks an [index](crate::index) where a few keys may be, before a scan reads anything.
 
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
@@ -11,6 +12,9 @@ use super::miss::Reader;
 use crate::Part;
 use crate::disk::Reply;
 use crate::index::Index;
+use crate::index::run::STRIPE_ROWS;
+use crate::select::overlap;
+use crate::stored::Group;
 
 /// To ask one run about one key costs about as much as to search this many rows.
 const ROWS_FOR_EACH_QUESTION: u64 = 100;
@@ -19,7 +23,7 @@ const REPLIES_MAX: usize = 64;
 pub(super) struct Lookup {
     index: Arc<Index>,
     keys: Vec<i64>,
-    /// For each run, whether `hits` has all of its row groups that may hold a key, once every question is answered.
+    /// For each run, whether `hits` has all of its stripes that may hold a key, once every question is answered.
     is_trusted: Vec<bool>,
     /// Runs and ordinals, sorted in the end.
     hits: Vec<(u32, u16)>,
@@ -28,7 +32,7 @@ pub(super) struct Lookup {
     replies: Vec<(usize, Reply)>,
 }
 
-/// The row groups of one part that a lookup leaves.
+/// The stripes of one part that a lookup leaves.
 pub(super) struct Hits<'a> {
     hits: &'a [(u32, u16)],
     first_ordinal: u16,
@@ -76,7 +80,7 @@ impl Lookup {
     fn take_answer(&mut self, question: usize, page: io::Result<Vec<u8>>) {
         let (position, key) = (question / self.keys.len(), self.keys[question % self.keys.len()]);
         let (_, run) = &self.index.runs[position];
-        match page.and_then(|page| run.groups_with(key, &page)) {
+        match page.and_then(|page| run.stripes_with(key, &page)) {
             Ok(Some(ordinals)) => {
                 self.hits.extend(ordinals.into_iter().map(|ordinal| (position as u32, ordinal)))
             }
@@ -94,7 +98,10 @@ impl Lookup {
         let before =
             |ordinal: u32| self.hits.partition_point(|hit| (hit.0, u32::from(hit.1)) < (run, ordinal));
         let first = u32::from(first_ordinal);
-        Some(Hits { hits: &self.hits[before(first)..before(first + part.groups)], first_ordinal })
+        Some(Hits {
+            hits: &self.hits[before(first)..before(first + part.rows.div_ceil(STRIPE_ROWS as u32))],
+            first_ordinal,
+        })
     }
 }
 
@@ -103,9 +110,25 @@ impl Hits<'_> {
         self.hits.is_empty()
     }
 
-    pub fn has(&self, group: usize) -> bool {
-        self.hits
-            .binary_search_by_key(&(usize::from(self.first_ordinal) + group), |(_, own)| (*own).into())
-            .is_ok()
+    /// From the first to the last of a row group's rows that may have a key.
+    pub fn rows_in(&self, group: &Group) -> Range<usize> {
+        let start_of =
+            |(_, ordinal): &(u32, u16)| usize::from(ordinal - self.first_ordinal) * STRIPE_ROWS as usize;
+        let own = |row: usize| row.saturating_sub(group.first_row).min(group.rows);
+        let stripes =
+            self.hits.iter().map(|hit| own(start_of(hit))..own(start_of(hit) + STRIPE_ROWS as usize));
+        let skipped =
+            self.hits.partition_point(|hit| start_of(hit) + STRIPE_ROWS as usize <= group.first_row);
+        stripes
+            .skip(skipped)
+            .take_while(|rows| !rows.is_empty())
+            .reduce(|all, next| all.start..next.end)
+            .unwrap_or(0..0)
     }
+}
+
+/// The rows of a row group that all of `lookups` leave.
+pub(super) fn rows_left(lookups: &[Lookup], part: &Part, group: &Group) -> Range<usize> {
+    let each = lookups.iter().filter_map(|lookup| lookup.hits_in(part)).map(|hits| hits.rows_in(group));
+    each.fold(0..group.rows, overlap)
 }

@@ -32,7 +32,7 @@ use crate::disk::{DiskAccount, Reply};
 use crate::log::{LastOpened, Place};
 use crate::segment::Located;
 use crate::segment::directory::Directory;
-use crate::select::{Rows, Selection};
+use crate::select::{Rows, Selection, overlap};
 use crate::stored::Segment;
 use crate::stored::cache::{Cache, Columns};
 use crate::stored::pages::Pages;
@@ -53,6 +53,8 @@ pub(super) struct Reader {
 #[derive(Default)]
 pub(super) struct Miss {
     group: usize,
+    /// Those of its rows that indexes leave.
+    indexed_rows: Range<usize>,
     /// Unless it is resident.
     directory: Option<Arc<Directory>>,
     pages: Pages,
@@ -114,8 +116,8 @@ impl Reader {
 }
 
 impl Miss {
-    pub fn new(group: usize) -> Miss {
-        Miss { group, ..Miss::default() }
+    pub fn new(group: usize, indexed_rows: Range<usize>) -> Miss {
+        Miss { group, indexed_rows, ..Miss::default() }
     }
 
     /// Takes in what the disk has answered, and is ready once that is all.
@@ -173,7 +175,7 @@ impl Miss {
             Some(progress) => progress,
             None if !filter.may_match(directory, true) => return Poll::Ready(Ok(())),
             None => {
-                let rows = filter.fenced(part, group, directory);
+                let rows = overlap(filter.fenced(part, group, directory), self.indexed_rows.clone());
                 filter.begin_window();
                 let is_admitted = filter.admits(&reader.cache, segment, group.rows, rows.len());
                 Progress {
@@ -228,7 +230,7 @@ impl Step<'_> {
                 filter.searched_column().filter(|_| !(skips && filter.search_keeps_all(self.directory)));
             let first: SmallVec<[usize; 4]> = searched.into_iter().chain(filter.dealt_by()).collect();
             ready!(self.load(visit, filter, first.iter().copied()))?;
-            filter.narrow(visit, searched.is_some());
+            filter.narrow(visit, searched.map(|_| visit.rows.run()));
             progress.is_narrowed = true;
         }
         for turn in 0..filter.checks.len() {

@@ -17,7 +17,7 @@ use berth_types::{Result, RuntimeFilter, Scan, SkewSplit, TableId};
 use smallvec::SmallVec;
 
 use self::filter::Filter;
-use self::lookup::{Hits, Lookup};
+use self::lookup::{Lookup, rows_left};
 use self::miss::{Miss, Reader};
 use crate::batches::Batches;
 use crate::check::Check;
@@ -191,7 +191,12 @@ impl Reading {
             if may_go_ahead && buckets.get(position.bucket).is_some() {
                 let window = position.advance(store, buckets, self)?;
                 for (part, group) in self.filter.read_cached(window, &mut self.batches) {
-                    self.run(store, part, Miss::new(group))?;
+                    let lookups = self.lookups.as_deref().unwrap_or_default();
+                    self.run(
+                        store,
+                        part,
+                        Miss::new(group, rows_left(lookups, part, part.segment.group(group))),
+                    )?;
                     rows_decoded += (part.rows / part.groups) as usize;
                 }
             } else if self.waiting.is_empty() {
@@ -260,7 +265,7 @@ impl Position {
         contents: &'a Buckets,
         Reading { filter, batches, lookups, .. }: &Reading,
     ) -> Result<Window<'a>> {
-        let (mut window, mut bytes) = (Window::new(), 0);
+        let (lookups, mut window, mut bytes) = (lookups.as_deref().unwrap_or_default(), Window::new(), 0);
         'window: while let Some(bucket) = contents.get(self.bucket) {
             let ahead = |buckets| contents.get(self.bucket + buckets).and_then(Contents::top);
             ahead(2 * WINDOW_GROUPS).map(prefetch);
@@ -268,17 +273,14 @@ impl Position {
             let row_bytes = batches.row_bytes().unwrap_or_else(|| bucket.bytes() / bucket.rows().max(1));
             for part in bucket.parts().skip(self.part) {
                 let is_searched = filter.may_search(part, &part.sort_zone) && filter.may_have_dates(part);
-                let lookups = lookups.iter().flatten().filter(|_| is_searched);
-                let hits: SmallVec<[_; 1]> = lookups.filter_map(|lookup| lookup.hits_in(part)).collect();
-                if is_searched && !hits.iter().any(Hits::is_empty) {
+                let has_no_key = |lookup: &Lookup| lookup.hits_in(part).is_some_and(|hits| hits.is_empty());
+                if is_searched && !lookups.iter().any(has_no_key) {
                     part.segment.prefetch_groups();
                     while self.group < part.groups as usize {
                         if window.len() == WINDOW_GROUPS || bytes >= WINDOW_BYTES {
                             break 'window;
                         }
-                        if filter.stride.takes(self.groups_before + self.group)
-                            && hits.iter().all(|hits| hits.has(self.group))
-                        {
+                        if filter.stride.takes(self.groups_before + self.group) {
                             window.push((part, self.group));
                             bytes += u64::from(part.rows / part.groups) * row_bytes;
                         }
@@ -292,6 +294,9 @@ impl Position {
         }
         for (Part { segment, .. }, _) in &window {
             segment.groups().inspect_err(|error| store.quarantine(segment, error))?;
+        }
+        if !lookups.is_empty() {
+            window.retain(|(part, group)| !rows_left(lookups, part, part.segment.group(*group)).is_empty());
         }
         Ok(window)
     }

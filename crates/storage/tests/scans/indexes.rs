@@ -91,7 +91,7 @@ fn segments_that_are_not_yet_indexed_are_searched_and_runs_stay_few() {
     assert_eq!((indexed.runs().len(), indexed.find(Some(7)).0), (0, 1));
 }
 
-/// In 270 row groups, so that its page overflows.
+/// In 1,360 stripes, so that its page overflows.
 #[test]
 fn a_value_that_is_everywhere_is_found_everywhere() {
     let indexed = Indexed::new(ColumnType::BigInt, 34, |row| number(if row % 1000 == 0 { 0 } else { row }));

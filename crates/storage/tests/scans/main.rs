@@ -249,7 +249,9 @@ fn key(value: &Value) -> i64 {
 
 fn passes(value: &Option<Value>, test: &Test) -> bool {
     match (value, test) {
-        (Some(value), Test::Among(keys)) => keys.tester()(key(value)),
+        (Some(value), Test::Among(keys)) => {
+            keys.listed().map_or_else(|| keys.tester()(key(value)), |keys| keys.contains(&key(value)))
+        }
         (Some(Value::Text(text)), Test::Text(test)) => test.passes(text.as_bytes()),
         (Some(Value::Number(key)), Test::Cutoff(cutoff)) => {
             cutoff.range().is_none_or(|range| range.contains(&(*key as i64)))
@@ -270,6 +272,9 @@ fn check(seed: u64, most_rows: usize) {
         store = Store::open(directory.path(), cache_bytes).unwrap();
     }
     let Fixture { table, rows, heads, .. } = &fixture;
+    store
+        .update_indexes(&Vec::from_iter((0..4).filter(|_| random.random()).map(|column| (table.id, column))))
+        .unwrap();
     for _ in 0..6 {
         let columns: Vec<usize> = (0..random.random_range(0..5)).map(|_| random.random_range(0..4)).collect();
         let ranges: Vec<_> =
