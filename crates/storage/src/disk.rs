@@ -160,19 +160,25 @@ impl Disk {
     /// For upkeep. It blocks, and gives way to queries whenever they are waiting for the disk.
     pub fn read_in_background(self: &Arc<Self>, place: &Place, range: Range<u64>) -> io::Result<Vec<u8>> {
         self.read_bytes.fetch_add(length(&range), Relaxed);
-        if self.outstanding_bytes.load(Relaxed) == 0 {
-            return place.read(range.start, length(&range) as usize);
+        let piece = |start: u64| start..range.end.min(start + PIECE_BYTES);
+        let (account, mut pieces) =
+            (DiskAccount::new(true), range.clone().step_by(PIECE_BYTES as usize).map(piece));
+        let (mut bytes, mut replies) = (Vec::new(), Vec::new());
+        while let Some(piece) = pieces.next() {
+            let at_once = match self.outstanding_bytes.load(Relaxed) {
+                0 => Some(place.read(piece.start, length(&piece) as usize)?),
+                _ => self.read_if_cached(place, &mut LastOpened::default(), &piece, &account),
+            };
+            match at_once {
+                Some(all) if piece == range => return Ok(all),
+                Some(some) => bytes.extend(some),
+                None => {
+                    let rest = [piece].into_iter().chain(&mut pieces);
+                    replies.extend(rest.map(|piece| self.submit(place.clone(), piece, &account)))
+                }
+            }
         }
-        let account = DiskAccount::new(true);
-        if length(&range) <= PIECE_BYTES
-            && let Some(bytes) = self.read_if_cached(place, &mut LastOpened::default(), &range, &account)
-        {
-            return Ok(bytes);
-        }
-        let piece =
-            |start: u64| self.submit(place.clone(), start..range.end.min(start + PIECE_BYTES), &account);
-        let mut bytes = Vec::with_capacity(length(&range) as usize);
-        for reply in Vec::from_iter(range.clone().step_by(PIECE_BYTES as usize).map(piece)) {
+        for reply in replies {
             bytes.extend(block_on(reply).map_err(io::Error::other)??);
         }
         Ok(bytes)

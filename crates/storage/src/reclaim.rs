@@ -10,6 +10,7 @@ use berth_types::{Code, Link, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Store;
+use crate::log::files::pieces_hash_to;
 use crate::log::frame::Listing;
 use crate::log::{Pack, Place, disk_error};
 use crate::replica::Replica;
@@ -214,9 +215,10 @@ impl Store {
 
     fn check(&self, segment: &Segment) {
         let place = segment.place.lock().clone();
+        let read = |range| segment.read(range).ok();
         match place {
             Place::Pack { .. } => drop(self.sound_bytes(segment)),
-            Place::File(own) if own.hashes_to(segment.label.id) => {}
+            Place::File(_) if pieces_hash_to(segment.length(), read, segment.label.id) => {}
             Place::File(_) => {
                 let cause = format!("a file of {} does not match its name", segment.label.key);
                 self.quarantine(segment, &Code::Unavailable.error(cause))

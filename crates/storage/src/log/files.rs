@@ -230,6 +230,20 @@ impl Drop for Temporary {
     }
 }
 
+/// `read` gives a range of a file of `length` bytes.
+pub(crate) fn pieces_hash_to(
+    length: u64,
+    read: impl Fn(Range<u64>) -> Option<Vec<u8>>,
+    id: SegmentId,
+) -> bool {
+    let mut hasher = blake3::Hasher::new();
+    let mut starts = (0..length).step_by(HASHED_AT_ONCE_BYTES);
+    let add = |start| {
+        read(start..length.min(start + HASHED_AT_ONCE_BYTES as u64)).map(|piece| _ = hasher.update(&piece))
+    };
+    starts.try_for_each(add).is_some() && id_of(hasher.finalize()).0 == id.0 & !TWIN_BITS
+}
+
 fn hashes_to(file: &File, id: SegmentId) -> io::Result<bool> {
     let (mut hasher, mut buffer) = (blake3::Hasher::new(), vec![0; HASHED_AT_ONCE_BYTES]);
     loop {

@@ -5,6 +5,7 @@
 //! by as many as may wait.
 
 mod filter;
+mod listing;
 mod lookup;
 mod miss;
 
@@ -17,6 +18,7 @@ use berth_types::{Result, RuntimeFilter, Scan, SkewSplit, TableId};
 use smallvec::SmallVec;
 
 use self::filter::Filter;
+use self::listing::Listing;
 use self::lookup::{Lookup, rows_left};
 use self::miss::{Miss, Reader};
 use crate::batches::Batches;
@@ -38,7 +40,7 @@ const ROWS_BETWEEN_YIELDS: usize = 1 << 19;
 
 /// The rows of some buckets, in no order. After an error it yields nothing more.
 ///
-/// As an iterator it blocks. [`Scanner::poll_next`] waits for the disk only to list a sealed file's row groups, once.
+/// As an iterator it blocks. [`Scanner::poll_next`] never does.
 pub struct Scanner {
     store: Arc<Store>,
     buckets: Buckets,
@@ -55,6 +57,8 @@ struct Reading {
     /// None until the first poll, when the runtime filters are all there.
     lookups: Option<Vec<Lookup>>,
     is_looked_up: bool,
+    /// The next window waits for all of them.
+    listings: Vec<Listing>,
     /// Oldest first, each with about what it reads.
     waiting: VecDeque<(Part, Miss, u64)>,
 }
@@ -94,6 +98,7 @@ impl Store {
                 table: scan.table,
                 lookups: None,
                 is_looked_up: false,
+                listings: Vec::new(),
                 waiting: VecDeque::new(),
             }
         });
@@ -189,7 +194,15 @@ impl Reading {
             let waiting_bytes: u64 = self.waiting.iter().map(|(.., bytes)| bytes).sum();
             let may_go_ahead = self.waiting.len() < WAITING_GROUPS_MAX && waiting_bytes < WAITING_BYTES_MAX;
             if may_go_ahead && buckets.get(position.bucket).is_some() {
-                let window = position.advance(store, buckets, self)?;
+                ready!(self.poll_listings(store, context))?;
+                let Some(window) = position.advance(buckets, self) else {
+                    let parts = buckets.parts_from(position.bucket);
+                    let unlisted = parts.filter(|part| self.may_read(part) && !part.segment.is_listed());
+                    let listings =
+                        unlisted.take(WAITING_GROUPS_MAX).map(|part| Listing::new(part.segment.clone()));
+                    self.listings = listings.collect();
+                    continue;
+                };
                 for (part, group) in self.filter.read_cached(window, &mut self.batches) {
                     let lookups = self.lookups.as_deref().unwrap_or_default();
                     self.run(
@@ -225,6 +238,27 @@ impl Reading {
         Poll::Ready(())
     }
 
+    fn poll_listings(&mut self, store: &Store, context: &mut Context) -> Poll<Result<()>> {
+        for mut listing in std::mem::take(&mut self.listings) {
+            match listing.poll(&mut self.reader, context) {
+                Poll::Ready(outcome) => {
+                    outcome.inspect_err(|error| store.quarantine(&listing.segment, error))?
+                }
+                Poll::Pending => self.listings.push(listing),
+            }
+        }
+        if self.listings.is_empty() { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+
+    /// By what is known of a part before any of it is read.
+    #[inline]
+    fn may_read(&self, part: &Part) -> bool {
+        let has_no_key = |lookup: &Lookup| lookup.hits_in(part).is_some_and(|hits| hits.is_empty());
+        self.filter.may_search(part, &part.sort_zone)
+            && self.filter.may_have_dates(part)
+            && !self.lookups.iter().flatten().any(has_no_key)
+    }
+
     fn run(&mut self, store: &Store, part: &Part, mut miss: Miss) -> Result<()> {
         match miss.run(part, &mut self.filter, &mut self.batches, &mut self.reader) {
             Poll::Ready(outcome) => outcome.inspect_err(|error| store.quarantine(&part.segment, error)),
@@ -254,17 +288,18 @@ impl Buckets {
     }
 
     fn parts(&self) -> impl Iterator<Item = &Part> {
-        (0..).map_while(|index| self.get(index)).flat_map(Contents::parts)
+        self.parts_from(0)
+    }
+
+    fn parts_from(&self, bucket: usize) -> impl Iterator<Item = &Part> {
+        (bucket..).map_while(|index| self.get(index)).flat_map(Contents::parts)
     }
 }
 
 impl Position {
-    fn advance<'a>(
-        &mut self,
-        store: &Store,
-        contents: &'a Buckets,
-        Reading { filter, batches, lookups, .. }: &Reading,
-    ) -> Result<Window<'a>> {
+    /// It stays where it is, and gives nothing, if a segment of the next window has yet to be listed.
+    fn advance<'a>(&mut self, contents: &'a Buckets, reading: &Reading) -> Option<Window<'a>> {
+        let (Reading { filter, batches, lookups, .. }, before) = (reading, *self);
         let (lookups, mut window, mut bytes) = (lookups.as_deref().unwrap_or_default(), Window::new(), 0);
         'window: while let Some(bucket) = contents.get(self.bucket) {
             let ahead = |buckets| contents.get(self.bucket + buckets).and_then(Contents::top);
@@ -272,9 +307,7 @@ impl Position {
             ahead(WINDOW_GROUPS).and_then(|layer| layer.below.top()).map(prefetch);
             let row_bytes = batches.row_bytes().unwrap_or_else(|| bucket.bytes() / bucket.rows().max(1));
             for part in bucket.parts().skip(self.part) {
-                let is_searched = filter.may_search(part, &part.sort_zone) && filter.may_have_dates(part);
-                let has_no_key = |lookup: &Lookup| lookup.hits_in(part).is_some_and(|hits| hits.is_empty());
-                if is_searched && !lookups.iter().any(has_no_key) {
+                if reading.may_read(part) {
                     part.segment.prefetch_groups();
                     while self.group < part.groups as usize {
                         if window.len() == WINDOW_GROUPS || bytes >= WINDOW_BYTES {
@@ -292,12 +325,13 @@ impl Position {
             }
             (self.bucket, self.part) = (self.bucket + 1, 0);
         }
-        for (Part { segment, .. }, _) in &window {
-            segment.groups().inspect_err(|error| store.quarantine(segment, error))?;
+        if !window.iter().all(|(part, _)| part.segment.is_listed()) {
+            *self = before;
+            return None;
         }
         if !lookups.is_empty() {
             window.retain(|(part, group)| !rows_left(lookups, part, part.segment.group(*group)).is_empty());
         }
-        Ok(window)
+        Some(window)
     }
 }

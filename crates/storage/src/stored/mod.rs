@@ -179,10 +179,15 @@ impl Segment {
         prefetch(&self.groups);
     }
 
-    /// The first call for an outlined segment waits for the disk.
+    /// Whether its list of row groups is in memory.
     #[inline]
+    pub fn is_listed(&self) -> bool {
+        self.groups.get().is_some()
+    }
+
+    /// The first call for an outlined segment waits for the disk.
     pub fn groups(&self) -> Result<&[Group]> {
-        self.groups.get().map_or_else(|| self.read_groups(), |groups| Ok(groups))
+        self.groups.get().map_or_else(|| self.list_with(|range| self.read(range).ok()), |groups| Ok(groups))
     }
 
     /// For those who have had the index from [`Segment::groups`].
@@ -191,11 +196,9 @@ impl Segment {
         &self.groups.get().expect("a row group's index comes from the list of them")[index]
     }
 
-    #[cold]
-    fn read_groups(&self) -> Result<&[Group]> {
-        let place = self.place.lock().clone();
-        let summary =
-            self.summary(|range| place.read(range.start, (range.end - range.start) as usize).ok())?;
+    /// `read` gives a range of its bytes.
+    pub fn list_with<B: AsRef<[u8]>>(&self, read: impl Fn(Range<u64>) -> Option<B>) -> Result<&[Group]> {
+        let summary = self.summary(read)?;
         Ok(self.groups.get_or_init(|| Group::all(summary.groups)))
     }
 
