@@ -123,11 +123,6 @@ impl Check {
         }
     }
 
-    /// Whether no row of `chunk` can get into a top N any more.
-    pub fn cuts_off(&self, chunk: &Chunk) -> bool {
-        matches!(&self.passes, Passes::Cutoff(cutoff) if !chunk.may_have_nulls && !zone_of(cutoff).overlaps(&chunk.zone))
-    }
-
     /// `chunk` is what `column` was decoded from, if that is known.
     pub fn apply(
         &mut self,
@@ -180,7 +175,7 @@ impl Check {
 }
 
 /// An open end also lets in the decimals that do not fit 64 bits.
-fn zone_of(cutoff: &Cutoff) -> Zone {
+pub(crate) fn zone_of(cutoff: &Cutoff) -> Zone {
     let (least, greatest) = cutoff.range().map_or((i64::MIN, i64::MAX), RangeInclusive::into_inner);
     Zone {
         least: if least == i64::MIN { i128::MIN } else { least.into() },

@@ -44,6 +44,10 @@ type OnBytes = dyn Fn(&[u8]) -> bool + Send + Sync;
 /// The values that can still get into a top N. They become fewer while the scan runs.
 #[derive(Debug)]
 pub struct Cutoff {
+    /// The top N's order, so that a scan can begin with the best rows.
+    pub is_descending: bool,
+    /// Otherwise a NULL can no longer get in once the cutoff has been narrowed.
+    pub nulls_first: bool,
     least: AtomicI64,
     greatest: AtomicI64,
 }
@@ -79,13 +83,11 @@ impl fmt::Debug for TextTest {
     }
 }
 
-impl Default for Cutoff {
-    fn default() -> Cutoff {
-        Cutoff { least: i64::MIN.into(), greatest: i64::MAX.into() }
-    }
-}
-
 impl Cutoff {
+    pub fn new(is_descending: bool, nulls_first: bool) -> Cutoff {
+        Cutoff { is_descending, nulls_first, least: i64::MIN.into(), greatest: i64::MAX.into() }
+    }
+
     pub fn narrow(&self, to: RangeInclusive<i64>) {
         self.least.fetch_max(*to.start(), Relaxed);
         self.greatest.fetch_min(*to.end(), Relaxed);

@@ -186,7 +186,10 @@ fn filtered(rows: RecordBatch, runtime_filter: &RuntimeFilter) -> RecordBatch {
         Test::Between(range) => BooleanArray::from_unary(&keys(), |key| range.contains(&key)),
         Test::Cutoff(cutoff) => {
             let Some(range) = cutoff.range() else { return rows };
-            keys().iter().map(|key| Some(key.is_none_or(|key| range.contains(&key)))).collect()
+            keys()
+                .iter()
+                .map(|key| Some(key.map_or(cutoff.nulls_first, |key| range.contains(&key))))
+                .collect()
         }
     };
     filter_record_batch(&rows, &passes).unwrap()

@@ -9,6 +9,7 @@ use std::ops::Range;
 use berth_types::{Column, ColumnType, Result, Scan, Test};
 use smallvec::SmallVec;
 
+use super::top::Top;
 use super::{WINDOW_GROUPS, Window};
 use crate::Part;
 use crate::batches::Batches;
@@ -36,13 +37,14 @@ pub(super) struct Filter {
     search: Option<(usize, Zone)>,
     /// The other columns that it restricts. A row group that lies outside any is skipped.
     limits: Vec<(usize, Zone)>,
-    /// Likewise, from the least to the greatest of a join's keys.
+    /// The columns of the scan's ranges, in which no NULL passes.
+    ranged: SmallVec<[usize; 4]>,
+    /// Like `limits`, from the least to the greatest of a join's keys.
     spans: Vec<(usize, Zone)>,
     /// In the order in which they are made.
     pub checks: Vec<Check>,
     checks_added: usize,
-    /// Of a top N.
-    pub cutoff: Option<Check>,
+    pub top: Option<Top>,
     pub stride: Stride,
     /// If only some of the bucket's skew splits are wanted.
     pub dealer: Option<Dealer>,
@@ -78,10 +80,11 @@ impl Filter {
             sorted_by,
             search: None,
             limits: Vec::new(),
+            ranged: scan.ranges.iter().map(|range| range.column).collect(),
             spans: Vec::new(),
             checks: Vec::new(),
             checks_added: 0,
-            cutoff: None,
+            top: None,
             stride: Stride::ALL,
             dealer: None,
             picks: Vec::new(),
@@ -103,7 +106,8 @@ impl Filter {
         let passes = match test {
             Test::Cutoff(_) if kind == ColumnType::Text || !Zone::ranks(kind) => return,
             Test::Cutoff(cutoff) => {
-                self.cutoff = Some(Check::required(column, Passes::Cutoff(cutoff.clone())));
+                let may_give_nulls = self.definition(column).nullable && !self.ranged.contains(&column);
+                self.top = Some(Top::new(column, cutoff.clone(), may_give_nulls));
                 return self.add_check(Check::required(column, Passes::Cutoff(cutoff)));
             }
             Test::Text(test) => Passes::Text(test),
@@ -200,11 +204,12 @@ impl Filter {
         let overlaps = |(column, zone): &(usize, Zone)| {
             directory.chunks.get(*column).is_none_or(|chunk| zone.overlaps(&chunk.zone))
         };
-        let is_cut_off =
-            |check: &Check| directory.chunks.get(check.column).is_some_and(|it| check.cuts_off(it));
+        let is_cut_off = |top: &Top| {
+            directory.chunks.get(top.column).is_some_and(|it| top.cuts_off(&it.zone, it.may_have_nulls))
+        };
         self.limits.iter().all(overlaps)
             && (!looks_at_spans || self.spans.iter().all(overlaps))
-            && !self.cutoff.as_ref().is_some_and(is_cut_off)
+            && !self.top.as_ref().is_some_and(is_cut_off)
     }
 
     pub fn is_ruled_out_by_bloom(&self, group: &Group, columns: &Columns) -> bool {
@@ -245,6 +250,7 @@ impl Filter {
         window.retain(|(part, index)| {
             let group = part.segment.group(*index);
             self.may_search(part, &group.sort_zone)
+                && !self.top.as_ref().is_some_and(|top| top.cuts_off_group(part, *index))
                 && group.resident_directory().is_none_or(|it| self.may_match(it, part.groups > 1))
         });
 

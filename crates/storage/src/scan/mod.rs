@@ -8,6 +8,7 @@ mod filter;
 mod listing;
 mod lookup;
 mod miss;
+mod top;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -30,6 +31,8 @@ use crate::{Contents, DiskAccount, Part, Store};
 const WINDOW_GROUPS: usize = 16;
 /// A window of large row groups ends early. Its batches wait to be taken, and no query has reserved them.
 const WINDOW_BYTES: u64 = 3 << 20;
+/// Until a top N has a cutoff, all that is read is copied out.
+const FIRST_WINDOW_BYTES: u64 = 64 << 10;
 /// No window is begun while this much waits for the disk. Nobody has reserved that either.
 const WAITING_GROUPS_MAX: usize = 32;
 const WAITING_BYTES_MAX: u64 = 4 << 20;
@@ -68,6 +71,9 @@ struct Buckets {
     contents: Arc<[Contents]>,
     /// Positions in it, unless all are wanted.
     only: Option<Vec<usize>>,
+    /// If a top N has put all the parts in one bucket, in an order of its own: for each, what
+    /// [`Position::groups_before`] would have been. Siblings must agree on those, whatever their runtime filters.
+    groups_before: Vec<usize>,
 }
 
 /// The next row group to consider.
@@ -104,7 +110,7 @@ impl Store {
         });
         Scanner {
             store: self.clone(),
-            buckets: Buckets { contents, only: None },
+            buckets: Buckets { contents, only: None, groups_before: Vec::new() },
             position: Position::default(),
             reading,
         }
@@ -138,12 +144,23 @@ impl Scanner {
         self
     }
 
-    /// Leaves out the rows that `runtime_filters` reject, as far as that pays.
+    /// Leaves out the rows that `runtime_filters` reject, as far as that pays. Call it last.
     pub fn through(mut self, runtime_filters: Vec<RuntimeFilter>) -> Scanner {
         if let Some(Reading { filter, batches, .. }) = &mut self.reading {
             runtime_filters.into_iter().for_each(|runtime_filter| {
                 filter.add(batches.column(runtime_filter.column), runtime_filter.test)
             });
+            let mean_rows = || {
+                let first = Vec::from_iter(self.buckets.parts().take(WINDOW_GROUPS).map(Part::stored_rows));
+                first.iter().sum::<u64>() / first.len().max(1) as u64
+            };
+            if let Some(order) =
+                filter.top.as_ref().and_then(|top| top.order(self.buckets.parts(), mean_rows()))
+            {
+                let (parts, groups_before): (Vec<_>, _) = order.into_iter().unzip();
+                let contents = [Contents::of(parts.into_iter().cloned())].into();
+                self.buckets = Buckets { contents, only: None, groups_before };
+            }
         }
         self
     }
@@ -184,7 +201,7 @@ impl Reading {
             ready!(self.look_up(store, buckets, context));
         }
         // The sooner a top N sees rows, the sooner it narrows its cutoff.
-        let rows_enough = if self.filter.cutoff.is_some() { 1 } else { usize::MAX };
+        let rows_enough = if self.filter.top.is_some() { 1 } else { usize::MAX };
         let mut rows_decoded = 0;
         while !self.batches.is_ready(rows_enough) {
             if rows_decoded >= ROWS_BETWEEN_YIELDS {
@@ -256,6 +273,7 @@ impl Reading {
         let has_no_key = |lookup: &Lookup| lookup.hits_in(part).is_some_and(|hits| hits.is_empty());
         self.filter.may_search(part, &part.sort_zone)
             && self.filter.may_have_dates(part)
+            && !self.filter.top.as_ref().is_some_and(|top| top.cuts_off_part(part))
             && !self.lookups.iter().flatten().any(has_no_key)
     }
 
@@ -301,6 +319,8 @@ impl Position {
     fn advance<'a>(&mut self, contents: &'a Buckets, reading: &Reading) -> Option<Window<'a>> {
         let (Reading { filter, batches, lookups, .. }, before) = (reading, *self);
         let (lookups, mut window, mut bytes) = (lookups.as_deref().unwrap_or_default(), Window::new(), 0);
+        let is_cutoff_open = filter.top.as_ref().is_some_and(|top| !top.is_narrowed());
+        let bytes_max = if is_cutoff_open { FIRST_WINDOW_BYTES } else { WINDOW_BYTES };
         'window: while let Some(bucket) = contents.get(self.bucket) {
             let ahead = |buckets| contents.get(self.bucket + buckets).and_then(Contents::top);
             ahead(2 * WINDOW_GROUPS).map(prefetch);
@@ -309,12 +329,16 @@ impl Position {
             for part in bucket.parts().skip(self.part) {
                 if reading.may_read(part) {
                     part.segment.prefetch_groups();
+                    let groups_before = *contents.groups_before.get(self.part).unwrap_or(&self.groups_before);
+                    let is_backwards = filter.top.as_ref().is_some_and(|top| top.reads_backwards(part));
                     while self.group < part.groups as usize {
-                        if window.len() == WINDOW_GROUPS || bytes >= WINDOW_BYTES {
+                        if window.len() == WINDOW_GROUPS || bytes >= bytes_max {
                             break 'window;
                         }
-                        if filter.stride.takes(self.groups_before + self.group) {
-                            window.push((part, self.group));
+                        let group =
+                            if is_backwards { part.groups as usize - 1 - self.group } else { self.group };
+                        if filter.stride.takes(groups_before + group) {
+                            window.push((part, group));
                             bytes += u64::from(part.rows / part.groups) * row_bytes;
                         }
                         self.group += 1;

@@ -132,13 +132,30 @@ fn a_top_n_skips_row_groups_by_any_columns_zone() {
     let head = store_whole(&store, &table, 0, &rows);
     let (_, all_bytes) = read_between(&store, &table, head, 0, [0, 200_000]);
 
-    let (cutoff, before) = (Cutoff::default(), store.disk_load().read_bytes);
+    let (cutoff, before) = (Cutoff::new(false, false), store.disk_load().read_bytes);
     cutoff.narrow(i64::MIN..=29);
     let scan =
         store.scan(store.read(table.id, &[head]).unwrap(), &scan_of(&table, vec![0, 1, 2, 3], Vec::new()));
     let batches = scan.through(vec![RuntimeFilter { column: 1, test: Test::Cutoff(cutoff.into()) }]);
     assert_eq!(batches.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 10);
     assert!(store.disk_load().read_bytes - before < all_bytes / 40);
+}
+
+#[test]
+fn the_latest_rows_are_read_first_and_the_rest_are_skipped() {
+    let directory = tempfile::tempdir().unwrap();
+    let (store, (table, rows)) = (Store::open(directory.path(), 0).unwrap(), counted_rows(400_000));
+    let store_quarter = |n: u32| store_whole(&store, &table, n, &rows.slice(n as usize * 100_000, 100_000));
+    let contents = store.read(table.id, &[1, 3, 0, 2].map(store_quarter)).unwrap();
+
+    let cutoff = Arc::new(Cutoff::new(true, true));
+    let top = RuntimeFilter { column: 0, test: Test::Cutoff(cutoff.clone()) };
+    let mut given = Vec::<i64>::new();
+    for batch in store.scan(contents, &scan_of(&table, vec![0, 3], Vec::new())).through(vec![top]) {
+        given.extend(batch.unwrap().column(0).as_primitive::<arrow::datatypes::Int64Type>().values());
+        cutoff.narrow(given.iter().max().unwrap() - 9..=i64::MAX);
+    }
+    assert!(given.contains(&399_999) && given.len() < 20_000, "{} rows", given.len());
 }
 
 /// Opening a store empties the kernel's cache of its files.

@@ -233,7 +233,7 @@ fn random_runtime_filter(
     if random.random() {
         return Some(RuntimeFilter { column, test: Test::Between(keys.least()..=keys.greatest()) });
     }
-    let cutoff = Cutoff::default();
+    let cutoff = Cutoff::new(random.random(), random.random());
     cutoff.narrow(keys.least()..=keys.greatest());
     Some(RuntimeFilter { column, test: Test::Cutoff(cutoff.into()) })
 }
@@ -257,7 +257,7 @@ fn passes(value: &Option<Value>, test: &Test) -> bool {
             cutoff.range().is_none_or(|range| range.contains(&(*key as i64)))
         }
         (Some(Value::Number(key)), Test::Between(range)) => range.contains(&(*key as i64)),
-        _ => matches!(test, Test::Cutoff(_)),
+        _ => matches!(test, Test::Cutoff(cutoff) if cutoff.nulls_first || cutoff.range().is_none()),
     }
 }
 
@@ -327,10 +327,13 @@ fn check_skew_splits(seed: u64, most_rows: usize) {
         .for_each(|index| on_workers[random.random_range(0..3)].push(SkewSplit { partition: 0, index, of }));
     let mut found = Vec::new();
     for siblings in &on_workers {
-        let read = |heads: &[_], own, siblings: &[_]| {
+        let read = |heads: &[_], own: SkewSplit, siblings: &[_]| {
+            // Only some siblings read in the order of a top N.
+            let top = RuntimeFilter { column: 0, test: Test::Cutoff(Cutoff::new(true, false).into()) };
             store
                 .scan(store.read(table.id, heads).unwrap(), &scan)
                 .skew_split(own, siblings, &by)
+                .through(Vec::from_iter(own.index.is_multiple_of(2).then_some(top)))
                 .map(Result::unwrap)
         };
         let [together, merged] = [&heads[..], &[merged_head]]

@@ -94,7 +94,8 @@ impl Operator for Sort {
 
 impl Sort {
     async fn sort(&self, run: &Run, output: &Output) -> Result<()> {
-        let cutoff = (self.fetch < usize::MAX).then(|| Arc::new(Cutoff::default()));
+        let cutoff = self.order.keys.first().filter(|_| self.fetch < usize::MAX);
+        let cutoff = cutoff.map(|first| Arc::new(Cutoff::new(first.descending, first.nulls_first)));
         let runtime_filter = cutoff
             .clone()
             .map(|cutoff| RuntimeFilter { column: self.order.keys[0].column, test: Test::Cutoff(cutoff) });
