@@ -150,7 +150,8 @@ mod tests {
         let shape = Shape { kinds: vec![ColumnType::BigInt, ColumnType::Text], sort_by: vec![0] };
         // The last has rows so long that bytes end its row groups.
         for (rows, text_bytes) in [(1000, 20), (50_000, 20), (5000, 9000)] {
-            let text = |row: usize| (row % 7 > 0).then(|| format!("{:1$}", row % 1500, text_bytes));
+            let text =
+                |row: usize| (!row.is_multiple_of(7)).then(|| format!("{:1$}", row % 1500, text_bytes));
             let columns: [ArrayRef; 2] = [
                 Arc::new(Int64Array::from_iter_values(0..rows as i64)),
                 Arc::new(StringViewArray::from_iter((0..rows).map(text))),

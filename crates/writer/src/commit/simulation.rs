@@ -32,7 +32,7 @@ enum Happening {
     Begin(usize),
     Deliver(CommitId, Event),
     Link { worker: WorkerId, call: CallId, message: Link },
-    Append { commit: CommitId, version: Version, change: Change, is_awaited: bool },
+    Append { commit: CommitId, version: Version, change: Box<Change>, is_awaited: bool },
     Move,
 }
 
@@ -210,7 +210,7 @@ impl World {
                         Event::Appended(Err(Code::OutcomeUnknown.error("no quorum")), self.catalog.clone());
                     self.soon(Happening::Deliver(commit, unknown));
                 }
-                self.soon(Happening::Append { commit, version, change, is_awaited });
+                self.soon(Happening::Append { commit, version, change: change.into(), is_awaited });
             }
             Action::Finish(answer) => {
                 self.running.remove(&commit);
