@@ -55,7 +55,8 @@ impl Snapshot {
                 self.lock_queue.drain(..self.lock_queue.len().saturating_sub(LOCK_QUEUE_MAX));
             }
             Change::Watermark(watermark) => self.raise_watermark(*watermark)?,
-            Change::BeginSeals { table, buckets, purges } => self.begin_seals(*table, buckets, *purges)?,
+            Change::BeginSeals { table, buckets } => self.begin_seals(*table, buckets)?,
+            Change::BeginPurge(table) => self.begin_purge(*table)?,
             Change::PublishSeals { table, sealed } => self.publish_seals(*table, sealed)?,
             Change::Forget(tables) => self.forget(|table, _| tables.contains(&table)),
         }
@@ -104,6 +105,7 @@ impl Snapshot {
         }
         retained.history.push(self.version, heads);
         retained.written_at = self.version;
+        retained.deleted_since_s = retained.deleted_since_s.or(delta.deletes_at_s);
         let columns = Arc::make_mut(&mut retained.columns);
         columns.iter_mut().zip(&delta.columns).for_each(|(all, added)| all.merge(added));
         state.columns = columns.iter().map(|column| column.stats(state.rows)).collect();

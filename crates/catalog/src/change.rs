@@ -69,14 +69,14 @@ pub enum Change {
     BeginSeals {
         table: TableId,
         buckets: Vec<Bucket>,
-        /// Whether to rewrite every file that has a deleted row.
-        purges: bool,
     },
     /// A majority of each bucket's voters hold these files, which now take the place of all up to the base.
     PublishSeals {
         table: TableId,
         sealed: Vec<(Bucket, Sealed)>,
     },
+    /// The next seal of each of the table's buckets is due, and keeps no deleted row.
+    BeginPurge(TableId),
 }
 
 /// One step of a transaction's DDL.
@@ -123,6 +123,9 @@ pub struct TableDelta {
     /// Ascending.
     pub buckets: Vec<BucketDelta>,
     pub columns: Vec<ColumnSummary>,
+    /// If it may delete rows: when it was made, in seconds since 1970.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deletes_at_s: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -197,6 +197,8 @@ impl Snapshot {
             since: self.version,
             written_at: self.version,
             replaces: Vec::new(),
+            deleted_since_s: None,
+            purges: 0,
             history: History::new(vec![Head::EMPTY; buckets as usize]),
             columns: Arc::new(vec![ColumnSummary::default(); table.columns.len()]),
             seals: Arc::default(),

@@ -23,6 +23,7 @@ mod labels;
 mod lock_queue;
 mod log;
 mod pins;
+mod purges;
 mod seals;
 mod sessions;
 mod snapshot;

@@ -34,7 +34,7 @@ impl Snapshot {
         state.copied().unwrap_or_default()
     }
 
-    pub(crate) fn begin_seals(&mut self, table: TableId, buckets: &[Bucket], purges: bool) -> Result<()> {
+    pub(crate) fn begin_seals(&mut self, table: TableId, buckets: &[Bucket]) -> Result<()> {
         let state = self.visible_table(table).ok_or_else(|| conflict("no such table"))?.clone();
         let seals =
             Arc::make_mut(&mut self.retained.get_mut(&table).expect("a live table is retained").seals);
@@ -43,7 +43,7 @@ impl Snapshot {
             let now = *state.buckets.get(bucket as usize).ok_or_else(|| conflict("no such bucket"))?;
             let seal = &mut seals[bucket as usize];
             require(seal.next.is_none() && now.head != Head::EMPTY, "a bucket is empty, or being sealed")?;
-            (seal.next, seal.purges) = (Some(now), purges);
+            (seal.next, seal.purges) = (Some(now), std::mem::take(&mut seal.owes_purge));
         }
         Ok(())
     }
@@ -51,6 +51,7 @@ impl Snapshot {
     /// Upserts and expiries leave a bucket's counts too high. Those of the base become exact here.
     pub(crate) fn publish_seals(&mut self, table: TableId, sealed: &[(Bucket, Sealed)]) -> Result<()> {
         require(self.visible_table(table).is_some(), "no such table")?;
+        let was_purging = self.buckets_to_purge(table) > 0;
         let retained = self.retained.get_mut(&table).expect("a live table is retained");
         let state = Arc::make_mut(self.tables.get_mut(&retained.name).expect("it was just found"));
         let seals = Arc::make_mut(&mut retained.seals);
@@ -66,6 +67,9 @@ impl Snapshot {
         }
         state.rows = state.buckets.iter().map(|bucket| bucket.rows).sum();
         state.bytes = state.buckets.iter().map(|bucket| bucket.bytes).sum();
+        if was_purging && self.buckets_to_purge(table) == 0 {
+            self.retained.get_mut(&table).expect("a live table is retained").purges += 1;
+        }
         Ok(())
     }
 }

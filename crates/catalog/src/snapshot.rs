@@ -60,6 +60,11 @@ pub(crate) struct Retained {
     /// The last few ids that it had before a TRUNCATE, the newest first.
     #[serde(default)]
     pub replaces: Vec<TableId>,
+    /// See [`Snapshot::deleted_since_s`] and [`Snapshot::purges`].
+    #[serde(default)]
+    pub deleted_since_s: Option<u64>,
+    #[serde(default)]
+    pub purges: u32,
     pub history: History,
     /// By bucket. Empty until its first seal.
     #[serde(default)]
@@ -87,6 +92,9 @@ pub struct SealState {
     /// The last seal to begin rewrites every file that has a deleted row.
     #[serde(rename = "p")]
     pub purges: bool,
+    /// The next one to begin will, and is due.
+    #[serde(rename = "o", default)]
+    pub owes_purge: bool,
 }
 
 /// Tables whose buckets lie, and move, together.

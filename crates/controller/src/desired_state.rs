@@ -33,7 +33,11 @@ impl DesiredStates {
                 seals: snapshot.seal_state(state.table.id, bucket).seals(),
             };
             let replicas = index.buckets.get(&worker).into_iter().flatten().map(replica).collect();
-            DesiredTable { table: Table::clone(&state.table), replicas }
+            DesiredTable {
+                table: Table::clone(&state.table),
+                purges: snapshot.purges(state.table.id),
+                replicas,
+            }
         });
         let open = snapshot.writers.iter().map(|(&writer, it)| (writer, it.lowest_open)).collect();
         DesiredState {

@@ -46,7 +46,7 @@ pub fn cluster(workers: u16) -> Snapshot {
     let commit = Commit {
         id: CommitId { writer: WriterId(0), sequence: 0 },
         lowest_open: 1,
-        tables: vec![TableDelta { table: TableId(0), buckets, columns: Vec::new() }],
+        tables: vec![TableDelta { table: TableId(0), buckets, columns: Vec::new(), deletes_at_s: None }],
         edits: Vec::new(),
         label: None,
     };

@@ -12,6 +12,7 @@ mod gc;
 mod heartbeat;
 mod moves;
 mod promotion;
+mod purging;
 mod rebalancer;
 mod sealing;
 mod witnesses;
@@ -36,6 +37,8 @@ pub struct Config {
     pub seal_bytes: u64,
     /// Or when it has had one for this long.
     pub seal_after: Duration,
+    /// A table is purged this long after the first commit that deletes rows from it.
+    pub purge_after: Duration,
     /// The cluster has had workers, so a catalog without any has lost its disk.
     pub is_established: bool,
 }
@@ -48,6 +51,7 @@ impl Default for Config {
             moving_bytes_per_worker: 256 << 20,
             seal_bytes: 16 << 20,
             seal_after: Duration::from_secs(3600),
+            purge_after: Duration::from_secs(7 * 24 * 3600),
             is_established: false,
         }
     }

@@ -53,6 +53,8 @@ pub struct DesiredState {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct DesiredTable {
     pub table: Table,
+    /// How many times all of its buckets have been sealed without their deleted rows.
+    pub purges: u32,
     /// The buckets that it votes on at any version from the watermark on. Whatever else it holds is a read replica,
     /// which it may drop once that has been out of use for a while.
     pub replicas: Vec<DesiredReplica>,

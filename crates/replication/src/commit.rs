@@ -162,6 +162,8 @@ impl Replicas {
         if heads.is_empty() {
             return Ok(Vec::new());
         }
+        let sweeper = self.sweeper.clone();
+        self.on_disk(move |_| sweeper.lock().caught_up_at = Some(Instant::now())).await?;
         let _ = tokio::time::timeout(CATCH_UP_WAIT, self.obtain_in_background(&heads)).await;
         // Before the sync, which then covers all that was found.
         let lacking = self.store.lacking(heads);

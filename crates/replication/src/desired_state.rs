@@ -9,7 +9,7 @@ use berth_types::{CommitId, Head, Layout, ReplicaKey, TableId};
 
 /// Much longer than a desired state can be out of date, so that one which predates a move never drops the learner's
 /// copy.
-const READ_REPLICA_LIFETIME: Duration = Duration::from_secs(90);
+pub(crate) const READ_REPLICA_LIFETIME: Duration = Duration::from_secs(90);
 
 #[derive(Clone)]
 pub(crate) struct Current {

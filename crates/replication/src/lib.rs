@@ -10,7 +10,7 @@
 //! | `repair`, `pull` | anti-entropy: fetches the heads that it lacks from its peers |
 //! | `sealing` | builds, copies and installs sealed files |
 //! | `transfer` | moves segments and files between workers |
-//! | `maintenance`, `disk` | compaction, garbage collection, scrubbing, and the disk's health |
+//! | `maintenance`, `sweeping`, `disk` | compaction, garbage collection, scrubbing, and the disk's health |
 //! | `views` | which rows it keeps materialized views' rollups of |
 //!
 //! Invariant: a read gets exactly the heads that it names, or is refused. So a replica that is behind, or whose disk
@@ -30,6 +30,7 @@ mod metrics;
 mod pull;
 mod repair;
 mod sealing;
+mod sweeping;
 mod transfer;
 mod views;
 
@@ -54,6 +55,7 @@ use crate::identity::Identity;
 use crate::metrics::Counters;
 use crate::pull::{KEYS_PER_PULL, Pulls};
 use crate::sealing::Sealer;
+use crate::sweeping::Sweeper;
 use crate::transfer::PAGES_SERVED_MAX;
 pub use crate::views::HeldView;
 
@@ -85,6 +87,7 @@ pub struct Replicas {
     /// One for each job that looks up keys.
     lookups: Semaphore,
     pulls: Pulls,
+    sweeper: Arc<Mutex<Sweeper>>,
     sealer: Sealer,
     /// Pages and ranges that are being read for peers.
     serving: Semaphore,
@@ -119,6 +122,7 @@ impl Replicas {
             identity,
             log_writer: LogWriter::start()?,
             pulls: Pulls::default(),
+            sweeper: Arc::default(),
             current: watch::Sender::new(None),
             coordinator: Mutex::default(),
             lagging: Mutex::default(),

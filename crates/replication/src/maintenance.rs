@@ -52,9 +52,11 @@ impl Replicas {
         let votes: Vec<_> = current.votes().filter(|(_, vote)| vote.head != Head::EMPTY).collect();
         let merged = self.in_jobs(&votes, Store::compact).await;
         // Even if compaction failed: on a full disk, this is what makes room.
+        let sweeper = self.sweeper.clone();
         let reclaimed = self.on_disk(move |store| {
             store.collect(&current, current.confirmed_at);
             store.release_set_aside(current.votes(), current.confirmed_at);
+            sweeper.lock().sweep(store, &current);
             store.reclaim()
         });
         let reclaimed = reclaimed.await?;

@@ -66,6 +66,7 @@ impl Collector for Metrics {
             ("berth_cache_bytes", "Size of the decoded columns and their directories", usage.cache_bytes),
             ("berth_indexed_rows", "Rows that indexes cover, once for each index", indexing.indexed_rows),
             ("berth_index_pending_rows", "Rows that indexes are yet to cover", indexing.pending_rows),
+            ("berth_key_cache_bytes", "Size of what lookups of keys have cached", usage.key_cache_bytes),
             ("berth_disk_queue_bytes", "Bytes of the reads that wait for the disk", disk.outstanding_bytes),
         ];
         for (name, help, value) in gauges {

@@ -39,6 +39,7 @@ pub mod segment;
 mod select;
 mod store;
 mod stored;
+mod sweep;
 mod zone;
 
 pub use changes::{CheckedLink, Verdict};

@@ -59,6 +59,7 @@ impl Store {
         packs.retain(|pack| {
             let garbage = pack.length().saturating_sub(live(pack));
             let is_due = pack.is_tainted()
+                || pack.number < self.swept_packs_end.load(SeqCst)
                 || live(pack) == 0
                 || (garbage > live(pack) && garbage >= GARBAGE_BYTES_MIN);
             pack.awaits_draining() || (is_due && !pack.is_set_aside() && !damaged.contains(&pack.number))

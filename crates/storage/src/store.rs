@@ -43,6 +43,8 @@ pub struct Store {
     pub(crate) cache: Arc<Cache>,
     pub(crate) key_cache: KeyCache,
     pub(crate) indexes: Indexes,
+    /// The packs below this number are to be rewritten.
+    pub(crate) swept_packs_end: AtomicU64,
     pub(crate) merges: AtomicU64,
     pub(crate) seals_installed: AtomicU64,
     /// When a pack was last set aside, or else when the store was opened.
@@ -116,6 +118,7 @@ impl Store {
             replicas: RwLock::default(),
             cache: Arc::new(Cache::new(cache_bytes)),
             key_cache: KeyCache::new(cache_bytes / LOOKUPS_SHARE),
+            swept_packs_end: AtomicU64::new(0),
             merges: AtomicU64::new(0),
             seals_installed: AtomicU64::new(0),
             set_aside_at: Mutex::new(Instant::now()),

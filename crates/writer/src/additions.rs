@@ -1,7 +1,7 @@
 //! What a commit adds to each bucket, as its segments are made.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use berth_catalog::{BucketDelta, ColumnSummary, Snapshot, TableDelta};
 use berth_protocol::data::StagedSegment;
@@ -21,6 +21,7 @@ pub(crate) struct Additions {
 struct TableAdditions {
     buckets: BTreeMap<Bucket, BucketAdditions>,
     columns: Vec<ColumnSummary>,
+    may_delete: bool,
 }
 
 #[derive(Default)]
@@ -56,10 +57,11 @@ impl Additions {
             let additions = self.tables.entry(table.id).or_default();
             additions.columns.resize_with(columns.len().max(additions.columns.len()), ColumnSummary::default);
             additions.columns.iter_mut().zip(&columns).for_each(|(all, added)| all.merge(added));
+            additions.may_delete |= !matches!(write, Write::Append);
             let read = if let Write::Delete(read) = &write { Some(read) } else { None };
             let order = Order { statement, follows_deletes: read.is_none(), flush };
             let has_key = !table.primary_key.is_empty();
-            let read_state: Option<&Arc<_>> = read.filter(|_| has_key).and_then(|read| read.table(table.id));
+            let read_state = read.filter(|_| has_key).and_then(|read| read.table(table.id));
             for segment in segments {
                 let key = ReplicaKey { table: table.id, bucket: segment.bucket };
                 let bucket = additions.buckets.entry(key.bucket).or_default();
@@ -81,6 +83,7 @@ impl Additions {
     /// For the catalog. They leave out of the columns' summaries what `snapshot` knows, since those are most of a small
     /// commit's bytes.
     pub fn deltas(&self, snapshot: &Snapshot) -> Vec<TableDelta> {
+        let now_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
         let delta = |(&table, additions): (&TableId, &TableAdditions)| {
             let mut columns = additions.columns.clone();
             columns
@@ -89,7 +92,12 @@ impl Additions {
                 .for_each(|(added, known)| added.omit_known(known));
             let buckets = additions.buckets.iter();
             let buckets = buckets.map(|(&bucket, it)| BucketDelta { bucket, rows: it.rows, bytes: it.bytes });
-            TableDelta { table, buckets: buckets.collect(), columns }
+            TableDelta {
+                table,
+                buckets: buckets.collect(),
+                columns,
+                deletes_at_s: additions.may_delete.then_some(now_s),
+            }
         };
         self.tables.iter().map(delta).collect()
     }

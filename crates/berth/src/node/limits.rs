@@ -52,6 +52,9 @@ pub struct Args {
     /// Or when the oldest of them is this old
     #[arg(long, default_value_t = berth_controller::Config::default().seal_after.into())]
     seal_after: Span,
+    /// This long after rows are deleted or replaced, the files that still have them are rewritten
+    #[arg(long, default_value_t = berth_controller::Config::default().purge_after.into())]
+    purge_after: Span,
     /// The cluster has had workers, so an empty catalog is a lost one. Set it once the first worker has joined
     #[arg(long)]
     established: bool,
@@ -87,6 +90,7 @@ impl Args {
             moving_bytes_per_worker: self.moving_bytes_per_worker as u64,
             seal_bytes: self.seal_bytes as u64,
             seal_after: Duration::from(self.seal_after),
+            purge_after: Duration::from(self.purge_after),
             is_established: self.established,
         }
     }

@@ -58,7 +58,7 @@ pub fn edit(sequence: u64, edits: Vec<Edit>) -> Change {
 /// One row for each of the first `buckets`.
 pub fn commit(sequence: u64, buckets: u32) -> Change {
     let buckets = (0..buckets).map(|bucket| BucketDelta { bucket, rows: 1, bytes: 1 << 40 }).collect();
-    let tables = vec![TableDelta { table: TableId(0), buckets, columns: Vec::new() }];
+    let tables = vec![TableDelta { table: TableId(0), buckets, columns: Vec::new(), deletes_at_s: None }];
     Change::Commit(Arc::new(Commit {
         id: commit_id(sequence),
         lowest_open: 0,

@@ -1,4 +1,4 @@
-//! Which buckets to seal: those whose tail is large, or old.
+//! Which buckets to seal: those whose tail is large or old, and those that a purge waits for.
 
 use std::time::Instant;
 
@@ -31,9 +31,10 @@ impl Tails {
             {
                 let seals = seal.seals();
                 under_way += usize::from(seals.next_base.is_some());
-                if contents.head == seals.base || seals.next_base.is_some() {
+                if contents.head == seals.base && !seal.owes_purge || seals.next_base.is_some() {
                     *since = None;
                 } else if now >= *since.get_or_insert(now) + config.seal_after
+                    || seal.owes_purge
                     || is_large(contents, &seal, config)
                 {
                     due.push((*since, table, bucket));
@@ -58,10 +59,11 @@ fn is_large(bucket: &BucketState, seal: &SealState, config: &Config) -> bool {
 /// Leaves out what another coordinator has begun meanwhile.
 pub(super) fn beginning(snapshot: &Snapshot, table: TableId, buckets: &[Bucket]) -> Option<Change> {
     let state = snapshot.visible_table(table)?;
-    let has_tail = |bucket: &Bucket| {
-        let seals = snapshot.seal_state(table, *bucket).seals();
-        seals.next_base.is_none() && seals.base != state.buckets[*bucket as usize].head
+    let is_due = |bucket: &Bucket| {
+        let seal = snapshot.seal_state(table, *bucket);
+        let seals = seal.seals();
+        seals.next_base.is_none() && (seal.owes_purge || seals.base != state.buckets[*bucket as usize].head)
     };
-    let buckets: Vec<Bucket> = buckets.iter().copied().filter(has_tail).collect();
-    (!buckets.is_empty()).then_some(Change::BeginSeals { table, buckets, purges: false })
+    let buckets: Vec<Bucket> = buckets.iter().copied().filter(is_due).collect();
+    (!buckets.is_empty()).then_some(Change::BeginSeals { table, buckets })
 }

@@ -38,6 +38,7 @@ impl Controller {
     }
 
     async fn seal_once(&self, tails: &mut Tails, progress: &mut Progress) -> Result<()> {
+        self.begin_due_purges().await?;
         for (table, buckets) in tails.due(&self.catalog.cached(), &self.config, Instant::now()) {
             self.change_if_due(|snapshot| due::beginning(snapshot, table, &buckets)).await?;
         }

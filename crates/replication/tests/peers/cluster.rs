@@ -101,7 +101,11 @@ impl Catalog {
             version: Version(self.version),
             stamp: self.version,
             watermark: Version(0),
-            tables: if self.dropped { Vec::new() } else { vec![DesiredTable { table: table(), replicas }] },
+            tables: if self.dropped {
+                Vec::new()
+            } else {
+                vec![DesiredTable { table: table(), replicas, purges: 0 }]
+            },
             next_table: TableId(1),
             fences: Fences { next_writer: WriterId(2), open: vec![(WriterId(1), self.next_sequence)] },
         };

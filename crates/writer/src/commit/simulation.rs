@@ -163,7 +163,7 @@ impl World {
             writes.extend(buckets.iter().map(write));
             let buckets =
                 buckets.into_iter().map(|bucket| BucketDelta { bucket, rows: 1, bytes: 8 }).collect();
-            tables.push(TableDelta { table, buckets, columns: Vec::new() });
+            tables.push(TableDelta { table, buckets, columns: Vec::new(), deletes_at_s: None });
         }
         let commit =
             Arc::new(Commit { id, lowest_open: id.sequence + 1, tables, edits: Vec::new(), label: None });

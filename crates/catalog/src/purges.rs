@@ -1,0 +1,48 @@
+//! When a table's deleted rows must leave the disks.
+//!
+//! A delete only marks rows. A *purge* seals every bucket of the table without any of them, and then has the workers
+//! rewrite whatever else may hold their bytes.
+//!
+//! ```text
+//! a commit deletes ─► purge-after passes, or VACUUM ─► Change::BeginPurge: every bucket owes a seal
+//!                  ─► the last of those is published: the table's count of purges rises, which the workers see
+//! ```
+//!
+//! Invariant: when the count rises, no sealed file of the table has a row that was deleted before the purge began.
+
+use std::sync::Arc;
+
+use berth_types::{Head, Result, TableId};
+
+use crate::change::conflict;
+use crate::{SealState, Snapshot};
+
+impl Snapshot {
+    /// When the first commit was made that may have deleted rows since the last purge began, in seconds since 1970.
+    pub fn deleted_since_s(&self, table: TableId) -> Option<u64> {
+        self.retained.get(&table)?.deleted_since_s
+    }
+
+    /// How many have ended.
+    pub fn purges(&self, table: TableId) -> u32 {
+        self.retained.get(&table).map_or(0, |retained| retained.purges)
+    }
+
+    /// Those that the purge under way has yet to seal. It is zero if there is none.
+    pub fn buckets_to_purge(&self, table: TableId) -> usize {
+        let is_left = |seal: &&SealState| seal.owes_purge || seal.purges && seal.next.is_some();
+        self.retained.get(&table).map_or(0, |retained| retained.seals.iter().filter(is_left).count())
+    }
+
+    pub(crate) fn begin_purge(&mut self, table: TableId) -> Result<()> {
+        let state = self.visible_table(table).ok_or_else(|| conflict("no such table"))?.clone();
+        let retained = self.retained.get_mut(&table).expect("a live table is retained");
+        retained.deleted_since_s = None;
+        let seals = Arc::make_mut(&mut retained.seals);
+        seals.resize(state.buckets.len(), SealState::default());
+        for (seal, bucket) in seals.iter_mut().zip(&state.buckets) {
+            seal.owes_purge = bucket.head != Head::EMPTY;
+        }
+        Ok(())
+    }
+}

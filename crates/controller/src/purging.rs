@@ -1,0 +1,55 @@
+//! Begins the purges that are due, and those that VACUUM asks for. Sealing carries them out.
+
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
+
+use berth_catalog::{Change, Snapshot};
+use berth_types::{Code, Result, TableId};
+use tokio::time::sleep;
+
+use crate::Controller;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long VACUUM waits for one more bucket. A large one may have all of its files rewritten.
+const STALL_MAX: Duration = Duration::from_secs(1800);
+
+impl Controller {
+    /// By this machine's clock and the committing one's. If they differ, a purge only comes sooner or later.
+    pub(crate) async fn begin_due_purges(&self) -> Result<()> {
+        let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        for table in self.catalog.cached().tables.values().map(|state| state.table.id) {
+            let beginning = |snapshot: &Snapshot| {
+                let age = now.saturating_sub(Duration::from_secs(snapshot.deleted_since_s(table)?));
+                let is_due = age >= self.config.purge_after && snapshot.buckets_to_purge(table) == 0;
+                (is_due && snapshot.visible_table(table).is_some()).then_some(Change::BeginPurge(table))
+            };
+            self.change_if_due(beginning).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once no sealed file of these tables has a row that was deleted before the call. If the future is dropped,
+    /// the purges go on.
+    pub async fn vacuum(&self, tables: &[TableId]) -> Result<()> {
+        for &table in tables {
+            let beginning =
+                |snapshot: &Snapshot| Ok(snapshot.visible_table(table).map(|_| Change::BeginPurge(table)));
+            self.catalog.change(beginning).await?;
+        }
+        let (mut least, mut progressed_at) = (usize::MAX, Instant::now());
+        loop {
+            let snapshot = self.catalog.latest().await?;
+            let visible = tables.iter().filter(|table| snapshot.visible_table(**table).is_some());
+            match visible.map(|table| snapshot.buckets_to_purge(*table)).sum() {
+                0 => return Ok(()),
+                left if left < least => (least, progressed_at) = (left, Instant::now()),
+                left if progressed_at.elapsed() >= STALL_MAX => {
+                    return Err(Code::Unavailable.error(format!(
+                        "{left} buckets cannot be sealed yet, and will be once they can: see system.replicas"
+                    )));
+                }
+                _ => {}
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+}
