@@ -83,7 +83,8 @@ async fn load(session: &Session, generator: Generator, buckets: u32) -> Result<(
         let read = move |part, emit: client::arrow::Emit| {
             emit(generator.part(&source, part)).map(|()| progress.inc(1))
         };
-        rows += client::arrow::copy(session, table.name, table.schema.clone(), generator.parts(table), read)
+        let destination = client::Destination { table: table.name, ..Default::default() };
+        rows += client::arrow::copy(session, destination, table.schema.clone(), generator.parts(table), read)
             .await?;
     }
     progress.finish_and_clear();

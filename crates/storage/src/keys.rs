@@ -119,16 +119,8 @@ impl Probe {
 impl Comparison {
     pub fn new(left: &Keys, right: &Keys) -> Result<Comparison> {
         let columns = left.columns.iter().zip(&right.columns).map(|(left, right)| comparator(left, right));
-        // A change without a version is never late.
-        let version = left.version.as_ref().zip(right.version.as_ref());
-        let version = version.map(|(left, right)| {
-            let (nulls, order) = (left.nulls().cloned(), comparator(left, right)?);
-            let is_null = move |row| nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
-            let order = move |left, right| {
-                if is_null(left) { std::cmp::Ordering::Greater } else { order(left, right) }
-            };
-            Ok::<DynComparator, Error>(Box::new(order))
-        });
+        let version =
+            left.version.as_ref().zip(right.version.as_ref()).map(|(left, right)| comparator(left, right));
         Ok(Comparison { columns: columns.collect::<Result<_>>()?, version: version.transpose()? })
     }
 

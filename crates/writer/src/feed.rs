@@ -19,10 +19,7 @@ pub(crate) fn reduce(key: &Key, changes: &RecordBatch) -> Result<(RecordBatch, R
         let keys = RowConverter::new(fields.collect())?.convert_columns(&columns)?;
         let versions = key.version.as_ref().map(|version| changes.column(version.position));
         let order = versions.map(|it| make_comparator(it, it, SortOptions::default())).transpose()?;
-        let is_late = |row: usize, live: usize| {
-            let compared = versions.zip(order.as_ref());
-            compared.is_some_and(|(versions, order)| versions.is_valid(row) && order(row, live).is_lt())
-        };
+        let is_late = |row, live| order.as_ref().is_some_and(|order| order(row, live).is_lt());
         let mut latest = FxHashMap::with_capacity_and_hasher(changes.num_rows(), Default::default());
         for (row, key) in keys.iter().enumerate() {
             let live = latest.entry(key).or_insert(row);

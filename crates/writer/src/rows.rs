@@ -49,7 +49,7 @@ impl Rows {
         Rows::of(table, Write::Append, statement, batch.columns().to_vec())
     }
 
-    /// A delete needs only its key.
+    /// A delete needs only its key, and its version if the table has them.
     pub fn fed(
         table: &Arc<Table>,
         statement: u32,
@@ -57,13 +57,11 @@ impl Rows {
         deletes: BooleanArray,
     ) -> Result<Rows> {
         if table.primary_key.is_empty() {
-            return Err(Code::InvalidDefinition.error(format!(
-                "upserts and deletes by key need a primary key, and \"{}\" has none",
-                table.name
-            )));
+            return Err(Error::internal("a table without a primary key was sent upserts"));
         }
         for (position, (column, values)) in table.columns.iter().zip(batch.columns()).enumerate() {
-            let is_needed = |row: usize| !deletes.value(row) || table.primary_key.contains(&position);
+            let is_in_key = table.primary_key.contains(&position) || table.version_by == Some(position);
+            let is_needed = |row: usize| !deletes.value(row) || is_in_key;
             let lacks_value = |row| values.is_null(row) && is_needed(row);
             if !column.nullable && values.null_count() > 0 && (0..values.len()).any(lacks_value) {
                 return Err(null_violation(table, column));

@@ -30,6 +30,8 @@ pub struct Transaction {
     edits: Vec<Edit>,
     conditions: Conditions,
     label: Option<Label>,
+    /// The commit that had its label.
+    repeats: Option<Version>,
     /// Counts its views: the deletes that are computed from one come before all rows that are added after it.
     statement: u32,
     /// Its drafts last for as long as this is open.
@@ -69,6 +71,7 @@ impl Transaction {
             edits: Vec::new(),
             conditions: Conditions::default(),
             label: None,
+            repeats: None,
             statement: 0,
             owner: None,
             first_rows: Vec::new(),
@@ -158,17 +161,13 @@ impl Transaction {
         self.edits.push(Edit::Unchanged { table, since });
     }
 
-    /// If a recent commit had this label, this one succeeds without changing anything.
-    pub fn set_label(&mut self, label: Label) -> Result<()> {
-        match *self.label.get_or_insert(label) == label {
-            true => Ok(()),
-            false => Err(Code::InvalidSetting.error("a transaction can have only one label")),
+    /// If a recent commit had this label, this one succeeds without changing anything. Says whether that is known already.
+    pub fn set_label(&mut self, label: Label) -> Result<bool> {
+        if *self.label.get_or_insert(label) != label {
+            return Err(Code::InvalidSetting.error("a transaction can have only one label"));
         }
-    }
-
-    /// Whether it is known already that it will change nothing, since its label is that of an earlier commit.
-    pub fn is_repeat(&self) -> bool {
-        self.label.is_some_and(|label| self.writer.context.catalog.cached().committed_as(label).is_some())
+        self.repeats = self.repeats.or(self.writer.context.catalog.cached().committed_as(label));
+        Ok(self.repeats.is_some())
     }
 
     /// `rows` have the table's column types. A key that is live already fails the next view, or the commit.
@@ -221,7 +220,7 @@ impl Transaction {
     }
 
     async fn write(&mut self, table: &Arc<Table>, rows: Rows) -> Result<()> {
-        if rows.is_empty() {
+        if rows.is_empty() || self.repeats.is_some() {
             return Ok(());
         }
         let is_among_first = self.is_small() && self.first_bytes + rows.bytes() <= SMALL_BYTES_MAX;
@@ -301,13 +300,16 @@ impl Transaction {
         self.appends = savepoint.appends;
         self.edits.truncate(savepoint.edits);
         self.conditions.definitions.truncate(savepoint.definitions);
-        self.label = savepoint.label;
+        (self.label, self.repeats) = (savepoint.label, savepoint.label.and(self.repeats));
         Ok(())
     }
 
     /// Fails with the error of `interrupt` if that comes before the commit has reached the catalog. After any error
     /// but [`Code::OutcomeUnknown`], nothing was committed. If the future is dropped, the commit may go on.
     pub async fn commit(mut self, interrupt: impl Future<Output = Error>) -> Result<Version> {
+        if let Some(version) = self.repeats {
+            return witnesses::tell(&self.writer.context, version).await;
+        }
         self.conditions.optional_drafts.retain(|id| !self.written.contains_key(id));
         let (is_small, rest, context) = (self.is_small(), self.small_rows(), &self.writer.context);
         let terms = Terms { edits: self.edits, label: self.label, conditions: self.conditions };

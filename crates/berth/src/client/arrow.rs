@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 
-use super::Session;
+use super::{Destination, Session};
 use crate::host;
 
 /// More than this only waits for the one connection.
@@ -19,15 +19,15 @@ const THREADS_MAX: usize = 8;
 
 pub type Emit<'a> = &'a mut dyn FnMut(RecordBatch) -> Result<()>;
 
-/// Copies `parts` parts into `table`, in no fixed order. `read` blocks, and emits the batches of one part.
+/// Copies `parts` parts, in no fixed order unless that matters. `read` blocks, and emits the batches of one part.
 pub async fn copy(
     session: &Session,
-    table: &str,
+    destination: Destination<'_>,
     schema: SchemaRef,
     parts: usize,
     read: impl Fn(usize, Emit) -> Result<()> + Send + Sync + 'static,
 ) -> Result<u64> {
-    let threads = host::cores().min(THREADS_MAX);
+    let threads = if destination.is_ordered() { 1 } else { host::cores().min(THREADS_MAX) };
     let (chunks, mut received) = mpsc::channel(threads);
     let (read, next_part) = (Arc::new(read), Arc::new(AtomicUsize::new(0)));
     let readers: Vec<_> = (0..threads)
@@ -55,7 +55,7 @@ pub async fn copy(
     };
     let batches = stream::poll_fn(move |context| received.poll_recv(context));
     let data = stream::iter([Ok(start.into())]).chain(batches).chain(stream::once(end));
-    session.copy_in(&format!("COPY {table} FROM STDIN (FORMAT arrow)"), data).await
+    session.copy_in(&destination.statement("", "FORMAT arrow"), data).await
 }
 
 /// One message of a stream. With no dictionaries, it does not depend on those before it.

@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use indicatif::ProgressBar;
 use tokio_util::io::ReaderStream;
 
-use super::{Session, quote_identifier, quote_literal};
+use super::{Destination, Session, quote_identifier, quote_literal};
 
 const CHUNK_BYTES: usize = 1 << 20;
 
@@ -27,14 +27,15 @@ pub struct Options {
 /// A header may name the table's columns in any order.
 pub async fn copy(
     session: &Session,
-    table: &str,
+    destination: Destination<'_>,
     path: &Path,
     options: &Options,
     progress: &ProgressBar,
 ) -> Result<u64> {
     ensure!(options.delimiter.is_ascii(), "the delimiter must be an ASCII character");
-    let description = session.describe(&format!("SELECT * FROM {table}")).await?;
-    let columns: Vec<_> = description.columns().iter().map(|column| column.name()).collect();
+    let description = session.describe(&format!("SELECT * FROM {}", destination.table)).await?;
+    let columns: Vec<_> =
+        description.columns().iter().map(|column| column.name()).chain(destination.operation).collect();
     let mut first_line = csv::ReaderBuilder::new().delimiter(options.delimiter as u8).from_path(path)?;
     let fields: Vec<_> = first_line.byte_headers()?.iter().map(String::from_utf8_lossy).collect();
     let column = |field: &str| {
@@ -45,11 +46,12 @@ pub async fn copy(
     let has_header = options.header.unwrap_or(2 * known > fields.len());
     let named: Vec<_> = fields.iter().map(|field| quote_identifier(column(field).unwrap_or(field))).collect();
     let list = if has_header && known > 0 { format!(" ({})", named.join(", ")) } else { String::new() };
-    let statement = format!(
-        "COPY {table}{list} FROM STDIN (FORMAT csv, HEADER {has_header}, DELIMITER {}, NULL {})",
+    let format = format!(
+        "FORMAT csv, HEADER {has_header}, DELIMITER {}, NULL {}",
         quote_literal(&options.delimiter.to_string()),
         quote_literal(&options.null)
     );
+    let statement = destination.statement(&list, &format);
     let chunks = ReaderStream::with_capacity(tokio::fs::File::open(path).await?, CHUNK_BYTES);
     session.copy_in(&statement, chunks.inspect_ok(|chunk| progress.inc(chunk.len() as u64)).err_into()).await
 }

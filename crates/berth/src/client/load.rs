@@ -8,7 +8,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 
-use super::{Session, Target, csv, parquet, readable};
+use super::{Destination, Session, Target, csv, parquet, readable};
 
 #[derive(clap::Args)]
 #[group(id = "load")]
@@ -18,9 +18,18 @@ pub struct Args {
     /// As it would be written in SQL. Columns of Parquet files, and of CSV files with a header, go by name
     #[arg(long)]
     table: String,
-    /// Parquet or CSV files
+    /// Parquet or CSV files. Upserts and deletes take effect in this order
     #[arg(required = true)]
     files: Vec<PathBuf>,
+    /// What to do with each row. An upsert replaces the row with its primary key, and a delete has only that key
+    #[arg(long, value_parser = ["insert", "upsert", "delete"])]
+    mode: Option<String>,
+    /// The files are a change feed, whose column of this name says what to do: I or U to upsert, D to delete
+    #[arg(long, value_name = "COLUMN", conflicts_with = "mode")]
+    operation: Option<String>,
+    /// A name for this load. If it is repeated under the same name, as after a crash, it commits only once
+    #[arg(long)]
+    label: Option<String>,
     #[command(flatten)]
     csv: csv::Options,
 }
@@ -44,11 +53,18 @@ pub async fn run(args: Args) -> Result<()> {
     progress.set_message("committing");
     session.client.batch_execute("COMMIT").await.map_err(|error| match error.as_db_error() {
         Some(_) => readable(error),
+        None if args.label.is_some() => {
+            anyhow!("{error} during the commit, so its outcome is unknown: load again with the same label")
+        }
         None => anyhow!(
             "{error} during the commit, so its outcome is unknown: check the table before loading again"
         ),
     })?;
     progress.finish_and_clear();
+    if let Some(label) = args.label.filter(|_| rows == 0) {
+        println!("Nothing new was loaded: a load with the label {label} has been committed.");
+        return Ok(());
+    }
     println!("Loaded {} rows into {} in {:.1?}.", HumanCount(rows), args.table, began.elapsed());
     Ok(())
 }
@@ -72,18 +88,20 @@ fn inspect(path: &Path) -> Result<Input<'_>> {
 }
 
 async fn stage(session: &Session, args: &Args, inputs: &[Input<'_>], progress: &ProgressBar) -> Result<u64> {
-    let table = &args.table;
-    let paths = |is_parquet| {
-        inputs.iter().filter(move |input| input.is_parquet == is_parquet).map(|input| input.path)
-    };
+    let (mode, operation, label) = (args.mode.as_deref(), args.operation.as_deref(), args.label.as_deref());
+    let destination = Destination { table: &args.table, mode, operation, label };
     session.execute("BEGIN").await?;
     let mut rows = 0;
-    for some in paths(true).collect::<Vec<_>>().chunks(parquet::FILES_AT_ONCE) {
-        rows += parquet::copy(session, table, some, progress).await?;
-    }
-    for path in paths(false) {
-        let copied = csv::copy(session, table, path, &args.csv, progress).await;
-        rows += copied.with_context(|| format!("cannot load {}", path.display()))?;
+    for alike in inputs.chunk_by(|one, other| one.is_parquet && other.is_parquet) {
+        let paths = Vec::from_iter(alike.iter().map(|input| input.path));
+        if alike[0].is_parquet {
+            for some in paths.chunks(parquet::FILES_AT_ONCE) {
+                rows += parquet::copy(session, destination, some, progress).await?;
+            }
+        } else {
+            let copied = csv::copy(session, destination, paths[0], &args.csv, progress).await;
+            rows += copied.with_context(|| format!("cannot load {}", paths[0].display()))?;
+        }
     }
     Ok(rows)
 }

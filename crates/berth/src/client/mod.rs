@@ -28,6 +28,31 @@ pub struct Target {
     pub url: String,
 }
 
+/// Where a COPY's rows go, and what it does with them.
+#[derive(Clone, Copy, Default)]
+pub struct Destination<'a> {
+    /// As it would be written in SQL.
+    pub table: &'a str,
+    pub mode: Option<&'a str>,
+    pub operation: Option<&'a str>,
+    pub label: Option<&'a str>,
+}
+
+impl Destination<'_> {
+    /// `columns` are empty or a list in parentheses, and `format` is the first of the options.
+    fn statement(&self, columns: &str, format: &str) -> String {
+        let options = [("MODE", self.mode), ("OPERATION", self.operation), ("LABEL", self.label)];
+        let options =
+            options.iter().filter_map(|(name, value)| Some(format!(", {name} {}", quote_literal((*value)?))));
+        format!("COPY {}{columns} FROM STDIN ({format}{})", self.table, String::from_iter(options))
+    }
+
+    /// Whether a later row may take the place of an earlier one.
+    fn is_ordered(&self) -> bool {
+        self.operation.is_some() || self.mode == Some("upsert")
+    }
+}
+
 pub struct Session {
     client: Client,
 }

@@ -9,8 +9,8 @@ use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 
-use super::Session;
 use super::arrow::{self, Emit};
+use super::{Destination, Session};
 
 const BATCH_ROWS: usize = 32_768;
 /// Bounds the footers that are in memory at once.
@@ -23,7 +23,12 @@ struct Source {
 }
 
 /// Neighbouring files with one schema share a stream, so that small files are read side by side too.
-pub async fn copy(session: &Session, table: &str, paths: &[&Path], progress: &ProgressBar) -> Result<u64> {
+pub async fn copy(
+    session: &Session,
+    destination: Destination<'_>,
+    paths: &[&Path],
+    progress: &ProgressBar,
+) -> Result<u64> {
     let open = |path: &&Path| {
         Source::open(path).with_context(|| format!("{} is truncated, or is no Parquet file", path.display()))
     };
@@ -43,7 +48,7 @@ pub async fn copy(session: &Session, table: &str, paths: &[&Path], progress: &Pr
         };
         let others =
             if alike.len() > 1 { format!(" and {} more like it", alike.len() - 1) } else { String::new() };
-        rows += arrow::copy(session, table, alike[0].footer.schema().clone(), count, read)
+        rows += arrow::copy(session, destination, alike[0].footer.schema().clone(), count, read)
             .await
             .with_context(|| format!("cannot load {}{others}", alike[0].path.display()))?;
     }

@@ -2,6 +2,7 @@
 
 mod convert;
 mod delimited;
+mod feed;
 mod ipc;
 mod ipc_messages;
 mod output;
@@ -15,6 +16,7 @@ use berth_sql::values::Form;
 use berth_types::{Code, Column, Constant, Error, Result, Table};
 
 pub use convert::convert;
+pub use feed::{Load, Mode};
 pub use ipc_messages::Messages;
 pub use output::DelimitedWriter;
 
@@ -80,7 +82,7 @@ impl Dialect {
 
 /// The columns of a table that the input gives, in its order. The others get their defaults.
 pub struct Target {
-    pub table: Arc<Table>,
+    table: Arc<Table>,
     given: Vec<usize>,
     /// The table's columns, as if the input were older than those that it leaves out.
     fillers: Vec<Column>,

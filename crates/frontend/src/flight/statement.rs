@@ -15,7 +15,7 @@ use futures::TryStreamExt;
 use pgwire::api::Type;
 use serde::{Deserialize, Serialize};
 
-use crate::copy::{Format, Messages};
+use crate::copy::{Format, Load, Messages};
 use crate::rows::Rows;
 use crate::session::{Outcome, Prepared, Session, columns_for};
 use crate::settings::IDLE_MAX;
@@ -57,6 +57,7 @@ impl Handle {
                 | Statement::Truncate(_)
                 | Statement::CreateTable { .. }
                 | Statement::DropTables { .. }
+                | Statement::Vacuum(_)
                 | Statement::DrainWorker(_)
                 | Statement::CancelQuery(_)),
             ) => Ok(statement),
@@ -192,7 +193,8 @@ pub async fn ingest(
         session.run(&create, &[], &session.interrupt()).await?;
     }
     let columns = schema.fields().iter().map(|field| field.name().clone()).collect();
-    let copy = Statement::CopyFrom { table: command.table, columns, format: Format::Arrow };
+    let copy =
+        Statement::CopyFrom { table: command.table, columns, format: Format::Arrow, load: Load::default() };
     let Outcome::CopyIn(mut load) = session.run(&copy, &[], &session.interrupt()).await? else {
         return Err(Error::internal("COPY did not ask for data"));
     };

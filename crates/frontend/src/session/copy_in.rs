@@ -3,20 +3,24 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
+use berth_catalog::Label;
 use berth_coordinator::Charge;
 use berth_sql::values::Form;
 use berth_types::{Column, Error, Result, Table};
 use tokio_util::sync::CancellationToken;
 
-use super::Session;
 use super::alter::check_constant;
-use crate::copy::{Decoder, Format, Target, decoder};
+use super::{Block, Session};
+use crate::copy::{Decoder, Format, Load, Mode, Target, decoder};
 
 /// Clients send as little as a row at a time, which is not worth a trip to another thread.
 const GATHER_BYTES: usize = 1 << 20;
 
 pub struct CopyIn {
     table: Arc<Table>,
+    mode: Mode,
+    /// Its label is that of an earlier commit.
+    is_repeat: bool,
     /// None while a blocking thread has it.
     decoder: Option<Box<dyn Decoder>>,
     gathered: Vec<u8>,
@@ -32,25 +36,33 @@ pub struct CopyIn {
 }
 
 impl Session {
-    pub(super) async fn copy_target(
+    pub(super) async fn copy_in(
         &mut self,
         table: &str,
         columns: &[String],
+        format: &Format,
+        Load { mode, label }: &Load,
         cancel: &CancellationToken,
-    ) -> Result<Target> {
+    ) -> Result<CopyIn> {
         let table = self.table_to_write(table).await?;
-        let target = Target::new(table.clone(), columns, self.settings.time_zone().clone())?;
-        let left_out: Vec<&Column> = target.left_out().map(|position| &table.columns[position]).collect();
+        let (input, by_default) = (mode.input(&table)?, mode.default_columns(&table));
+        let columns = if columns.is_empty() { &by_default } else { columns };
+        let target = Target::new(input.clone(), columns, self.settings.time_zone().clone())?;
+        let left_out: Vec<&Column> = target.left_out().map(|position| &input.columns[position]).collect();
         left_out.iter().try_for_each(|column| check_constant(column, "COPY"))?;
-        target.with_defaults(self.defaults(&left_out, cancel).await?)
-    }
-}
-
-impl CopyIn {
-    pub(super) fn new(target: Target, format: &Format) -> CopyIn {
+        let target = target.with_defaults(self.defaults(&left_out, cancel).await?)?;
+        let mut is_repeat = false;
+        if let Some(label) = label {
+            is_repeat = self.writes().set_label(Label::new(label))?;
+            let notice =
+                || format!("a load with the label \"{label}\" has been committed: this one changes nothing");
+            self.notices.extend(is_repeat.then(notice));
+        }
         let columns = target.columns().len();
-        CopyIn {
-            table: target.table.clone(),
+        Ok(CopyIn {
+            table,
+            mode: mode.clone(),
+            is_repeat,
             columns,
             form: format.form(),
             decoder: Some(decoder(target, format)),
@@ -60,9 +72,11 @@ impl CopyIn {
             rows: 0,
             undecoded_bytes: 0,
             charge: None,
-        }
+        })
     }
+}
 
+impl CopyIn {
     pub async fn push(&mut self, session: &mut Session, bytes: &[u8]) -> Result<()> {
         self.undecoded_bytes += bytes.len();
         // As bytes, and again as the batch that they become.
@@ -71,11 +85,19 @@ impl CopyIn {
         if self.gathered.len() >= GATHER_BYTES { self.drain(session).await } else { Ok(()) }
     }
 
-    /// Returns how many rows the transaction has gained.
+    /// Returns how many rows it has inserted, upserted or deleted.
     pub async fn finish(mut self, session: &mut Session) -> Result<u64> {
         self.ended = true;
         self.drain(session).await?;
-        Ok(self.rows)
+        // Outside a block the commit follows at once, and finds a duplicate as well.
+        if self.mode == Mode::Insert
+            && !self.table.primary_key.is_empty()
+            && session.block() == Block::Explicit
+        {
+            let version = session.pin().await?;
+            session.writes().view(version).await?;
+        }
+        Ok(if self.is_repeat { 0 } else { self.rows })
     }
 
     async fn drain(&mut self, session: &mut Session) -> Result<()> {
@@ -91,9 +113,12 @@ impl CopyIn {
                 }
                 decoder.next_batch().map(|batch| (decoder, batch))
             });
-            if let Some(batch) = self.decoded.take() {
+            if let Some(mut batch) = self.decoded.take() {
                 self.rows += batch.num_rows() as u64;
-                session.writes().append(&self.table, batch).await?;
+                match self.mode.deletes(&mut batch)? {
+                    Some(deletes) => session.writes().feed(&self.table, batch, deletes).await?,
+                    None => session.writes().append(&self.table, batch).await?,
+                }
             }
             let (decoder, batch) = decoding.await.map_err(Error::internal)??;
             (self.decoder, self.decoded) = (Some(decoder), batch);

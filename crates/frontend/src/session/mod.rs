@@ -138,9 +138,10 @@ impl Session {
             }
             Statement::Truncate(names) => self.truncate(names).await?,
             Statement::Lock { names, excludes_writes } => self.lock(names, *excludes_writes).await?,
-            Statement::CopyFrom { table, columns, format } => {
-                Outcome::CopyIn(CopyIn::new(self.copy_target(table, columns, cancel).await?, format))
+            Statement::CopyFrom { table, columns, format, load } => {
+                Outcome::CopyIn(self.copy_in(table, columns, format, load, cancel).await?)
             }
+            Statement::Vacuum(names) => self.vacuum(names).await?,
             Statement::Control(control) => self.control(control, interrupt).await?,
             Statement::Set { name, value, local } => self.set(name, value.as_deref(), *local)?,
             Statement::SetDefaultModes(modes) => self.set_default_modes(*modes)?,
@@ -225,6 +226,7 @@ impl Session {
             Statement::DropTables { .. } => "DROP TABLE",
             Statement::Index(statement) => statement.tag(),
             Statement::View(statement) => statement.tag(),
+            Statement::Vacuum(_) => "VACUUM",
             Statement::DrainWorker(_) => "DRAIN WORKER",
             _ => return Ok(()),
         };

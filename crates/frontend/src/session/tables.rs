@@ -8,7 +8,7 @@ use berth_sql::values::column_type;
 use berth_types::{Code, Column, Result, Table};
 use berth_writer::TableSpec;
 
-use super::{Outcome, Session, done};
+use super::{Block, Outcome, Session, done};
 use crate::rows::Rows;
 
 /// The columns of a table that can hold such rows.
@@ -33,6 +33,21 @@ impl Session {
     /// As of now: another coordinator may just have made it, or made it again.
     pub(super) async fn table_to_write(&mut self, name: &str) -> Result<Arc<Table>> {
         table_named(&*self.snapshot().await?, name)
+    }
+
+    pub(super) async fn vacuum(&mut self, names: &[String]) -> Result<Outcome> {
+        if self.block() != Block::Implicit || self.holds_resources() {
+            return Err(Code::ActiveTransaction.error("VACUUM cannot run inside a transaction block"));
+        }
+        let snapshot = self.frontend.coordinator.catalog().latest().await?;
+        let mut tables =
+            names.iter().map(|name| Ok(table_named(&snapshot, name)?.id)).collect::<Result<Vec<_>>>()?;
+        if names.is_empty() {
+            tables
+                .extend(snapshot.tables.values().filter(|state| state.rows > 0).map(|state| state.table.id));
+        }
+        drop(snapshot);
+        self.frontend.coordinator.controller().vacuum(&tables).await.map(|()| done("VACUUM"))
     }
 
     /// None if it was there already.

@@ -8,34 +8,48 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use super::Statement;
 use super::query::query;
 use super::reader::{Reader, boolean, unsupported};
-use crate::copy::{Dialect, Format, Header, Quoting};
+use crate::copy::{Dialect, Format, Header, Load, Mode, Quoting};
+
+type Options = BTreeMap<String, String>;
 
 pub fn statement(reader: &mut Reader) -> Result<Statement> {
     if *reader.peek() == Token::LParen {
         let query = query(reader.parenthesised()?)?;
         reader.expect("to")?;
-        return Ok(Statement::CopyTo { query, format: format(reader, "stdout")? });
+        return Ok(Statement::CopyTo { query, format: format(options(reader, "stdout")?)? });
     }
     let table = reader.table_name()?;
     let columns = reader.optional_list(Reader::name)?;
     if reader.eat("from") {
-        return Ok(Statement::CopyFrom { table, columns, format: format(reader, "stdin")? });
+        let mut options = options(reader, "stdin")?;
+        let load = load(&mut options)?;
+        return Ok(Statement::CopyFrom { table, columns, format: format(options)?, load });
     }
     reader.expect("to")?;
     let columns = columns.iter().map(|name| quote(name)).collect::<Vec<_>>().join(", ");
     let columns = if columns.is_empty() { "*" } else { &columns };
     let query = query(&format!("SELECT {columns} FROM {}", quote(&table)))?;
-    Ok(Statement::CopyTo { query, format: format(reader, "stdout")? })
+    Ok(Statement::CopyTo { query, format: format(options(reader, "stdout")?)? })
 }
 
-fn format(reader: &mut Reader, stream: &str) -> Result<Format> {
-    if !reader.eat(stream) {
-        return Err(Code::Unsupported.error(format!(
-            "COPY cannot reach the server's files or programs: use {}, psql's \\copy or berth load",
-            stream.to_uppercase()
-        )));
-    }
-    let mut options = options(reader)?;
+/// Takes its options out of `options`.
+fn load(options: &mut Options) -> Result<Load> {
+    let mode = options.remove("mode").map(|mode| mode.to_lowercase());
+    let mode = match (mode.as_deref(), options.remove("operation")) {
+        (None, Some(column)) => Mode::ByOperation(column),
+        (None | Some("insert"), None) => Mode::Insert,
+        (Some("upsert"), None) => Mode::Upsert,
+        (Some("delete"), None) => Mode::Delete,
+        _ => {
+            return Err(
+                Code::InvalidSetting.error("give either OPERATION, or a MODE of insert, upsert or delete")
+            );
+        }
+    };
+    Ok(Load { mode, label: options.remove("label") })
+}
+
+fn format(mut options: Options) -> Result<Format> {
     let name = options.remove("format").map_or("text".into(), |name| name.to_lowercase());
     let mut dialect = match name.as_str() {
         "text" => Dialect::text(),
@@ -68,7 +82,14 @@ fn format(reader: &mut Reader, stream: &str) -> Result<Format> {
     Ok(Format::Delimited(dialect))
 }
 
-fn options(reader: &mut Reader) -> Result<BTreeMap<String, String>> {
+/// They follow the name of `stream`.
+fn options(reader: &mut Reader, stream: &str) -> Result<Options> {
+    if !reader.eat(stream) {
+        return Err(Code::Unsupported.error(format!(
+            "COPY cannot reach the server's files or programs: use {}, psql's \\copy or berth load",
+            stream.to_uppercase()
+        )));
+    }
     reader.eat("with");
     let mut options = reader.optional_list(|reader| {
         let name = reader.name()?;

@@ -17,7 +17,7 @@ use berth_types::{Code, Error, Result};
 use berth_writer::{Alteration, TableSpec};
 use tokio::sync::Semaphore;
 
-use crate::copy::Format;
+use crate::copy::{Format, Load};
 use parse::parse;
 
 /// A statement that is longer takes too long to parse on an I/O thread.
@@ -56,6 +56,7 @@ pub enum Statement {
         table: String,
         columns: Vec<String>,
         format: Format,
+        load: Load,
     },
     CopyTo {
         query: Query,
@@ -89,6 +90,8 @@ pub enum Statement {
     Close(Option<String>),
     Deallocate(Option<String>),
     DiscardAll,
+    /// Of all tables, if none is named.
+    Vacuum(Vec<String>),
     DrainWorker(String),
     CancelQuery(String),
 }

@@ -13,7 +13,7 @@ use crate::settings::is_repeatable;
 
 /// Statements that PostgreSQL has and Berth lacks, by their first word.
 const ABSENT: &str = "analyze call checkpoint cluster comment do execute grant import listen load notify \
-    prepare reassign refresh reindex revoke security unlisten vacuum";
+    prepare reassign refresh reindex revoke security unlisten";
 
 /// Parsing takes a few hundred bytes for each word or symbol.
 const LEXEMES_MAX: usize = 2_000_000;
@@ -73,11 +73,19 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
             Statement::Deallocate(name_or_all(reader)?)
         }
         "discard" if reader.eat("all") => Statement::DiscardAll,
+        "vacuum" => vacuum(reader)?,
         "drain" if reader.eat("worker") => Statement::DrainWorker(reader.value()?),
         "cancel" if reader.eat("query") => Statement::CancelQuery(reader.value()?),
         _ if ABSENT.split(' ').any(|absent| absent == verb) => return Err(unsupported(verb.to_uppercase())),
         _ => return Err(Code::Syntax.error(format!("syntax error at or near \"{verb}\""))),
     })
+}
+
+/// Its options change nothing: files are always rewritten in full, and statistics are always current.
+fn vacuum(reader: &mut Reader) -> Result<Statement> {
+    reader.optional_list(|reader| reader.name().and_then(|_| reader.option_value()))?;
+    while reader.eat_any(&["full", "freeze", "verbose", "analyze", "analyse"]) {}
+    Ok(Statement::Vacuum(if reader.at_end() { Vec::new() } else { reader.list(Reader::table_name)? }))
 }
 
 fn control(reader: &mut Reader) -> Result<Option<Control>> {
