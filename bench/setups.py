@@ -42,6 +42,7 @@ def berth_arguments(workers: int, coordinators: int, workload: str) -> argparse.
     parser.add_argument("--coordinators", type=int, default=coordinators)
     parser.add_argument("--partitioned", action="store_true", help="partition the tables by time")
     parser.add_argument("--indexed", action="store_true", help="index the id of history's lookups")
+    parser.add_argument("--keyed", action="store_true", help="history has a primary key, and its feed changes rows")
     parser.add_argument("--streams", type=int, help="COPY statements at once for each table: 1, or 4 for history")
     parser.add_argument("--keep", action="store_true", help="keep the cluster's files: the next run loads nothing")
     parser.add_argument("--stay", action="store_true", help="as --keep, and leave the cluster running")
@@ -50,7 +51,8 @@ def berth_arguments(workers: int, coordinators: int, workload: str) -> argparse.
 
 def data_of(options: argparse.Namespace) -> list:
     buckets = options.buckets or (8192 if options.workload == "freight" else HISTORY_BUCKETS_A_WORKER * options.workers)
-    return ["--workload", options.workload, "--scale", options.scale, "--seed", options.seed, "--buckets", buckets]
+    data = ["--workload", options.workload, "--scale", options.scale, "--seed", options.seed, "--buckets", buckets]
+    return data + ["--keyed"] * options.keyed
 
 
 def layout_of(options: argparse.Namespace) -> list[str]:
@@ -90,6 +92,7 @@ def load(cluster: Cluster, options: argparse.Namespace) -> dict[str, int]:
 def loaded_cluster(setup: str, options: argparse.Namespace):
     """The cluster, and the figures of its load. Each server has its own folder, since builds store rows differently."""
     key = [*data_of(options)[1::2], options.workers, options.coordinators, *(flag[2:] for flag in layout_of(options))]
+    key += ["keyed"] * options.keyed
     folder = WORK / "-".join(map(str, [setup, *key, f"{zlib.crc32(bytes(BERTH)):08x}"]))
     figures = folder / "loaded.json"
     if not figures.exists():

@@ -7,6 +7,7 @@ use std::time::Duration;
 use arrow::array::RecordBatch;
 use arrow::datatypes::Schema;
 use arrow::ipc::writer::StreamWriter;
+use berth_history::OPERATION;
 use bytes::Bytes;
 use futures::{SinkExt, Stream, StreamExt, stream};
 use tokio::time::{self, sleep};
@@ -148,7 +149,7 @@ impl Client {
     }
 }
 
-/// Commits the batches in one COPY, and returns the number of rows.
+/// Commits the batches in one COPY, and returns the number of rows. They are a change feed if they have an operation.
 pub async fn copy(
     session: &tokio_postgres::Client,
     table: &str,
@@ -156,7 +157,10 @@ pub async fn copy(
     batches: impl Stream<Item = RecordBatch>,
 ) -> Result<u64, Failure> {
     const ENCODES: &str = "generated rows can be encoded in memory";
-    let mut sink = pin!(session.copy_in(&format!("COPY {table} FROM STDIN (FORMAT arrow)")).await?);
+    let operation =
+        schema.field_with_name(OPERATION).map_or(String::new(), |_| format!(", OPERATION '{OPERATION}'"));
+    let mut sink =
+        pin!(session.copy_in(&format!("COPY {table} FROM STDIN (FORMAT arrow{operation})")).await?);
     let (mut batches, mut writer) =
         (pin!(batches), StreamWriter::try_new(Vec::new(), schema).expect(ENCODES));
     while let Some(batch) = batches.next().await {

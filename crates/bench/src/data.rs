@@ -29,6 +29,9 @@ pub struct Data {
     /// History's rows depend on it, so give every step the same. [default: 8192 for freight, 56 for history]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     pub buckets: Option<u32>,
+    /// History's orders have a primary key, and its feed also changes and deletes them. Give it to every step.
+    #[arg(long)]
+    pub keyed: bool,
 }
 
 impl Data {
@@ -44,7 +47,8 @@ impl Data {
     }
 
     pub fn history(self) -> berth_history::Generator {
-        berth_history::Generator::new(self.scale, self.seed, self.buckets())
+        let generator = berth_history::Generator::new(self.scale, self.seed, self.buckets());
+        if self.keyed { generator.keyed() } else { generator }
     }
 
     pub fn tables(self) -> Vec<Table> {

@@ -77,7 +77,7 @@ fn history_queries(data: Data) -> Result<Vec<Value>> {
     let variants =
         |shape| (0..VARIANTS).map(move |bits| Question::fresh(&generator, shape, bits, BATCHES[1]));
     let questions: Vec<Question> = (0..SHAPES.len()).flat_map(variants).collect();
-    let whole = Partial::of(&generator, &questions, data.parts(&data.tables()[0]));
+    let whole = Partial::of(&generator, &questions, data.parts(&data.tables()[0]), &BATCHES);
     let expected = Expected::new(&generator, vec![whole], &BATCHES).map_err(|why| anyhow!(why))?;
     let list = |(shape, number): (&berth_history::Shape, usize)| {
         let (sql, answers): (Vec<_>, Vec<_>) = variants(number)

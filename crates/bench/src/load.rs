@@ -45,10 +45,14 @@ pub struct Options {
 
 pub async fn create(options: &CreateOptions) -> Result<()> {
     ensure!(!options.indexed || options.data.workload == Name::History, "only history has an id to index");
+    ensure!(!options.data.keyed || options.data.workload == Name::History, "only history has a keyed feed");
     let session = connect(&options.cluster.cluster()?.urls[0]).await?;
     let create = if options.partitioned { Table::create_partitioned_sql } else { Table::create_sql };
     for table in options.data.tables() {
-        let sql = create(&table, options.data.buckets());
+        let mut sql = create(&table, options.data.buckets());
+        if options.data.keyed && table.name == "orders" {
+            sql = sql.replacen(") WITH", &format!(", PRIMARY KEY ({})) WITH", berth_history::PRIMARY_KEY), 1);
+        }
         session.batch_execute(&sql).await.with_context(|| format!("cannot create {}", table.name))?;
     }
     if options.indexed {
@@ -69,6 +73,14 @@ pub async fn load(options: &Options) -> Result<()> {
     });
     let rows: u64 = try_join_all(loads).await?.iter().sum();
     println!("loaded {rows} rows in {:.2} s", began.elapsed().as_secs_f64());
+    for parts in options.commits(&tables[0]).into_iter().filter(|_| options.data.keyed) {
+        let generator = options.data.history();
+        let schema = generator.repeated_part(parts.start).schema();
+        let batches = stream::iter(parts).map(|part| generator.repeated_part(part));
+        copy(&connect(&urls[0]).await?, tables[0].name, &schema, batches)
+            .await
+            .context("upserting a tenth")?;
+    }
     Ok(())
 }
 

@@ -46,7 +46,13 @@ fn pass(records: &[Record], slice: Slice) -> Option<Partial> {
     questions.first()?;
     let data = records[0].setup.data;
     let parts = slice.of(&data.parts(&data.tables()[0]));
-    Some(Partial::of(&data.history(), &Vec::from_iter(questions), parts))
+    Some(Partial::of(&data.history(), &Vec::from_iter(questions), parts, &batches(records)))
+}
+
+/// Ascending.
+fn batches(records: &[Record]) -> Vec<i64> {
+    let commits = records.iter().flat_map(|record| &record.events.commits);
+    Vec::from_iter(BTreeSet::from_iter(commits.map(|commit| commit.batch)))
 }
 
 fn question(answer: &Answer) -> Question {
@@ -63,10 +69,7 @@ pub fn verify(records: &mut [Record], files: &[PathBuf]) -> Result<()> {
         partials.push(whole);
     }
     let generator = records.first().context("the record is empty")?.setup.data.history();
-    let batches: BTreeSet<_> =
-        records.iter().flat_map(|record| &record.events.commits).map(|c| c.batch).collect();
-    let expected =
-        Expected::new(&generator, partials, &Vec::from_iter(batches)).map_err(|why| anyhow!(why))?;
+    let expected = Expected::new(&generator, partials, &batches(records)).map_err(|why| anyhow!(why))?;
     for Record { events, .. } in records {
         let judge = |answer: Answer| {
             let mut oldest = None;
@@ -135,10 +138,10 @@ mod tests {
 
     #[test]
     fn a_stale_early_gapped_or_doctored_answer_is_wrong() {
-        let data = Data { workload: Name::History, scale: 0.001, seed: 1, buckets: None };
+        let data = Data { workload: Name::History, scale: 0.001, seed: 1, ..Data::default() };
         let shape = berth_history::SHAPES.iter().position(|shape| shape.name == "market_by_hour").unwrap();
         let (generator, question) = (data.history(), Question { shape, variant: 0 });
-        let partial = Partial::of(&generator, &[question], data.parts(&data.tables()[0]));
+        let partial = Partial::of(&generator, &[question], data.parts(&data.tables()[0]), &[0, 1, 2, 3]);
         let expected = Expected::new(&generator, vec![partial], &[0, 1, 2, 3]).unwrap();
         let at = |batches: &[i64]| expected.answer(question, batches).unwrap();
         let wrong = |rows| {

@@ -19,6 +19,8 @@ pub(crate) struct Row {
     pub merchant: i64,
     pub placed_s: i64,
     pub feed_batch: i64,
+    /// The feed has added one to its quantity.
+    pub is_amended: bool,
 }
 
 pub(crate) struct Column {
@@ -70,7 +72,7 @@ impl Row {
     }
 
     fn quantity(&self) -> i64 {
-        1 + skewed(self.dice, "quantity", 12, 4.0)
+        1 + skewed(self.dice, "quantity", 12, 4.0) + i64::from(self.is_amended)
     }
 
     fn unit_price(&self) -> i64 {

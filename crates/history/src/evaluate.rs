@@ -1,6 +1,6 @@
 //! Answers a query from generated rows, with nothing in common with the engine under test.
 //!
-//! A [`Chunk`] is a run of orders, and a [`State`] is what some chunks contribute to one query's answer.
+//! A [`Chunk`] is some orders, and a [`State`] is what some chunks contribute to one query's answer.
 //! States merge in any order, so chunks may be shared among threads and machines.
 
 use std::cell::OnceCell;
@@ -31,8 +31,8 @@ pub(crate) struct Chunk {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct State {
     groups: HashMap<[i64; 2], Group>,
-    /// The leading orders: the value that ranks each, and its id.
-    leaders: Vec<(i64, i64)>,
+    /// The leading orders: the value that ranks each, its id, and whether it is amended.
+    leaders: Vec<(i64, i64, bool)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -42,8 +42,9 @@ struct Group {
 }
 
 impl Chunk {
-    pub fn new(generator: &Generator, ids: Range<i64>) -> Self {
-        let rows = generator.order_rows(ids.clone());
+    pub fn new(generator: &Generator, rows: Vec<Row>) -> Self {
+        let ids = || rows.iter().map(|row| row.id);
+        let ids = ids().min().unwrap_or(0)..ids().max().unwrap_or(0) + 1;
         let mut by_merchant = HashMap::<_, Vec<_>>::new();
         rows.iter().zip(0..).for_each(|(row, n)| by_merchant.entry(row.merchant).or_default().push(n));
         let times_s = || rows.iter().map(|row| row.placed_s);
@@ -107,6 +108,7 @@ impl Chunk {
     pub fn evaluate(&self, query: &Query) -> Option<State> {
         let rows = Some(self.select(query)).filter(|rows| !rows.is_empty())?;
         let mut state = State::default();
+        let leader = |rank, row: usize| (rank, self.rows[row].id, self.rows[row].is_amended);
         match &query.output {
             Output::Groups { keys, measures, .. } => {
                 for row in rows {
@@ -115,10 +117,10 @@ impl Chunk {
                 }
             }
             Output::Top { by, limit, .. } => {
-                state.leaders = rows.iter().map(|&row| (self.codes(*by)[row], self.rows[row].id)).collect();
+                state.leaders = rows.iter().map(|&row| leader(self.codes(*by)[row], row)).collect();
                 state.keep_leaders(*limit);
             }
-            Output::One { .. } => state.leaders = rows.iter().map(|&row| (0, self.rows[row].id)).collect(),
+            Output::One { .. } => state.leaders = rows.iter().map(|&row| leader(0, row)).collect(),
         }
         Some(state)
     }
@@ -201,12 +203,12 @@ impl State {
         match &query.output {
             Output::Groups { keys, measures, top } => self.grouped(keys, measures, *top),
             Output::Top { fields, .. } | Output::One { fields } => {
-                let cell = |id, field: Field| {
-                    field.column().format.text(reader(generator, field)(&generator.order(id)))
-                };
+                let cell =
+                    |order: Row, field: Field| field.column().format.text(reader(generator, field)(&order));
                 self.leaders
                     .iter()
-                    .map(|&(_, id)| fields.iter().map(|&field| cell(id, field)).collect())
+                    .map(|&(_, id, is_amended)| Row { is_amended, ..generator.order(id) })
+                    .map(|order| fields.iter().map(|&field| cell(order, field)).collect())
                     .collect()
             }
         }

@@ -7,7 +7,7 @@
 //!
 //! The pass holds one part for each thread, and one state for each question, whatever the scale.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use parking_lot::Mutex;
@@ -27,12 +27,14 @@ pub struct Partial {
 }
 
 impl Partial {
-    /// Uses every core.
-    pub fn of(generator: &Generator, questions: &[Question], parts: Range<usize>) -> Self {
+    /// Uses every core. It leaves out the orders that `batches` change.
+    pub fn of(generator: &Generator, questions: &[Question], parts: Range<usize>, batches: &[i64]) -> Self {
+        let changed: HashSet<i64> = batches.iter().flat_map(|batch| generator.changed_ids(*batch)).collect();
         let work: Vec<(Query, Mutex<State>)> =
             questions.iter().map(|question| (question.query(generator), Mutex::default())).collect();
         parts.clone().into_par_iter().for_each(|part| {
-            let chunk = Chunk::new(generator, generator.part_ids(part));
+            let ids = generator.part_ids(part).filter(|id| !changed.contains(id));
+            let chunk = Chunk::new(generator, ids.map(|id| generator.order(id)).collect());
             for (query, total) in &work {
                 if let Some(state) = chunk.evaluate(query) {
                     total.lock().merge(query, &state);
@@ -54,6 +56,8 @@ struct Contributions {
     loaded: State,
     /// By batch, for those that have any.
     fed: BTreeMap<i64, State>,
+    /// Likewise, of the orders that it changes as they are without it.
+    unchanged: BTreeMap<i64, State>,
 }
 
 impl Expected {
@@ -74,26 +78,33 @@ impl Expected {
         let contributions = |(&question, _): (&Question, _)| {
             let (query, mut loaded) = (question.query(generator), State::default());
             partials.iter().for_each(|partial| loaded.merge(&query, &partial.states[&question]));
-            (question, Contributions { query, loaded, fed: BTreeMap::new() })
+            (question, Contributions { query, loaded, fed: BTreeMap::new(), unchanged: BTreeMap::new() })
         };
         let mut questions: Vec<_> = partials[0].states.par_iter().map(contributions).collect();
         let share = questions.len().div_ceil(rayon::current_num_threads()).max(1);
         questions.par_chunks_mut(share).for_each(|questions| {
             for &batch in batches {
-                let chunk = Chunk::new(generator, generator.batch_ids(batch));
+                let (mut rows, changed) =
+                    (generator.order_rows(generator.batch_ids(batch)), generator.changed_ids(batch));
+                rows.extend(changed.iter().filter_map(|id| generator.changed(*id)));
+                let chunk = Chunk::new(generator, rows);
+                let before = Chunk::new(generator, changed.iter().map(|id| generator.order(*id)).collect());
                 for (_, each) in &mut *questions {
                     each.fed.extend(chunk.evaluate(&each.query).map(|state| (batch, state)));
+                    each.unchanged.extend(before.evaluate(&each.query).map(|state| (batch, state)));
                 }
             }
         });
         Ok(Self { generator: *generator, questions: questions.into_iter().collect() })
     }
 
-    /// At the version that has the loaded rows and these batches. None for a question that the pass left out.
+    /// At the version that has the loaded rows and these batches, which ascend. None for a question that the pass left out.
     pub fn answer(&self, question: Question, batches: &[i64]) -> Option<Vec<Vec<Option<String>>>> {
-        let Contributions { query, loaded, fed } = self.questions.get(&question)?;
+        let Contributions { query, loaded, fed, unchanged } = self.questions.get(&question)?;
         let mut state = loaded.clone();
         batches.iter().flat_map(|batch| fed.get(batch)).for_each(|batch| state.merge(query, batch));
+        let absent = unchanged.iter().filter(|(batch, _)| batches.binary_search(batch).is_err());
+        absent.for_each(|(_, orders)| state.merge(query, orders));
         Some(state.answer(&self.generator, query))
     }
 }
@@ -108,7 +119,8 @@ mod tests {
         let generator = Generator::new(0.0015, 1, 14);
         let questions: Vec<_> = (0..SHAPES.len()).map(|shape| Question { shape, variant: 7 }).collect();
         let expected = |slices: &[(usize, usize)]| {
-            let partials = slices.iter().map(|&(start, end)| Partial::of(&generator, &questions, start..end));
+            let partials =
+                slices.iter().map(|&(start, end)| Partial::of(&generator, &questions, start..end, &[0]));
             Expected::new(&generator, partials.collect(), &[0])
         };
         let (whole, divided) = (expected(&[(0, 3)]).unwrap(), expected(&[(1, 3), (0, 1)]).unwrap());

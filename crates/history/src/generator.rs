@@ -49,13 +49,24 @@ pub struct Generator {
     dice: Dice,
     buckets: u32,
     pub(crate) orders: i64,
+    pub(crate) is_keyed: bool,
 }
 
 impl Generator {
     /// Scale 1 is 15 million orders. The number of buckets decides how many are the giant's.
     pub fn new(scale: f64, seed: u64, buckets: u32) -> Self {
         assert!(scale > 0.0 && buckets > 0, "there must be rows and buckets");
-        Self { dice: Dice::new(seed), buckets, orders: (ROWS_AT_SCALE_1 * scale).ceil() as i64 }
+        Self {
+            dice: Dice::new(seed),
+            buckets,
+            orders: (ROWS_AT_SCALE_1 * scale).ceil() as i64,
+            is_keyed: false,
+        }
+    }
+
+    /// Its feed also changes orders.
+    pub fn keyed(self) -> Self {
+        Self { is_keyed: true, ..self }
     }
 
     pub fn parts(&self, table: &Table) -> usize {
@@ -83,6 +94,9 @@ impl Generator {
 
     /// The orders that the feed commits as this batch.
     pub fn batch(&self, batch: i64) -> RecordBatch {
+        if self.is_keyed {
+            return self.keyed_batch(batch);
+        }
         record_batch(&tables()[0], ORDERS, &self.order_rows(self.batch_ids(batch)))
     }
 
@@ -121,17 +135,25 @@ impl Generator {
             (SPAN_S.end - 1 - i64::from(age_s), (id - FIRST_FED_ID) / self.batch_rows())
         };
         let merchant = if is_giant { GIANT } else { other.into() };
-        Row { id, dice, world: self.dice, merchant, placed_s, feed_batch }
+        Row { id, dice, world: self.dice, merchant, placed_s, feed_batch, is_amended: false }
     }
 
     /// A row of a dimension.
     pub(crate) fn member(&self, id: i64) -> Row {
         let dice = self.dice.of(id).of(2);
-        Row { id, dice, world: self.dice, merchant: NULL, placed_s: NULL, feed_batch: NULL }
+        Row {
+            id,
+            dice,
+            world: self.dice,
+            merchant: NULL,
+            placed_s: NULL,
+            feed_batch: NULL,
+            is_amended: false,
+        }
     }
 }
 
-fn record_batch(table: &Table, columns: &[Column], rows: &[Row]) -> RecordBatch {
+pub(crate) fn record_batch(table: &Table, columns: &[Column], rows: &[Row]) -> RecordBatch {
     let array = |column: &Column| column.format.array(&rows.iter().map(column.code).collect::<Vec<_>>());
     RecordBatch::try_new(table.schema.clone(), columns.iter().map(array).collect())
         .expect("the columns match the table")
