@@ -9,6 +9,7 @@ import sys
 from collections import Counter, defaultdict
 from pathlib import Path
 
+import bank
 import history
 import versions
 from clients import STATEMENT_TIMEOUT_S
@@ -44,6 +45,10 @@ class Record:
     @classmethod
     def read(cls, folder):
         return cls(history.read(folder), json.loads((Path(folder) / "dashboards.json").read_text()))
+
+    def of_bank(self):
+        """The same run, with the requests of the clients that change rows."""
+        return Record(self.events | {event: self.events[f"bank {event}"] for event in ("sent", "ended")}, {})
 
     def faults_of(self, node, since, until):
         return [fault for fault in self._faults[node] if fault["began"] <= until and since <= fault["at"]]
@@ -150,6 +155,15 @@ def nodes_live(record):
         yield trouble["promise"], trouble["what"], None
 
 
+def changing_rows(record):
+    own = record.of_bank()
+    if own.requests:
+        yield from bank.breaches(own.commits, own.answers)
+        own.requests = [request for request in own.requests if not bank.is_contended(request)]
+        for check in (clear_errors, no_hang, availability):
+            yield from check(own)
+
+
 def enough_was_seen(record):
     """A run in which nothing happened proves nothing."""
     seen = {
@@ -161,7 +175,17 @@ def enough_was_seen(record):
     return (("harness", f"the record has no {what}", None) for what, found in seen.items() if not found)
 
 
-CHECKS = [exact_dashboards, exact_books, clear_errors, no_hang, availability, nothing_left, nodes_live, enough_was_seen]
+CHECKS = [
+    exact_dashboards,
+    exact_books,
+    changing_rows,
+    clear_errors,
+    no_hang,
+    availability,
+    nothing_left,
+    nodes_live,
+    enough_was_seen,
+]
 
 
 def breaches(record):
@@ -184,6 +208,9 @@ def summary(record):
     yield f"{len(record.answers)} answers checked: {kinds['freight']} dashboards, {kinds['books']} of the books"
     confirmed, unknown = sum(map(versions.is_confirmed, commits)), sum(map(versions.is_unknown, commits))
     yield f"{len(commits)} transactions: {confirmed} confirmed, {unknown} of unknown outcome"
+    if (own := record.of_bank()).requests:
+        outcomes = Counter(f"{each['name']} {each.get('error', 'confirmed')}" for each in own.commits)
+        yield f"{len(own.answers)} reads of changing rows checked; changes: {dict(sorted(outcomes.items()))}"
     for (what, when), requests in sorted(record.successes().items()):
         seconds = sorted(request["ended"] - request["at"] for request in requests)
         errors = dict(Counter(request["error"] for request in requests if "error" in request))

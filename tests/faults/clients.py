@@ -99,7 +99,7 @@ class Session:
                 copy.write_row(row)
 
 
-def _read(recorder, number, coordinators, dashboards, seed, stop):
+def read(recorder, number, coordinators, dashboards, seed, stop):
     rng = random.Random(f"{seed}/reader/{number}")
     style = READERS[number % len(READERS)]
     session = Session(recorder, f"r{number}", coordinators[number % len(coordinators)], style)
@@ -118,7 +118,7 @@ def _read(recorder, number, coordinators, dashboards, seed, stop):
             time.sleep(0.1)
 
 
-def _write(recorder, number, coordinators, _dashboards, seed, stop):
+def write(recorder, number, coordinators, _dashboards, seed, stop):
     """Commits through one coordinator, and at once reads through the next."""
     rng = random.Random(f"{seed}/writer/{number}")
     writer = Session(recorder, f"w{number}", coordinators[number % len(coordinators)])
@@ -152,9 +152,9 @@ def _process(folder, name, clients, arguments, parent):
 
 
 @contextlib.contextmanager
-def running(folder, coordinators, dashboards, readers, writers, seed):
-    """Keeps the load up for as long as the block lasts, or this process does."""
-    clients = [(_read, number) for number in range(readers)] + [(_write, number) for number in range(writers)]
+def running(folder, coordinators, dashboards, counts, seed):
+    """Keeps the load up for as long as the block lasts, or this process does. `counts` are the clients of each kind."""
+    clients = [(work, number) for work, count in counts.items() for number in range(count)]
     count, context, started = -(-len(clients) // 12), multiprocessing.get_context("spawn"), []
     try:
         for index in range(count):

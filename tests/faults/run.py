@@ -14,6 +14,7 @@ from dataclasses import asdict, dataclass, fields
 from pathlib import Path
 
 import abandon
+import bank
 import books
 import check
 import clients
@@ -34,6 +35,8 @@ class Options:
     scale: float = 0.01
     clients: int = 16
     writers: int = 6
+    # Clients that update and delete. With any, buckets are sealed and purged every few seconds.
+    tellers: int = 0
     # The faults end when there have been this many, or after so many seconds.
     faults: int = 500
     seconds: float = 3600
@@ -49,6 +52,8 @@ def _cluster(folder, options):
     names += [f"w{index}" for index in range(schedule.OWN_DISKS)]
     flags = ["--catalog", "etcd", "--coordinator-set", f"replace-after={REPLACE_AFTER_S}s"]
     flags += ["--coordinator-set", "threads=4", "--worker-set", f"threads={2 if options.workers < 100 else 1}"]
+    if options.tellers:
+        flags += ["--coordinator-set", "seal-after=4s", "--coordinator-set", "purge-after=15s"]
     with contextlib.ExitStack() as stack:
         for name in names:
             stack.enter_context(machines.own_disk(folder / "data" / name))
@@ -75,7 +80,7 @@ def _await_service(cluster):
         wait_until(lambda: attempt(cluster.sql, probe, coordinator=index) is not None, node.name, RECOVERY_MAX_S)
 
 
-def _take_census(cluster, recorder, name):
+def _take_census(cluster, recorder, name, options):
     """Every query of the books, through every coordinator. These settle the commits of unknown outcome."""
     _await_service(cluster)
     for node in cluster.coordinators:
@@ -84,22 +89,29 @@ def _take_census(cluster, recorder, name):
         for query in books.BODIES:
             session.read_books(query, census=True)
         session.close()
+        if options.tellers:
+            teller = bank.Teller(recorder, f"{name}-{node.name}", node)
+            wait_until(teller.connect, f"a connection to {node.name}")
+            for table in bank.READS:
+                teller.read(table, census=True)
+            teller.close()
 
 
 def _exercise(cluster, folder, recorder, options):
     reference = dashboards.reference(options.scale, options.seed)
     (folder / "dashboards.json").write_text(json.dumps(reference, default=str))
     dashboards.load(cluster, options.scale, options.seed, options.buckets)
-    for statement in books.create_statements(options.buckets):
+    for statement in books.create_statements(options.buckets) + (bank.create_statements() if options.tellers else []):
         cluster.sql(statement)
     abandon.create(cluster)
 
-    with clients.running(folder, cluster.coordinators, reference, options.clients, options.writers, options.seed):
+    counts = {clients.read: options.clients, clients.write: options.writers, bank.serve: options.tellers}
+    with clients.running(folder, cluster.coordinators, reference, counts, options.seed):
         time.sleep(2)
         _inflict_faults(cluster, recorder, options)
     seconds, left = abandon.seconds_until_free(cluster.workers, now())
     recorder.write("idle", seconds=seconds, left=left)
-    _take_census(cluster, recorder, "healed")
+    _take_census(cluster, recorder, "healed", options)
 
     for way in filter(None, options.abandon.split(",")):
         for join in abandon.ENDLESS:
@@ -112,7 +124,7 @@ def _exercise(cluster, folder, recorder, options):
     for node in cluster.nodes:
         node.kill()
     cluster.up()
-    _take_census(cluster, recorder, "restarted")
+    _take_census(cluster, recorder, "restarted", options)
 
 
 def record(folder, options):
