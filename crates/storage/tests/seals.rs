@@ -1,0 +1,292 @@
+//! What a seal writes: which files, with which rows, and at what cost.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::ops::Bound;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::{ArrayRef, AsArray, Date32Array, Int32Array, Int64Array, RecordBatch};
+use arrow::datatypes::{Date32Type, Int64Type};
+use berth_storage::{Arrival, Intent, SealLimits, Store, Vote, segment};
+use berth_types::*;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use tempfile::TempDir;
+
+const KEY: ReplicaKey = ReplicaKey { table: TableId(0), bucket: 0 };
+const LIMITS: SealLimits =
+    SealLimits { chunk_bytes: 1 << 20, shared_bytes: 64 << 10, file_bytes_max: 8 << 20 };
+
+/// A day and a number, which does not compress.
+type Row = (Option<i32>, i64);
+
+struct Decided(Vote);
+
+impl Intent for Decided {
+    fn is_dropped(&self, _: TableId) -> bool {
+        false
+    }
+    fn vote(&self, _: ReplicaKey) -> Option<Vote> {
+        Some(self.0)
+    }
+    fn may_still_win(&self, _: CommitId) -> bool {
+        false
+    }
+    fn read_replica_lifetime(&self, _: TableId) -> Option<Duration> {
+        None
+    }
+}
+
+/// One replica of a table that has a partition for each week, and is sorted by its numbers.
+struct Bucket {
+    directory: TempDir,
+    store: Arc<Store>,
+    table: Table,
+    vote: Vote,
+    rows: Vec<Row>,
+}
+
+fn rows(count: usize, seed: u64, day: impl Fn(usize) -> Option<i32>) -> Vec<Row> {
+    (0..count).map(|row| (day(row), hash::mix(seed << 32 | row as u64) as i64)).collect()
+}
+
+fn week(day: i32) -> i32 {
+    (day + 3).div_euclid(7)
+}
+
+fn rows_in(batch: &RecordBatch) -> Vec<Row> {
+    let numbers = batch.column(1).as_primitive::<Int64Type>().values().iter().copied();
+    batch.column(0).as_primitive::<Date32Type>().iter().zip(numbers).collect()
+}
+
+impl Bucket {
+    fn new() -> Bucket {
+        let directory = tempfile::tempdir().unwrap();
+        let table = Table {
+            id: KEY.table,
+            name: "t".into(),
+            columns: vec![Column::new("day", ColumnType::Date), Column::new("n", ColumnType::BigInt)],
+            group: GroupId(0),
+            layout: Layout::Replicated,
+            sort_by: vec![1],
+            partitioning: Some(TimePartitions {
+                column: 0,
+                interval: PartitionInterval::Week,
+                retention: None,
+            }),
+        };
+        let store = Store::open(directory.path(), 0).unwrap();
+        Bucket { directory, store, table, vote: Vote::default(), rows: Vec::new() }
+    }
+
+    fn commit(&mut self, rows: Vec<Row>) {
+        let days = Date32Array::from_iter(rows.iter().map(|row| row.0));
+        self.commit_columns(vec![
+            Arc::new(days),
+            Arc::new(Int64Array::from_iter_values(rows.iter().map(|row| row.1))),
+        ]);
+        self.rows.extend(rows);
+    }
+
+    fn commit_columns(&mut self, columns: Vec<ArrayRef>) {
+        let commit = CommitId { writer: WriterId(1), sequence: self.vote.head.0 };
+        let bytes =
+            segment::encode(&self.table, &RecordBatch::try_new(self.table.schema(), columns).unwrap())
+                .unwrap();
+        let arrival = Arrival { key: KEY, id: SegmentId::staged(commit, 0), commit, bytes };
+        assert_eq!(self.store.link(commit, vec![arrival], &[(KEY, self.vote.head, 1)]).unwrap(), []);
+        self.vote.head = self.vote.head.then(commit);
+    }
+
+    fn seal(&mut self) -> Arc<Manifest> {
+        let (base, generation) = (self.vote.head, self.vote.seals.generation + 1);
+        let begun = Seals { next_base: Some(base), ..self.vote.seals };
+        self.store
+            .keep_built(vec![self.store.build_seal(&self.table, 0, &begun, false, LIMITS).unwrap()])
+            .unwrap();
+        let manifest = self.store.sealed(KEY, generation)[0].manifest;
+        self.vote = Vote {
+            head: base,
+            watermark: base,
+            seals: Seals { generation, base, manifest, next_base: None },
+        };
+        assert_eq!(self.store.install_seals(&[(KEY, self.vote)]).unwrap(), []);
+        self.tidy();
+        self.store.seal(KEY, manifest).unwrap().manifest.unwrap()
+    }
+
+    fn tidy(&self) {
+        self.store.compact(&[(KEY, self.vote)]).unwrap();
+        self.store.collect(&Decided(self.vote), Instant::now());
+        self.store.reclaim().unwrap();
+    }
+
+    fn contents(&self) -> berth_storage::Contents {
+        self.store.read(KEY.table, &[(0, self.vote.head)]).unwrap().remove(0)
+    }
+
+    fn scan(&self, contents: berth_storage::Contents, ranges: Vec<ColumnRange>) -> Result<Vec<RecordBatch>> {
+        let columns = Vec::from_iter(0..self.table.columns.len());
+        let definitions = self.table.definitions(columns.iter().copied());
+        let scan = Scan {
+            table: KEY.table,
+            replicated: false,
+            bucket_key: None,
+            columns,
+            buckets: BucketSet::All,
+            ranges,
+            definitions,
+        };
+        self.store.scan(vec![contents], &scan).collect()
+    }
+
+    fn check(&self) {
+        let mut found =
+            Vec::from_iter(self.scan(self.contents(), Vec::new()).unwrap().iter().flat_map(rows_in));
+        let mut expected = self.rows.clone();
+        found.sort_unstable();
+        expected.sort_unstable();
+        assert!(found == expected, "{} rows for {}", found.len(), expected.len());
+    }
+
+    /// Each file of its own, as another program reads it.
+    fn files(&self) -> Vec<(PathBuf, Vec<Row>)> {
+        let paths = fs::read_dir(self.directory.path()).unwrap().map(|entry| entry.unwrap().path());
+        let read = |path: PathBuf| {
+            let reader = ParquetRecordBatchReaderBuilder::try_new(fs::File::open(&path).unwrap()).unwrap();
+            (path, reader.build().unwrap().flat_map(|batch| rows_in(&batch.unwrap())).collect())
+        };
+        paths.filter(|path| path.extension().is_some_and(|it| it == "parquet")).map(read).collect()
+    }
+}
+
+#[test]
+fn a_load_larger_than_a_chunk_becomes_sorted_parquet_files_of_one_partition_each() {
+    let mut bucket = Bucket::new();
+    for seed in 0..20 {
+        bucket.commit(rows(80_000, seed, |row| (row % 3 > 0).then_some(row as i32 % 11 - 7)));
+    }
+    bucket.seal();
+    bucket.check();
+    let files = bucket.files();
+    assert!((3..=24).contains(&files.len()), "{} files", files.len());
+    for (_, rows) in &files {
+        assert!(rows.is_sorted_by_key(|row| row.1));
+        assert_eq!(BTreeSet::from_iter(rows.iter().map(|row| row.0.map(week))).len(), 1);
+    }
+    assert!(bucket.store.usage().disk_bytes < 1_600_000 * 10, "the tail is gone: {:?}", bucket.store.usage());
+}
+
+#[test]
+fn neither_a_start_nor_a_scan_of_other_partitions_touches_a_file() {
+    let mut bucket = Bucket::new();
+    (0..3).for_each(|number| bucket.commit(rows(90_000, number, |_| Some(7 * number as i32))));
+    bucket.seal();
+    for (path, _) in bucket.files().iter().filter(|(_, rows)| rows[0].0 != Some(7)) {
+        fs::write(path, "").unwrap();
+    }
+    bucket.store = Store::open(bucket.directory.path(), 0).unwrap();
+    let day = Bound::Included(Value::Number(7));
+    let found =
+        bucket.scan(bucket.contents(), vec![ColumnRange { column: 0, low: day.clone(), high: day }]).unwrap();
+    assert_eq!(found.iter().map(RecordBatch::num_rows).sum::<usize>(), 90_000);
+    assert_eq!(bucket.scan(bucket.contents(), Vec::new()).unwrap_err().code, Code::Unavailable);
+}
+
+#[test]
+fn tiny_partitions_share_a_file_in_a_pack() {
+    let mut bucket = Bucket::new();
+    for seed in 0..30 {
+        bucket.commit(rows(100, seed, |row| Some(7 * row as i32 + seed as i32)));
+        assert!(bucket.seal().files.len() <= 4);
+    }
+    bucket.check();
+    assert_eq!(bucket.store.usage().files, 0);
+}
+
+#[test]
+fn late_rows_do_not_make_old_partitions_be_written_again() {
+    let mut bucket = Bucket::new();
+    for seed in 0..192 {
+        bucket.commit(rows(12_000, seed, |row| {
+            Some(7 * if row % 200 == 0 { row as i32 % 3 } else { seed as i32 / 64 })
+        }));
+        bucket.seal();
+    }
+    bucket.check();
+    let (usage, files) = (bucket.store.usage(), bucket.seal().files.len());
+    assert!(usage.written_bytes < 9 * usage.disk_bytes / 2 && files < 40, "{files} files, {usage:?}");
+}
+
+#[test]
+fn a_load_that_is_repeated_counts_twice() {
+    let mut bucket = Bucket::new();
+    for _ in 0..3 {
+        bucket.commit(rows(50_000, 0, |_| Some(0)));
+        let manifest = bucket.seal();
+        assert_eq!(
+            BTreeSet::from_iter(manifest.files.iter().map(|file| file.id)).len(),
+            manifest.files.len()
+        );
+        bucket.check();
+    }
+}
+
+#[test]
+fn a_scan_that_has_begun_keeps_its_files() {
+    let mut bucket = Bucket::new();
+    bucket.commit(rows(50_000, 0, |_| Some(0)));
+    bucket.seal();
+    let (begun, first) = (bucket.contents(), bucket.files().remove(0).0);
+    for seed in 1..8 {
+        bucket.commit(rows(50_000, seed, |_| Some(0)));
+        bucket.seal();
+    }
+    assert_eq!(
+        bucket.scan(begun, Vec::new()).unwrap().iter().map(RecordBatch::num_rows).sum::<usize>(),
+        50_000
+    );
+    bucket.tidy();
+    assert!(!first.exists());
+}
+
+#[test]
+fn files_that_no_readable_link_lists_stay_while_the_replica_is_incomplete() {
+    let mut bucket = Bucket::new();
+    bucket.commit(rows(50_000, 0, |_| Some(0)));
+    bucket.seal();
+    let chain = bucket.store.chain(KEY, bucket.vote.head, Depth::Head).unwrap();
+    for entry in fs::read_dir(bucket.directory.path()).unwrap().map(|entry| entry.unwrap().path()) {
+        if entry.extension().is_some_and(|it| it == "pack") {
+            fs::remove_file(entry).unwrap();
+        }
+    }
+    bucket.store = Store::open(bucket.directory.path(), 0).unwrap();
+    bucket.tidy();
+    let shortfall = bucket.store.shortfall(KEY, chain, Depth::Head);
+    for (commit, file) in &shortfall.files {
+        assert!(bucket.store.begin_download(KEY, *commit, file).unwrap().is_none(), "it is still here");
+    }
+    bucket.store.adopt(Vec::new(), shortfall.links.into_iter().map(|link| (KEY, link)).collect()).unwrap();
+    bucket.check();
+}
+
+#[test]
+fn files_are_as_wide_as_their_widest_rows_and_no_wider() {
+    let mut bucket = Bucket::new();
+    bucket.commit(rows(10, 0, |_| Some(0)));
+    let added = Column { missing: Some(Constant::Integer(7)), ..Column::new("added", ColumnType::Integer) };
+    bucket.table.columns.push(added);
+    bucket.commit_columns(vec![
+        Arc::new(Date32Array::from(vec![0])),
+        Arc::new(Int64Array::from(vec![i64::MAX])),
+        Arc::new(Int32Array::from(vec![8])),
+    ]);
+    let pinned = bucket.table.clone();
+    bucket.table.columns[2].kind = ColumnType::BigInt;
+    assert_eq!(bucket.seal().files.len(), 1);
+    bucket.table = pinned;
+    let batches = bucket.scan(bucket.contents(), Vec::new()).unwrap();
+    assert_eq!(batches[0].column(2).as_ref(), &Int32Array::from([vec![7; 10], vec![8]].concat()));
+}
