@@ -80,6 +80,10 @@ impl Replica {
                 self.drop_superseded();
                 self.drop_lost_links(vote.head, intent);
                 self.drop_lost_candidates(&vote.seals);
+                let has_older =
+                    self.entries.first().is_some_and(|it| it.link.generation() < vote.seals.generation);
+                self.sealing_since =
+                    (has_older || vote.seals.next_base.is_some()).then(|| self.sealing_since.unwrap_or(now));
             }
             None if self.is_abandoned(key, intent, now) => return false,
             None if self.pulled_at.is_some_and(|at| now < at + PULL_GRACE) => return true,

@@ -11,8 +11,9 @@ use berth_types::{Error, Link, ReplicaKey, Result, SegmentId};
 use bytes::Bytes;
 
 use crate::changes::MergedTail;
-use crate::merging::Lots;
 use crate::proof::Proof;
+use crate::merging::{FanIn, Lots};
+use crate::replica::Entry;
 use crate::stored::Segment;
 use crate::{Arrival, Store, Vote};
 
@@ -68,9 +69,14 @@ impl Store {
         let head = if reach == Reach::Watermark { vote.watermark } else { vote.head };
         let entry = replica.entry(head).filter(|entry| entry.proof == Proof::Current)?;
         let (floor, tail) = replica.tail(head, &vote.seals);
+        let fan_in = FanIn::of(entry.contents.as_ref()?.bytes());
+        let links_min = if vote.watermark == vote.head { 1 } else { fan_in.links() };
         let is_due = match reach {
-            Reach::Watermark => !entry.link.compacted && replica.entries[0].link.height < entry.link.height,
-            Reach::Head => tail.len() > 1,
+            Reach::Watermark => {
+                let is_below = |lower: &Entry| lower.link.height < entry.link.height;
+                !entry.link.compacted && replica.entries.get(links_min - 1).is_some_and(is_below)
+            }
+            Reach::Head => tail.len() > links_min,
         };
         if tail.is_empty() {
             // The seal rewrites whatever lies below its base.
@@ -101,7 +107,7 @@ impl Store {
             lots.add(below.link.segments.iter().map(|id| replica.segments[id].clone()));
             // Merging at a watermark that the head has left would be for nobody.
             if head == vote.head {
-                lots.join_smallest();
+                lots.join_smallest(fan_in);
             }
         }
         if !is_due && lots.iter().all(|lot| lot.len() == 1) {

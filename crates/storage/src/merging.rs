@@ -1,4 +1,8 @@
-//! Which segments of a replica become one.
+//! Which segments of a replica's tail become one.
+//!
+//! Each segment costs every scan a visit, and each merge costs a write. A small bucket is read so quickly that the
+//! visits matter, and merges eagerly. A large one lets many segments gather, so that a row is merged only once before
+//! it is sealed.
 //!
 //! It is decided commit by commit, however many are compacted at once. So replicas that compact at different
 //! moments end up with the same segments, and one that has missed a commit need not fetch the rest again.
@@ -9,15 +13,40 @@ use berth_types::SegmentId;
 
 use crate::stored::Segment;
 
-/// The most that one merge holds, as Arrow. A segment of half this size is never rewritten.
-const MERGE_BYTES_MAX: u64 = 32 << 20;
-/// A segment is rewritten only with others that add a third to it, so a row is rewritten O(log n) times.
-const GROWTH: u64 = 3;
-/// Up to here a segment is always rewritten: that costs less than every scan's visit to one more.
+/// The most that one merge holds, as Arrow. A segment of half this size waits for the seal.
+const MERGE_BYTES_MAX: u64 = 8 << 20;
+/// Up to here a segment of a small bucket is always rewritten: that costs less than every scan's visit to one more.
 const TINY_BYTES: u64 = 4 << 10;
+/// A bucket lets one segment gather for each so many of its bytes, as Arrow.
+const BUCKET_BYTES_PER_SEGMENT: u64 = 16 << 20;
+const FAN_IN_MAX: u64 = 64;
+
+/// How many segments of one size a bucket lets gather. With one, they are merged even if they differ in size.
+#[derive(Clone, Copy)]
+pub(crate) struct FanIn(u64);
 
 #[derive(Default)]
 pub(crate) struct Lots(Vec<Lot>);
+
+impl FanIn {
+    pub fn of(bucket_bytes: u64) -> FanIn {
+        FanIn((bucket_bytes / BUCKET_BYTES_PER_SEGMENT).clamp(1, FAN_IN_MAX))
+    }
+
+    /// How many links it lets gather, since a shortcut lists every segment of the tail again.
+    pub fn links(self) -> usize {
+        (self.0 as usize / 4).max(1)
+    }
+
+    /// Whether a segment is worth rewriting with `smaller_bytes` of others. They add a third to it at least, so a row
+    /// is rewritten O(log n) times.
+    pub fn is_reached(self, bytes: u64, smaller_bytes: u64) -> bool {
+        match self.0 {
+            1 => bytes <= TINY_BYTES.max(3 * smaller_bytes),
+            fan_in => (fan_in - 1) * bytes <= smaller_bytes,
+        }
+    }
+}
 
 /// Segments that are to be merged, with the size and the id that the result will have.
 struct Lot {
@@ -33,14 +62,14 @@ impl Lots {
     }
 
     /// If they are worth merging.
-    pub fn join_smallest(&mut self) {
+    pub fn join_smallest(&mut self, fan_in: FanIn) {
         self.0.sort_by_key(|lot| (lot.bytes, lot.id));
         let (mut count, mut bytes) = (0, 0);
         for (index, lot) in self.0.iter().enumerate() {
             if lot.bytes > MERGE_BYTES_MAX / 2 || bytes + lot.bytes > MERGE_BYTES_MAX {
                 break;
             }
-            if index > 0 && lot.bytes <= TINY_BYTES.max(GROWTH * bytes) {
+            if index > 0 && fan_in.is_reached(lot.bytes, bytes) {
                 count = index + 1;
             }
             bytes += lot.bytes;

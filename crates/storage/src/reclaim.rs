@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::{Duration, Instant};
 
 use berth_types::{Code, Link, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -18,9 +19,22 @@ use crate::stored::Segment;
 
 /// Less garbage than this is not worth a new file and its syncs.
 const GARBAGE_BYTES_MIN: u64 = 256 << 10;
+/// Beside large sealed files some garbage may stay, since the rest of its pack soon goes with the next seal.
+const FILE_BYTES_PER_GARBAGE_BYTE: u64 = 20;
+const ALLOWED_GARBAGE_BYTES_MAX: u64 = 1 << 30;
+/// How long a pack waits for a seal under way to free it. That seal may itself be waiting for the room.
+const SEAL_WAIT: Duration = Duration::from_secs(60);
 const FRAME_BYTES: u64 = 4 << 20;
 /// Upper bounds on what a listing spends on a segment or a link, so that a rewritten pack counts as live.
 const RECORD_BYTES: u64 = 64;
+
+/// The bytes of a pack that are needed.
+#[derive(Default)]
+struct Live {
+    all: u64,
+    /// Of replicas that are being sealed.
+    passing: u64,
+}
 
 /// How far a scrub has come: through the packs, and then through the files.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -53,16 +67,24 @@ impl Store {
     pub fn reclaim(&self) -> Result<()> {
         self.log.check_directory().map_err(disk_error)?;
         let (live, damaged) = (self.live_bytes(), self.packs_with_damage());
-        let live = |pack: &Pack| live.get(&pack.number).copied().unwrap_or(0);
+        let is_passing = |pack: &Pack| live.get(&pack.number).is_some_and(|live| 2 * live.passing > live.all);
+        let live = |pack: &Pack| live.get(&pack.number).map_or(0, |live| live.all);
+        let garbage = |pack: &Pack| pack.length().saturating_sub(live(pack));
         let mut packs = self.log.packs();
         packs.iter().filter(|pack| pack.is_unlinked()).for_each(|pack| pack.tainted.store(true, SeqCst));
+        let allowed = (self.log.files.usage().1 / FILE_BYTES_PER_GARBAGE_BYTE).min(ALLOWED_GARBAGE_BYTES_MAX);
+        let mut excess = packs.iter().map(|pack| garbage(pack)).sum::<u64>().saturating_sub(allowed);
+        packs.sort_by_key(|pack| live(pack));
         packs.retain(|pack| {
-            let garbage = pack.length().saturating_sub(live(pack));
+            let is_worthwhile = garbage(pack) > live(pack) && garbage(pack) >= GARBAGE_BYTES_MIN;
             let is_due = pack.is_tainted()
                 || pack.number < self.swept_packs_end.load(SeqCst)
                 || live(pack) == 0
-                || (garbage > live(pack) && garbage >= GARBAGE_BYTES_MIN);
-            pack.awaits_draining() || (is_due && !pack.is_set_aside() && !damaged.contains(&pack.number))
+                || excess > 0 && is_worthwhile && !is_passing(pack);
+            let is_taken =
+                pack.awaits_draining() || (is_due && !pack.is_set_aside() && !damaged.contains(&pack.number));
+            excess = excess.saturating_sub(if is_taken { garbage(pack) } else { 0 });
+            is_taken
         });
         // First those that hold up every sync. Then those that need the least room, in case the disk is full.
         packs.sort_by_key(|pack| (!pack.awaits_draining(), live(pack)));
@@ -82,17 +104,19 @@ impl Store {
         doomed.into_iter().try_for_each(|name| self.log.files.delete(name)).map_err(disk_error)
     }
 
-    fn live_bytes(&self) -> FxHashMap<u64, u64> {
-        let mut live = FxHashMap::default();
+    fn live_bytes(&self) -> FxHashMap<u64, Live> {
+        let (mut live, now) = (FxHashMap::<u64, Live>::default(), Instant::now());
         for replica in self.replicas.read().values() {
-            for segment in replica.segments.values() {
-                *live.entry(cursor(segment).0).or_default() += RECORD_BYTES + u64::from(segment.label.length);
-            }
-            for entry in &replica.entries {
-                *live.entry(entry.pack).or_default() += record_bytes(&entry.link);
-            }
-            for (link, pack) in &replica.candidates {
-                *live.entry(*pack).or_default() += record_bytes(link);
+            let is_passing = replica.sealing_since.is_some_and(|since| now < since + SEAL_WAIT);
+            let segments = replica.segments.values();
+            let segments =
+                segments.map(|segment| (cursor(segment).0, RECORD_BYTES + u64::from(segment.label.length)));
+            let links = replica.entries.iter().map(|entry| (entry.pack, record_bytes(&entry.link)));
+            let candidates = replica.candidates.iter().map(|(link, pack)| (*pack, record_bytes(link)));
+            for (pack, bytes) in segments.chain(links).chain(candidates) {
+                let live = live.entry(pack).or_default();
+                live.all += bytes;
+                live.passing += if is_passing { bytes } else { 0 };
             }
         }
         live

@@ -23,6 +23,8 @@ pub(crate) struct Replica {
     /// Read or written since the collector last looked.
     pub used: AtomicBool,
     pub idle_since: Option<Instant>,
+    /// Since when a seal has been about to free its tail.
+    pub sealing_since: Option<Instant>,
     /// When a peer's segment last arrived, whose link may be yet to come.
     pub pulled_at: Option<Instant>,
 }

@@ -67,14 +67,13 @@ impl Bucket {
             id: KEY.table,
             name: "t".into(),
             columns: vec![Column::new("day", ColumnType::Date), Column::new("n", ColumnType::BigInt)],
-            group: GroupId(0),
-            layout: Layout::Replicated,
             sort_by: vec![1],
             partitioning: Some(TimePartitions {
                 column: 0,
                 interval: PartitionInterval::Week,
                 retention: None,
             }),
+            ..Table::default()
         };
         let store = Store::open(directory.path(), 0).unwrap();
         Bucket { directory, store, table, vote: Vote::default(), rows: Vec::new() }

@@ -1,5 +1,7 @@
 //! A store under commits, crashes, damage and upkeep, against a model of what each head holds.
 
+mod sealing;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
@@ -24,17 +26,13 @@ fn key(bucket: usize) -> ReplicaKey {
     ReplicaKey { table: TABLE, bucket: bucket as u32 }
 }
 
-fn encode(values: &[i64]) -> bytes::Bytes {
+fn table() -> Table {
     let columns = vec![Column::new("n", ColumnType::BigInt).not_null()];
-    let table = Table {
-        id: TABLE,
-        name: "t".into(),
-        columns,
-        group: GroupId(0),
-        layout: Layout::Replicated,
-        sort_by: vec![0],
-        ..Table::default()
-    };
+    Table { id: TABLE, columns, sort_by: vec![0], ..Table::default() }
+}
+
+fn encode(values: &[i64]) -> bytes::Bytes {
+    let table = table();
     let rows =
         RecordBatch::try_new(table.schema(), vec![Arc::new(Int64Array::from(values.to_vec()))]).unwrap();
     segment::encode(&table, &rows).unwrap()
@@ -69,6 +67,12 @@ struct Catalog {
     dropped: bool,
 }
 
+impl Catalog {
+    fn keyed_votes(&self) -> Vec<(ReplicaKey, Vote)> {
+        self.votes.iter().enumerate().map(|(bucket, vote)| (key(bucket), *vote)).collect()
+    }
+}
+
 impl Intent for Catalog {
     fn is_dropped(&self, _: TableId) -> bool {
         self.dropped
@@ -101,6 +105,7 @@ struct World {
     peer: (Arc<Store>, TempDir),
     /// For each bucket, from the watermark on: a head, its rows, and whether the store owes it.
     history: Vec<Vec<(Head, Vec<i64>, bool)>>,
+    seals: [Seals; BUCKETS],
     pending: Vec<Pending>,
     next_sequence: u64,
     /// The newest that upkeep has heard of.
@@ -119,6 +124,7 @@ impl World {
             directory,
             peer: (Store::open(peer.path(), 1 << 20).unwrap(), peer),
             history: vec![vec![(Head::EMPTY, Vec::new(), true)]; BUCKETS],
+            seals: Default::default(),
             pending: Vec::new(),
             next_sequence: 0,
             heard: Catalog {
@@ -132,13 +138,17 @@ impl World {
     }
 
     fn catalog(&self) -> Catalog {
-        let vote = |history: &Vec<(Head, _, _)>| Vote {
+        let vote = |(history, seals): (&Vec<(Head, _, _)>, Seals)| Vote {
             head: history.last().unwrap().0,
             watermark: history[0].0,
-            ..Vote::default()
+            seals,
         };
         let lowest_open = self.pending.first().map_or(self.next_sequence, |pending| pending.commit.sequence);
-        Catalog { votes: self.history.iter().map(vote).collect(), lowest_open, dropped: false }
+        Catalog {
+            votes: self.history.iter().zip(self.seals).map(vote).collect(),
+            lowest_open,
+            dropped: false,
+        }
     }
 
     fn files(&self) -> BTreeMap<PathBuf, u64> {
@@ -203,8 +213,8 @@ impl World {
     }
 
     fn tidy(store: &Store, catalog: &Catalog) {
-        let votes: Vec<_> =
-            catalog.votes.iter().enumerate().map(|(bucket, vote)| (key(bucket), *vote)).collect();
+        let votes = catalog.keyed_votes();
+        store.install_seals(&votes).unwrap();
         store.compact(&votes).unwrap();
         store.collect(catalog, Instant::now());
         store.release_set_aside(votes.into_iter(), Instant::now() + Duration::from_secs(3600));
@@ -216,16 +226,9 @@ impl World {
         if self.store.lacking([(key(bucket), head)]).is_empty() {
             return;
         }
-        let Shortfall { links, segments: missing, .. } =
+        let shortfall =
             self.store.shortfall(key(bucket), self.peer.0.chain(key(bucket), head, depth).unwrap(), depth);
-        let fetch = |(commit, id)| Arrival {
-            key: key(bucket),
-            id,
-            commit,
-            bytes: self.peer.0.export(key(bucket), id).unwrap(),
-        };
-        let links = links.into_iter().map(|link| (key(bucket), link)).collect();
-        self.store.adopt(missing.into_iter().map(fetch).collect(), links).unwrap();
+        assert!(sealing::fetch(&self.store, &self.peer.0, key(bucket), shortfall));
         assert_eq!(self.store.lacking([(key(bucket), head)]), []);
     }
 
@@ -237,7 +240,9 @@ impl World {
 
     /// What was not synced is lost in part: cut short, and with a hole.
     fn lose_power(&mut self) {
-        for (path, length) in self.files() {
+        // A sealed file is synced before it gets its name.
+        for (path, length) in self.files().into_iter().filter(|(path, _)| path.extension().unwrap() == "pack")
+        {
             let synced = self.synced.get(&path).copied().unwrap_or(0);
             let file = File::options().write(true).open(path).unwrap();
             let kept = if self.random.random() { length } else { self.random.random_range(synced..=length) };
@@ -312,7 +317,10 @@ impl World {
         self.history.iter_mut().for_each(|history| drop(history.drain(..history.len() - 1)));
         assert_eq!(self.store.scrub(ScrubCursor::default(), u64::MAX), None);
         (0..BUCKETS).for_each(|bucket| self.pull(bucket, Depth::Watermark));
+        World::tidy(&self.peer.0, &self.catalog());
+        self.fetch_seals(&self.catalog());
         (0..3).for_each(|_| World::tidy(&self.store, &self.catalog()));
+        self.check_seals();
         let mut rows = 0;
         for bucket in 0..BUCKETS {
             let (head, expected, _) = &self.history[bucket][0];
@@ -320,11 +328,20 @@ impl World {
             rows += expected.len() as u64;
         }
         let usage = self.store.usage();
-        assert_eq!(
-            usage.links,
-            self.history.iter().filter(|history| history[0].0 != Head::EMPTY).count() as u64
+        // One for each seal, and one for each tail.
+        let links = |(history, seals): (&Vec<(Head, _, _)>, Seals)| {
+            u64::from(seals.generation > 0) + u64::from(history[0].0 != seals.base)
+        };
+        assert_eq!(usage.links, self.history.iter().zip(self.seals).map(links).sum::<u64>());
+        let files = self
+            .seals
+            .iter()
+            .enumerate()
+            .filter_map(|(bucket, seals)| self.store.seal(key(bucket), seals.manifest));
+        assert!(
+            usage.segments <= 6 * usage.links + files.map(|link| link.segments.len() as u64).sum::<u64>(),
+            "{usage:?}"
         );
-        assert!(usage.segments <= 6 * usage.links, "{usage:?}");
         assert!(usage.disk_bytes <= 20 * rows + (self.files().len() as u64 * (256 << 10)), "{usage:?}");
 
         World::tidy(&self.store, &Catalog { votes: Vec::new(), lowest_open: 0, dropped: true });
