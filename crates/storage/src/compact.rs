@@ -11,9 +11,8 @@ use berth_types::{Error, Link, ReplicaKey, Result, SegmentId};
 use bytes::Bytes;
 
 use crate::changes::MergedTail;
-use crate::proof::Proof;
 use crate::merging::{FanIn, Lots};
-use crate::replica::Entry;
+use crate::proof::{Entry, Proof};
 use crate::stored::Segment;
 use crate::{Arrival, Store, Vote};
 

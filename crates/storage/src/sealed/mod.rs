@@ -39,6 +39,10 @@ pub use self::build::Built;
 pub use self::download::Download;
 pub use self::plan::SealLimits;
 
+/// What is in memory for each file, besides its outline: its name, its segment, and its entries in the manifest and in
+/// the replica. `examples/manifests.rs` measures it.
+const RESIDENT_BYTES: usize = 1024;
+
 impl Store {
     /// The link with this manifest, published or not, if all of its files are here. Never waits for the disk.
     pub fn seal(&self, key: ReplicaKey, id: ManifestId) -> Option<Link> {
@@ -147,6 +151,9 @@ impl Store {
         own: Arc<OwnFile>,
     ) -> Result<Arc<Segment>> {
         let (label, place) = (Label { key, id: file.id, commit, length: file.length }, Place::File(own));
-        Ok(self.sealed_segment(label, &place, postcard::from_bytes(&file.outline).map_err(Error::internal)?))
+        let segment =
+            self.sealed_segment(label, &place, postcard::from_bytes(&file.outline).map_err(Error::internal)?);
+        segment.charge(RESIDENT_BYTES + file.outline.len());
+        Ok(segment)
     }
 }

@@ -15,10 +15,10 @@
 use std::ops::RangeInclusive;
 
 /// journal/sealing.md compares other factors.
-const GROWTH: u64 = 8;
+const GROWTH: u64 = 16;
 const SMALL_GROWTH_DIVISOR: u64 = 3;
 /// A merge holds one row group of each of its files.
-const FAN_IN_MAX: usize = 24;
+const FAN_IN_MAX: usize = 32;
 /// Up to here a file is always rewritten: that costs less than every scan's visit to one more.
 const TINY_BYTES: u64 = 4 << 10;
 /// The partition of NULL, and the only one of a table that has none.

@@ -312,7 +312,7 @@ impl Cache {
         self.uncharge(slots.cached.get_mut().bytes());
     }
 
-    fn uncharge(&self, bytes: usize) {
+    pub fn uncharge(&self, bytes: usize) {
         assert!(
             self.used_bytes.fetch_sub(bytes, Relaxed) >= bytes,
             "the cache frees only what it has charged"

@@ -1,7 +1,8 @@
 //! A segment that this worker holds: where its bytes are, and how they become columns again.
 //!
 //! Little of a large one is in memory. Its [`Outline`] always is, its list of row groups from the first read on, and
-//! their directories and columns only while they are in the [cache].
+//! their directories and columns only while they are in the [cache]. For a sealed file, all of that counts toward the
+//! size of the cache.
 //!
 //! The reads here are for upkeep: they block, give way to queries, and leave no columns in the cache.
 
@@ -9,7 +10,7 @@ pub(crate) mod cache;
 pub(crate) mod pages;
 
 use std::ops::{Deref, Range};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, RecordBatch};
@@ -51,6 +52,7 @@ pub(crate) struct Segment {
     pub warmed: AtomicBool,
     sort_zone: Zone,
     dates: Box<[(usize, Zone)]>,
+    charged_bytes: AtomicUsize,
     cache: Arc<Cache>,
 }
 
@@ -125,6 +127,7 @@ impl Segment {
             warmed: AtomicBool::new(false),
             sort_zone: outline.sort_zone,
             dates: outline.dates,
+            charged_bytes: AtomicUsize::new(0),
             cache,
         }
     }
@@ -199,7 +202,16 @@ impl Segment {
     /// `read` gives a range of its bytes.
     pub fn list_with<B: AsRef<[u8]>>(&self, read: impl Fn(Range<u64>) -> Option<B>) -> Result<&[Group]> {
         let summary = self.summary(read)?;
-        Ok(self.groups.get_or_init(|| Group::all(summary.groups)))
+        Ok(self.groups.get_or_init(|| {
+            self.charge(summary.groups.len() * size_of::<Group>());
+            Group::all(summary.groups)
+        }))
+    }
+
+    /// Takes room in the cache for as long as the segment lives.
+    pub fn charge(&self, bytes: usize) {
+        self.charged_bytes.fetch_add(bytes, Relaxed);
+        self.cache.used_bytes.fetch_add(bytes, Relaxed);
     }
 
     fn summary<B: AsRef<[u8]>>(&self, read: impl Fn(Range<u64>) -> Option<B>) -> Result<Summary> {
@@ -301,6 +313,7 @@ impl Segment {
 
 impl Drop for Segment {
     fn drop(&mut self) {
+        self.cache.uncharge(*self.charged_bytes.get_mut());
         self.groups.get_mut().into_iter().flatten().for_each(|group| self.cache.release(&mut group.slots));
     }
 }
