@@ -137,6 +137,36 @@ def test_another_coordinator_finishes_the_seals_of_one_that_dies(start_cluster):
     await_same_files(cluster.workers)
 
 
+@pytest.mark.parametrize("key", ["", ", PRIMARY KEY (id, at)"])
+def test_old_partitions_expire_in_one_commit_and_leave_the_disks(start_cluster, key):
+    cluster = start_cluster(workers=3, flags=OFTEN)
+    cluster.sql(
+        f"""CREATE TABLE t (id BIGINT, at TIMESTAMPTZ, note TEXT {key})
+            WITH (buckets = 2, partition_by = 'at', partition_interval = 'year', retention = '20 years')"""
+    )
+    old, recent = "TIMESTAMPTZ '1999-12-31 23:00:00+00'", "now() - INTERVAL '19 years'"
+
+    def insert(count, at):
+        return f"INSERT INTO t SELECT n, {at}, md5(CAST(n AS TEXT)) FROM generate_series(1, {count}) AS s(n);"
+
+    def await_count(kept, with_old):
+        while (count := cluster.sql("SELECT count(*) FROM t")[0][0]) != kept:
+            assert count == with_old
+
+    kept = 40_000 if key else 40_007
+    cluster.sql(f"BEGIN; {insert(100_000, old)} {insert(40_000, recent)} {'' if key else insert(7, 'NULL')} COMMIT")
+    await_count(kept, kept + 100_000)
+    # Rows that come too late go as well, and their keys are free again.
+    cluster.sql(insert(5, old))
+    await_count(kept, kept + 5)
+
+    await_same_files(cluster.workers)
+    for worker in cluster.workers:
+        wait_until(lambda: worker.metric("berth_disk_bytes") < 30 * kept, "the expired rows to leave the disk")
+        worker.restart()
+    assert cluster.sql("SELECT count(*), count(at) FROM t") == [(kept, 40_000)]
+
+
 def test_partition_options_are_checked(db):
     for options, error in [
         ("partition_by = 'id'", psycopg.errors.InvalidTableDefinition),

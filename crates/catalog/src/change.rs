@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use berth_types::hash::mix;
 use berth_types::{
-    Bucket, BucketMap, Code, CommitId, Error, GroupId, Result, Sealed, Table, TableId, Version, WorkerId,
-    WriterId,
+    Bucket, BucketMap, Code, CommitId, Error, GroupId, Result, Sealed, Table, TableId, TimePartitions,
+    Version, WorkerId, WriterId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -94,6 +94,9 @@ pub enum Edit {
     Replace { old: Arc<Table>, new: TableId },
     /// Changes nothing, but is refused if another commit has changed the table's rows after this version.
     Unchanged { table: TableId, since: Version },
+    /// Notes that the commit deletes the table's rows from before this time. Refused unless the table still has this
+    /// retention.
+    Expire { table: TableId, partitioning: TimePartitions, kept_from: i64 },
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]

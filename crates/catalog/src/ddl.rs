@@ -17,7 +17,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use berth_types::{Code, CommitId, GroupId, Head, Result, Table, TableId, TableState, Version};
+use berth_types::{
+    Code, CommitId, GroupId, Head, Result, Table, TableId, TableState, TimePartitions, Version,
+};
 
 use crate::change::{conflict, require};
 use crate::history::History;
@@ -45,7 +47,7 @@ impl Snapshot {
                 }
                 Edit::Alter { ref before, ref after } => Arc::make_mut(&mut view).alter(before, after)?,
                 Edit::Replace { ref old, .. } => view.check_definition(old)?,
-                Edit::Unchanged { .. } => {}
+                Edit::Unchanged { .. } | Edit::Expire { .. } => {}
             }
         }
         if !edits.is_empty() {
@@ -97,7 +99,23 @@ impl Snapshot {
                 Ok(())
             }
             Edit::Unchanged { .. } => Ok(()),
+            Edit::Expire { table, partitioning, kept_from } => self.expire(table, partitioning, kept_from),
         }
+    }
+
+    fn expire(&mut self, table: TableId, partitioning: TimePartitions, kept_from: i64) -> Result<()> {
+        let is_unchanged =
+            self.visible_table(table).is_some_and(|state| state.table.partitioning == Some(partitioning));
+        require(is_unchanged, "the table's retention has changed")?;
+        let retained = self.retained.get_mut(&table).expect("a live table is retained");
+        let (range, kept_from) =
+            (&mut Arc::make_mut(&mut retained.columns)[partitioning.column].range, kept_from as f64);
+        *range = range
+            .map(|(least, greatest)| (least.max(kept_from), greatest))
+            .filter(|(least, greatest)| least <= greatest);
+        let state = self.tables.get_mut(&retained.name).expect("it was just found");
+        Arc::make_mut(state).columns[partitioning.column].range = *range;
+        Ok(())
     }
 
     /// Checks what a commit's edits ask of the version before it.

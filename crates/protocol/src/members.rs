@@ -1,6 +1,7 @@
 //! What a worker asks of any coordinator: who it is, and what it should hold.
 
 use std::net::SocketAddr;
+use std::time::SystemTime;
 
 use berth_types::{Bucket, ClusterId, Head, ReplicaKey, Result, Seals, Table, Version, WorkerId, WriterId};
 use serde::{Deserialize, Serialize};
@@ -87,6 +88,11 @@ pub struct Remember {
     pub version: Version,
 }
 call!(32, Control, Remember => Result<()>);
+
+/// Asks a worker for the time, before a coordinator lets rows expire.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct ReadClock;
+call!(43, Control, ReadClock => SystemTime);
 
 /// Asks where buckets can be fetched from. The reply has the addresses for each key, in order.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -2,9 +2,9 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
-use berth_protocol::members::{Heartbeat, HeartbeatReply, Remember};
+use berth_protocol::members::{Heartbeat, HeartbeatReply, ReadClock, Remember};
 use berth_rpc::Router;
 use berth_types::{Code, Error, Result};
 
@@ -19,6 +19,7 @@ const DEADLINE: Duration = Duration::from_secs(15);
 
 impl Replicas {
     pub(crate) fn route_versions(self: &Arc<Self>, router: &mut Router) {
+        router.on(|ReadClock| std::future::ready(SystemTime::now()));
         let this = self.clone();
         router.on(move |Remember { to, version }| {
             let this = this.clone();

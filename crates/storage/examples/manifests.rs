@@ -128,6 +128,7 @@ fn start(directory: &Path, table: &Table) {
         buckets: BucketSet::All,
         ranges: vec![ColumnRange { column: 0, low: row.clone(), high: row }],
         definitions: table.definitions([0, 1]),
+        view: None,
     };
     let found: usize = store.scan(contents, &scan).map(|batch| batch.unwrap().num_rows()).sum();
     assert_eq!(found as u64, usage.files);

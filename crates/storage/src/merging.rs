@@ -61,12 +61,14 @@ impl Lots {
         self.0.extend(segments.map(|segment| Lot::of(vec![segment])));
     }
 
-    /// If they are worth merging.
+    /// If they are worth merging. Those of another shape than the newest, from before an ALTER TABLE, wait for the seal.
     pub fn join_smallest(&mut self, fan_in: FanIn) {
-        self.0.sort_by_key(|lot| (lot.bytes, lot.id));
+        let Some(shape) = self.0.last().map(|lot| lot.segments[0].shape.clone()) else { return };
+        let is_unlike = |lot: &Lot| lot.segments[0].shape != shape;
+        self.0.sort_by_key(|lot| (is_unlike(lot), lot.bytes, lot.id));
         let (mut count, mut bytes) = (0, 0);
         for (index, lot) in self.0.iter().enumerate() {
-            if lot.bytes > MERGE_BYTES_MAX / 2 || bytes + lot.bytes > MERGE_BYTES_MAX {
+            if is_unlike(lot) || lot.bytes > MERGE_BYTES_MAX / 2 || bytes + lot.bytes > MERGE_BYTES_MAX {
                 break;
             }
             if index > 0 && fan_in.is_reached(lot.bytes, bytes) {

@@ -88,13 +88,27 @@ impl Bucket {
         self.rows.extend(rows);
     }
 
-    fn commit_columns(&mut self, columns: Vec<ArrayRef>) {
-        let commit = CommitId { writer: WriterId(1), sequence: self.vote.head.0 };
-        let bytes =
-            segment::encode(&self.table, &RecordBatch::try_new(self.table.schema(), columns).unwrap())
+    fn expire(&mut self, kept_from: i32) {
+        let key = Key { columns: vec![KeyColumn { position: 0, missing: None }], ..Key::of(&self.table) };
+        let row =
+            RecordBatch::try_from_iter([("day", Arc::new(Date32Array::from(vec![kept_from])) as ArrayRef)])
                 .unwrap();
+        self.link(
+            segment::encode_change(&self.table, Effect { operation: Operation::Expire, key }, &row).unwrap(),
+        );
+        self.rows.retain(|row| row.0.is_none_or(|day| day >= kept_from));
+    }
+
+    fn commit_columns(&mut self, columns: Vec<ArrayRef>) {
+        let rows = RecordBatch::try_new(self.table.schema(), columns).unwrap();
+        self.link(segment::encode(&self.table, &rows).unwrap());
+    }
+
+    fn link(&mut self, bytes: bytes::Bytes) {
+        let commit = CommitId { writer: WriterId(1), sequence: self.vote.head.0 };
         let arrival = Arrival { key: KEY, id: SegmentId::staged(commit, 0), commit, bytes };
         assert_eq!(self.store.link(commit, vec![arrival], &[(KEY, self.vote.head, 1)]).unwrap(), []);
+        self.store.derive([KEY]);
         self.vote.head = self.vote.head.then(commit);
     }
 
@@ -136,6 +150,7 @@ impl Bucket {
             buckets: BucketSet::All,
             ranges,
             definitions,
+            view: None,
         };
         self.store.scan(vec![contents], &scan).collect()
     }
@@ -282,10 +297,47 @@ fn files_are_as_wide_as_their_widest_rows_and_no_wider() {
         Arc::new(Int64Array::from(vec![i64::MAX])),
         Arc::new(Int32Array::from(vec![8])),
     ]);
+    bucket.tidy();
     let pinned = bucket.table.clone();
     bucket.table.columns[2].kind = ColumnType::BigInt;
     assert_eq!(bucket.seal().files.len(), 1);
     bucket.table = pinned;
     let batches = bucket.scan(bucket.contents(), Vec::new()).unwrap();
     assert_eq!(batches[0].column(2).as_ref(), &Int32Array::from([vec![7; 10], vec![8]].concat()));
+}
+
+#[test]
+fn an_expiry_drops_whole_files_unread_and_cuts_through_the_rest() {
+    let mut bucket = Bucket::new();
+    bucket.commit(rows(90_000, 0, |_| Some(-70)));
+    bucket.commit(rows(900, 1, |row| (row % 9 > 0).then_some(row as i32 - 400)));
+    bucket.seal();
+    bucket.commit(rows(900, 2, |row| (row % 9 > 0).then_some(row as i32 - 400)));
+    let (expired, _) = bucket.files().remove(0);
+    fs::write(&expired, "").unwrap();
+    bucket.expire(4);
+    bucket.check();
+
+    // A row that comes after it stays, whatever is merged.
+    for seed in 3..8 {
+        bucket.commit(rows(10, seed, |_| Some(0)));
+        bucket.vote.watermark = bucket.vote.head;
+        bucket.tidy();
+    }
+    bucket.store = Store::open(bucket.directory.path(), 0).unwrap();
+    bucket.check();
+    assert_eq!(bucket.seal().rows, bucket.rows.len() as u64);
+    bucket.check();
+    assert!(!expired.exists());
+}
+
+#[test]
+fn a_bucket_with_no_row_left_is_sealed_into_no_file() {
+    let mut bucket = Bucket::new();
+    bucket.commit(rows(100, 0, |_| Some(0)));
+    bucket.expire(4);
+    assert_eq!(bucket.seal().files, []);
+    bucket.store = Store::open(bucket.directory.path(), 0).unwrap();
+    bucket.commit(rows(100, 1, |_| Some(4)));
+    bucket.check();
 }

@@ -22,6 +22,8 @@ pub enum Operation {
     Upsert,
     /// Its rows are tombstones, which have only the [`Key::positions`] of the table's columns.
     Delete,
+    /// Its one row has only the partition column, and deletes every row in which that is less.
+    Expire,
 }
 
 /// How a change finds the row that it is about.

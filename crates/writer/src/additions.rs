@@ -72,7 +72,7 @@ impl Additions {
                 });
                 bucket.rows += segment.rows;
                 bucket.bytes += segment.arrow_bytes;
-                bucket.has_effects |= has_key || read.is_some();
+                bucket.has_effects |= has_key || !matches!(write, Write::Append);
                 let read = read_state.map(|state| state.buckets[key.bucket as usize].head);
                 bucket.segments.push(Entered { order, read });
             }

@@ -13,6 +13,7 @@ mod additions;
 mod alteration;
 mod commit;
 mod definition;
+mod expiry;
 mod feed;
 mod group_commit;
 mod ids;
@@ -88,6 +89,7 @@ impl Writer {
         let (small_commits, requests) = mpsc::channel(group_commit::WAITING_MAX);
         let mut tasks = JoinSet::new();
         tasks.spawn(group_commit::serve(context.clone(), requests));
+        tasks.spawn(expiry::keep_expiring(context.clone()));
         tasks.spawn(context.ids.clone().keep_fencing());
         Writer { context, small_commits, _tasks: Arc::new(tasks) }
     }

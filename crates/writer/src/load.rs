@@ -102,7 +102,13 @@ impl BulkLoad {
             let (open, guard) = self.take_open().await?;
             _guard = Some(guard);
             let staged = std::mem::take(&mut self.staged.lock().await.additions);
-            Ok(Contents { open: Some(open), staged, rest: std::mem::take(&mut self.buffer), terms })
+            Ok(Contents {
+                open: Some(open),
+                staged,
+                rest: std::mem::take(&mut self.buffer),
+                terms,
+                encoded: Vec::new(),
+            })
         };
         runner::commit(&context, contents, interrupt).await
     }

@@ -36,6 +36,8 @@ pub(crate) enum Write {
     Feed,
     /// The table's [identity](Table::identity). They were read at this version.
     Delete(Arc<Pinned>),
+    /// None: an expiry has no run, but the same segment for every bucket.
+    Expire,
 }
 
 impl Rows {
@@ -147,6 +149,7 @@ impl Write {
         match self {
             Write::Append | Write::Feed => (0..table.columns.len()).collect(),
             Write::Delete(_) => table.identity(),
+            Write::Expire => Vec::new(),
         }
     }
 }

@@ -15,6 +15,7 @@ use crate::additions::Additions;
 use crate::commit::{Action, BucketWrite, CommitMachine, Conditions, DURATION_MAX, Event, Proposal, TIMEOUT};
 use crate::ids::OpenCommit;
 use crate::rows::Rows;
+use crate::segments::Encoded;
 use crate::{Context, witnesses};
 
 /// What a commit is to add.
@@ -25,6 +26,8 @@ pub(crate) struct Contents {
     pub staged: Additions,
     /// Small enough to travel with the links.
     pub rest: Rows,
+    /// Likewise, and encoded already.
+    pub encoded: Vec<Encoded>,
     pub terms: Terms,
 }
 
@@ -43,12 +46,13 @@ pub(crate) async fn commit(
     interrupt: impl Future<Output = Error>,
 ) -> Result<Version> {
     let prepare = async {
-        let Contents { open, mut staged, rest, terms } = contents.await?;
+        let Contents { open, mut staged, rest, mut encoded, terms } = contents.await?;
         let open = match open {
             Some(open) => open,
             None => Arc::new(context.ids.open().await?),
         };
-        let unstaged = staged.enter(u32::MAX, context.small_encoder.encode(rest).await?);
+        encoded.extend(context.small_encoder.encode(rest).await?);
+        let unstaged = staged.enter(u32::MAX, encoded);
         // The pin keeps the parents from being compacted away, and finds out that the catalog is unreachable before any
         // outcome can be in doubt.
         let pinned = context.catalog.pin().await?;

@@ -148,6 +148,7 @@ fn encode_chunk(Run { table, write, .. }: &Run, bucket: Bucket, rows: &RecordBat
         Write::Append if table.primary_key.is_empty() => Ok(vec![encode(None, rows)?]),
         Write::Append => Ok(vec![encode(effect(Operation::Insert, Key::of(table)), rows)?]),
         Write::Delete(_) => Ok(vec![encode(effect(Operation::Delete, Key::of(table)), rows)?]),
+        Write::Expire => unreachable!("an expiry has no run"),
         Write::Feed => {
             let key = Key::versioned(table);
             let (tombstones, rows) = feed::reduce(&key, rows)?;

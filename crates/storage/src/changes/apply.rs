@@ -50,6 +50,9 @@ impl<'a> Derivation<'a> {
             self.parts.push(Part::new(segment.clone(), None));
             return Ok(0);
         };
+        if effect.operation == Operation::Expire {
+            return self.store.expire(&mut self.parts, segment, effect.key.columns[0].position).map(|()| 0);
+        }
         let (mut hits, mut late) =
             (Hits { change: segment.label.id, targets: Vec::new() }, RoaringBitmap::new());
         if !self.parts.is_empty() {

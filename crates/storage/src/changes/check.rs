@@ -124,7 +124,7 @@ fn written(replica: &Replica, Unseen { read, newest }: Unseen) -> Option<Vec<Arc
     let (mut segments, mut head) = (Vec::new(), newest);
     while head != read {
         let written = replica.entry(head)?.written.as_ref()?;
-        segments.extend(written.segments.iter().cloned());
+        segments.extend(written.segments.iter().filter(|segment| !segment.is_expiry()).cloned());
         head = written.parent;
     }
     segments.iter().all(|segment| segment.is_sound()).then_some(segments)

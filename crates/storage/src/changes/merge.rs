@@ -52,7 +52,7 @@ impl MergedTail {
             let deleting = newer.iter().find_map(|other| deleting_key(other));
             let fits = alike.is_none_or(|other| !segment.adds_rows() || other.shape == segment.shape)
                 && deleting.zip(deleting_key(segment)).is_none_or(|(ours, theirs)| ours == theirs);
-            if !fits || bytes + segment.arrow_bytes > RUN_BYTES_MAX {
+            if !fits || segment.is_expiry() || bytes + segment.arrow_bytes > RUN_BYTES_MAX {
                 break;
             }
             // Tombstones and then rows are what a merge makes.

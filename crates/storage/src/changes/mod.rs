@@ -15,6 +15,7 @@
 //! |---|---|
 //! | `lookup` | where a change's keys are in one target, whether those rows are live or not |
 //! | `apply` | what the change then does to the bitmaps |
+//! | `expire` | the same for an expiry, which names a time and no keys |
 //! | `derive` | which heads of a replica need that done, and doing it under no lock |
 //! | `check` | a commit's duplicates and conflicts, found as it is linked |
 //! | `merge` | the newest segments of a tail as one of tombstones and one of rows |
@@ -26,6 +27,7 @@
 mod apply;
 mod check;
 mod derive;
+mod expire;
 mod lookup;
 mod merge;
 

@@ -16,15 +16,15 @@ use berth_types::{
 };
 use bytes::Bytes;
 
-use super::layout::Layout;
+use super::layout::{Layout, Times};
 use super::merge::{BATCH_ROWS, Run, merge};
 use super::output::{Output, Written};
 use super::plan::{SealLimits, Span};
 use crate::log::disk_error;
 use crate::log::files::{id_of, twins};
+use crate::proof::Proof;
 use crate::segment::{Writer, arrow_bytes};
 use crate::stored::Segment;
-use crate::zone::Zone;
 use crate::{Arrival, Contents, Part, Store};
 
 /// A file is rewritten once one row in so many is deleted, so a deleted row costs the writing of four others at most.
@@ -82,6 +82,7 @@ impl Store {
     ) -> Result<Built> {
         let key = ReplicaKey { table: table.id, bucket };
         let lacking = || Code::Unavailable.error(format!("this replica of {key} lacks the head to seal"));
+        self.derive([key]);
         let (base, contents, before) = self.base(key, seals).ok_or_else(lacking)?;
         let layout = Layout::new(table, contents.parts().map(|part| &*part.segment.shape))?;
         let mut builder = Builder { store: self, key, base, layout: &layout, limits, files: Vec::new() };
@@ -92,7 +93,7 @@ impl Store {
         for part in contents.parts() {
             match before.get(&part.segment.label.id) {
                 Some(file) if part.segment.shape.sort_by == layout.shape.sort_by => {
-                    builder.carry(part, file, purges)?
+                    builder.carry(part, file)?
                 }
                 _ => tail.push(part),
             }
@@ -102,6 +103,7 @@ impl Store {
             tail.sort_by_key(|part| part.sort_zone.least);
         }
         builder.add_tail(&tail)?;
+        builder.purge(purges)?;
         builder.finish(seals.generation + 1, contents.rows())
     }
 
@@ -109,8 +111,10 @@ impl Store {
     fn base(&self, key: ReplicaKey, seals: &Seals) -> Option<(Link, Contents, Option<Arc<Manifest>>)> {
         let replicas = self.replicas.read();
         let (replica, head) = (replicas.get(&key)?, seals.next_base?);
+        // Other contents have the right rows, but perhaps not in the files of that manifest.
+        let entry = replica.entry(head).filter(|entry| entry.proof == Proof::Current)?;
         let before = replica.chain(head).last()?.link.manifest.clone();
-        Some((replica.entry(head)?.link.clone(), replica.contents(head)?, before))
+        Some((entry.link.clone(), entry.contents.clone()?, before))
     }
 
     /// Records them as candidates, unsynced.
@@ -122,21 +126,30 @@ impl Store {
 }
 
 impl<'a> Builder<'a> {
-    /// Takes over a file of the seal before. The tombstones go with the tail, so the manifest gets the file's bitmap,
-    /// unless the file is rewritten without its deleted rows.
-    fn carry(&mut self, part: &Part, described: &SealedFile, purges: bool) -> Result<()> {
+    /// Takes over a file of the seal before. The tombstones go with the tail, so the manifest gets the file's bitmap.
+    fn carry(&mut self, part: &Part, described: &SealedFile) -> Result<()> {
         let outline = postcard::from_bytes(&described.outline).map_err(Error::internal)?;
         let (live_rows, rows) = (part.live_rows(), part.stored_rows());
         let bytes = part.segment.arrow_bytes * live_rows / rows;
         let span = Span { partitions: self.layout.partitions_of(&outline), bytes };
         let deleted = part.deleted.as_ref().map_or_else(Bytes::new, |deleted| deleted.encode());
         let described = SealedFile { deleted, ..described.clone() };
-        let file = File { described, span, live_rows, body: Body::Old(part.clone()) };
-        if live_rows < rows && (purges || (rows - live_rows) * PURGE_ONE_DELETED_IN >= rows) {
-            return self.write(vec![file], None);
-        }
-        self.files.push(file);
+        self.files.push(File { described, span, live_rows, body: Body::Old(part.clone()) });
         Ok(())
+    }
+
+    /// Rewrites the old files that have many deleted rows, or with `is_thorough` any.
+    fn purge(&mut self, is_thorough: bool) -> Result<()> {
+        let is_due = |file: &mut File| match &file.body {
+            Body::Old(part) if file.live_rows < part.stored_rows() => {
+                is_thorough
+                    || (part.stored_rows() - file.live_rows) * PURGE_ONE_DELETED_IN >= part.stored_rows()
+            }
+            _ => false,
+        };
+        Vec::from_iter(self.files.extract_if(.., is_due))
+            .into_iter()
+            .try_for_each(|file| self.write(vec![file], None))
     }
 
     fn add_tail(&mut self, parts: &[&Part]) -> Result<()> {
@@ -237,9 +250,9 @@ impl<'a> Builder<'a> {
         runs.extend(new.map(|(run, _)| run));
 
         let mut writer = Writer::new(shape, expected_rows, Output::new(&self.store.log));
-        let mut times = Zone::NONE;
+        let mut times = Times::NONE;
         merge(runs, schema, order, |batch| {
-            times = times.join(self.layout.times(&batch));
+            self.layout.add_times(&mut times, &batch);
             writer.write(batch.columns())
         })?;
         let (output, mut outline) = writer.finish()?;

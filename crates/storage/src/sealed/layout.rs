@@ -22,6 +22,16 @@ pub(super) struct Layout {
     partitioning: Option<TimePartitions>,
 }
 
+/// What a file has in its partition column.
+pub(super) struct Times {
+    zone: Zone,
+    has_null: bool,
+}
+
+impl Times {
+    pub const NONE: Times = Times { zone: Zone::NONE, has_null: false };
+}
+
 impl Layout {
     /// Only as wide as the widest of `shapes`, and not as the table is by now: queries of versions from before an
     /// ALTER TABLE will read the files too.
@@ -91,19 +101,18 @@ impl Layout {
         Ok(())
     }
 
-    /// The zone of the partition column.
-    pub fn times(&self, rows: &RecordBatch) -> Zone {
-        self.partitioning
-            .map_or(Zone::NONE, |it| Zone::of(self.shape.kinds[it.column], rows.column(it.column)))
+    pub fn add_times(&self, times: &mut Times, rows: &RecordBatch) {
+        if let Some(TimePartitions { column, .. }) = self.partitioning {
+            times.zone = times.zone.join(Zone::of(self.shape.kinds[column], rows.column(column)));
+            times.has_null |= rows.column(column).null_count() > 0;
+        }
     }
 
-    /// The outline of a packed segment has no zones of its own.
-    pub fn note_times(&self, outline: &mut Outline, times: Zone) {
-        if let Some(TimePartitions { column, .. }) = self.partitioning
-            && outline.dates.iter().all(|(own, _)| *own != column)
-        {
-            outline.dates = outline.dates.iter().copied().chain([(column, times)]).collect();
-        }
+    pub fn note_times(&self, outline: &mut Outline, times: Times) {
+        let Some(TimePartitions { column, .. }) = self.partitioning else { return };
+        let others = outline.dates.iter().copied().filter(|(own, _)| *own != column);
+        outline.dates = others.chain([(column, times.zone)]).collect();
+        outline.never_null = (!times.has_null).then_some(column);
     }
 
     pub fn partitions_of(&self, segment: &Outline) -> RangeInclusive<i64> {

@@ -51,6 +51,8 @@ pub(crate) struct Outline {
     pub sort_zone: Zone,
     pub dates: Box<[(usize, Zone)]>,
     pub digest: u32,
+    /// Of a sealed file: its partition column, unless that has a NULL.
+    pub never_null: Option<usize>,
 }
 
 /// How the pages are encoded.
@@ -175,6 +177,7 @@ impl Summary {
             sort_zone: self.groups.iter().fold(Zone::NONE, |zone, group| zone.join(group.sort_zone)),
             dates: self.dates.clone(),
             digest: self.digest(),
+            never_null: None,
         }
     }
 

@@ -45,6 +45,8 @@ pub(crate) struct Segment {
     pub group_count: u32,
     /// See [`Summary::digest`].
     pub digest: u32,
+    /// See [`Outline::never_null`].
+    pub never_null: Option<usize>,
     /// Changes when its pack is rewritten.
     pub place: Mutex<Place>,
     /// It failed a check. It stays on disk until a good copy replaces it, but completes no link.
@@ -122,6 +124,7 @@ impl Segment {
             arrow_bytes: outline.arrow_bytes,
             group_count: outline.groups,
             digest: outline.digest,
+            never_null: outline.never_null,
             place: Mutex::new(place),
             damaged: AtomicBool::new(false),
             warmed: AtomicBool::new(false),
@@ -150,7 +153,13 @@ impl Segment {
     }
 
     pub fn adds_rows(&self) -> bool {
-        self.effect.as_ref().is_none_or(|effect| effect.operation != Operation::Delete)
+        self.effect
+            .as_ref()
+            .is_none_or(|effect| matches!(effect.operation, Operation::Insert | Operation::Upsert))
+    }
+
+    pub fn is_expiry(&self) -> bool {
+        self.effect.as_ref().is_some_and(|effect| effect.operation == Operation::Expire)
     }
 
     pub fn deletes_rows(&self) -> bool {

@@ -1,0 +1,51 @@
+//! Which rows of a part an expiry deletes.
+//!
+//! A sealed file holds one partition, so it nearly always lies wholly on one side of the cut, and is not read.
+
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Int64Type};
+use berth_types::{Error, Result};
+
+use crate::stored::Segment;
+use crate::{Part, Store};
+
+impl Store {
+    /// Leaves of `parts` the rows in which `column` is NULL, or no less than the one value of `expiry`.
+    pub(super) fn expire(&self, parts: &mut Vec<Part>, expiry: &Arc<Segment>, column: usize) -> Result<()> {
+        let kept_from =
+            self.times(expiry, 0, 0)?[0].ok_or_else(|| Error::internal("an expiry has no time"))?;
+        let is_expired = |segment: &Segment| {
+            segment.never_null == Some(column) && segment.known_zone(column).greatest < kept_from.into()
+        };
+        parts.retain(|part| !is_expired(&part.segment));
+        for part in parts.iter_mut().filter(|part| part.segment.known_zone(column).least < kept_from.into()) {
+            let segment = part.segment.clone();
+            for (index, group) in self.checked(&segment, segment.groups())?.iter().enumerate() {
+                if self.checked(&segment, segment.directory(index))?.chunks[column].zone.least
+                    >= kept_from.into()
+                {
+                    continue;
+                }
+                for (position, time) in (group.first_row as u32..).zip(self.times(&segment, index, column)?) {
+                    if time.is_some_and(|time| time < kept_from) && part.is_live(position) {
+                        Arc::make_mut(part.deleted.get_or_insert_default()).insert(position);
+                    }
+                }
+            }
+        }
+        parts.retain(|part| part.live_rows() > 0);
+        Ok(())
+    }
+
+    fn times(&self, segment: &Arc<Segment>, group: usize, column: usize) -> Result<Vec<Option<i64>>> {
+        let values = self.checked(segment, segment.read_columns(group, &[column]))?.remove(0);
+        Ok(cast(&values, &DataType::Int64)
+            .map_err(Error::internal)?
+            .as_primitive::<Int64Type>()
+            .iter()
+            .collect())
+    }
+}

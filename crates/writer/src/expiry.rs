@@ -1,0 +1,110 @@
+//! Retention: deletes the partitions that have grown too old, by a commit to every bucket of their table.
+//!
+//! The catalog knows each column's least value, and an expiry raises it. So a table is due whenever that value lies
+//! before the oldest partition to keep: because time has passed, or because old rows have come late. Every coordinator
+//! looks, and if two expire the same rows the second does nothing.
+//!
+//! Invariant: no one clock can delete rows. The time is the earliest of the coordinator's and those of a majority of
+//! one bucket's voters.
+
+use std::future::{pending, ready};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use arrow::array::{Int64Array, RecordBatch};
+use arrow::compute::cast;
+use berth_catalog::{Edit, Snapshot};
+use berth_protocol::members::ReadClock;
+use berth_storage::segment;
+use berth_types::{
+    Code, Effect, Error, Key, KeyColumn, Operation, Result, Table, TableId, TableState, TimePartitions,
+};
+use chrono::{DateTime, Utc};
+use futures::future::join_all;
+use rustc_hash::FxHashMap;
+
+use crate::Context;
+use crate::commit::TIMEOUT;
+use crate::rows::Write;
+use crate::runner::{self, Contents, Terms};
+use crate::segments::{Encoded, Segment};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A table that is due again and again rests twice as long each time, up to this.
+const REST_MAX: Duration = Duration::from_secs(600);
+
+pub(crate) async fn keep_expiring(context: Arc<Context>) {
+    let mut rests = FxHashMap::<TableId, (Instant, Duration)>::default();
+    loop {
+        tokio::time::sleep(LOOK_EVERY.mul_f64(rand::random_range(0.5..1.5))).await;
+        rests.retain(|_, (since, rest)| since.elapsed() < 2 * *rest + 2 * LOOK_EVERY);
+        let tables = Vec::from_iter(context.catalog.cached().tables.values().map(|state| state.table.id));
+        for table in tables {
+            let snapshot = context.catalog.cached();
+            let state = snapshot.visible_table(table).filter(|state| due(state, Utc::now()).is_some());
+            let Some(state) =
+                state.filter(|_| rests.get(&table).is_none_or(|(since, rest)| since.elapsed() >= *rest))
+            else {
+                continue;
+            };
+            if let Err(error) = expire(&context, &snapshot, state).await {
+                tracing::warn!(table = state.table.name, %error, "cannot expire old partitions, and will try again");
+            }
+            let rest = rests.get(&table).map_or(LOOK_EVERY, |(_, rest)| REST_MAX.min(2 * *rest));
+            rests.insert(table, (Instant::now(), rest));
+        }
+    }
+}
+
+/// The first time to keep, if the table may have earlier ones.
+fn due(state: &TableState, now: DateTime<Utc>) -> Option<(TimePartitions, i64)> {
+    let partitioning = state.table.partitioning?;
+    let kept_from = partitioning.kept_from(state.table.columns[partitioning.column].kind, now)?;
+    let (least, _) = state.columns[partitioning.column].range?;
+    (least < kept_from as f64).then_some((partitioning, kept_from))
+}
+
+async fn expire(context: &Context, snapshot: &Snapshot, state: &TableState) -> Result<()> {
+    let table = &state.table;
+    let Some((partitioning, kept_from)) = due(state, agreed_time(context, snapshot, table).await?) else {
+        return Ok(());
+    };
+    let bytes = encode(table, partitioning.column, kept_from)?;
+    let segment = |bucket| Segment { bucket, rows: 0, arrow_bytes: 0, bytes: bytes.clone() };
+    let segments = (0..table.buckets()).map(segment).collect();
+    let encoded = vec![Encoded {
+        table: table.clone(),
+        write: Write::Expire,
+        statement: 0,
+        segments,
+        columns: Vec::new(),
+    }];
+    let terms =
+        Terms { edits: vec![Edit::Expire { table: table.id, partitioning, kept_from }], ..Terms::default() };
+    let version =
+        runner::commit(context, ready(Ok(Contents { encoded, terms, ..Contents::default() })), pending())
+            .await?;
+    tracing::info!(table = table.name, %version, "expired old partitions");
+    Ok(())
+}
+
+async fn agreed_time(context: &Context, snapshot: &Snapshot, table: &Table) -> Result<DateTime<Utc>> {
+    let map = &snapshot.groups[&table.group].map;
+    let ask = map.voters(0).iter().map(async |voter| {
+        let reply = context.network.peer(snapshot.workers[voter.index()].address).call(&ReadClock, TIMEOUT);
+        tokio::time::timeout(TIMEOUT, reply).await.ok()?.ok().map(DateTime::<Utc>::from)
+    });
+    let times = Vec::from_iter(join_all(ask).await.into_iter().flatten());
+    if times.len() < map.majority() {
+        return Err(Code::Unavailable.error("too few workers have told the time"));
+    }
+    Ok(times.into_iter().fold(Utc::now(), Ord::min))
+}
+
+fn encode(table: &Table, column: usize, kept_from: i64) -> Result<bytes::Bytes> {
+    let time = cast(&Int64Array::from(vec![kept_from]), &table.columns[column].kind.arrow())
+        .map_err(Error::internal)?;
+    let key = Key { columns: vec![KeyColumn { position: column, missing: None }], ..Key::of(table) };
+    let row = RecordBatch::try_from_iter([("kept_from", time)]).map_err(Error::internal)?;
+    segment::encode_change(table, Effect { operation: Operation::Expire, key }, &row)
+}
