@@ -150,8 +150,12 @@ def test_old_partitions_expire_in_one_commit_and_leave_the_disks(start_cluster, 
         return f"INSERT INTO t SELECT n, {at}, md5(CAST(n AS TEXT)) FROM generate_series(1, {count}) AS s(n);"
 
     def await_count(kept, with_old):
-        while (count := cluster.sql("SELECT count(*) FROM t")[0][0]) != kept:
-            assert count == with_old
+        def is_expired():
+            [(count,)] = cluster.sql("SELECT count(*) FROM t")
+            assert count in (kept, with_old)
+            return count == kept
+
+        wait_until(is_expired, "the expiry")
 
     kept = 40_000 if key else 40_007
     cluster.sql(f"BEGIN; {insert(100_000, old)} {insert(40_000, recent)} {'' if key else insert(7, 'NULL')} COMMIT")

@@ -2,6 +2,7 @@
 
 import json
 import tarfile
+import time
 
 import psycopg
 import pytest
@@ -47,6 +48,27 @@ def test_old_data_is_read_added_to_compacted_and_read_again(archive, tmp_path):
             wait_until(lambda: worker.metric("berth_links") == worker.metric("berth_replicas"), "compaction")
             assert worker.metric("berth_segments_damaged_total") == 0
 
+        cluster.down()
+        cluster.up()
+        check(cluster, recorded)
+    assert not cluster.panics()
+
+
+def test_old_data_is_carried_over_by_seals_though_workers_crash(tmp_path):
+    with tarfile.open(HERE / "5970c6f-embedded.tar.xz") as files:
+        files.extractall(tmp_path)
+    recorded = json.loads((tmp_path / "rows.json").read_text())
+
+    def old_packs():
+        return [path for path in tmp_path.rglob("*.pack") if ".v" not in path.name]
+
+    assert old_packs()
+    with Cluster(tmp_path, workers=3, flags=["--coordinator-set", "seal-after=1s"]) as cluster:
+        for crashes, worker in enumerate(cluster.workers * 2):
+            time.sleep(0.2 * crashes)
+            worker.restart()
+        check(cluster, recorded)
+        wait_until(lambda: not old_packs(), "the packs of the old format to go")
         cluster.down()
         cluster.up()
         check(cluster, recorded)

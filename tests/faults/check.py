@@ -11,6 +11,7 @@ from pathlib import Path
 
 import bank
 import history
+import lapsing
 import versions
 from clients import STATEMENT_TIMEOUT_S
 
@@ -101,6 +102,10 @@ def exact_books(record):
     return versions.breaches(record.commits, [read for read in record.answers if read["kind"] == "books"])
 
 
+def exact_expiry(record):
+    return lapsing.breaches(record.events["lapsing"])
+
+
 def clear_errors(record):
     for request in record.requests:
         error = request.get("error")
@@ -179,6 +184,7 @@ CHECKS = [
     exact_dashboards,
     exact_books,
     changing_rows,
+    exact_expiry,
     clear_errors,
     no_hang,
     availability,
@@ -211,6 +217,11 @@ def summary(record):
     if (own := record.of_bank()).requests:
         outcomes = Counter(f"{each['name']} {each.get('error', 'confirmed')}" for each in own.commits)
         yield f"{len(own.answers)} reads of changing rows checked; changes: {dict(sorted(outcomes.items()))}"
+    seals, batches = (
+        sum(it["seals"] for it in record.events["sealed"]),
+        sum("confirmed" in it for it in record.events["lapsing"]),
+    )
+    yield f"{seals} seals installed, and {batches} batches of old rows expired"
     for (what, when), requests in sorted(record.successes().items()):
         seconds = sorted(request["ended"] - request["at"] for request in requests)
         errors = dict(Counter(request["error"] for request in requests if "error" in request))

@@ -2,9 +2,11 @@
 
 import contextlib
 import errno
+import fcntl
 import itertools
 import os
 import shutil
+import struct
 import subprocess
 import tempfile
 
@@ -87,6 +89,38 @@ def flaky_disk(folder):
         _run("mount", "-o", "loop", image.name, folder)
         try:
             yield outage
+        finally:
+            _run("umount", "--lazy", folder)
+
+
+class PoweredDisk:
+    """A folder on a block device of its own, which can lose all that was not synced."""
+
+    SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, struct.pack("I", 2)
+
+    def __init__(self, folder, image):
+        self.folder, self.image = folder, image
+
+    def cut_power(self):
+        assert os.path.ismount(self.folder), f"{self.folder} shares its disk"
+        folder = os.open(self.folder, os.O_RDONLY)
+        fcntl.ioctl(folder, self.SHUTDOWN, self.WITHOUT_FLUSHING)
+        os.close(folder)
+
+    def restore_power(self):
+        """Once no process uses it."""
+        _run("umount", self.folder)
+        _run("mount", "-o", "loop", self.image, self.folder)
+
+
+@contextlib.contextmanager
+def powered_disk(folder):
+    folder.mkdir(parents=True)
+    with tempfile.NamedTemporaryFile(dir=IMAGES) as image:
+        _run("mkfs.ext4", "-q", image.name, "256M")
+        _run("mount", "-o", "loop", image.name, folder)
+        try:
+            yield PoweredDisk(folder, image.name)
         finally:
             _run("umount", "--lazy", folder)
 

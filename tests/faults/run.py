@@ -19,6 +19,7 @@ import books
 import check
 import clients
 import dashboards
+import lapsing
 import machines
 import schedule
 from cluster import Cluster, wait_until
@@ -42,6 +43,8 @@ class Options:
     seconds: float = 3600
     pattern: str = "worker,storm,worker,coordinator,storm,worker,catalog,storm"
     storm_size: int = 6
+    # So that every bucket that is written to is always being sealed.
+    seal_after: str = "2s"
     # Ways to abandon a query afterwards, on the idle cluster.
     abandon: str = ",".join(abandon.WAYS)
 
@@ -54,6 +57,8 @@ def _cluster(folder, options):
     flags += ["--coordinator-set", "threads=4", "--worker-set", f"threads={2 if options.workers < 100 else 1}"]
     if options.tellers:
         flags += ["--coordinator-set", "seal-after=4s", "--coordinator-set", "purge-after=15s"]
+    else:
+        flags += ["--coordinator-set", f"seal-after={options.seal_after}"]
     with contextlib.ExitStack() as stack:
         for name in names:
             stack.enter_context(machines.own_disk(folder / "data" / name))
@@ -95,6 +100,15 @@ def _take_census(cluster, recorder, name, options):
             for table in bank.READS:
                 teller.read(table, census=True)
             teller.close()
+    lapsing.take_census(cluster, recorder)
+
+
+def _count_seals(cluster, recorder):
+    """A worker that has restarted counts from there."""
+    seals = sum(attempt(worker.metric, "berth_seals_total") or 0 for worker in cluster.workers)
+    recorder.write("sealed", seals=int(seals))
+    if not seals:
+        recorder.write("trouble", promise="harness", what="no worker has installed a seal")
 
 
 def _exercise(cluster, folder, recorder, options):
@@ -108,10 +122,12 @@ def _exercise(cluster, folder, recorder, options):
     counts = {clients.read: options.clients, clients.write: options.writers, bank.serve: options.tellers}
     with clients.running(folder, cluster.coordinators, reference, counts, options.seed):
         time.sleep(2)
-        _inflict_faults(cluster, recorder, options)
+        with lapsing.running(cluster, recorder):
+            _inflict_faults(cluster, recorder, options)
     seconds, left = abandon.seconds_until_free(cluster.workers, now())
     recorder.write("idle", seconds=seconds, left=left)
     _take_census(cluster, recorder, "healed", options)
+    _count_seals(cluster, recorder)
 
     for way in filter(None, options.abandon.split(",")):
         for join in abandon.ENDLESS:

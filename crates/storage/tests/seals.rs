@@ -16,7 +16,7 @@ use tempfile::TempDir;
 
 const KEY: ReplicaKey = ReplicaKey { table: TableId(0), bucket: 0 };
 const LIMITS: SealLimits =
-    SealLimits { chunk_bytes: 1 << 20, shared_bytes: 64 << 10, file_bytes_max: 8 << 20 };
+    SealLimits { chunk_bytes: 1 << 20, shared_bytes: 64 << 10, file_bytes_max: 16 << 20 };
 
 /// A day and a number, which does not compress.
 type Row = (Option<i32>, i64);
@@ -184,7 +184,7 @@ fn a_load_larger_than_a_chunk_becomes_sorted_parquet_files_of_one_partition_each
     bucket.seal();
     bucket.check();
     let files = bucket.files();
-    assert!((3..=24).contains(&files.len()), "{} files", files.len());
+    assert!((3..=48).contains(&files.len()), "{} files", files.len());
     for (_, rows) in &files {
         assert!(rows.is_sorted_by_key(|row| row.1));
         assert_eq!(BTreeSet::from_iter(rows.iter().map(|row| row.0.map(week))).len(), 1);
@@ -230,7 +230,7 @@ fn late_rows_do_not_make_old_partitions_be_written_again() {
     }
     bucket.check();
     let (usage, files) = (bucket.store.usage(), bucket.seal().files.len());
-    assert!(usage.written_bytes < 9 * usage.disk_bytes / 2 && files < 40, "{files} files, {usage:?}");
+    assert!(usage.written_bytes < 4 * usage.disk_bytes && files < 3 * (16 + 4), "{files} files, {usage:?}");
 }
 
 #[test]
@@ -253,7 +253,7 @@ fn a_scan_that_has_begun_keeps_its_files() {
     bucket.commit(rows(50_000, 0, |_| Some(0)));
     bucket.seal();
     let (begun, first) = (bucket.contents(), bucket.files().remove(0).0);
-    for seed in 1..8 {
+    for seed in 1..16 {
         bucket.commit(rows(50_000, seed, |_| Some(0)));
         bucket.seal();
     }

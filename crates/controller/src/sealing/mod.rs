@@ -5,6 +5,8 @@
 
 mod due;
 mod progress;
+#[cfg(test)]
+mod simulation;
 
 use std::time::{Duration, Instant};
 
