@@ -25,6 +25,8 @@ use berth_protocol::members::{Heartbeat, Locate};
 use berth_rpc::{Network, Router};
 use berth_types::{Code, Incarnation, ReplicaKey, Result, WorkerId};
 
+pub use self::sealing::SealBacklog;
+
 #[derive(Debug, Clone)]
 pub struct Config {
     /// How long a worker may be away before its buckets are copied to others.

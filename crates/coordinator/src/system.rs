@@ -6,8 +6,9 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray};
 use arrow::datatypes::SchemaRef;
 use berth_catalog::{Member, Snapshot};
+use berth_controller::SealBacklog;
 use berth_protocol::coordinators::{AttemptRecord, Detail, QueryRecord, QueryState};
-use berth_types::{BucketState, Code, ReplicaKey, Result, Table, UTC, WorkerId};
+use berth_types::{BucketState, Code, ReplicaKey, Result, Table, TableState, UTC, WorkerId};
 
 use crate::fleet::WorkerStatus;
 use crate::views::ViewRow;
@@ -19,6 +20,7 @@ pub fn system_schema(name: &str) -> Option<SchemaRef> {
         "instances" => instances(&[]),
         "workers" => workers(&[]),
         "replicas" => replicas(&[]),
+        "storage" => storage(&[]),
         "views" => views(&[]),
         _ => return None,
     };
@@ -51,9 +53,15 @@ impl Coordinator {
                 let snapshot = self.catalog.latest().await?;
                 Ok(replicas(&all_replicas(&snapshot, &self.lagging().await)))
             }
+            "storage" => {
+                let snapshot = self.catalog.latest().await?;
+                let tables = snapshot.tables.values().filter(|state| state.table.view.is_none());
+                let rows = tables.map(|state| (&**state, self.controller.seal_backlog(&snapshot, state)));
+                Ok(storage(&Vec::from_iter(rows)))
+            }
             "views" => Ok(views(&self.view_rows(&*self.catalog.latest().await?).await)),
             _ => Err(Code::UndefinedTable.error(format!(
-                "there is no system.{name}: try queries, instances, workers, replicas or views"
+                "there is no system.{name}: try queries, instances, workers, replicas, storage or views"
             ))),
         }
     }
@@ -170,6 +178,17 @@ fn replicas(rows: &[Replica]) -> RecordBatch {
         ("state", texts(rows, |row| Some(if row.is_lagging { "lagging" } else { "ok" }))),
         ("rows", counts(rows, |row| Some(row.state.rows))),
         ("bytes", counts(rows, |row| Some(row.state.bytes))),
+    ])
+}
+
+fn storage(rows: &[(&TableState, SealBacklog)]) -> RecordBatch {
+    table([
+        ("table_name", texts(rows, |(state, _)| Some(&state.table.name))),
+        ("buckets", counts(rows, |(state, _)| Some(state.buckets.len() as u64))),
+        ("rows", counts(rows, |(state, _)| Some(state.rows))),
+        ("bytes", counts(rows, |(state, _)| Some(state.bytes))),
+        ("tail_bytes", counts(rows, |(_, backlog)| Some(backlog.tail_bytes))),
+        ("buckets_to_seal", counts(rows, |(_, backlog)| Some(backlog.buckets))),
     ])
 }
 

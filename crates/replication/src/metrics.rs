@@ -53,10 +53,16 @@ impl Collector for Metrics {
                 "Assigned replicas that cannot be served yet",
                 replicas.lagging.lock().len() as u64,
             ),
+            (
+                "berth_replicas_sealing",
+                "Assigned replicas whose seal is under way, or published and not yet installed here",
+                replicas.seals_outstanding(),
+            ),
             ("berth_links", "Commits not yet compacted, and one for each replica", usage.links),
             ("berth_segments", "Segments held, staged ones too", usage.segments),
             ("berth_sealed_files", "Sealed files that are not in a pack", usage.files),
             ("berth_disk_bytes", "Size of the packs and sealed files, garbage too", usage.disk_bytes),
+            ("berth_pack_bytes", "Size of the packs alone: tails, small files and garbage", usage.pack_bytes),
             (
                 "berth_set_aside_bytes",
                 "Size of the packs kept for their unreadable parts",

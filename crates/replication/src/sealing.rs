@@ -24,7 +24,8 @@ use crate::{Config, Replicas};
 const REPLY_AFTER: Duration = Duration::from_millis(500);
 /// Buckets that one thread builds in a row. The small files among them are written together.
 const KEYS_PER_BUILD: usize = 64;
-const FRAME_BYTES: usize = 4 << 20;
+/// Seals are recorded, and so can be copied, once they have this much.
+const FRAME_BYTES: u64 = 4 << 20;
 /// Building takes a quarter of the cores, up to this many.
 const BUILDERS_MAX: usize = 4;
 const COPIES_MAX: usize = 2;
@@ -86,6 +87,15 @@ impl Replicas {
             self.sync().await?;
         }
         Ok(progress)
+    }
+
+    /// As of the last heartbeat.
+    pub(crate) fn seals_outstanding(&self) -> u64 {
+        let is_outstanding = |(key, Vote { seals, .. }): &(ReplicaKey, Vote)| {
+            seals.next_base.is_some() || seals.generation > self.store.generation(*key)
+        };
+        let current = self.current.borrow().clone();
+        current.map_or(0, |current| current.votes().filter(is_outstanding).count() as u64)
     }
 
     /// Those that no job has.
@@ -226,7 +236,7 @@ fn build(store: &Store, tables: &[Table], orders: &[SealOrder], limits: SealLimi
             Ok(built) => done.push(built),
             Err(error) => outcome = Err(error),
         }
-        if done.iter().map(Built::bytes).sum::<usize>() >= FRAME_BYTES {
+        if done.iter().map(Built::bytes).sum::<u64>() >= FRAME_BYTES {
             store.keep_built(std::mem::take(&mut done))?;
         }
     }

@@ -97,6 +97,7 @@ pub struct Usage {
     /// Sealed files that are not in a pack.
     pub files: u64,
     pub disk_bytes: u64,
+    pub pack_bytes: u64,
     /// The size of the packs that are kept until every replica is complete.
     pub set_aside_bytes: u64,
     pub cache_bytes: u64,
@@ -399,10 +400,11 @@ impl Store {
     }
 
     pub fn usage(&self) -> Usage {
-        let (files, file_bytes) = self.log.files.usage();
+        let ((files, file_bytes), pack_bytes) = (self.log.files.usage(), self.log.bytes());
         let mut usage = Usage {
             files,
-            disk_bytes: self.log.bytes() + file_bytes,
+            disk_bytes: pack_bytes + file_bytes,
+            pack_bytes,
             seals: self.seals_installed.load(Relaxed),
             written_bytes: self.log.written_bytes.load(Relaxed),
             set_aside_bytes: self.set_aside_bytes(),

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use berth_catalog::{Change, SealState, Snapshot};
-use berth_types::{Bucket, BucketState, TableId};
+use berth_types::{Bucket, BucketState, TableId, TableState};
 use rustc_hash::FxHashMap;
 
 use crate::Config;
@@ -51,9 +51,31 @@ impl Tails {
     }
 }
 
-fn is_large(bucket: &BucketState, seal: &SealState, config: &Config) -> bool {
+/// How far one table is sealed.
+#[derive(Debug, Default, Clone, Copy)]
+pub struct SealBacklog {
+    /// As Arrow in memory.
+    pub tail_bytes: u64,
+    /// Those that are being sealed, and those whose tail is large enough to be.
+    pub buckets: u64,
+}
+
+pub(super) fn backlog(snapshot: &Snapshot, state: &TableState, config: &Config) -> SealBacklog {
+    let mut backlog = SealBacklog::default();
+    for (bucket, seal) in state.buckets.iter().zip(snapshot.seal_states(state.table.id)) {
+        backlog.tail_bytes += tail_bytes(bucket, &seal);
+        backlog.buckets += u64::from(seal.seals().next_base.is_some() || is_large(bucket, &seal, config));
+    }
+    backlog
+}
+
+fn tail_bytes(bucket: &BucketState, seal: &SealState) -> u64 {
     bucket.bytes.saturating_sub(seal.bytes)
-        >= seal.bytes.clamp(config.seal_bytes / SMALL_BUCKET_DIVISOR, config.seal_bytes)
+}
+
+fn is_large(bucket: &BucketState, seal: &SealState, config: &Config) -> bool {
+    let large_bytes = seal.bytes.clamp(config.seal_bytes / SMALL_BUCKET_DIVISOR, config.seal_bytes);
+    tail_bytes(bucket, seal) >= large_bytes.max(1)
 }
 
 /// Leaves out what another coordinator has begun meanwhile.

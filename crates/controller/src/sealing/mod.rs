@@ -13,10 +13,11 @@ use std::time::{Duration, Instant};
 use berth_catalog::Snapshot;
 use berth_protocol::data::Addressee;
 use berth_protocol::seals::{PrepareSeals, SealOrder, SealProgress};
-use berth_types::{Result, Table, WorkerId};
+use berth_types::{Result, Table, TableState, WorkerId};
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 
+pub use self::due::SealBacklog;
 use self::due::Tails;
 use self::progress::Progress;
 use crate::Controller;
@@ -27,6 +28,10 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 const DEADLINE: Duration = Duration::from_secs(10);
 
 impl Controller {
+    pub fn seal_backlog(&self, snapshot: &Snapshot, table: &TableState) -> SealBacklog {
+        due::backlog(snapshot, table, &self.config)
+    }
+
     pub(crate) async fn seal_buckets(&self) {
         let (mut tails, mut progress) = (Tails::default(), Progress::default());
         loop {

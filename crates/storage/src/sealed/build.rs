@@ -64,9 +64,10 @@ enum Body {
 }
 
 impl Built {
-    /// What it holds in memory.
-    pub fn bytes(&self) -> usize {
-        self.small.iter().map(|small| small.bytes.len()).sum()
+    /// Of its new files. It holds the small ones in memory.
+    pub fn bytes(&self) -> u64 {
+        let small = self.small.iter().map(|small| small.bytes.len() as u64);
+        small.chain(self.large.iter().map(|large| large.length())).sum()
     }
 }
 

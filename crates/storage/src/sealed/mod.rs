@@ -62,6 +62,11 @@ impl Store {
             .collect()
     }
 
+    /// Of the newest seal that is installed. Never waits for the disk.
+    pub fn generation(&self, key: ReplicaKey) -> u32 {
+        self.replicas.read().get(&key).map_or(0, Replica::generation)
+    }
+
     /// Keeps peers' seals as candidates, and says what must be fetched for each.
     pub fn propose(&self, seals: Vec<(ReplicaKey, Link)>) -> Result<Vec<(ReplicaKey, Shortfall)>> {
         self.add_candidates(seals.clone(), Vec::new())?;
