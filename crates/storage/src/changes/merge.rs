@@ -69,8 +69,8 @@ impl MergedTail {
 
 /// The columns that a segment deletes by, and their types.
 fn deleting_key(segment: &Segment) -> Option<(Key, Shape)> {
-    let key =
-        Key { version: None, ..segment.effect.as_ref().filter(|_| segment.deletes_rows())?.key.clone() };
+    let effect = segment.effect.as_ref().filter(|_| segment.deletes_rows() && !segment.is_expiry())?;
+    let key = Key { version: None, ..effect.key.clone() };
     let kind =
         |position| segment.shape.kinds[column_of(segment, position).expect("a change has its own key")];
     let shape = Shape { kinds: key.positions().map(kind).collect(), sort_by: Vec::new() };
