@@ -122,7 +122,7 @@ impl World {
         self.apply(&Change::Commit(Arc::new(Commit {
             id: CommitId { writer: WriterId(0), sequence: self.rows },
             lowest_open: 0,
-            tables: vec![TableDelta { table: TABLE, buckets, columns: Vec::new() }],
+            tables: vec![TableDelta { table: TABLE, buckets, columns: Vec::new(), deletes_at_s: None }],
             edits: Vec::new(),
             label: None,
         })));

@@ -10,14 +10,16 @@ const LIMITS: SealLimits =
 
 /// Says whether `from` had good copies of all of it.
 pub fn fetch(to: &Store, from: &Store, key: ReplicaKey, shortfall: Shortfall) -> bool {
-    for (commit, file) in &shortfall.files {
-        let Some(download) = to.begin_download(key, *commit, file).unwrap() else { continue };
-        let half = file.length / 2;
-        for (offset, length) in [(half, file.length - half), (0, half)] {
-            let Some(bytes) = from.export_range(key, file.id, offset, length) else { return false };
-            download.write_at(offset.into(), &bytes).unwrap();
+    for (commit, file) in shortfall.files {
+        let id = file.id;
+        let Some((download, wanted)) = to.begin_download(key, commit, file).unwrap() else { continue };
+        for range in wanted {
+            let Some(bytes) = from.export_range(key, id, range.start, range.end - range.start) else {
+                return false;
+            };
+            download.write_at(range.start, &bytes).unwrap();
         }
-        if !to.finish_download(key, *commit, file, &download).unwrap() {
+        if !to.finish_download(&download).unwrap().is_empty() {
             return false;
         }
     }
