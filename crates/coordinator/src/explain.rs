@@ -17,6 +17,7 @@ use crate::plans::Planned;
 use crate::records::Live;
 use crate::workers::Workers;
 
+const ON_DEMAND: &str = "no instances, unless a join that reads its input turns out to have a hot key";
 const WORKERS_NAMED_MAX: usize = 12;
 const MERGED: &str = "1 instance, on the coordinator: it only merges, and its input is small";
 
@@ -28,6 +29,7 @@ pub fn preview(planned: &Planned, workers: &mut Workers) -> Answer {
     for (fragment, preview) in planned.graph.fragments.iter().zip(previews) {
         lines.push(heading(fragment));
         match preview {
+            Preview::OnDemand => lines.push(format!("  {ON_DEMAND}")),
             Preview::Merged => lines.push(format!("  {MERGED}")),
             Preview::Placed(Err(unplaceable)) => lines.push(format!("  cannot run now: {unplaceable}")),
             Preview::Placed(Ok(Solution { instances, reason })) => {
@@ -44,15 +46,15 @@ pub fn preview(planned: &Planned, workers: &mut Workers) -> Answer {
     answer(lines, snapshot.version)
 }
 
-pub fn analysis(planned: &Planned, live: &Live, snapshot: &Snapshot) -> Answer {
-    let (graph, record) = (&planned.graph, live.record());
+pub fn analysis(planned: &Planned, graph: &Graph, live: &Live, snapshot: &Snapshot) -> Answer {
+    let record = live.record();
     let mut lines = Vec::new();
     for (index, (fragment, noted)) in graph.fragments.iter().zip(&record.fragments).enumerate() {
         let attempts: Vec<&AttemptRecord> =
             record.attempts.iter().filter(|attempt| attempt.fragment.index() == index).collect();
         lines.push(heading(fragment));
         if attempts.is_empty() {
-            lines.push(format!("  {MERGED}"));
+            lines.push(format!("  {}", if fragment.is_on_demand { ON_DEMAND } else { MERGED }));
         } else {
             lines.push(format!("  {}", noted.placement));
             lines.extend(measures(&attempts, noted.streams, snapshot).map(|line| format!("  {line}")));
@@ -88,6 +90,10 @@ pub fn note_placement(live: &Live, fragment: FragmentId, supervisor: &Supervisor
     let summary = supervisor.summary(fragment);
     let Some(reason) = summary.reason else { return };
     let noted = &mut live.record().fragments[fragment.index()];
+    let as_run = supervisor.graph().fragment(fragment);
+    if noted.outline != as_run.outline {
+        (noted.outline, noted.reads) = (as_run.outline.clone(), as_run.sources().collect());
+    }
     noted.streams = summary.streams as u64;
     noted.placement = placement(summary.instances, reason);
     for grid in summary.grids.iter().flatten() {

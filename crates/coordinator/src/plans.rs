@@ -8,7 +8,7 @@ use berth_catalog::Snapshot;
 use berth_exec::FragmentPlan;
 use berth_planner::{Change, Options, Plan};
 use berth_scheduler::supervisor::Sizes;
-use berth_types::{Error, Graph, Partitioning, Result, Table, TableId};
+use berth_types::{Error, FragmentId, Graph, Partitioning, Program, Result, Table, TableId};
 use bytes::Bytes;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -31,7 +31,7 @@ pub struct Planned {
     pub schema: SchemaRef,
     pub change: Option<Change>,
     /// Each fragment's program, encoded once for all of its attempts.
-    pub programs: Vec<Bytes>,
+    programs: Vec<Bytes>,
     /// The result fragment's plan, if a coordinator may run it.
     pub merge: Option<Arc<FragmentPlan>>,
     pub costs: Costs,
@@ -172,6 +172,14 @@ impl Planned {
             .iter()
             .flat_map(|fragment| fragment.program.scans())
             .any(|scan| scan.table == table)
+    }
+
+    /// `program` is that of the fragment, or of one of its variants.
+    pub fn encoded(&self, fragment: FragmentId, program: &Arc<Program>) -> Result<Bytes> {
+        match Arc::ptr_eq(program, &self.graph.fragment(fragment).program) {
+            true => Ok(self.programs[fragment.index()].clone()),
+            false => postcard::to_stdvec(program).map(Bytes::from).map_err(Error::internal),
+        }
     }
 
     pub fn names_tables(&self) -> bool {

@@ -107,7 +107,7 @@ impl Coordinator {
             }
             let (planned, snapshot) = (&admitted.execution.planned, &admitted.execution.workers.snapshot);
             if request.mode == Mode::Analyze {
-                return Ok((explain::analysis(planned, &live, snapshot), None));
+                return Ok((explain::analysis(planned, admitted.execution.graph(), &live, snapshot), None));
             }
             if let Some(flight) = flight.filter(|_| admitted.execution.outbox.is_finished()) {
                 flight.share(Shared {

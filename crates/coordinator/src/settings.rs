@@ -75,7 +75,9 @@ const ALL: &[Setting] = &[
     },
     Setting {
         name: "berth.always_split",
-        set: |all, value| switch(value).map(|on| all.planner.always_split = on),
+        set: |all, value| {
+            switch(value).map(|on| (all.planner.always_split, all.supervisor.always_vary) = (on, on))
+        },
         show: |all| word_for(all.planner.always_split, SWITCH),
     },
     Setting {

@@ -212,6 +212,17 @@ pub mod waves {
     pub const PREVIEW_ROWS: u64 = 8192;
 }
 
+/// journal/join-variants.md
+pub(crate) mod variants {
+    /// A partition is hot from this part of a worker's fair share of the rows, since it gets only one of its cores...
+    pub const HOT_OVER_FAIR: f64 = 0.4;
+    /// ...and this many rows, which one core joins sooner than another stage would run.
+    pub const HOT_ROWS_MIN: f64 = 500_000.0;
+    /// The planner knows more than sizes, such as which keys are unique. It is overruled only if it is far out.
+    pub const SWAP_RATIO: u64 = 2;
+    pub const SWAP_BYTES_MIN: u64 = 1 << 20;
+}
+
 /// journal/simulation.md, and for deaths journal/function-bounds.md
 pub(crate) mod recovery {
     use super::Duration;

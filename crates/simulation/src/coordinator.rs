@@ -10,7 +10,7 @@ use berth_scheduler::admission::{
 use berth_scheduler::supervisor::{
     Action, Cause, Delivery, Event, InputSources, Order, Role, Sizes, Sources, Supervisor,
 };
-use berth_types::{AttemptId, FragmentId, Incarnation, QueryId, WorkerId};
+use berth_types::{AttemptId, FragmentId, Incarnation, Output, QueryId, WorkerId};
 use rand::prelude::*;
 
 use crate::Bug;
@@ -309,6 +309,9 @@ pub fn kind_of(order: &Order) -> &'static str {
         (Cause::Retry { .. }, _) => "redos",
         (Cause::Hedge { .. }, _) => "hedges",
         (Cause::First, Role::Relay { .. }) => "relays",
+        (Cause::First, Role::Fragment) if order.program.output == (Output::Hash { by: vec![1] }) => {
+            "instances on demand"
+        }
         (Cause::First, Role::Fragment) if order.task.assignment.skew_splits.is_empty() => "instances",
         (Cause::First, Role::Fragment) => "instances with skew splits",
     }

@@ -146,7 +146,7 @@ impl Worker {
             return self.report(&attempt, Err(refusal("the query has ended")), network);
         }
         let scenario = network.scenario.clone();
-        let program = &scenario.queries[network.positions[&query]].graph.fragment(task.fragment).program;
+        let program = attempt.order.program.clone();
         let mut lacks_version = false;
         for (input, input_source) in task.input_sources.iter().enumerate() {
             let split_by = match task.role {

@@ -60,8 +60,29 @@ pub struct Fragment {
     /// The planner's guess at its output, from which EXPLAIN sizes its readers.
     pub estimated_rows: f64,
     pub estimated_row_bytes: f64,
+    /// Other plans for its join, of which the supervisor may take one when it knows the inputs' real sizes.
+    pub variants: Vec<Variant>,
+    /// Only a variant reads it, so it runs only if that is taken.
+    pub is_on_demand: bool,
     /// The operators, one on each line, for EXPLAIN.
     pub outline: String,
+}
+
+/// A fragment that gives the same rows to the same place as the one that it stands for.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Variant {
+    /// The outputs that the join builds its table of, and probes it with, in the fragment as planned.
+    pub sides: [FragmentId; 2],
+    pub purpose: Purpose,
+    pub fragment: Fragment,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// It builds on the other side, and its skew splits divide the side that was to be built.
+    Swap,
+    /// Its skew splits divide this side of an outer join by rows, at the price of reading both sides twice.
+    Spread { side: usize },
 }
 
 /// What the partitions of a fragment's assignments are.
@@ -227,7 +248,9 @@ impl Graph {
     /// What the scheduler relies on. A graph that broke one of these could lose or repeat rows unnoticed.
     pub fn check(&self) -> Result<()> {
         for (index, fragment) in self.fragments.iter().enumerate() {
-            if let Err(broken) = self.check_fragment(index, fragment) {
+            let mut all =
+                std::iter::once(fragment).chain(fragment.variants.iter().map(|variant| &variant.fragment));
+            if let Err(broken) = all.try_for_each(|fragment| self.check_fragment(index, fragment)) {
                 return Err(Error::internal(format!("fragment {} {broken}", fragment.name)));
             }
         }
@@ -238,6 +261,9 @@ impl Graph {
         let Program { inputs, output, split, .. } = &*fragment.program;
         let require = |holds: bool, broken| if holds { Ok(()) } else { Err(broken) };
         require((*output == Output::Result) == (index + 1 == self.fragments.len()), "is out of order")?;
+        let planned = &self.fragments[index];
+        let is_alike = *output == planned.program.output && fragment.partitioning == planned.partitioning;
+        require(is_alike, "has a variant that sends its rows elsewhere")?;
         let is_sorted = *output == Output::Result && self.assembly.is_sorted;
         require(!is_sorted || split.is_none(), "would be split out of order")?;
         let has_sample = matches!(inputs.last(), Some(Input::Exchange { partitioned: false, .. }));

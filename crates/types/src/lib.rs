@@ -29,7 +29,7 @@ pub use effect::{Effect, Key, KeyColumn, Operation, Step, Unseen, Violation};
 pub use error::{Code, Error, Result};
 pub use graph::{
     Assembly, BucketSet, ColumnRange, Decomposable, Fragment, Graph, HASH_PARTITIONS, Input, Output,
-    Partitioning, Program, Scan, SortColumn, Split, SplitBy, Value, ViewScan,
+    Partitioning, Program, Purpose, Scan, SortColumn, Split, SplitBy, Value, Variant, ViewScan,
 };
 pub use ids::{
     AttemptId, Bucket, ClusterId, CommitId, FragmentId, GroupId, Head, Incarnation, ManifestId, QueryId,

@@ -22,7 +22,8 @@ use berth_scheduler::supervisor::{
 };
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_types::{
-    Assignment, AttemptId, Caching, FragmentId, Head, Input, PartialCounts, Result, Scan, SplitBy, WorkerId,
+    Program, Assignment, AttemptId, Caching, FragmentId, Graph, Head, Input, PartialCounts, Result, Scan, SplitBy,
+    WorkerId,
 };
 use futures::StreamExt;
 use futures::future::BoxFuture;
@@ -147,6 +148,11 @@ impl QueryExecution {
         event.map_or(Ok(()), |event| self.supervise(event))
     }
 
+    /// As it is being run, which may differ from how it was planned.
+    pub fn graph(&self) -> &Graph {
+        self.supervisor.graph()
+    }
+
     /// Whether the tables need not be read again, unless a worker is lost.
     pub fn is_result_made(&self) -> bool {
         self.supervisor.is_result_made()
@@ -173,10 +179,11 @@ impl QueryExecution {
         Ok(())
     }
 
-    fn start(&mut self, Order { attempt, worker, task, cause, inline_bytes_max }: Order) -> Result<()> {
+    fn start(&mut self, order: Order) -> Result<()> {
+        let Order { attempt, worker, task, program, cause, inline_bytes_max } = order;
         let coordinator = self.workers.coordinator.clone();
         let reservation = coordinator.fleet.reserve(worker, task.cost_us, cause);
-        let (job, input_sources) = self.job(&task)?;
+        let (job, input_sources) = self.job(&task, &program)?;
         let graph = &self.planned.graph;
         let run = Run {
             query: self.live.id,
@@ -220,9 +227,7 @@ impl QueryExecution {
         self.timeout(2 * self.workers.coordinator.fleet.tracker().suspicion_timeout())
     }
 
-    fn job(&mut self, task: &Task) -> Result<(Job, Vec<InputSource>)> {
-        let planned = self.planned.clone();
-        let program = &planned.graph.fragment(task.fragment).program;
+    fn job(&mut self, task: &Task, program: &Arc<Program>) -> Result<(Job, Vec<InputSource>)> {
         if let Role::Relay { partitioned, .. } = task.role {
             let sources = task.input_sources[0].as_ref().expect("a relay has sources");
             let input_source =
@@ -241,7 +246,7 @@ impl QueryExecution {
             }
         };
         let input_sources = program.inputs.iter().enumerate().map(input_source).collect::<Result<_>>()?;
-        Ok((Job::Fragment(planned.programs[task.fragment.index()].clone()), input_sources))
+        Ok((Job::Fragment(self.planned.encoded(task.fragment, program)?), input_sources))
     }
 
     fn heads_input_source(&self, scan: &Scan, assignment: &Assignment) -> InputSource {

@@ -2,16 +2,19 @@
 
 mod lower;
 mod outline;
+mod variants;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 
 use self::lower::Lowering;
+use self::variants::Draft;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use berth_sql::error;
 use berth_types::{
     Assembly, BucketSet, Code, Fragment, FragmentId, Graph, HASH_PARTITIONS, Input, Layout, Output,
-    Partitioning, Program, Result, SortColumn, Split, SplitBy, ViewScan,
+    Partitioning, Program, Result, SortColumn, Split, SplitBy, Variant, ViewScan,
 };
 
 use crate::distribute::{self, Placed};
@@ -32,7 +35,12 @@ pub fn graph(
 ) -> Result<Graph> {
     let mut fragmenter = Fragmenter { columns, fragments: Vec::new(), done: Vec::new() };
     fragmenter.fragment(&root.tree, &root.distribution, Destination::Client(result))?;
-    Ok(Graph { fragments: fragmenter.fragments, assembly })
+    let mut fragments = fragmenter.fragments;
+    let read: BTreeSet<FragmentId> = fragments.iter().flat_map(Fragment::sources).collect();
+    for (id, fragment) in (0..).map(FragmentId).zip(&mut fragments) {
+        fragment.is_on_demand = !read.contains(&id) && fragment.program.output != Output::Result;
+    }
+    Ok(Graph { fragments, assembly })
 }
 
 /// All that is decided about a fragment before its fragment plan is made.
@@ -66,6 +74,8 @@ impl Blueprint<'_> {
             outline: outline::of(root, &inputs, earlier, columns),
             merges_only: operators.iter().all(|node| merges_only(&node.op)),
             is_volatile,
+            variants: Vec::new(),
+            is_on_demand: false,
             is_repeatable: operators.iter().all(|node| node.op.is_repeatable(columns)),
             cost_ns_per_row: cost_ns_per_row(&operators),
             reread_ns_per_row: split.as_ref().map_or(0.0, |split| reread_ns_per_row(&leaves(root), split)),
@@ -104,6 +114,42 @@ impl Fragmenter<'_> {
         distribution: &Distribution,
         destination: Destination,
     ) -> Result<FragmentId> {
+        let mut fragment = self.build(root, root, distribution, destination)?;
+        // A WITH query that is used twice has been copied, and need not be run twice.
+        let is_same = |other: &Fragment| {
+            other.program == fragment.program && other.partitioning == fragment.partitioning
+        };
+        if let Some(same) = self.fragments.iter().position(is_same).filter(|_| !fragment.is_volatile) {
+            return Ok(FragmentId(same as u16));
+        }
+        for Draft { sides, purpose, root, as_if } in variants::of(root, self.columns) {
+            let [Input::Exchange { from: build, .. }, Input::Exchange { from: probe, .. }] = [
+                self.input(&sides[0], &fragment.partitioning)?,
+                self.input(&sides[1], &fragment.partitioning)?,
+            ] else {
+                unreachable!("both sides are exchanges")
+            };
+            let variant = self.build(&root, &as_if, distribution, destination)?;
+            fragment.variants.push(Variant { sides: [build, probe], purpose, fragment: variant });
+        }
+        if self.fragments.len() >= FRAGMENTS_MAX {
+            return Err(Code::TooComplex
+                .error(format!("the query needs over {FRAGMENTS_MAX} fragments: split it up")));
+        }
+        fragment.name = format!("f{}", self.fragments.len());
+        fragment.variants.iter_mut().for_each(|variant| variant.fragment.name = fragment.name.clone());
+        self.fragments.push(fragment);
+        Ok(FragmentId(self.fragments.len() as u16 - 1))
+    }
+
+    /// Adds the fragments that it reads. Its split is chosen by the estimates of `as_if`, which is otherwise `root`.
+    fn build(
+        &mut self,
+        root: &Tree,
+        as_if: &Tree,
+        distribution: &Distribution,
+        destination: Destination,
+    ) -> Result<Fragment> {
         let partitioning = partitioning(distribution);
         let (named, output, sample) = match destination {
             Destination::Client(result) => (Some(result), Output::Result, None),
@@ -113,29 +159,14 @@ impl Fragmenter<'_> {
         let inputs = leaves.iter().chain(&sample).map(|leaf| self.input(leaf, &partitioning));
         let inputs = inputs.collect::<Result<Vec<_>>>()?;
         let by_input = matches!(distribution, Distribution::Partitions(_))
-            .then(|| split::best(root, self.columns))
+            .then(|| split::best(as_if, self.columns))
             .flatten();
         let split = by_input.map(|by_input| {
             let of_leaves = by_input.iter().zip(&leaves).map(|(by, leaf)| split_by(by, leaf));
             Split { by_input: of_leaves.chain(sample.map(|_| SplitBy::Repeat)).collect() }
         });
-        let name = format!("f{}", self.fragments.len());
-        let blueprint = Blueprint { name, root, named, inputs, output, split, partitioning };
-        let (fragment, is_volatile) = blueprint.build(&self.fragments, self.columns)?;
-
-        // A WITH query that is used twice has been copied, and need not be run twice.
-        let is_same = |other: &Fragment| {
-            other.program == fragment.program && other.partitioning == fragment.partitioning
-        };
-        if let Some(same) = self.fragments.iter().position(is_same).filter(|_| !is_volatile) {
-            return Ok(FragmentId(same as u16));
-        }
-        if self.fragments.len() == FRAGMENTS_MAX {
-            return Err(Code::TooComplex
-                .error(format!("the query needs over {FRAGMENTS_MAX} fragments: split it up")));
-        }
-        self.fragments.push(fragment);
-        Ok(FragmentId(self.fragments.len() as u16 - 1))
+        let blueprint = Blueprint { name: String::new(), root, named, inputs, output, split, partitioning };
+        Ok(blueprint.build(&self.fragments, self.columns)?.0)
     }
 
     fn input(&mut self, leaf: &Node, partitioning: &Partitioning) -> Result<Input> {

@@ -30,7 +30,9 @@ struct Rows {
 pub async fn run(graph: &Graph, data: &Data, context: &RunContext, rng: &mut StdRng) -> Result<RecordBatch> {
     graph.check()?;
     let mut outputs: Vec<Rows> = Vec::new();
-    for fragment in &graph.fragments {
+    for planned in &graph.fragments {
+        let variant = planned.variants.get(rng.random_range(0..=planned.variants.len()));
+        let fragment = variant.map_or(planned, |variant| &variant.fragment);
         let read = |input: &Input| match input {
             Input::Scan(scan) => scanned(scan, data),
             Input::Exchange { from, .. } => outputs[from.index()].clone(),

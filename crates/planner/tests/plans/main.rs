@@ -77,5 +77,8 @@ fn heading(fragment: &Fragment) -> String {
     let by_input =
         fragment.program.split.iter().flat_map(|split| &split.by_input).map(split_by).collect::<Vec<_>>();
     let split = if by_input.is_empty() { String::new() } else { format!(", split {}", by_input.join(" ")) };
+    let variants: String =
+        fragment.variants.iter().map(|variant| format!(", or {:?}", variant.purpose)).collect();
+    let split = split + &variants.to_lowercase() + if fragment.is_on_demand { ", on demand" } else { "" };
     format!("{}: {partitions} -> {output}{split}", fragment.name)
 }

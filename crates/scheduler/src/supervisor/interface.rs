@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::query::{Failure, OutputStats};
-use berth_types::{Assignment, AttemptId, BucketMap, Error, FragmentId, GroupId, WorkerId, Zone};
+use berth_types::{Assignment, AttemptId, BucketMap, Error, FragmentId, GroupId, Program, WorkerId, Zone};
 
 use crate::placement::{
     Affinity, Home, Policy, Problem, ReadReplicas, Solution, Unplaceable, Work, WorkerView, place,
@@ -46,6 +46,8 @@ pub struct Options {
     pub routing: Routing,
     /// Hedges every first attempt from its start. For tests.
     pub always_hedge: bool,
+    /// Takes some variant of every fragment that has any. For tests.
+    pub always_vary: bool,
 }
 
 /// Whether readers fetch an exchange from its sources, or by way of relays.
@@ -98,6 +100,8 @@ pub struct Order {
     pub attempt: AttemptId,
     pub worker: WorkerId,
     pub task: Arc<Task>,
+    /// That of the task's fragment, or of the variant that was taken for it.
+    pub program: Arc<Program>,
     pub cause: Cause,
     pub inline_bytes_max: u32,
 }
@@ -232,6 +236,7 @@ impl Default for Options {
             wave_bytes: 4 << 20,
             routing: Routing::Cheapest,
             always_hedge: false,
+            always_vary: false,
         }
     }
 }

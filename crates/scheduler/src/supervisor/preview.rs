@@ -9,6 +9,7 @@ use crate::supervisor::{Cluster, Sizes, query};
 pub enum Preview {
     /// The coordinator merges it, if its input turns out small.
     Merged,
+    OnDemand,
     Placed(Result<Solution, Unplaceable>),
 }
 
@@ -16,8 +17,8 @@ pub enum Preview {
 pub fn preview(graph: &Graph, sizes: &Sizes, cluster: &mut dyn Cluster) -> Vec<Preview> {
     let mut previews: Vec<Preview> = Vec::new();
     for (id, fragment) in (0..).map(FragmentId).zip(&graph.fragments) {
-        if query::may_merge(fragment) {
-            previews.push(Preview::Merged);
+        if query::may_merge(fragment) || fragment.is_on_demand {
+            previews.push(if fragment.is_on_demand { Preview::OnDemand } else { Preview::Merged });
             continue;
         }
         let workers_of = |input: &Input| match input {
@@ -56,5 +57,11 @@ pub fn estimate_us(graph: &Graph, sizes: &Sizes, fixed_cost_us: f64, workers: us
         }
         rows as f64 * ns_per_row / 1000.0 + instances as f64 * fixed_cost_us
     };
-    graph.fragments.iter().zip(&sizes.ns_per_row).map(fragment_us).sum::<f64>() as u64
+    graph
+        .fragments
+        .iter()
+        .zip(&sizes.ns_per_row)
+        .filter(|(fragment, _)| !fragment.is_on_demand)
+        .map(fragment_us)
+        .sum::<f64>() as u64
 }

@@ -71,6 +71,7 @@ impl Query {
                 inline_bytes: *[0, 20_000, 8 << 20].choose(random).expect("a size"),
                 wave_bytes: *[4_000, 30_000, 4 << 20].choose(random).expect("a size"),
                 routing: routings[random.random_range(0..if is_large { 2 } else { 3 })],
+                always_vary: random.random_bool(0.5),
                 always_hedge: random.random_bool(0.15),
             },
             policy: Policy {
@@ -135,7 +136,7 @@ impl Builder<'_> {
             |role: &Role| if *role == Role::Driving { SplitBy::By(vec![0]) } else { SplitBy::Repeat };
         let split = (may_split && self.random.random_bool(0.6))
             .then(|| Split { by_input: roles.iter().map(split_by).collect() });
-        self.fragments.push(Fragment {
+        let mut fragment = Fragment {
             name: self.fragments.len().to_string(),
             partitioning,
             program: Arc::new(Program {
@@ -148,15 +149,43 @@ impl Builder<'_> {
             is_volatile: false,
             schema: Arc::new(Schema::empty()),
             merges_only: self.random.random_bool(0.6),
+            variants: Vec::new(),
+            is_on_demand: false,
             is_repeatable: self.random.random_bool(self.repeatable_chance),
             reread_ns_per_row: 2_000.0,
             cost_ns_per_row: 10f64.powf(self.random.random_range(4.0..6.3)),
             estimated_rows: 10.0,
             estimated_row_bytes: 10f64.powf(self.random.random_range(2.0..6.0)),
             outline: String::new(),
-        });
+        };
+        if fragment.partitioning == Partitioning::Hash && self.random.random_bool(0.3) {
+            self.add_variant(&mut fragment);
+        }
+        self.add(fragment, roles)
+    }
+
+    fn add(&mut self, fragment: Fragment, roles: Vec<Role>) -> FragmentId {
+        self.fragments.push(fragment);
         self.roles.push(roles);
         FragmentId(self.fragments.len() as u16 - 1)
+    }
+
+    /// One that also waits for a fragment that runs on demand. That input has no role, so the sum is the same.
+    fn add_variant(&mut self, fragment: &mut Fragment) {
+        let side = fragment.sources().next().expect("it reads a shuffle");
+        let (inputs, output) = (vec![fragment.program.inputs[0].clone()], Output::Hash { by: vec![1] });
+        let program = Arc::new(Program { inputs, output, split: None, ..Program::clone(&fragment.program) });
+        let from =
+            self.add(Fragment { program, is_on_demand: true, ..fragment.clone() }, vec![Role::Driving]);
+        let mut variant = fragment.clone();
+        let program = Arc::make_mut(&mut variant.program);
+        program.inputs.push(Input::Exchange { from, partitioned: true });
+        program.split.iter_mut().for_each(|split| split.by_input.push(SplitBy::Repeat));
+        fragment.variants.push(Variant {
+            sides: [side; 2],
+            purpose: Purpose::Spread { side: 0 },
+            fragment: variant,
+        });
     }
 
     /// A co-located join over at most `most` buckets, which may be none.

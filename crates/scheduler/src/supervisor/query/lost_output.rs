@@ -133,7 +133,8 @@ impl Supervisor {
     /// `is_such` accepts.
     fn is_materialized_for(&self, id: AttemptId, is_such: impl Fn(&Phase) -> bool) -> bool {
         let needs_it = |(reader, fragment): (FragmentId, &Fragment)| {
-            fragment.sources().any(|source| source == self.attempts[id].task.fragment)
+            !fragment.is_on_demand
+                && fragment.sources().any(|source| source == self.attempts[id].task.fragment)
                 && match reader == self.result_fragment() {
                     true => self.any_wave(&is_such),
                     false => is_such(&self.stages[reader.index()].phase),

@@ -7,7 +7,9 @@ mod lost_output;
 mod recovery;
 mod relaying;
 mod result;
+mod variants;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,7 +31,10 @@ use crate::tuning::waves::AHEAD_WAVES;
 
 /// Decides what one query runs, where and when. It is given [`Event`]s, and returns [`Action`]s.
 pub struct Supervisor {
+    /// With the variants that have been taken in their fragments' places.
     graph: Arc<Graph>,
+    /// The fragments whose variants have been considered.
+    decided: BTreeSet<FragmentId>,
     options: Options,
     /// One for each fragment but the last, and then one for each wave of that.
     stages: Vec<Stage>,
@@ -49,6 +54,7 @@ impl Supervisor {
             stages: graph.fragments[1..].iter().map(|_| Stage::default()).collect(),
             waves: Waves::starting_at(graph.fragments.len() - 1),
             graph,
+            decided: BTreeSet::new(),
             options,
             attempts: Attempts::default(),
             recovery: RecoveryState::default(),
@@ -87,6 +93,11 @@ impl Supervisor {
         std::mem::take(&mut self.actions)
     }
 
+    /// As it is being run, which may differ from how it was planned.
+    pub fn graph(&self) -> &Graph {
+        &self.graph
+    }
+
     pub fn summary(&self, fragment: FragmentId) -> &Summary {
         if fragment == self.result_fragment() {
             &self.waves.summary
@@ -103,10 +114,21 @@ impl Supervisor {
     fn start_ready_stages(&mut self, cluster: &mut dyn Cluster) -> Result<()> {
         for id in (0..self.result_fragment().0).map(FragmentId) {
             if matches!(self.stages[id.index()].phase, Phase::Waiting)
+                && !self.graph.fragment(id).is_on_demand
                 && let Some(input_sources) = self.input_sources(id)
             {
+                if self.take_variant(id, cluster) {
+                    return self.start_ready_stages(cluster);
+                }
                 self.start_stage(id.index(), input_sources, cluster)?;
             }
+        }
+        let result = self.result_fragment();
+        if !self.graph.result().variants.is_empty()
+            && self.input_sources(result).is_some()
+            && self.take_variant(result, cluster)
+        {
+            return self.start_ready_stages(cluster);
         }
         self.advance_result(cluster)
     }
@@ -287,9 +309,10 @@ impl Supervisor {
             Cause::First => None,
             Cause::Retry { of } | Cause::Hedge { of, .. } => Some(of),
         };
+        let program = self.graph.fragment(task.fragment).program.clone();
         let task = Arc::new(task);
         let attempt = self.attempts.start(task.clone(), worker, parent, self.now);
-        self.actions.push(Action::Run(Order { attempt, worker, task, cause, inline_bytes_max }));
+        self.actions.push(Action::Run(Order { attempt, worker, task, program, cause, inline_bytes_max }));
         attempt
     }
 
