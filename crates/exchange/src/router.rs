@@ -10,20 +10,23 @@ use berth_types::{Error, HASH_PARTITIONS, Output, Partition, Result, SortColumn,
 
 use crate::rows;
 
+const WORD_BYTES: usize = size_of::<u64>();
+
 pub struct Router {
     output: Output,
     bounds: Bounds,
 }
 
-/// The least key of each range but the first, ascending, as bytes that compare as the keys do. Equal bounds leave
-/// empty ranges between them, so that a common key has as many ranges to itself as its rows would have filled.
+/// The least key of each range but the first, as a trie of bytes that compare as the keys do. Equal bounds leave empty
+/// ranges between them, so that a common key has as many ranges to itself as its rows would have filled.
 #[derive(Default)]
 struct Bounds {
-    keys: Vec<Box<[u8]>>,
     /// What all the keys begin with.
     prefix: Vec<u8>,
-    /// The next eight bytes of each, which mostly decide a search.
+    /// The next eight bytes of each key, ascending and once each.
     words: Vec<u64>,
+    /// For each word, how many keys have it or a lesser one, and the rest of its keys unless they end with it.
+    branches: Vec<(Partition, Option<Bounds>)>,
 }
 
 impl Router {
@@ -66,28 +69,40 @@ impl Bounds {
             sampled.extend(comparable(order, batch?.columns().iter())?.iter().map(|key| key.data().into()));
         }
         sampled.sort_unstable();
-        let (Some(least), Some(greatest)) = (sampled.first(), sampled.last()) else {
-            return Ok(Bounds::default());
+        let ranges = if sampled.is_empty() { 1 } else { HASH_PARTITIONS as usize };
+        let keys: Vec<&[u8]> = (1..ranges).map(|range| &*sampled[range * sampled.len() / ranges]).collect();
+        Ok(Bounds::new(&keys))
+    }
+
+    /// `keys` are ascending, and none begins with another unless they are equal.
+    fn new(keys: &[&[u8]]) -> Bounds {
+        let (Some(least), Some(greatest)) = (keys.first(), keys.last()) else { return Bounds::default() };
+        let prefix: Vec<u8> =
+            least.iter().zip(*greatest).map_while(|(a, b)| (a == b).then_some(*a)).collect();
+        let (start, mut count) = (prefix.len(), 0);
+        let branch = |same: &[&[u8]]| {
+            count += same.len() as Partition;
+            let rests: Option<Vec<&[u8]>> = same.iter().map(|key| key.get(start + WORD_BYTES..)).collect();
+            (word(&same[0][start..]), (count, rests.map(|rests| Bounds::new(&rests))))
         };
-        let prefix: Vec<u8> = least.iter().zip(greatest).map_while(|(a, b)| (a == b).then_some(*a)).collect();
-        let ranges = HASH_PARTITIONS as usize;
-        let keys: Vec<_> = (1..ranges).map(|range| sampled[range * sampled.len() / ranges].clone()).collect();
-        let words = keys.iter().map(|key| word(&key[prefix.len()..])).collect();
-        Ok(Bounds { keys, prefix, words })
+        let (words, branches) =
+            keys.chunk_by(|a, b| word(&a[start..]) == word(&b[start..])).map(branch).unzip();
+        Bounds { prefix, words, branches }
     }
 
     /// The number of bounds that are no later than `key`.
     fn range_of(&self, key: &[u8]) -> Partition {
+        let up_to = |words: usize| words.checked_sub(1).map_or(0, |last| self.branches[last].0);
         let Some(rest) = key.strip_prefix(&self.prefix[..]) else {
-            return if key < &self.prefix[..] { 0 } else { self.keys.len() as Partition };
+            return if key < &self.prefix[..] { 0 } else { up_to(self.words.len()) };
         };
-        let word = word(rest);
-        let end = self.words.partition_point(|bound| *bound <= word);
-        if end == 0 || self.words[end - 1] < word {
-            return end as Partition;
+        match self.words.binary_search(&word(rest)) {
+            Err(lesser) => up_to(lesser),
+            Ok(same) => match (&self.branches[same].1, rest.get(WORD_BYTES..)) {
+                (Some(branch), Some(rest)) => up_to(same) + branch.range_of(rest),
+                _ => up_to(same + 1),
+            },
         }
-        let start = self.words[..end].partition_point(|bound| *bound < word);
-        (start + self.keys[start..end].partition_point(|bound| **bound <= *key)) as Partition
     }
 }
 

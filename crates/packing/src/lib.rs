@@ -77,14 +77,19 @@ fn read_numbers(from: &mut &[u8], kind: &DataType, rows: usize) -> Result<Buffer
 fn read_text(from: &mut &[u8], rows: usize, nulls: Option<NullBuffer>) -> Result<StringViewArray> {
     let lengths = narrow::read::<i32>(from, rows)?;
     let lengths = || lengths.iter().map(|length| *length as usize);
-    let text = Buffer::from(take(from, lengths().sum())?);
-    let strings =
-        StringArray::try_new(OffsetBuffer::from_lengths(lengths()), text, nulls).map_err(Error::internal)?;
+    let text = take(from, lengths().sum())?;
+    if lengths().any(|length| length > MAX_INLINE_VIEW_LEN as usize) {
+        let strings = StringArray::try_new(OffsetBuffer::from_lengths(lengths()), text.into(), nulls);
+        return Ok(StringViewArray::from(&strings.map_err(Error::internal)?));
+    }
     // Views with no text beside them are compared and hashed as plain numbers.
-    Ok(match lengths().all(|length| length <= MAX_INLINE_VIEW_LEN as usize) {
-        true => strings.iter().collect(),
-        false => StringViewArray::from(&strings),
-    })
+    let (padded, mut start) = ([text, &[0; size_of::<u128>()]].concat(), 0);
+    let view = |length: usize| {
+        let bytes = u128::from_le_bytes(*padded[start..].first_chunk().expect("the text is padded"));
+        start += length;
+        (bytes & !(u128::MAX << (8 * length))) << u32::BITS | length as u128
+    };
+    StringViewArray::try_new(lengths().map(view).collect(), Vec::new(), nulls).map_err(Error::internal)
 }
 
 fn write_bits(bits: &BooleanBuffer, into: &mut Vec<u8>) {

@@ -22,8 +22,8 @@ use berth_scheduler::supervisor::{
 };
 use berth_scheduler::tuning::FIXED_COST_US;
 use berth_types::{
-    Program, Assignment, AttemptId, Caching, FragmentId, Graph, Head, Input, PartialCounts, Result, Scan, SplitBy,
-    WorkerId,
+    Assignment, AttemptId, Caching, FragmentId, Graph, Head, Input, PartialCounts, Program, Result, Scan,
+    SplitBy, WorkerId,
 };
 use futures::StreamExt;
 use futures::future::BoxFuture;

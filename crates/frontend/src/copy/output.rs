@@ -59,7 +59,10 @@ fn with_backslashes(delimiter: u8, value: &[u8], out: &mut Vec<u8>) {
 
 fn with_quotes(dialect: &Dialect, Quoting { quote, escape }: Quoting, value: &[u8], out: &mut Vec<u8>) {
     let ambiguous = value == dialect.null.as_bytes() || value == END_MARKER;
-    if !ambiguous && !value.iter().any(|byte| [dialect.delimiter, quote, b'\n', b'\r'].contains(byte)) {
+    // Without branches, so that it looks at many bytes at once.
+    let is_special =
+        |byte: u8| (byte == dialect.delimiter) | (byte == quote) | (byte == b'\n') | (byte == b'\r');
+    if !ambiguous && !value.iter().fold(false, |found, byte| found | is_special(*byte)) {
         return out.extend(value);
     }
     out.push(quote);

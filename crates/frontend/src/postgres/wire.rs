@@ -51,9 +51,14 @@ pub fn frame(kind: u8, body: impl FnOnce(&mut Vec<u8>), out: &mut Vec<u8>) -> Re
     let start = out.len();
     out.extend([kind, 0, 0, 0, 0]);
     body(out);
-    let len = i32::try_from(out.len() - start - 1)
-        .map_err(|_| Code::OutOfRange.error("a row is larger than 2 GiB"))?;
-    out[start + 1..start + 5].copy_from_slice(&len.to_be_bytes());
+    close_frame(&mut out[start..])
+}
+
+/// Fills in the length of a message, which is its bytes 1 to 4.
+pub fn close_frame(message: &mut [u8]) -> Result<()> {
+    let len =
+        i32::try_from(message.len() - 1).map_err(|_| Code::OutOfRange.error("a row is larger than 2 GiB"))?;
+    message[1..5].copy_from_slice(&len.to_be_bytes());
     Ok(())
 }
 
@@ -184,9 +189,12 @@ impl Wire {
     }
 
     /// `messages` are from [`frame`].
-    pub fn send_framed(&mut self, messages: &[u8]) -> Result<()> {
+    pub fn send_framed(&mut self, mut messages: Vec<u8>) -> Result<()> {
         self.charge_at_least(self.output.len() + messages.len())?;
-        self.output.extend_from_slice(messages);
+        match self.output.is_empty() {
+            true => self.output = messages,
+            false => self.output.append(&mut messages),
+        }
         Ok(())
     }
 

@@ -32,6 +32,7 @@ mod large_buckets;
 mod levels;
 mod ordered;
 mod percentile;
+mod positions;
 mod ranges;
 mod result;
 mod running;
@@ -46,7 +47,7 @@ use berth_types::Assembly;
 use datafusion::logical_expr::{Expr, lit};
 
 use cost::{Costs, Volume};
-use ranges::Page;
+use positions::Page;
 
 use crate::Options;
 use crate::tree::{Col, ColSet, Columns, Distribution, Node, Op, Route, Space, Tree};

@@ -1,8 +1,8 @@
 //! Exact percentiles of large groups, without a list of each group's values.
 //!
 //! The dialect writes a percentile as a function of `array_agg`. Only one or two items of that list decide it, and
-//! their positions follow from the group's size. So the values go to [ranges](super::ranges), those items are picked
-//! out, and the same function is applied to them alone:
+//! their positions follow from the group's size. So those items are [picked out](super::positions),
+//! and the same function is applied to them alone:
 //!
 //! ```text
 //!  percentile_cont(0.25) of 1 2 4 8 16 32    lies at position 1.25
@@ -17,6 +17,7 @@ use datafusion::common::{JoinType, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::{Expr, ExprFunctionExt, Operator, binary_expr, cast, lit};
 
+use super::positions::{Positioned, Selection};
 use super::ranges::{choose, has_ranges};
 use super::{Distributor, Placed};
 use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, SortKey, Tree};
@@ -143,9 +144,11 @@ impl Distributor<'_> {
         let values = Node::new(Op::Filter(vec![value.expr().is_not_null()]), vec![values]);
         let placed = self.place(&values, &groups.iter().copied().chain([value]).collect(), &[]);
         let options = SortOptions { descending: percentiles[0].is_descending, nulls_first: false };
-        let ranged = self.ranged(&values, placed, groups, &[SortKey { column: value, options }]);
-        let spans = |size: Expr| percentiles.iter().map(|percentile| percentile.span(&size)).collect();
-        let (items, position, size) = self.at_positions(&ranged, spans);
+        let spans = &|size: Expr| percentiles.iter().map(|percentile| percentile.span(&size)).collect();
+        let estimated_rows = 2.0 * percentiles.len() as f64 * rows.estimate.groups(groups);
+        let wanted =
+            Selection { groups, order: &[SortKey { column: value, options }], spans, estimated_rows };
+        let Positioned { rows: items, position, size } = self.at_positions(&values, placed, &wanted);
 
         let calls = percentiles.iter().flat_map(|percentile| {
             let ((first, end), place) = (percentile.span(&size.expr()), percentile.place(&size.expr()));
@@ -159,9 +162,8 @@ impl Distributor<'_> {
             ]
         });
         let aggregate = Op::Aggregate(Aggregate::new(groups.to_vec(), calls.collect()));
-        let count = 2.0 * percentiles.len() as f64 * rows.estimate.groups(groups);
         let used = groups.iter().copied().chain([value, position, size]).collect();
-        self.gather(items.with_rows(count).keep(&used)).then(aggregate)
+        self.gather(items.keep(&used)).then(aggregate)
     }
 }
 

@@ -1,16 +1,13 @@
 //! Ordering more rows than one core should: they are shuffled to *ranges* of the order, and each is sorted by itself.
 //!
 //! A range's *totals* are aggregates of its rows, such as their count. There are few of them, so one run adds up
-//! those of the ranges before each, and broadcasts that. A row's *position* among all rows is then its position in
-//! its range, plus the rows before the range.
+//! those of the ranges before each, and broadcasts that. So each range learns what it needs of all the others:
 //!
 //! ```text
-//!  ORDER BY price OFFSET 7 LIMIT 2
-//!
 //!  range          0         1           2
 //!  rows           4 1 3     7 9 6 7 5   12 10 11
+//!  count          3         5           3
 //!  rows before    0         3           8
-//!  kept                     9           10          range 0 is never sorted
 //! ```
 //!
 //! Invariant: rows that tie are in one range, and all readers read one shuffle. The bounds come from a random sample,
@@ -31,18 +28,9 @@ use crate::JoinStrategy;
 use crate::tree::{Aggregate, Col, ColSet, Join, Node, Op, Route, SortKey, Tree, Window};
 
 /// One core sorts this many in about the time that the further stages take.
-const SORTED_IN_ONE_RUN_ROWS_MAX: f64 = 250_000.0;
+pub const SORTED_IN_ONE_RUN_ROWS_MAX: f64 = 250_000.0;
 /// A few for each range. An instance gets many ranges, so that their errors even out.
 const SAMPLE_ROWS: usize = 3 * HASH_PARTITIONS as usize;
-
-/// A sort, with the LIMIT and OFFSET above it.
-pub struct Page<'a> {
-    input: &'a Tree,
-    order: &'a [SortKey],
-    skip: usize,
-    /// The position after the last row that is wanted.
-    end: Option<usize>,
-}
 
 /// Rows in ranges of their `groups`, and within those of `order`.
 #[derive(Clone)]
@@ -57,7 +45,7 @@ pub struct Ranged {
 pub struct Totals {
     pub rows: Placed,
     /// Copies of the columns in [`Ranged::keys`].
-    keys: Vec<Col>,
+    pub keys: Vec<Col>,
 }
 
 /// Which ranges of its group a total is merged over.
@@ -65,22 +53,6 @@ pub struct Totals {
 pub enum Over {
     Earlier,
     All,
-}
-
-impl Page<'_> {
-    pub fn of(tree: &Tree) -> Option<Page<'_>> {
-        match &tree.op {
-            Op::Sort { order, fetch, .. } => {
-                Some(Page { input: &tree.inputs[0], order, skip: 0, end: *fetch })
-            }
-            Op::Limit { skip, fetch, .. } if matches!(tree.inputs[0].op, Op::Sort { .. }) => {
-                let sort = Page::of(&tree.inputs[0])?;
-                let end = fetch.map(|fetch| fetch.saturating_add(*skip)).into_iter().chain(sort.end).min();
-                Some(Page { skip: *skip, end, ..sort })
-            }
-            _ => None,
-        }
-    }
 }
 
 impl Ranged {
@@ -102,34 +74,6 @@ impl Ranged {
 }
 
 impl Distributor<'_> {
-    /// The page's rows in one run, in order. If they `may_stay` in ranges and are many, they do, which it then says.
-    pub(super) fn page(&mut self, page: &Page, needed: &ColSet, may_stay: bool) -> (Placed, bool) {
-        let Page { order, skip, end, .. } = *page;
-        let needed = order.iter().map(|key| key.column).chain(needed.iter().copied()).collect();
-        let input = self.place_loosely(page.input, &needed, &[]);
-        let sort = |fetch, early| Op::Sort { order: order.to_vec(), fetch, early };
-        let sorted_rows = input.tree.rows().min(end.map_or(f64::MAX, |end| end as f64));
-        let is_whole = skip == 0 && end.is_none();
-        if is_whole && !may_stay || !self.needs_ranges(&input, sorted_rows, &[], order) {
-            let sorted = self.gather_after(input, end.map(|_| sort(end, true))).then(sort(end, false));
-            let fetch = end.map(|end| end.saturating_sub(skip));
-            return (
-                if skip == 0 { sorted } else { sorted.then(Op::Limit { skip, fetch, early: false }) },
-                false,
-            );
-        }
-        let ranged = self.ranged(page.input, input, &[], order);
-        let mut kept = ranged.rows.clone();
-        if !is_whole {
-            let [first, end] =
-                [skip, end.unwrap_or(usize::MAX)].map(|at| lit(at.min(i64::MAX as usize) as i64));
-            let (rows, ..) = self.at_positions(&ranged, |_| vec![(first, end)]);
-            kept = rows.keep(&needed).with_rows(sorted_rows - skip as f64);
-        }
-        let stays = may_stay && (kept.tree.rows() > SORTED_IN_ONE_RUN_ROWS_MAX || self.options.always_split);
-        (if stays { kept } else { self.gather(kept) }.then(sort(None, false)), stays)
-    }
-
     /// Whether `rows` of `input` fall into so few `groups` that each is too much for one core to put in `order`.
     pub(super) fn needs_ranges(&self, input: &Placed, rows: f64, groups: &[Col], order: &[SortKey]) -> bool {
         let mut keys = groups.iter().copied().chain(order.iter().map(|key| key.column));
@@ -178,13 +122,23 @@ impl Distributor<'_> {
 
     /// `calls` are aggregates of `rows`, which are those of `ranged`.
     pub(super) fn totals(&mut self, ranged: &Ranged, rows: Placed, calls: Vec<(Col, Expr)>) -> Totals {
-        let copies: Vec<_> =
-            ranged.keys().iter().map(|key| (self.columns.add_copy(*key), key.expr())).collect();
-        let kept = copies.iter().chain(&calls).map(|(column, _)| *column).collect();
         let count = f64::from(HASH_PARTITIONS) + rows.tree.estimate.groups(&ranged.groups);
-        let totals = rows.then(Op::Aggregate(Aggregate::new(ranged.keys(), calls))).with_rows(count);
-        let totals = self.compute(totals, &copies).keep(&kept);
-        Totals { rows: self.gather(totals), keys: copies.into_iter().map(|(copy, _)| copy).collect() }
+        self.gathered_totals(
+            ranged,
+            rows.then(Op::Aggregate(Aggregate::new(ranged.keys(), calls))).with_rows(count),
+        )
+    }
+
+    /// `totals` are the rows of `ranged`, grouped by its keys.
+    pub(super) fn gathered_totals(&mut self, ranged: &Ranged, totals: Placed) -> Totals {
+        let keys = ranged.keys();
+        let copies: Vec<_> = keys.iter().map(|key| (self.columns.add_copy(*key), key.expr())).collect();
+        let totals = self.compute(totals, &copies);
+        let kept = totals.tree.output.iter().copied().filter(|column| !keys.contains(column)).collect();
+        Totals {
+            rows: self.gather(totals.keep(&kept)),
+            keys: copies.into_iter().map(|(copy, _)| copy).collect(),
+        }
     }
 
     /// Adds a column to `totals`: the aggregate `function` of `total` over some of the ranges.
@@ -231,32 +185,6 @@ impl Distributor<'_> {
         Placed { tree: Node::new(join, vec![totals, rows.tree]), ..rows }.with_rows(count).keep(&kept)
     }
 
-    /// The rows whose position in their group, counted from 0, is in any of some half-open `spans`, which may depend
-    /// on the group's size. They come with that position and that size.
-    pub(super) fn at_positions(
-        &mut self,
-        ranged: &Ranged,
-        spans: impl FnOnce(Expr) -> Vec<(Expr, Expr)>,
-    ) -> (Placed, Col, Col) {
-        let count = self.columns.add("count", &DataType::Int64);
-        let mut totals = self.totals(ranged, ranged.rows.clone(), vec![(count, count_rows())]);
-        let [before, size] = [Over::Earlier, Over::All].map(|over| self.counted(&mut totals, count, over));
-        let spans = spans(size.expr());
-        let meets = |first: Expr, end: Expr| {
-            let each =
-                spans.iter().map(|span| first.clone().lt(span.1.clone()).and(end.clone().gt(span.0.clone())));
-            Op::Filter(vec![each.reduce(Expr::or).expect("there is a span")])
-        };
-        totals.rows = totals.rows.then(meets(before.expr(), before.expr() + count.expr()));
-        let rows = self.with_totals(ranged, ranged.rows.clone(), totals, &ColSet::from([before, size]));
-        let row_number = ranking("row_number");
-        let (number, position) = (self.add_for(&row_number), self.columns.add("position", &DataType::Int64));
-        let numbered = Ranged { rows, ..ranged.clone() }.windowed(vec![(number, row_number)]);
-        let value = before.expr() + cast(number.expr(), DataType::Int64) - lit(1i64);
-        let placed = numbered.then(Op::Compute(vec![(position, value)]));
-        (placed.then(meets(position.expr(), position.expr() + lit(1i64))), position, size)
-    }
-
     pub(super) fn add_for(&mut self, expr: &Expr) -> Col {
         self.columns.add_for(expr).expect("it is made of expressions that have been typed")
     }
@@ -293,7 +221,7 @@ pub fn has_ranges(kind: &DataType) -> bool {
         || matches!(kind, DataType::Boolean | DataType::Date32 | DataType::Timestamp(..))
 }
 
-fn is_scan(tree: &Node) -> bool {
+pub fn is_scan(tree: &Node) -> bool {
     match tree.op {
         Op::Filter(_) | Op::Compute(_) => is_scan(&tree.inputs[0]),
         _ => matches!(tree.op, Op::Scan(_)),

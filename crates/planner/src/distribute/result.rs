@@ -2,7 +2,7 @@
 
 use berth_types::Assembly;
 
-use super::ranges::Page;
+use super::positions::Page;
 use super::{Distributor, Placed, needed_values};
 use crate::tree::{ColSet, Distribution, Op, Tree};
 

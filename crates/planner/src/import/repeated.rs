@@ -10,10 +10,12 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::logical_expr::{Expr, LogicalPlan};
 
 use super::{Importer, Relation};
-use crate::tree::Op;
+use crate::tree::{Op, Tree};
 
 /// Fewer groups are finished twice sooner than another stage would run.
 const GROUPS_MIN: f64 = 50_000.0;
+/// Sharing sends the rows once more, which pays only if they are far fewer than were read to make them.
+const SENT_PART_MAX: f64 = 0.5;
 /// Each is compared with all the others.
 const AGGREGATES_MAX: usize = 256;
 
@@ -43,10 +45,10 @@ pub fn find(plan: &LogicalPlan) -> Result<Vec<Repeated>> {
     Ok(repeated)
 }
 
-/// With its HAVING, if it has one.
+/// With whatever is done to its groups one by one, such as a HAVING.
 fn is_aggregate(plan: &LogicalPlan) -> bool {
     match plan {
-        LogicalPlan::Filter(filter) => matches!(*filter.input, LogicalPlan::Aggregate(_)),
+        LogicalPlan::Filter(_) | LogicalPlan::Projection(_) => is_aggregate(plan.inputs()[0]),
         _ => matches!(plan, LogicalPlan::Aggregate(_)),
     }
 }
@@ -61,10 +63,10 @@ impl Importer<'_> {
         }
         let first = self.operator(plan)?;
         let mut operators = std::iter::successors(Some(&first.tree), |node| node.inputs.first());
-        if operators
-            .find(|node| matches!(node.op, Op::Aggregate(_)))
-            .is_none_or(|node| node.rows() < GROUPS_MIN)
-        {
+        let pays = |aggregate: &Tree| {
+            aggregate.rows() >= GROUPS_MIN && first.tree.rows() <= SENT_PART_MAX * aggregate.inputs[0].rows()
+        };
+        if !operators.find(|node| matches!(node.op, Op::Aggregate(_))).is_some_and(pays) {
             return Ok(first);
         }
         self.repeated[index].shared = Some(first.clone());

@@ -13,7 +13,7 @@ use super::types::{canonical, pg_type};
 use super::{DAY_US, EPOCH_DAYS, EPOCH_US, Form, numeric};
 use crate::functions::text::array_text;
 use crate::functions::text::print::{
-    clock, date, decimal, double, duration, interval, real, show, timestamp, timestamptz,
+    clock, date, decimal, decimal128, double, duration, integer, interval, real, show, timestamp, timestamptz,
 };
 use crate::literals::Zone;
 
@@ -78,13 +78,13 @@ fn text_form(column: &ArrayRef, zone: &Zone) -> Result<WriteValue> {
             let values = column.as_boolean().clone();
             Box::new(move |row, out| out.push(if values.value(row) { b't' } else { b'f' }))
         }
-        DataType::Int16 => each::<Int16Type>(column, show),
-        DataType::Int32 => each::<Int32Type>(column, show),
-        DataType::Int64 => each::<Int64Type>(column, show),
+        DataType::Int16 => each::<Int16Type>(column, integer),
+        DataType::Int32 => each::<Int32Type>(column, integer),
+        DataType::Int64 => each::<Int64Type>(column, integer),
         DataType::Float32 => each::<Float32Type>(column, real),
         DataType::Float64 => each::<Float64Type>(column, double),
         DataType::Decimal128(_, scale) => {
-            each::<Decimal128Type>(column, move |value, out| decimal(value, scale, out))
+            each::<Decimal128Type>(column, move |value, out| decimal128(value, scale, out))
         }
         DataType::Decimal256(_, scale) => {
             each::<Decimal256Type>(column, move |value, out| decimal(value, scale, out))

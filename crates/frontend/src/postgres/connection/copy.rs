@@ -1,20 +1,30 @@
 //! The messages of COPY, to the client and from it.
 
+use std::pin::pin;
+
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use arrow::ipc::writer::StreamWriter;
 use berth_sql::values::Encoder;
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, Result, batch_bytes};
+use futures::{TryStreamExt, stream};
 use pgwire::messages::PgWireFrontendMessage as Received;
 use pgwire::messages::copy::{
     CopyDone, CopyInResponse, CopyOutResponse, MESSAGE_TYPE_BYTE_COPY_DATA as COPY_DATA,
 };
+use tokio_util::task::AbortOnDropHandle;
 
 use super::Connection;
 use super::results::{Formats, column_count, format_code};
 use crate::copy::{DelimitedWriter, Format};
 use crate::interrupt::Interrupt;
 use crate::portable::{portable, portable_schema};
+use crate::postgres::wire::close_frame;
 use crate::rows::Rows;
 use crate::session::CopyIn;
+
+/// Within what a result that is being passed on is charged.
+const BATCHES_AT_ONCE: usize = 4;
 
 impl Connection {
     pub async fn copy_out(&mut self, mut rows: Rows, format: &Format, interrupt: &Interrupt) -> Result<u64> {
@@ -36,14 +46,24 @@ impl Connection {
         Ok(sent)
     }
 
-    async fn copy_out_arrow(&mut self, mut rows: Rows) -> Result<u64> {
+    /// Batches are encoded on several threads. None has a dictionary, so none depends on those before it.
+    async fn copy_out_arrow(&mut self, rows: Rows) -> Result<u64> {
         let schema = portable_schema(&rows.schema);
         let mut writer = StreamWriter::try_new(Vec::new(), &schema).map_err(Error::internal)?;
-        let mut sent = 0;
-        while let Some(batch) = self.wire.watch(rows.next(u64::MAX)).await? {
-            sent += batch.num_rows() as u64;
-            writer.write(&portable(&batch, &schema)?).map_err(Error::internal)?;
-            self.wire.send_with(COPY_DATA, |out| out.append(writer.get_mut()))?;
+        self.wire.send_with(COPY_DATA, |out| out.append(writer.get_mut()))?;
+        let batches = stream::try_unfold(rows, async |mut rows| {
+            Ok(rows.next(u64::MAX).await?.map(|batch| (batch, rows)))
+        });
+        let encode = |batch: RecordBatch| {
+            let schema = schema.clone();
+            let encoding =
+                tokio::spawn(async move { Ok((arrow_message(&batch, &schema)?, batch.num_rows() as u64)) });
+            async move { AbortOnDropHandle::new(encoding).await.map_err(Error::internal)? }
+        };
+        let (mut messages, mut sent) = (pin!(batches.map_ok(encode).try_buffered(BATCHES_AT_ONCE)), 0);
+        while let Some((message, rows)) = self.wire.watch(messages.try_next()).await? {
+            sent += rows;
+            self.wire.send_framed(message)?;
             self.flush().await?;
         }
         writer.finish().map_err(Error::internal)?;
@@ -69,4 +89,15 @@ impl Connection {
             }
         }
     }
+}
+
+fn arrow_message(batch: &RecordBatch, schema: &SchemaRef) -> Result<Vec<u8>> {
+    let mut writer =
+        StreamWriter::try_new(Vec::with_capacity(batch_bytes(batch)), schema).map_err(Error::internal)?;
+    // The stream has had its schema, and the frame takes that place.
+    writer.get_mut().clear();
+    writer.get_mut().extend([COPY_DATA, 0, 0, 0, 0]);
+    writer.write(&portable(batch, schema)?).map_err(Error::internal)?;
+    let mut message = std::mem::take(writer.get_mut());
+    close_frame(&mut message).map(|()| message)
 }

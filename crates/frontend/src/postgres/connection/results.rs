@@ -163,7 +163,7 @@ impl Connection {
     async fn send_first(&mut self, encoding: &mut VecDeque<Encoding>, interrupt: &Interrupt) -> Result<()> {
         let messages =
             encoding.pop_front().expect("some rows are being encoded").await.map_err(Error::internal)??;
-        self.wire.send_framed(&messages)?;
+        self.wire.send_framed(messages)?;
         if self.wire.is_full() { interrupt.guard(self.flush()).await } else { Ok(()) }
     }
 }

@@ -2,6 +2,10 @@
 SELECT k, v, s FROM {orders|pairs|prices|nothing} ORDER BY {k, v, s|s DESC, v NULLS FIRST, k|v DESC NULLS LAST, k DESC, s}
 {|LIMIT 7|OFFSET 13|LIMIT 9 OFFSET 11|LIMIT 5 OFFSET 500|LIMIT 0 OFFSET 3}
 
+-- The statistics say 0 to 20, and these go beyond both ends.
+SELECT x, k FROM (SELECT CASE WHEN v = 1 THEN 'NaN' WHEN v = 2 THEN '-Infinity' WHEN v = 4 THEN '1e300' ELSE k::text END::float8 AS x, k
+FROM orders) t ORDER BY x {|DESC} {NULLS FIRST|NULLS LAST}, k LIMIT 4 OFFSET {0|9|41|55}
+
 SELECT k + 1, upper(s) FROM (SELECT * FROM orders UNION ALL SELECT * FROM visits) t ORDER BY v, k, s {|LIMIT 30 OFFSET 20}
 
 SELECT count(*), sum(v) FROM (SELECT k, v FROM orders ORDER BY k, v LIMIT 20 OFFSET 15) t

@@ -114,6 +114,10 @@ pub fn show(value: impl Display, out: &mut Vec<u8>) {
     write!(out, "{value}").expect("a Vec takes all that is written");
 }
 
+pub fn integer(value: impl itoa::Integer, out: &mut Vec<u8>) {
+    out.extend(itoa::Buffer::new().format(value).as_bytes());
+}
+
 pub fn real(value: f32, out: &mut Vec<u8>) {
     float(value, 1e6, out);
 }
@@ -140,11 +144,26 @@ fn float<T: Display + LowerExp + Copy + Into<f64>>(value: T, exponent_from: f64,
 pub fn decimal(unscaled: impl Display, scale: i8, out: &mut Vec<u8>) {
     let start = out.len();
     show(unscaled, out);
+    place_point(start, scale, out);
+}
+
+/// As [`decimal`], and several times as fast.
+pub fn decimal128(unscaled: i128, scale: i8, out: &mut Vec<u8>) {
+    let start = out.len();
+    match i64::try_from(unscaled) {
+        Ok(small) => integer(small, out),
+        Err(_) => integer(unscaled, out),
+    }
+    place_point(start, scale, out);
+}
+
+/// Among the digits from `start` on.
+fn place_point(start: usize, scale: i8, out: &mut Vec<u8>) {
     let digits_at = start + usize::from(out[start] == b'-');
     let places = usize::from(scale.unsigned_abs());
     if scale > 0 {
         let missing = (places + 1).saturating_sub(out.len() - digits_at);
-        out.splice(digits_at..digits_at, std::iter::repeat_n(b'0', missing));
+        (0..missing).for_each(|_| out.insert(digits_at, b'0'));
         out.insert(out.len() - places, b'.');
     } else if out[digits_at] != b'0' {
         out.resize(out.len() + places, b'0');
@@ -161,7 +180,12 @@ fn dated(days: i64, time: impl FnOnce(&mut Vec<u8>), out: &mut Vec<u8>) {
         return out.extend(if days < 0 { "-infinity" } else { "infinity" }.as_bytes());
     };
     let (common_era, year) = date.year_ce();
-    show(format_args!("{year:04}-{:02}-{:02}", date.month(), date.day()), out);
+    let two = |value: u32| [b'0' + (value / 10 % 10) as u8, b'0' + (value % 10) as u8];
+    if year >= 10_000 {
+        integer(year / 10_000, out);
+    }
+    let [[c0, c1], [y0, y1], [m0, m1], [d0, d1]] = [year / 100, year, date.month(), date.day()].map(two);
+    out.extend([c0, c1, y0, y1, b'-', m0, m1, b'-', d0, d1]);
     time(out);
     if !common_era {
         out.extend(b" BC");
