@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use berth_types::{
     Assignment, AttemptId, Bucket, Caching, Error, FragmentId, Head, Incarnation, PartialCounts, Partition,
-    QueryId, SplitBy, WorkerId,
+    QueryId, Seals, SplitBy, WorkerId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -24,11 +24,20 @@ pub struct Run {
     pub assignment: Assignment,
     /// One for each of the program's inputs.
     pub input_sources: Vec<InputSource>,
+    /// The buckets whose skew splits divide sealed files by position, each with the seal that lists those.
+    pub split_seals: Vec<SplitSeal>,
     pub cost_us: u64,
     pub caching: Caching,
     pub limits: AttemptLimits,
 }
 call!(1, Control, Run => Report);
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct SplitSeal {
+    pub input: usize,
+    pub bucket: Bucket,
+    pub seals: Seals,
+}
 
 /// What an attempt runs.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -129,6 +138,8 @@ pub enum Failure {
     Worker(Error),
     /// This attempt's output could not be read. Either end, or the path between them, may be at fault.
     Source(AttemptId),
+    /// The replica does not stand on one of [`Run::split_seals`]. Perhaps none does any longer.
+    OtherSeal,
 }
 
 /// How busy a worker is. It rides on every reply, and brings in what one coordinator cannot see for itself.

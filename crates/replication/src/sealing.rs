@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use berth_protocol::seals::{DescribeSeals, PrepareSeals, SealOrder, SealProgress};
 use berth_rpc::Router;
-use berth_storage::{Built, SealLimits, Store, Vote};
-use berth_types::{ManifestId, ReplicaKey, Result, Sealed, Table};
+use berth_storage::{Built, Contents, SealLimits, Store, Vote};
+use berth_types::{Head, ManifestId, ReplicaKey, Result, Sealed, Seals, Table};
+use futures::future::{BoxFuture, FutureExt, Shared};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -29,10 +30,13 @@ const FRAME_BYTES: u64 = 4 << 20;
 /// Building takes a quarter of the cores, up to this many.
 const BUILDERS_MAX: usize = 4;
 const COPIES_MAX: usize = 2;
+/// Time enough to install files that are here already. A query that waits in vain has to start a stage again.
+const INSTALL_WAIT: Duration = Duration::from_millis(150);
 
 pub(crate) struct Sealer {
     /// The buckets that are queued or under way, and those whose failure is yet to be reported.
     jobs: Mutex<FxHashMap<ReplicaKey, SealProgress>>,
+    installs_for_queries: Mutex<FxHashMap<ReplicaKey, Shared<BoxFuture<'static, ()>>>>,
     builders: Semaphore,
     copiers: Semaphore,
     limits: SealLimits,
@@ -49,6 +53,7 @@ impl Sealer {
         let builders = (config.cores as usize / 4).clamp(1, BUILDERS_MAX);
         Sealer {
             jobs: Mutex::default(),
+            installs_for_queries: Mutex::default(),
             builders: Semaphore::new(builders),
             copiers: Semaphore::new(COPIES_MAX),
             limits: SealLimits::within(config.cache_bytes / 4 / builders),
@@ -124,6 +129,28 @@ impl Replicas {
             None if has_failed => SealProgress::Failed,
             None => SealProgress::Working,
         }
+    }
+
+    /// As [`Store::read_on_seal`], of a head that is here. A replica that is behind the seal catches up, which goes on
+    /// after the wait. Nothing else tells a read replica of a seal.
+    pub async fn read_on_seal(self: &Arc<Self>, key: ReplicaKey, head: Head, seals: Seals) -> Option<Contents> {
+        let read = || self.store.read_on_seal(key, head, seals.manifest);
+        if let Some(contents) = read() {
+            return Some(contents);
+        }
+        let begin = || {
+            let this = self.clone();
+            let install = self.runtime.spawn(async move {
+                if let Err(error) = this.install_seals(vec![(key, Vote { seals, ..Vote::default() })]).await {
+                    tracing::debug!(%error, "cannot install a seal for a query");
+                }
+                this.sealer.installs_for_queries.lock().remove(&key);
+            });
+            install.map(drop).boxed().shared()
+        };
+        let install = self.sealer.installs_for_queries.lock().entry(key).or_insert_with(begin).clone();
+        let _ = tokio::time::timeout(INSTALL_WAIT, install).await;
+        read()
     }
 
     /// Never returns. It brings in the seals that were published without this worker.

@@ -29,6 +29,8 @@ pub enum Bug {
     GoneIsEmpty,
     /// A replica that lacks the query's version answers with what it has.
     StaleReplica,
+    /// A replica divides the files of whichever seal it has by position.
+    AnySeal,
     /// Workers never expire a lease.
     EndlessLease,
     /// A coordinator waits for ever for a worker that does not answer.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use berth_protocol::query::{Failure, OutputStats, WorkerLoad};
 use berth_scheduler::lease::Leases;
 use berth_scheduler::supervisor::{Order, Role};
-use berth_types::{AttemptId, Code, Input, QueryId, SplitBy, WorkerId};
+use berth_types::{AttemptId, Code, Input, QueryId, SplitBy, WorkerId, hash};
 use rand::prelude::*;
 
 use crate::Bug;
@@ -19,6 +19,8 @@ use crate::scenario::{FaultKind, Node};
 const TICK: Duration = Duration::from_millis(250);
 pub const FETCH_TIMEOUT: Duration = Duration::from_millis(1200);
 const ROW_BYTES: u64 = 1000;
+/// The one that coordinators name. Now and then a replica stands on the next.
+const QUERIES_SEAL: u64 = 1;
 
 pub struct Worker {
     id: WorkerId,
@@ -147,7 +149,7 @@ impl Worker {
         }
         let scenario = network.scenario.clone();
         let program = attempt.order.program.clone();
-        let mut lacks_version = false;
+        let (mut lacks_version, mut lacks_seal) = (false, false);
         for (input, input_source) in task.input_sources.iter().enumerate() {
             let split_by = match task.role {
                 Role::Relay { partitioned, .. } => partitioned.then_some(&SplitBy::Repeat),
@@ -162,9 +164,15 @@ impl Worker {
                     (&scenario.data.tables[scan.table.0 as usize], task.assignment.partitions());
                 let is_stale = !partitions.iter().all(|bucket| self.can_read(*bucket, network));
                 lacks_version |= is_stale && network.bug != Some(Bug::StaleReplica);
-                let scanned =
-                    partitions.iter().flat_map(|bucket| rows::select(&table[*bucket as usize], part));
-                attempt.inputs.push(scanned.skip(usize::from(is_stale)).collect());
+                let is_positional = task.splits_by_position
+                    && matches!(split_by, Some(SplitBy::Rows(_)))
+                    && !task.assignment.skew_splits.is_empty();
+                let seal = if is_positional { Worker::draw_seal(network) } else { 0 };
+                lacks_seal |= is_positional && seal != QUERIES_SEAL && network.bug != Some(Bug::AnySeal);
+                // Another seal has the rows at other positions.
+                let stored = partitions.iter().flat_map(|bucket| &table[*bucket as usize]);
+                let stored = Vec::from_iter(stored.map(|row| Row { key: hash::mix(row.key ^ seal), ..*row }));
+                attempt.inputs.push(rows::select(&stored, part).skip(usize::from(is_stale)).collect());
                 continue;
             };
             attempt.inputs.push(rows::select(&inline[input], part).collect());
@@ -178,8 +186,16 @@ impl Worker {
         self.leases.get(query).expect("it has entered").running.insert(id, attempt);
         match lacks_version {
             true => self.fail(query, id, refusal("it lacks the version"), network),
+            false if lacks_seal => {
+                network.counts.note("replicas on another seal");
+                self.fail(query, id, Failure::OtherSeal, network)
+            }
             false => self.compute_if_ready(query, id, network),
         }
+    }
+
+    fn draw_seal(network: &mut Network) -> u64 {
+        QUERIES_SEAL + u64::from(network.random.random_bool(0.05))
     }
 
     /// A read replica needs a voter to copy from.

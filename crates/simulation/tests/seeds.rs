@@ -24,6 +24,7 @@ fn the_promises_hold() {
         "previews",
         "instances on demand",
         "instances with skew splits",
+        "replicas on another seal",
         "leases expired",
         "messages lost",
         "queries failed",
@@ -48,7 +49,7 @@ fn every_planted_bug_is_caught() {
         let shows = |seed| simulate(seed, Some(bug)).is_err_and(|violation| is_expected(&violation));
         assert!((0..500).any(shows), "{bug:?} went unnoticed");
     };
-    for bug in [Bug::DroppedRow, Bug::PartitionReadTwice, Bug::StaleReplica] {
+    for bug in [Bug::DroppedRow, Bug::PartitionReadTwice, Bug::StaleReplica, Bug::AnySeal] {
         caught(bug, |violation| matches!(violation, Violation::WrongAnswer(_)));
     }
     caught(Bug::GoneIsEmpty, |violation| matches!(violation, Violation::InternalError(..)));

@@ -6,6 +6,7 @@ use arrow::array::RecordBatch;
 use berth_types::hash::mix;
 use berth_types::{Result, SegmentId};
 use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::deleted::Deleted;
@@ -28,6 +29,8 @@ pub(crate) struct Layer {
     /// Of all its parts with their bitmaps, and its hits.
     digest: u64,
     hits: Box<[Arc<Hits>]>,
+    /// So many of its first parts are sealed files whose rows skew splits divide by position.
+    positional_files: u32,
 }
 
 /// Which rows of a change have deleted a row, by the segment that this was in. A merge makes its tombstones of them.
@@ -125,7 +128,31 @@ impl Contents {
         let bytes = self.bytes() + parts.iter().map(|part| part.segment.arrow_bytes).sum::<u64>();
         let digests = parts.iter().map(Part::digest).chain(hits.iter().map(|hits| hits.digest()));
         let digest = digests.fold(self.top().map_or(0, |layer| layer.digest), u64::wrapping_add);
-        Contents(Some(Arc::new(Layer { parts, below: self.clone(), rows, bytes, digest, hits: hits.into() })))
+        let (below, hits) = (self.clone(), hits.into());
+        Contents(Some(Arc::new(Layer { parts, below, rows, bytes, digest, hits, positional_files: 0 })))
+    }
+
+    /// The same rows for a scan, whose skew splits are to divide these `files` by position.
+    pub(crate) fn with_positional_files(&self, files: &[SegmentId]) -> Contents {
+        let places: FxHashMap<_, _> = files.iter().zip(0..).collect();
+        let place = |part: &Part| places.get(&part.segment.label.id).copied().unwrap_or(usize::MAX);
+        let mut parts = Vec::from_iter(self.parts().cloned());
+        parts.sort_by_cached_key(place);
+        let count = parts.partition_point(|part| place(part) < usize::MAX);
+        let mut contents = Contents::of(parts);
+        contents.0.as_mut().and_then(Arc::get_mut).expect("it is new").positional_files = count as u32;
+        contents
+    }
+
+    /// The first of [`Contents::parts`].
+    pub(crate) fn positional_files(&self) -> &[Part] {
+        self.top().map_or(&[], |layer| &layer.parts[..layer.positional_files as usize])
+    }
+
+    /// In the order of their links.
+    pub(crate) fn parts_oldest_first(&self) -> Vec<Part> {
+        let layers = Vec::from_iter(std::iter::successors(self.top(), |layer| layer.below.top()));
+        layers.iter().rev().flat_map(|layer| &layer.parts).cloned().collect()
     }
 
     /// Names the inputs of a derivation of `segments` on top of these contents, down to which copy of a segment it is.

@@ -1,15 +1,21 @@
 //! Deals a bucket's rows to its skew splits, before anything is copied out of the cache.
 //!
-//! Replicas merge their segments at different times, so between workers only a row's values can say which split it
-//! is in. Splits on one worker, *siblings*, read the very same segments, and need only cover their rows together.
-//! They take the row groups in turn, so that each is read and decoded once:
+//! Sealed files are the same on all replicas that stand on one seal, so their rows are dealt *by position*, and a split
+//! reads only its own. The splits take the row groups in turn, or each a slice of every row group if those are few.
+//!
+//! Replicas merge their tails at different times, so between workers only a row's *values* can say which split any
+//! other row is in. Splits on one worker, *siblings*, read the very same segments, and need only cover those rows
+//! together. They too take the row groups in turn, so that each is read and decoded once:
 //!
 //! ```text
-//! splits 0 and 2 of 4 are here    row group:    a   b   c   d
-//!                                 read by:      0   2   0   2     each keeps the rows that hash to 0 or 2
+//! splits 0 and 2 of 4 are here    sealed files                tail
+//!                   row group:    a  b  c  d  e  f  g  h      i  j  k  l
+//!                   read by:      0  -  2  -  0  -  2  -      0  2  0  2    for the rows that hash to 0 or 2
 //! ```
 //!
 //! A worker that has all the splits hashes nothing.
+//!
+//! Invariant: which split a row is in depends on the seal, the head and the scan, and on nothing else.
 
 use std::ops::Range;
 
@@ -17,25 +23,38 @@ use arrow::util::bit_util::get_bit;
 use berth_types::{ColumnType, SkewSplit, hash};
 
 use crate::decoded::{Decoded, Values, each_width, entry, number, real_as_double, string};
-use crate::select::pick;
+use crate::select::{Selection, pick};
 use crate::stored::cache::Columns;
+use crate::{Contents, Part};
 
 /// 2^32 over the golden ratio.
 const SPREAD: u32 = 0x9e37_79b9;
 /// So few that their hashes stay in the processor's first cache.
 const CHUNK_ROWS: usize = 1024;
-/// With fewer row groups for each sibling, turns would be uneven, and each reads them all for its own rows.
-const GROUPS_FOR_EACH_SIBLING_MIN: usize = 2;
+/// With fewer row groups for each reader, turns would be uneven, and each reads them all for its own rows.
+const GROUPS_FOR_EACH_READER_MIN: usize = 3;
+
+/// How one skew split finds its rows.
+pub(crate) struct Deal {
+    own: SkewSplit,
+    /// The serials of the files that are dealt by position, ascending.
+    files: Vec<u64>,
+    /// None if it takes a slice of each of their row groups.
+    in_files: Option<Stride>,
+    in_others: Stride,
+    /// None if all the rows of those others' row groups that it takes are wanted.
+    dealer: Option<Dealer>,
+}
 
 /// Which of a bucket's row groups one reader takes, by their ordinals.
 #[derive(Clone, Copy)]
-pub(crate) struct Stride {
+struct Stride {
     first: usize,
     step: usize,
 }
 
 /// Picks rows by their hash, which is one that a processor works out for several at once.
-pub(crate) struct Dealer {
+struct Dealer {
     /// Positions in the table.
     by: Vec<(usize, ColumnType)>,
     /// For each of the bucket's splits, whether its rows are wanted.
@@ -44,42 +63,73 @@ pub(crate) struct Dealer {
     words: Vec<u32>,
 }
 
-impl Stride {
-    pub const ALL: Stride = Stride { first: 0, step: 1 };
-
-    #[inline]
-    pub fn takes(self, ordinal: usize) -> bool {
-        self.step == 1 || ordinal % self.step == self.first
+impl Deal {
+    /// `siblings` includes `own`. `groups_searched` must say the same on every replica.
+    pub fn new(
+        own: SkewSplit,
+        siblings: &[SkewSplit],
+        bucket: &Contents,
+        by: Vec<(usize, ColumnType)>,
+        groups_searched: impl Fn(&Part) -> usize,
+    ) -> Deal {
+        assert!(siblings.iter().all(|other| (other.partition, other.of) == (own.partition, own.of)));
+        let files = bucket.positional_files();
+        let turns = |groups: usize, first, step| {
+            (groups >= GROUPS_FOR_EACH_READER_MIN * step).then_some(Stride { first, step })
+        };
+        let in_files = turns(files.iter().map(&groups_searched).sum(), own.index.into(), own.of.into());
+        let first = siblings.iter().position(|it| *it == own).expect("a split is among its siblings");
+        let others = bucket.parts().skip(files.len());
+        let (in_others, wanted) = match turns(others.map(&groups_searched).sum(), first, siblings.len()) {
+            Some(stride) => (stride, siblings),
+            None => (Stride { first: 0, step: 1 }, &[own][..]),
+        };
+        let is_wanted = Vec::from_iter((0..own.of).map(|index| wanted.iter().any(|it| it.index == index)));
+        let dealer = is_wanted.contains(&false);
+        let dealer = dealer.then_some(Dealer { by, is_wanted, hashes: Vec::new(), words: Vec::new() });
+        let mut files = Vec::from_iter(files.iter().map(|file| file.segment.serial));
+        files.sort_unstable();
+        Deal { own, files, in_files, in_others, dealer }
     }
-}
 
-/// How `own` finds its rows. `siblings` includes it, and `groups` must be the same for each of them.
-pub(crate) fn deal(
-    own: SkewSplit,
-    siblings: &[SkewSplit],
-    groups: usize,
-    by: Vec<(usize, ColumnType)>,
-) -> (Stride, Option<Dealer>) {
-    assert!(siblings.iter().all(|other| (other.partition, other.of) == (own.partition, own.of)));
-    let first = siblings.iter().position(|sibling| *sibling == own).expect("a split is among its siblings");
-    let (stride, wanted) = match groups >= GROUPS_FOR_EACH_SIBLING_MIN * siblings.len() {
-        true => (Stride { first, step: siblings.len() }, siblings),
-        false => (Stride::ALL, &[own][..]),
-    };
-    let is_wanted: Vec<bool> =
-        (0..own.of).map(|index| wanted.iter().any(|split| split.index == index)).collect();
-    let dealer =
-        is_wanted.contains(&false).then_some(Dealer { by, is_wanted, hashes: Vec::new(), words: Vec::new() });
-    (stride, dealer)
+    /// `ordinal` counts the bucket's row groups before this one of `part`.
+    pub fn takes(&self, part: &Part, ordinal: usize) -> bool {
+        let stride = if self.is_positional(part) { self.in_files } else { Some(self.in_others) };
+        stride.is_none_or(|Stride { first, step }| ordinal % step == first)
+    }
+
+    /// Those that [`Deal::select`] reads.
+    pub fn columns(&self, part: &Part) -> impl Iterator<Item = usize> + use<'_> {
+        let dealer = self.dealer.as_ref().filter(|_| !self.is_positional(part));
+        dealer.into_iter().flat_map(|dealer| &dealer.by).map(|(column, _)| *column)
+    }
+
+    /// The split's rows among `run`, in a row group of `rows` that it takes.
+    pub fn select(
+        &mut self,
+        (part, rows): (&Part, usize),
+        columns: &Columns,
+        run: Range<usize>,
+        picks: &mut Vec<u32>,
+    ) -> Selection {
+        match (self.is_positional(part), &mut self.dealer) {
+            (true, _) if self.in_files.is_none() => {
+                let bound = |index| (rows * usize::from(index) / usize::from(self.own.of)).clamp(run.start, run.end);
+                Selection::of(bound(self.own.index)..bound(self.own.index + 1))
+            }
+            (false, Some(dealer)) => Selection::picked(run.clone(), picks, |picks| dealer.pick(columns, run, picks)),
+            _ => Selection::of(run),
+        }
+    }
+
+    fn is_positional(&self, part: &Part) -> bool {
+        self.files.binary_search(&part.segment.serial).is_ok()
+    }
 }
 
 impl Dealer {
-    pub fn columns(&self) -> impl Iterator<Item = usize> {
-        self.by.iter().map(|(column, _)| *column)
-    }
-
     /// Appends to `picked` those of `rows` that are wanted.
-    pub fn pick(&mut self, columns: &Columns, rows: Range<usize>, picked: &mut Vec<u32>) {
+    fn pick(&mut self, columns: &Columns, rows: Range<usize>, picked: &mut Vec<u32>) {
         let of = self.is_wanted.len() as u64;
         let [first, last] =
             [self.is_wanted.iter().position(|is| *is), self.is_wanted.iter().rposition(|is| *is)]

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::Int64Type;
-use berth_storage::{Arrival, Intent, ScrubCursor, SealLimits, Shortfall, Store, Verdict, Vote, segment};
+use berth_storage::{Arrival, Contents, Intent, ScrubCursor, SealLimits, Shortfall, Store, Verdict, Vote, segment};
 use berth_types::*;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
@@ -400,7 +400,10 @@ impl World {
     /// Those with ids in `range`. None if the store refuses.
     fn rows(&self, index: usize, head: Head, range: std::ops::Range<i64>) -> Option<Vec<Row>> {
         let store = &self.nodes[index].store;
-        let contents = store.read(KEY.table, &[(KEY.bucket, head)]).ok()?;
+        self.scan(store, store.read(KEY.table, &[(KEY.bucket, head)]).ok()?.remove(0), range, None)
+    }
+
+    fn scan(&self, store: &Arc<Store>, contents: Contents, range: std::ops::Range<i64>, split: Option<SkewSplit>) -> Option<Vec<Row>> {
         let [low, high] =
             [range.start, range.end - 1].map(|id| std::ops::Bound::Included(Value::Number(id.into())));
         let scan = Scan {
@@ -414,7 +417,8 @@ impl World {
             view: None,
         };
         let mut rows = Vec::new();
-        for batch in store.scan(contents, &scan) {
+        let scanner = store.scan([contents], &scan);
+        for batch in split.into_iter().fold(scanner, |scanner, own| scanner.skew_split(own, &[own], &[0, 2])) {
             let batch =
                 batch.inspect_err(|error| assert_eq!(error.code, Code::Unavailable, "{error}")).ok()?;
             let column = |at: usize| {
@@ -444,6 +448,24 @@ impl World {
         }
     }
 
+    /// Replicas that stand on the published seal give each skew split the same rows, which add up.
+    fn check_splits(&mut self) {
+        let (of, range) = (self.random.random_range(2..5), self.random.random_range(0..self.ids) / 2..self.ids);
+        let Version { head, rows, .. } = self.history.choose(&mut self.random).unwrap();
+        let splits_on = |Node { store, .. }: &Node| {
+            let contents = store.read_on_seal(KEY, *head, self.seals.manifest)?;
+            let split = |index| Some(SkewSplit { partition: KEY.bucket, index, of });
+            (0..of).map(|index| self.scan(store, contents.clone(), range.clone(), split(index))).collect()
+        };
+        let found: Vec<Vec<Vec<Row>>> = self.nodes.iter().filter_map(splits_on).collect();
+        for splits in &found {
+            assert!(*splits == found[0], "replicas of a {:?} table split its rows differently", self.kind);
+            let mut all = splits.concat();
+            all.sort_unstable();
+            assert!(all.iter().eq(rows.iter().filter(|row| range.contains(&row.0))), "splits do not add up");
+        }
+    }
+
     fn step(&mut self, may_damage: bool) {
         let (any, faulty) = (self.random.random_range(0..3), self.random.random_range(1..3));
         match self.random.random_range(0..26) {
@@ -462,6 +484,7 @@ impl World {
                 let purges = self.random.random_bool(0.2);
                 self.seal(any, purges)
             }
+            21 | 22 if self.is_sealed => self.check_splits(),
             _ => self.check(any),
         }
     }

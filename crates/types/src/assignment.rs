@@ -15,7 +15,7 @@ pub struct Assignment {
 }
 
 /// The rows of `partition` that the fragment's [`Split`](crate::Split) deals to number `index` out of `of`.
-/// Values alone decide it, so that every replica splits alike.
+/// Values decide it, or positions in one seal's files, so that every replica splits alike.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SkewSplit {
     pub partition: Partition,

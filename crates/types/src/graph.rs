@@ -240,7 +240,7 @@ pub enum SplitBy {
     Repeat,
     /// Each row goes to the skew split that these columns of the input hash to.
     By(Vec<usize>),
-    /// Likewise, but no other input has to agree on the hash, so a scan may use a cheaper one.
+    /// Likewise, but no other input has to agree. So a scan divides sealed files by position, and uses a cheaper hash.
     Rows(Vec<usize>),
 }
 

@@ -13,7 +13,7 @@ use arrow::array::RecordBatch;
 use berth_exchange::Selection;
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, ReplacementReason};
 use berth_protocol::query::{
-    Abort, AttemptLimits, Failure, InputSource, Job, Release, Report, Run, Source, Usage,
+    Abort, AttemptLimits, Failure, InputSource, Job, Release, Report, Run, Source, SplitSeal, Usage,
 };
 use berth_rpc::{Peer, Symptom, Unreachable};
 use berth_scheduler::load::SpeedSample;
@@ -193,6 +193,7 @@ impl QueryExecution {
             job,
             assignment: task.assignment.clone(),
             input_sources,
+            split_seals: self.split_seals(&task, &program),
             cost_us: task.cost_us,
             caching: self.caching[task.fragment.index()],
             limits: AttemptLimits {
@@ -247,6 +248,20 @@ impl QueryExecution {
         };
         let input_sources = program.inputs.iter().enumerate().map(input_source).collect::<Result<_>>()?;
         Ok((Job::Fragment(self.planned.encoded(task.fragment, program)?), input_sources))
+    }
+
+    fn split_seals(&self, task: &Task, program: &Program) -> Vec<SplitSeal> {
+        let mut found = Vec::new();
+        for splits in task.assignment.skew_splits.chunk_by(|a, b| a.partition == b.partition) {
+            for (input, source) in program.inputs.iter().enumerate().filter(|_| task.splits_by_position) {
+                if let (Input::Scan(scan), SplitBy::Rows(_)) = (source, program.split_by(input)) {
+                    let bucket = splits[0].partition;
+                    let seals = self.workers.snapshot.seal_state(scan.table, bucket).seals();
+                    found.extend((seals.generation > 0).then_some(SplitSeal { input, bucket, seals }));
+                }
+            }
+        }
+        found
     }
 
     fn heads_input_source(&self, scan: &Scan, assignment: &Assignment) -> InputSource {

@@ -378,9 +378,9 @@ fn cost_ns_per_row(operators: &[&Node]) -> f64 {
 
 /// In the partition of the leaf that has the most rows in one, since that is the partition to be split.
 fn reread_ns_per_row(leaves: &[&Node], split: &Split) -> f64 {
-    /// For a row whose skew split a scan finds in the cache, and for one that is copied and hashed. They are low, because
+    /// For a row that a scan deals, mostly by its position, and for one that is copied and hashed. They are low, because
     /// what a skew split takes beyond them is learned as work, and too high a guess would teach that there is none.
-    const IN_SCAN_NS: f64 = 0.7;
+    const IN_SCAN_NS: f64 = 0.05;
     const HASHED_NS: f64 = 3.0;
     let of_leaf = |(leaf, split_by): (&&Node, &SplitBy)| match (&leaf.op, split_by) {
         (Op::Scan(scan), _) if scan.state.table.layout != Layout::Replicated => {

@@ -119,6 +119,8 @@ pub struct Task {
     pub cost_us: u64,
     /// It may end once it has made this many rows.
     pub rows_max: Option<u64>,
+    /// Its skew splits divide the files of the query's seals by position. All of a stage's tasks say the same.
+    pub splits_by_position: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

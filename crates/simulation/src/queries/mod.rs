@@ -133,7 +133,7 @@ impl Builder<'_> {
         let (inputs, roles): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
         let may_split = !is_one_result && partitioning != Partitioning::Single;
         let split_by =
-            |role: &Role| if *role == Role::Driving { SplitBy::By(vec![0]) } else { SplitBy::Repeat };
+            |role: &Role| if *role == Role::Driving { SplitBy::Rows(vec![0]) } else { SplitBy::Repeat };
         let split = (may_split && self.random.random_bool(0.6))
             .then(|| Split { by_input: roles.iter().map(split_by).collect() });
         let mut fragment = Fragment {

@@ -15,13 +15,15 @@ use crate::{Contents, Store};
 /// The contents of a head, on their way from those of its parent.
 pub(super) struct Derivation<'a> {
     store: &'a Store,
+    /// Oldest first. Of equal rows a tombstone thus deletes the oldest, however the tail has been merged, and all
+    /// replicas have the same bitmap for a sealed file. Skew splits rely on that.
     parts: Vec<Part>,
     hits: Vec<Arc<Hits>>,
 }
 
 impl<'a> Derivation<'a> {
     pub fn new(store: &'a Store, below: &Contents) -> Derivation<'a> {
-        Derivation { store, parts: below.parts().cloned().collect(), hits: below.hits().cloned().collect() }
+        Derivation { store, parts: below.parts_oldest_first(), hits: below.hits().cloned().collect() }
     }
 
     pub fn lookup<'b>(&self, change: &'b Arc<Segment>, effect: &Effect) -> Result<Lookup<'b>>

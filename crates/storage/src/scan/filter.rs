@@ -14,7 +14,7 @@ use super::{WINDOW_GROUPS, Window};
 use crate::Part;
 use crate::batches::Batches;
 use crate::check::{Check, Passes};
-use crate::deal::{Dealer, Stride};
+use crate::deal::Deal;
 use crate::decoded::Decoded;
 use crate::prefetch::prefetch;
 use crate::search::guess;
@@ -45,9 +45,8 @@ pub(super) struct Filter {
     pub checks: Vec<Check>,
     checks_added: usize,
     pub top: Option<Top>,
-    pub stride: Stride,
-    /// If only some of the bucket's skew splits are wanted.
-    pub dealer: Option<Dealer>,
+    /// If only one of the bucket's skew splits is wanted.
+    pub deal: Option<Deal>,
     /// For the selections of a window.
     pub picks: Vec<u32>,
 }
@@ -85,8 +84,7 @@ impl Filter {
             checks: Vec::new(),
             checks_added: 0,
             top: None,
-            stride: Stride::ALL,
-            dealer: None,
+            deal: None,
             picks: Vec::new(),
         };
         for range in &scan.ranges {
@@ -165,8 +163,8 @@ impl Filter {
         self.search.map(|(column, _)| column)
     }
 
-    pub fn dealt_by(&self) -> impl Iterator<Item = usize> {
-        self.dealer.iter().flat_map(|dealer| dealer.columns())
+    pub fn dealt_by(&self, part: &Part) -> impl Iterator<Item = usize> {
+        self.deal.iter().flat_map(|deal| deal.columns(part))
     }
 
     #[inline]
@@ -330,15 +328,13 @@ impl Filter {
 
     /// To the rows that are in the searched range, and in the wanted skew splits. The search is `within` these
     /// rows, or is left out.
-    pub fn narrow(&mut self, Visit { part, columns, rows, .. }: &mut Visit, within: Option<Range<usize>>) {
+    pub fn narrow(&mut self, Visit { part, group, columns, rows }: &mut Visit, within: Option<Range<usize>>) {
         let (search, mut run) = (self.search.filter(|_| within.is_some()), rows.run());
         if let Some((column, zone)) = search.filter(|(column, _)| part.is_sorted_by(*column)) {
             run = within.into_iter().fold(columns.get(column).search(&zone, run), overlap);
         }
-        *rows = match &mut self.dealer {
-            Some(dealer) => {
-                Selection::picked(run.clone(), &mut self.picks, |picks| dealer.pick(columns, run, picks))
-            }
+        *rows = match &mut self.deal {
+            Some(deal) => deal.select((part, group.rows), columns, run, &mut self.picks),
             None => Selection::of(run),
         };
         // A range of text has a check of its own anyway.

@@ -228,7 +228,8 @@ impl Step<'_> {
         if !progress.is_narrowed && visit.rows.len() > 0 {
             let searched =
                 filter.searched_column().filter(|_| !(skips && filter.search_keeps_all(self.directory)));
-            let first: SmallVec<[usize; 4]> = searched.into_iter().chain(filter.dealt_by()).collect();
+            let first: SmallVec<[usize; 4]> =
+                searched.into_iter().chain(filter.dealt_by(visit.part)).collect();
             ready!(self.load(visit, filter, first.iter().copied()))?;
             filter.narrow(visit, searched.map(|_| visit.rows.run()));
             progress.is_narrowed = true;

@@ -24,7 +24,7 @@ use self::lookup::{Lookup, rows_left};
 use self::miss::{Miss, Reader};
 use crate::batches::Batches;
 use crate::check::Check;
-use crate::deal::deal;
+use crate::deal::Deal;
 use crate::prefetch::prefetch;
 use crate::{Contents, DiskAccount, Part, Store};
 
@@ -133,13 +133,16 @@ impl Scanner {
     }
 
     /// Reads only one skew split of the rows, as one of `siblings` that this worker reads from the same contents.
-    /// Together they give the rows whose values in `by`, which are positions in a batch, hash to any of them.
+    /// Those are of one bucket. Rows that are not dealt by position go by their values in `by`, which are positions in
+    /// a batch.
     /// Call it before [`Scanner::through`], since siblings' runtime filters may differ.
     pub fn skew_split(mut self, own: SkewSplit, siblings: &[SkewSplit], by: &[usize]) -> Scanner {
-        if let Some(Reading { filter, batches, .. }) = &mut self.reading {
-            let groups = self.buckets.parts().map(|part| filter.groups_searched(part)).sum();
+        assert!(self.buckets.get(1).is_none(), "a skew split is of one bucket");
+        if let (Some(Reading { filter, batches, .. }), Some(bucket)) =
+            (&mut self.reading, self.buckets.get(0))
+        {
             let by = by.iter().map(|at| batches.column(*at)).collect();
-            (filter.stride, filter.dealer) = deal(own, siblings, groups, by);
+            filter.deal = Some(Deal::new(own, siblings, bucket, by, |part| filter.groups_searched(part)));
         }
         self
     }
@@ -337,7 +340,7 @@ impl Position {
                         }
                         let group =
                             if is_backwards { part.groups as usize - 1 - self.group } else { self.group };
-                        if filter.stride.takes(groups_before + group) {
+                        if filter.deal.as_ref().is_none_or(|deal| deal.takes(part, groups_before + group)) {
                             window.push((part, group));
                             bytes += u64::from(part.rows / part.groups) * row_bytes;
                         }

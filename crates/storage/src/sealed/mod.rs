@@ -25,15 +25,16 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use berth_types::{CommitId, Error, Link, ManifestId, ReplicaKey, Result, Sealed, SealedFile};
+use berth_types::{CommitId, Error, Head, Link, ManifestId, ReplicaKey, Result, Sealed, SealedFile};
 
 use crate::log::files::{OwnFile, Temporary};
 use crate::log::frame::{Label, Listing};
 use crate::log::{Place, disk_error};
+use crate::proof::Proof;
 use crate::replica::Replica;
 use crate::store::Shortfall;
 use crate::stored::Segment;
-use crate::{Store, Vote};
+use crate::{Contents, Store, Vote};
 
 pub use self::build::Built;
 pub use self::download::Download;
@@ -49,6 +50,17 @@ impl Store {
         let replicas = self.replicas.read();
         let mut seals = replicas.get(&key)?.whole_seals();
         seals.find(|link| link.manifest.as_ref().is_some_and(|manifest| manifest.id == id)).cloned()
+    }
+
+    /// The rows at `head`, for skew splits that divide sealed files by position. None unless they are made of this very
+    /// seal's files. Never waits for the disk.
+    pub fn read_on_seal(&self, key: ReplicaKey, head: Head, id: ManifestId) -> Option<Contents> {
+        let replicas = self.replicas.read();
+        let replica = replicas.get(&key)?;
+        let entry = replica.entry(head).filter(|entry| entry.proof == Proof::Current)?;
+        let seal = &replica.chain(head).last()?.link;
+        seal.manifest.as_ref().filter(|manifest| manifest.id == id)?;
+        Some(entry.contents.as_ref()?.with_positional_files(&seal.segments))
     }
 
     /// The seals of this generation whose files are all here. Never waits for the disk.

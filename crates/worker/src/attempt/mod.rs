@@ -15,7 +15,7 @@ use berth_exec::{QueryMemory, Reservation};
 use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::{Contents, DiskAccount, Scanner};
 use berth_telemetry::thread_cpu_time;
-use berth_types::{Assignment, Bucket, Code, Error, Head, Input, Output, Partition, Result, Scan, SplitBy};
+use berth_types::{Assignment, Bucket, Code, Error, Head, Input, Output, Partition, ReplicaKey, Result, Scan, SplitBy};
 use bytes::Bytes;
 use futures::{Stream, stream};
 use tokio::sync::RwLock;
@@ -114,7 +114,7 @@ impl Attempt {
         let mut inputs = Vec::with_capacity(program.inputs.len());
         for (index, (input, input_source)) in program.inputs.iter().zip(&self.run.input_sources).enumerate() {
             inputs.push(match (input, input_source) {
-                (Input::Scan(scan), InputSource::Heads(heads)) => self.read(scan, heads).await?,
+                (Input::Scan(scan), InputSource::Heads(heads)) => self.read(index, scan, heads).await?,
                 _ => LocalInput::Rows(Arc::new(
                     self.collect(input_source, input.is_partitioned().then(|| program.split_by(index)))
                         .await?,
@@ -127,12 +127,18 @@ impl Attempt {
         Ok((output, received, assignments.len()))
     }
 
-    async fn read(&self, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<LocalInput> {
+    async fn read(&self, input: usize, scan: &Scan, heads: &[(Bucket, Head)]) -> Result<LocalInput, Failure> {
         match self.worker.replicas.read(self.run.coordinator, scan.table, heads).await {
-            Ok(contents) => {
-                let buckets = heads.iter().map(|(bucket, _)| *bucket).collect();
+            Ok(mut contents) => {
+                let buckets: Vec<_> = heads.iter().map(|(bucket, _)| *bucket).collect();
+                for split in self.run.split_seals.iter().filter(|split| split.input == input) {
+                    let Ok(at) = buckets.binary_search(&split.bucket) else { continue };
+                    let key = ReplicaKey { table: scan.table, bucket: split.bucket };
+                    let sealed = self.worker.replicas.read_on_seal(key, heads[at].1, split.seals).await;
+                    contents[at] = sealed.ok_or(Failure::OtherSeal)?;
+                }
                 match &scan.view {
-                    Some(view) => ViewInput::new(self, scan, view, buckets, &contents).map(LocalInput::View),
+                    Some(view) => Ok(LocalInput::View(ViewInput::new(self, scan, view, buckets, &contents)?)),
                     None => Ok(LocalInput::Buckets(buckets, contents.into())),
                 }
             }
@@ -142,7 +148,7 @@ impl Attempt {
                 missing.len(),
                 scan.table,
                 missing[0],
-            ))),
+            )).into()),
         }
     }
 

@@ -43,9 +43,7 @@ impl Supervisor {
         }
         // A hedge's complaint blames nobody: the hedged attempt may have read the output long ago, and will
         // complain itself if it has not.
-        let is_hedging =
-            |hedged: &Attempt| hedged.state == State::Running && !cluster.is_suspected(hedged.worker);
-        if self.attempts.lineage(reader).skip(1).any(is_hedging) {
+        if self.hedges_a_sound_attempt(reader, cluster) {
             return self.replace(reader, cluster);
         }
         let (here, producer) = (self.attempts[reader].worker, self.attempts[source].worker);

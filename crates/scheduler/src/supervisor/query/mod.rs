@@ -275,6 +275,7 @@ impl Supervisor {
                     input_sources,
                     cost_us,
                     rows_max,
+                    splits_by_position: !self.recovery.has_met_another_seal,
                 },
                 worker,
                 Cause::First,

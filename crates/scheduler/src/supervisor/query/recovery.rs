@@ -8,6 +8,7 @@
 //! the query               fails the query: it would fail anywhere
 //! the worker              retries on other replicas, or in place if only its lease may have lapsed
 //! an input                decides whether reader or producer is at fault (`lost_output`)
+//! the replica's seal      starts the stage again, with skew splits that go by values
 //! ```
 //!
 //! Invariants: an assignment that is not covered has a running attempt or is listed in `RecoveryState::unplaced`, so
@@ -46,6 +47,7 @@ pub(super) struct RecoveryState {
     /// The output of the result that the coordinator has failed to read once.
     pub unread: Option<AttemptId>,
     pub losses: u32,
+    pub has_met_another_seal: bool,
     pub death: Option<Death>,
     last_error: Option<Error>,
 }
@@ -103,7 +105,22 @@ impl Supervisor {
                 }
             }
             Failure::Source(source) => self.blame(id, source, cluster),
+            Failure::OtherSeal if self.hedges_a_sound_attempt(id, cluster) => self.replace(id, cluster),
+            Failure::OtherSeal => self.split_by_values(self.attempts[id].task.stage, cluster),
         }
+    }
+
+    /// Splits by position and by values would not add up, so none of the stage's attempts is kept. Nothing reads a
+    /// stage that is running.
+    fn split_by_values(&mut self, stage: usize, cluster: &mut dyn Cluster) -> Result<()> {
+        self.recovery.has_met_another_seal = true;
+        self.reset(stage);
+        self.start_ready_stages(cluster)
+    }
+
+    pub(super) fn hedges_a_sound_attempt(&self, id: AttemptId, cluster: &dyn Cluster) -> bool {
+        let is_sound = |hedged: &Attempt| hedged.state == State::Running && !cluster.is_suspected(hedged.worker);
+        self.attempts.lineage(id).skip(1).any(is_sound)
     }
 
     pub(super) fn replace(&mut self, id: AttemptId, cluster: &mut dyn Cluster) -> Result<()> {
