@@ -11,6 +11,7 @@ TABLES = {
     # Half of the rows have the key 0, and the last keys have no owner.
     "facts": f"""SELECT n, CASE WHEN n % 2 = 0 THEN 0 ELSE n / 8 END AS k, n * 7919 % 100003 AS v, n % 3 AS g
                  FROM generate_series(1, {ROWS}) t(n)""",
+    "visits": f"SELECT n / 8 AS n, n * 7919 % 100003 AS v FROM generate_series(1, {ROWS}) t(n)",
     # Every second one has no fact.
     "owners": "SELECT n, n * n % 300007 AS k, n % 7 AS w FROM generate_series(0, 99999) t(n)",
 }
@@ -63,6 +64,6 @@ def test_a_hot_key_is_split_on_either_side_of_a_shuffle(db, duckdb, join, sides)
 
 
 def test_an_aggregate_that_is_used_twice_runs_once(db, duckdb):
-    sql = """WITH busy AS (SELECT n, sum(v) AS total FROM facts GROUP BY n HAVING sum(v) > 100000)
+    sql = """WITH busy AS (SELECT n, sum(v) AS total FROM visits GROUP BY n HAVING sum(v) < 300000)
              SELECT count(*) FROM busy JOIN owners USING (n) UNION ALL SELECT count(*) FROM busy JOIN owners ON total = k"""
-    assert analysed(db, duckdb, f"SELECT * FROM ({sql}) t ORDER BY 1").count("scan facts") == 1
+    assert analysed(db, duckdb, f"SELECT * FROM ({sql}) t ORDER BY 1").count("scan visits") == 1

@@ -133,7 +133,12 @@ impl Replicas {
 
     /// As [`Store::read_on_seal`], of a head that is here. A replica that is behind the seal catches up, which goes on
     /// after the wait. Nothing else tells a read replica of a seal.
-    pub async fn read_on_seal(self: &Arc<Self>, key: ReplicaKey, head: Head, seals: Seals) -> Option<Contents> {
+    pub async fn read_on_seal(
+        self: &Arc<Self>,
+        key: ReplicaKey,
+        head: Head,
+        seals: Seals,
+    ) -> Option<Contents> {
         let read = || self.store.read_on_seal(key, head, seals.manifest);
         if let Some(contents) = read() {
             return Some(contents);

@@ -114,10 +114,13 @@ impl Deal {
     ) -> Selection {
         match (self.is_positional(part), &mut self.dealer) {
             (true, _) if self.in_files.is_none() => {
-                let bound = |index| (rows * usize::from(index) / usize::from(self.own.of)).clamp(run.start, run.end);
+                let bound =
+                    |index| (rows * usize::from(index) / usize::from(self.own.of)).clamp(run.start, run.end);
                 Selection::of(bound(self.own.index)..bound(self.own.index + 1))
             }
-            (false, Some(dealer)) => Selection::picked(run.clone(), picks, |picks| dealer.pick(columns, run, picks)),
+            (false, Some(dealer)) => {
+                Selection::picked(run.clone(), picks, |picks| dealer.pick(columns, run, picks))
+            }
             _ => Selection::of(run),
         }
     }

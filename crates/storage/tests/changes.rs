@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use arrow::array::{ArrayRef, AsArray, Int64Array, RecordBatch, StringViewArray};
 use arrow::datatypes::Int64Type;
-use berth_storage::{Arrival, Contents, Intent, ScrubCursor, SealLimits, Shortfall, Store, Verdict, Vote, segment};
+use berth_storage::{
+    Arrival, Contents, Intent, ScrubCursor, SealLimits, Shortfall, Store, Verdict, Vote, segment,
+};
 use berth_types::*;
 use proptest::prelude::*;
 use rand::rngs::SmallRng;
@@ -403,7 +405,13 @@ impl World {
         self.scan(store, store.read(KEY.table, &[(KEY.bucket, head)]).ok()?.remove(0), range, None)
     }
 
-    fn scan(&self, store: &Arc<Store>, contents: Contents, range: std::ops::Range<i64>, split: Option<SkewSplit>) -> Option<Vec<Row>> {
+    fn scan(
+        &self,
+        store: &Arc<Store>,
+        contents: Contents,
+        range: std::ops::Range<i64>,
+        split: Option<SkewSplit>,
+    ) -> Option<Vec<Row>> {
         let [low, high] =
             [range.start, range.end - 1].map(|id| std::ops::Bound::Included(Value::Number(id.into())));
         let scan = Scan {
@@ -418,7 +426,8 @@ impl World {
         };
         let mut rows = Vec::new();
         let scanner = store.scan([contents], &scan);
-        for batch in split.into_iter().fold(scanner, |scanner, own| scanner.skew_split(own, &[own], &[0, 2])) {
+        for batch in split.into_iter().fold(scanner, |scanner, own| scanner.skew_split(own, &[own], &[0, 2]))
+        {
             let batch =
                 batch.inspect_err(|error| assert_eq!(error.code, Code::Unavailable, "{error}")).ok()?;
             let column = |at: usize| {
@@ -450,7 +459,8 @@ impl World {
 
     /// Replicas that stand on the published seal give each skew split the same rows, which add up.
     fn check_splits(&mut self) {
-        let (of, range) = (self.random.random_range(2..5), self.random.random_range(0..self.ids) / 2..self.ids);
+        let (of, range) =
+            (self.random.random_range(2..5), self.random.random_range(0..self.ids) / 2..self.ids);
         let Version { head, rows, .. } = self.history.choose(&mut self.random).unwrap();
         let splits_on = |Node { store, .. }: &Node| {
             let contents = store.read_on_seal(KEY, *head, self.seals.manifest)?;

@@ -11,7 +11,7 @@ use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bucket, Column, Error, FragmentId, GroupId, Result, RollupId, TableId};
+use crate::{Bucket, Column, ColumnType, Error, FragmentId, GroupId, Result, RollupId, TableId};
 
 /// Rows are hashed to this many partitions however wide the exchange is, so that its width can be chosen
 /// after its bytes are known. It divides evenly by most widths up to 600.
@@ -333,6 +333,26 @@ impl Program {
     /// What a skew split reads of this input.
     pub fn split_by(&self, input: usize) -> &SplitBy {
         self.split.as_ref().map_or(&SplitBy::Repeat, |split| &split.by_input[input])
+    }
+
+    /// Whether the inputs that must agree on a hash are all scans, of columns that a scan hashes alike. They then need
+    /// not copy a row to find out whose it is.
+    pub fn is_split_in_scans(&self) -> bool {
+        let kinds = |(index, input): (usize, &Input)| match (self.split_by(index), input) {
+            (SplitBy::By(by), Input::Scan(scan)) => {
+                let kind = |at: &usize| match scan.definitions[&scan.columns[*at]].kind {
+                    ColumnType::SmallInt | ColumnType::Integer => Some(ColumnType::BigInt),
+                    // Equal values may differ in their bits.
+                    ColumnType::Real | ColumnType::Double => None,
+                    other => Some(other),
+                };
+                Some(by.iter().map(kind).collect::<Option<Vec<_>>>())
+            }
+            (SplitBy::By(_), Input::Exchange { .. }) => Some(None),
+            _ => None,
+        };
+        let mut kinds = self.inputs.iter().enumerate().filter_map(kinds);
+        kinds.next().flatten().is_some_and(|first| kinds.all(|other| other.as_ref() == Some(&first)))
     }
 
     pub fn scans(&self) -> impl Iterator<Item = &Scan> {

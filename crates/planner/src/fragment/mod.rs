@@ -67,27 +67,22 @@ impl Blueprint<'_> {
             None => lowering.output(root),
         };
         let (plan, is_volatile) = (plan.map_err(error)?, lowering.is_volatile);
+        let program = Program { plan: plan.encode(), inputs, output, split, decomposable: Vec::new() };
         let fragment = Fragment {
             name,
             partitioning,
             schema: with_names(plan.schema(), named),
-            outline: outline::of(root, &inputs, earlier, columns),
+            outline: outline::of(root, &program.inputs, earlier, columns),
             merges_only: operators.iter().all(|node| merges_only(&node.op)),
             is_volatile,
             variants: Vec::new(),
             is_on_demand: false,
             is_repeatable: operators.iter().all(|node| node.op.is_repeatable(columns)),
             cost_ns_per_row: cost_ns_per_row(&operators),
-            reread_ns_per_row: split.as_ref().map_or(0.0, |split| reread_ns_per_row(&leaves(root), split)),
+            reread_ns_per_row: reread_ns_per_row(&leaves(root), &program),
             estimated_rows: root.rows(),
             estimated_row_bytes: root.row_bytes(),
-            program: Arc::new(Program {
-                plan: plan.encode(),
-                inputs,
-                output,
-                split,
-                decomposable: Vec::new(),
-            }),
+            program: Arc::new(program),
         };
         Ok((fragment, is_volatile))
     }
@@ -377,14 +372,20 @@ fn cost_ns_per_row(operators: &[&Node]) -> f64 {
 }
 
 /// In the partition of the leaf that has the most rows in one, since that is the partition to be split.
-fn reread_ns_per_row(leaves: &[&Node], split: &Split) -> f64 {
-    /// For a row that a scan deals, mostly by its position, and for one that is copied and hashed. They are low, because
-    /// what a skew split takes beyond them is learned as work, and too high a guess would teach that there is none.
-    const IN_SCAN_NS: f64 = 0.05;
+fn reread_ns_per_row(leaves: &[&Node], program: &Program) -> f64 {
+    /// For a row that is dealt by its position, one that a scan hashes in the cache, and one that is copied and hashed.
+    /// They are low, because what a skew split takes beyond them is learned as work, and too high a guess would teach
+    /// that there is none.
+    const POSITIONAL_NS: f64 = 0.05;
+    const IN_SCAN_NS: f64 = 0.7;
     const HASHED_NS: f64 = 3.0;
     let of_leaf = |(leaf, split_by): (&&Node, &SplitBy)| match (&leaf.op, split_by) {
         (Op::Scan(scan), _) if scan.state.table.layout != Layout::Replicated => {
-            let each_ns = if matches!(split_by, SplitBy::Rows(_)) { IN_SCAN_NS } else { HASHED_NS };
+            let each_ns = match split_by {
+                SplitBy::Rows(_) => POSITIONAL_NS,
+                SplitBy::By(_) if program.is_split_in_scans() => IN_SCAN_NS,
+                _ => HASHED_NS,
+            };
             Some((scan.largest_bucket_fraction() * scan.rows(), each_ns * scan.fraction_read()))
         }
         (Op::Exchange { route: Route::Partitions { .. }, .. }, _) => {
@@ -392,6 +393,7 @@ fn reread_ns_per_row(leaves: &[&Node], split: &Split) -> f64 {
         }
         _ => None,
     };
+    let Some(split) = &program.split else { return 0.0 };
     let largest = leaves.iter().zip(&split.by_input).filter_map(of_leaf).max_by(|a, b| a.0.total_cmp(&b.0));
     largest.map_or(0.0, |(_, each_ns)| each_ns)
 }

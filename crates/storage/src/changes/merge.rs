@@ -88,8 +88,10 @@ impl Store {
     ) -> Result<MergedTail> {
         let (kept, run) = (tail[..start].to_vec(), &tail[start..]);
         let sources = Vec::from_iter(run.iter().map(|segment| segment.label.id));
-        let (merged_parts, parts): (Vec<_>, _) =
-            contents.parts().cloned().partition(|part| sources.contains(&part.segment.label.id));
+        let (merged_parts, parts): (Vec<_>, _) = contents
+            .parts_oldest_first()
+            .into_iter()
+            .partition(|part| sources.contains(&part.segment.label.id));
         let (merged_hits, hits): (Vec<_>, _) =
             contents.hits().cloned().partition(|hits| sources.contains(&hits.change));
         let mut tail = MergedTail { kept, sources, merged: Vec::new(), floor, parts, hits };

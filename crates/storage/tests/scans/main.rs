@@ -11,7 +11,7 @@ use arrow::array::*;
 use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::row::{RowConverter, SortField};
-use berth_storage::{Arrival, Store, Vote, segment};
+use berth_storage::{Arrival, Contents, Store, Vote, segment};
 use berth_types::SegmentId;
 use berth_types::*;
 use proptest::prelude::*;
@@ -330,8 +330,9 @@ fn check_skew_splits(seed: u64, most_rows: usize) {
         let read = |heads: &[_], own: SkewSplit, siblings: &[_]| {
             // Only some siblings read in the order of a top N.
             let top = RuntimeFilter { column: 0, test: Test::Cutoff(Cutoff::new(true, false).into()) };
+            let buckets = store.read(table.id, heads).unwrap();
             store
-                .scan(store.read(table.id, heads).unwrap(), &scan)
+                .scan([Contents::of(buckets.iter().flat_map(Contents::parts).cloned())], &scan)
                 .skew_split(own, siblings, &by)
                 .through(Vec::from_iter(own.index.is_multiple_of(2).then_some(top)))
                 .map(Result::unwrap)

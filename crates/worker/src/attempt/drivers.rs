@@ -247,21 +247,26 @@ impl Drivers {
                         wanted.iter().filter_map(|partition| buckets.binary_search(partition).ok()).collect(),
                     );
                 }
-                if let (&[skew_split], SplitBy::Rows(by)) =
-                    (assignment.skew_splits.as_slice(), program.split_by(index))
-                {
-                    let all = attempt.run.assignment.skew_splits.iter().copied();
-                    let siblings: Vec<_> =
-                        all.filter(|other| other.partition == skew_split.partition).collect();
-                    scanner = scanner.skew_split(skew_split, &siblings, by);
-                }
-                let batches = attempt.batches_of(scanner.through(runtime_filters));
-                match (assignment.skew_splits.as_slice(), program.split_by(index).clone()) {
-                    (&[skew_split], SplitBy::By(by)) if !scan.replicated => batches
-                        .map(move |batch| berth_exchange::keep_skew_split(&batch?, &by, skew_split))
-                        .boxed(),
-                    _ => batches.boxed(),
-                }
+                let scanner = match (assignment.skew_splits.as_slice(), program.split_by(index)) {
+                    _ if scan.replicated => scanner,
+                    (&[own], SplitBy::Rows(by)) => {
+                        let all = attempt.run.assignment.skew_splits.iter().copied();
+                        let siblings: Vec<_> = all.filter(|other| other.partition == own.partition).collect();
+                        scanner.skew_split(own, &siblings, by)
+                    }
+                    (&[own], SplitBy::By(by)) if program.is_split_in_scans() => {
+                        scanner.skew_split(own, &[own], by)
+                    }
+                    (&[own], SplitBy::By(by)) => {
+                        let (batches, by) =
+                            (attempt.batches_of(scanner.through(runtime_filters)), by.clone());
+                        return batches
+                            .map(move |batch| berth_exchange::keep_skew_split(&batch?, &by, own))
+                            .boxed();
+                    }
+                    _ => scanner,
+                };
+                attempt.batches_of(scanner.through(runtime_filters)).boxed()
             }
             (LocalInput::View(input), Input::Scan(scan @ Scan { view: Some(view), .. })) => {
                 assert!(assignment.skew_splits.is_empty() || *program.split_by(index) == SplitBy::Repeat);

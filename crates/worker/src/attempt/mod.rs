@@ -15,7 +15,9 @@ use berth_exec::{QueryMemory, Reservation};
 use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::{Contents, DiskAccount, Scanner};
 use berth_telemetry::thread_cpu_time;
-use berth_types::{Assignment, Bucket, Code, Error, Head, Input, Output, Partition, ReplicaKey, Result, Scan, SplitBy};
+use berth_types::{
+    Assignment, Bucket, Code, Error, Head, Input, Output, Partition, ReplicaKey, Result, Scan, SplitBy,
+};
 use bytes::Bytes;
 use futures::{Stream, stream};
 use tokio::sync::RwLock;
@@ -142,13 +144,15 @@ impl Attempt {
                     None => Ok(LocalInput::Buckets(buckets, contents.into())),
                 }
             }
-            Err(missing) => Err(Code::Unavailable.error(format!(
-                "{} cannot get {} buckets of {} at the query's version, such as {}",
-                self.worker.name,
-                missing.len(),
-                scan.table,
-                missing[0],
-            )).into()),
+            Err(missing) => Err(Code::Unavailable
+                .error(format!(
+                    "{} cannot get {} buckets of {} at the query's version, such as {}",
+                    self.worker.name,
+                    missing.len(),
+                    scan.table,
+                    missing[0],
+                ))
+                .into()),
         }
     }
 

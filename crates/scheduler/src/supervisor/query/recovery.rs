@@ -119,7 +119,8 @@ impl Supervisor {
     }
 
     pub(super) fn hedges_a_sound_attempt(&self, id: AttemptId, cluster: &dyn Cluster) -> bool {
-        let is_sound = |hedged: &Attempt| hedged.state == State::Running && !cluster.is_suspected(hedged.worker);
+        let is_sound =
+            |hedged: &Attempt| hedged.state == State::Running && !cluster.is_suspected(hedged.worker);
         self.attempts.lineage(id).skip(1).any(is_sound)
     }
 

@@ -51,7 +51,7 @@ impl Supervisor {
                         fragment: id,
                         stage: index,
                         rows_max: None,
- splits_by_position: false,
+                        splits_by_position: false,
                         role,
                         assignment: assignment.clone(),
                         input_sources: input_sources.clone(),
