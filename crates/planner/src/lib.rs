@@ -44,7 +44,7 @@ pub async fn plan(sql: &str, parameters: &[ScalarValue], tables: &Tables, option
     berth_sql::parse::with_statement(sql, |statement| {
         let Distributed { bound, columns, root, assembly, result, notes } =
             distributed(statement, parameters, tables, options)?;
-        let graph = fragment::graph(&root, assembly, &result, &columns)?;
+        let graph = fragment::graph(&root, assembly, &result, &columns, options)?;
         let Bound { tables, change, reusable, .. } = bound;
         Ok(Plan { graph, tables, change, reusable, notes })
     })

@@ -13,7 +13,7 @@ pub struct Options {
     pub workers: usize,
     /// Used wherever it is legal, whatever it costs, so that tests reach every strategy on small data.
     pub join: Option<JoinStrategy>,
-    /// Plan as if every table had a bucket, and every sort an input, too large for one core.
+    /// Plan as if every table had a bucket, and every sort and join an input, too large for one core.
     pub always_split: bool,
     /// Whether a join's small side may filter its large side before that is sent. `None` goes by cost.
     pub join_filters: Option<bool>,

@@ -187,7 +187,7 @@ impl Distributor<'_> {
     fn bin_of(&self, key: SortKey, tree: &Node) -> Option<Expr> {
         let (low, high) = tree.estimate.column(key.column).range?;
         let (last, scale) = (f64::from(BINS), f64::from(BINS) / (high - low));
-        if !self.columns.kind(key.column).is_numeric() || !(scale.is_finite() && scale > 0.0) {
+        if !(self.columns.kind(key.column).is_numeric() && scale.is_finite() && scale > 0.0) {
             return None;
         }
         // Each step may round, but none reverses an order. A NaN of either sign sorts after all numbers.

@@ -17,6 +17,7 @@ use berth_types::{
     Partitioning, Program, Result, SortColumn, Split, SplitBy, Variant, ViewScan,
 };
 
+use crate::Options;
 use crate::distribute::{self, Placed};
 use crate::prune;
 use crate::split::{self, LeafSplitBy};
@@ -32,8 +33,9 @@ pub fn graph(
     assembly: Assembly,
     result: &[(Col, String)],
     columns: &Columns,
+    options: &Options,
 ) -> Result<Graph> {
-    let mut fragmenter = Fragmenter { columns, fragments: Vec::new(), done: Vec::new() };
+    let mut fragmenter = Fragmenter { columns, options, fragments: Vec::new(), done: Vec::new() };
     fragmenter.fragment(&root.tree, &root.distribution, Destination::Client(result))?;
     let mut fragments = fragmenter.fragments;
     let read: BTreeSet<FragmentId> = fragments.iter().flat_map(Fragment::sources).collect();
@@ -90,6 +92,7 @@ impl Blueprint<'_> {
 
 struct Fragmenter<'a> {
     columns: &'a Columns,
+    options: &'a Options,
     fragments: Vec<Fragment>,
     /// The exchanges that have their fragment already. One that is read twice is made once.
     done: Vec<(Tree, Route, FragmentId)>,
@@ -117,7 +120,7 @@ impl Fragmenter<'_> {
         if let Some(same) = self.fragments.iter().position(is_same).filter(|_| !fragment.is_volatile) {
             return Ok(FragmentId(same as u16));
         }
-        for Draft { sides, purpose, root, as_if } in variants::of(root, self.columns) {
+        for Draft { sides, purpose, root, as_if } in variants::of(root, self.columns, self.options) {
             let [Input::Exchange { from: build, .. }, Input::Exchange { from: probe, .. }] = [
                 self.input(&sides[0], &fragment.partitioning)?,
                 self.input(&sides[1], &fragment.partitioning)?,

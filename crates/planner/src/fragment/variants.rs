@@ -21,6 +21,7 @@ use datafusion::common::{JoinType, ScalarValue};
 use datafusion::logical_expr::lit;
 
 use super::operators;
+use crate::Options;
 use crate::tree::{Aggregate, Col, ColSet, Columns, Join, Node, Op, Phase, Route, Space, Tree};
 
 /// A join that is expected to be smaller is not worth planning twice.
@@ -37,7 +38,7 @@ pub struct Draft {
 }
 
 /// For the first join of two shuffles in the fragment at `root`.
-pub fn of(root: &Tree, columns: &Columns) -> Vec<Draft> {
+pub fn of(root: &Tree, columns: &Columns, options: &Options) -> Vec<Draft> {
     let is_shuffle = |input: &Tree| {
         matches!(input.op, Op::Exchange { route: Route::Partitions { space: Space::Hash, .. }, .. })
     };
@@ -45,8 +46,8 @@ pub fn of(root: &Tree, columns: &Columns) -> Vec<Draft> {
         Op::Join(join) if node.inputs.iter().all(is_shuffle) => Some((node, join)),
         _ => None,
     });
-    let Some((node, join)) = found.filter(|(node, _)| node.inputs.iter().any(|side| side.rows() >= ROWS_MIN))
-    else {
+    let is_large = |side: &Tree| side.rows() >= ROWS_MIN || options.always_split;
+    let Some((node, join)) = found.filter(|(node, _)| node.inputs.iter().any(is_large)) else {
         return Vec::new();
     };
     let sides = [node.inputs[0].clone(), node.inputs[1].clone()];
