@@ -11,7 +11,7 @@ use berth_history::OPERATION;
 use bytes::Bytes;
 use futures::{SinkExt, Stream, StreamExt, stream};
 use tokio::time::{self, sleep};
-use tokio_postgres::{NoTls, SimpleQueryMessage};
+use tokio_postgres::SimpleQueryMessage;
 
 use crate::failure::Failure;
 use crate::http::Http;
@@ -175,7 +175,8 @@ pub async fn copy(
 }
 
 pub async fn connect(url: &str) -> Result<tokio_postgres::Client, Failure> {
-    let connecting = time::timeout(CONNECT_TIMEOUT, tokio_postgres::connect(url, NoTls));
+    let (url, tls) = berth_sslmode::configure(url).map_err(|error| Failure::Lost(format!("{error:#}")))?;
+    let connecting = time::timeout(CONNECT_TIMEOUT, tokio_postgres::connect(&url, tls));
     let (client, connection) =
         connecting.await.map_err(|_| Failure::Lost("cannot connect in time".into()))??;
     tokio::spawn(connection);

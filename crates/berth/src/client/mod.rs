@@ -6,7 +6,6 @@ pub mod load;
 pub mod output;
 mod parquet;
 pub mod submit;
-mod tls;
 
 use std::time::Duration;
 
@@ -59,7 +58,7 @@ pub struct Session {
 
 impl Session {
     pub async fn open(url: &str) -> Result<Session> {
-        let (url, connector) = tls::configure(url)?;
+        let (url, connector) = berth_sslmode::configure(url)?;
         let mut config: Config = url.parse().map_err(readable).context("cannot read the URL")?;
         if let (None, Ok(password)) = (config.get_password(), std::env::var("PGPASSWORD")) {
             config.password(password);
