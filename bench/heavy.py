@@ -6,7 +6,6 @@ Scale 10 needs about 20 GB for its files. BERTH_BINARY times another build, and 
 
 import json
 import math
-import os
 import re
 import subprocess
 import sys
@@ -16,31 +15,16 @@ from decimal import Decimal
 from pathlib import Path
 
 import duckdb
-import numpy as np
 import psycopg
 import pyarrow as pa
 
 import lab
 import programs
+import tpc
 
-GENERATORS = ["duckdb==1.5.5", "duckdb-extension-tpch==1.5.5", "duckdb-extension-tpcds==1.5.5"]
-# By suite and table: its bucket key, its colocation group and its sort column. The other tables are replicated.
-BUCKETED = {
-    "tpch": {
-        "orders": ("o_orderkey", "orders", "o_orderdate"),
-        "lineitem": ("l_orderkey", "orders", "l_shipdate"),
-        "part": ("p_partkey", "parts", None),
-        "partsupp": ("ps_partkey", "parts", None),
-        "supplier": ("s_suppkey", "suppliers", None),
-    },
-    "tpcds": {
-        "store_sales": ("ss_item_sk", "items", "ss_sold_date_sk"),
-        "catalog_sales": ("cs_order_number", "catalog_orders", "cs_sold_date_sk"),
-        "web_sales": ("ws_order_number", "web_orders", "ws_sold_date_sk"),
-        "item": ("i_item_sk", "items", None),
-        "customer": ("c_customer_sk", "customers", None),
-        "date_dim": None,
-    },
+TABLES = {
+    "tpch": ["orders", "lineitem", "part", "partsupp", "supplier"],
+    "tpcds": ["store_sales", "catalog_sales", "web_sales", "item", "customer", "date_dim"],
 }
 BY_PRICE = "ORDER BY l_extendedprice, l_orderkey, l_linenumber"
 MEDIAN = "percentile_cont(0.5) WITHIN GROUP (ORDER BY l_extendedprice::float8)"
@@ -76,38 +60,6 @@ QUERIES = {
 PUBLISHED = {"TPC-H 1": ("tpch", 1), "TPC-H 16": ("tpch", 16), "TPC-DS 23": ("tpcds", 23)}
 EXPORTED_ROWS = 10_000_000
 CHECKSUM = "SELECT count(*), sum(hash(l_orderkey, l_linenumber, l_comment)), sum(l_extendedprice::DECIMAL(15, 2)) FROM"
-
-
-def generated(suite: str, scale: float) -> Path:
-    """The folder with the suite's tables as Parquet, and its queries."""
-    folder, environment = programs.WORK / f"{suite}-{scale:g}", programs.WORK / "tpc-venv"
-    if not (folder / "queries.json").exists():
-        folder.mkdir(parents=True, exist_ok=True)
-        python, exporter = environment / "bin/python", programs.ROOT / "tests/sql/tpc_export.py"
-        subprocess.run([sys.executable, "-m", "venv", environment], check=True)
-        subprocess.run([python, "-m", "pip", "install", "--quiet", *GENERATORS], check=True)
-        subprocess.run([python, exporter, suite, str(scale), folder], check=True)
-    return folder
-
-
-def load(cluster, db, folders: dict[str, Path], buckets: int) -> None:
-    """Into DuckDB, and into the cluster unless an earlier run has left them there."""
-    loaded = cluster.dir / "loaded"
-    for suite, folder in folders.items():
-        for table, layout in BUCKETED[suite].items():
-            db.execute(f"CREATE TABLE {table} AS FROM '{folder / table}.parquet'")
-            if loaded.exists():
-                continue
-            options = "replicated = true"
-            if layout:
-                key, group, sort_by = layout
-                options = f"bucket_by = '{key}', buckets = {buckets}, replicas = 3, colocate_with = '{group}'"
-                options += f", sort_by = '{sort_by}'" if sort_by else ""
-            columns = ", ".join(f"{name} {kind}" for name, kind, *_ in db.execute(f"DESCRIBE {table}").fetchall())
-            cluster.sql(f"DROP TABLE IF EXISTS {table}")
-            cluster.sql(f"CREATE TABLE {table} ({columns}) WITH ({options})")
-            programs.berth("load", "--url", cluster.coordinators[0].url, "--table", table, folder / f"{table}.parquet")
-    loaded.touch()
 
 
 def is_same(expected: list[tuple], got: list[tuple]) -> bool:
@@ -186,28 +138,13 @@ def cases(db, folders: dict[str, Path], url: str, scratch: Path) -> dict[str, Qu
     return found | {f"ten million rows as {form}": Export(exported, form, url, scratch) for form in ("arrow", "csv")}
 
 
-def timed(run, rounds: int, cpu_s) -> tuple[float, float, object]:
-    """The median seconds and CPU seconds after a first run, and the last answer."""
-    answer, figures = run(), []
-    for _ in range(rounds):
-        cpu_before, began = cpu_s(), time.monotonic()
-        answer = run()
-        figures.append((time.monotonic() - began, cpu_s() - cpu_before))
-    return *np.median(figures, axis=0), answer
-
-
 def measure(name: str, case: Query, cluster, db, rounds: int) -> dict:
-    def nodes_cpu_s():
-        stats = (Path(f"/proc/{node.pid}/stat").read_text().split() for node in nodes if node.pid)
-        return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
-
-    nodes = cluster.coordinators + cluster.workers
-    duckdb_s, duckdb_cpu_s, expected = timed(lambda: case.on_duckdb(db), rounds, time.process_time)
+    duckdb_s, duckdb_cpu_s, expected = lab.timed(lambda: case.on_duckdb(db), rounds, time.process_time)
     with cluster.connect() as connection:
         try:
             if connection.execute("SELECT 1 FROM pg_settings WHERE name = 'berth.query_cache'").fetchall():
                 connection.execute("SET berth.query_cache = off")
-            berth_s, berth_cpu_s, got = timed(lambda: case.on_berth(connection), rounds, nodes_cpu_s)
+            berth_s, berth_cpu_s, got = lab.timed(lambda: case.on_berth(connection), rounds, cluster.cpu_s)
             is_quick = berth_s <= max(2 * duckdb_s, 3 if name.endswith("arrow") else 0.1)
             verdict = "WRONG" if not case.is_right(db, expected, got) else "met" if is_quick else "slow"
         except (psycopg.Error, subprocess.CalledProcessError) as error:
@@ -232,11 +169,12 @@ def main() -> None:
         f"memory={options.memory_mib // workers}MiB",
         f"cache={options.cache}",
     ]
-    folders = {suite: generated(suite, options.scale) for suite in BUCKETED}
+    folders = {suite: tpc.generated(suite, options.scale) for suite in TABLES}
     with tempfile.TemporaryDirectory(dir=programs.WORK) as scratch, lab.cluster(options, workers, 1, limits) as cluster:
         config = {"threads": options.cores, "memory_limit": f"{options.memory_mib}MiB"}
         db = duckdb.connect(Path(scratch) / "tables.duckdb", config=config)
-        load(cluster, db, folders, options.buckets)
+        for suite, tables in TABLES.items():
+            tpc.load(cluster, db, suite, [folders[suite] / f"{table}.parquet" for table in tables], options.buckets)
         every = cases(db, folders, cluster.coordinators[0].url, Path(scratch))
         chosen = {name: case for name, case in every.items() if re.search(options.only, name)}
         rows = [measure(name, case, cluster, db, options.rounds) for name, case in chosen.items()]

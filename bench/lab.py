@@ -152,6 +152,16 @@ class Clients:
         return np.array(seconds)
 
 
+def timed(run, rounds: int, cpu_s) -> tuple[float, float, object]:
+    """The median seconds and CPU seconds after a first run, and the last answer."""
+    answer, figures = run(), []
+    for _ in range(rounds):
+        cpu_before, began = cpu_s(), time.monotonic()
+        answer = run()
+        figures.append((time.monotonic() - began, cpu_s() - cpu_before))
+    return *np.median(figures, axis=0), answer
+
+
 def report(out: Path, name: str, rows: list[dict], draw=None) -> None:
     """Prints the rows as a table, and saves them, and their plot if matplotlib is there. Lists are not printed."""
     columns = [column for column, value in rows[0].items() if not isinstance(value, list)]

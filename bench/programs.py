@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 import urllib.request
 from dataclasses import dataclass
 from pathlib import Path
@@ -82,6 +83,10 @@ class Cluster:
 
     def connect(self) -> psycopg.Connection:
         return self.coordinators[0].connect()
+
+    def cpu_s(self) -> float:
+        """All that its processes on this host have used. Linux numbers a process's CPU clock by its id."""
+        return sum(time.clock_gettime(~node.pid << 3 | 2) for node in self.coordinators + self.workers if node.pid)
 
     def sql(self, statement: str) -> list[tuple] | None:
         with self.connect() as connection:
