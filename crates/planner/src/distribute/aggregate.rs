@@ -36,6 +36,7 @@ impl Distributor<'_> {
             return one_row();
         }
         let rewrites = [
+            Self::shifted_sums_once,
             Self::by_each_order,
             Self::without_distinct,
             Self::sets_as_arrays,

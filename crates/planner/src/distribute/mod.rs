@@ -37,6 +37,7 @@ mod ranges;
 mod result;
 mod running;
 mod scan;
+mod shifted_sums;
 mod window;
 
 use std::collections::HashMap;
