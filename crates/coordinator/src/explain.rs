@@ -9,7 +9,7 @@ use berth_catalog::Snapshot;
 use berth_protocol::coordinators::{AttemptCause, AttemptRecord, AttemptState, FragmentRecord};
 use berth_scheduler::placement::{Reason, Solution};
 use berth_scheduler::supervisor::{Preview, Supervisor};
-use berth_types::{Fragment, FragmentId, Graph, Output, PartialCounts, Version, WorkerId};
+use berth_types::{Fragment, FragmentId, Graph, OperatorStats, Output, PartialCounts, Version, WorkerId};
 use futures::{StreamExt, stream};
 
 use crate::Answer;
@@ -60,7 +60,10 @@ pub fn analysis(planned: &Planned, graph: &Graph, live: &Live, snapshot: &Snapsh
             lines.extend(measures(&attempts, noted.streams, snapshot).map(|line| format!("  {line}")));
             lines.extend(cached_partials(&attempts));
         }
-        lines.extend(operators(fragment));
+        let stats = noted.operators.iter().copied().chain(std::iter::repeat(OperatorStats::default()));
+        lines.extend(
+            operators(fragment).zip(stats).map(|(line, stats)| format!("{line} ({})", actual(&stats))),
+        );
     }
     lines.extend(planned.notes.iter().cloned());
     lines.push(format!(
@@ -82,6 +85,7 @@ pub fn fragments(graph: &Graph) -> Vec<FragmentRecord> {
         reads: fragment.sources().collect(),
         placement: String::new(),
         streams: 0,
+        operators: Vec::new(),
     };
     graph.fragments.iter().map(record).collect()
 }
@@ -115,6 +119,28 @@ fn heading(fragment: &Fragment) -> String {
 
 fn operators(fragment: &Fragment) -> impl Iterator<Item = String> {
     fragment.outline.lines().map(|line| format!("    {line}"))
+}
+
+fn actual(stats: &OperatorStats) -> String {
+    let mut text = match stats.starts {
+        0 => return "never ran".into(),
+        1 => format!("actual {} rows, cpu {}", stats.rows, time(stats.cpu_us)),
+        runs => format!("actual {} rows in {runs} runs, cpu {}", stats.rows, time(stats.cpu_us)),
+    };
+    let sizes = [
+        ("memory", stats.memory_bytes),
+        ("read", stats.read_bytes),
+        ("spilled", stats.spilled_bytes),
+        ("read back", stats.read_back_bytes),
+    ];
+    for (name, bytes) in sizes.into_iter().filter(|(_, bytes)| *bytes > 0) {
+        text += &match bytes {
+            ..10_000 => format!(", {name} {bytes} B"),
+            10_000..10_000_000 => format!(", {name} {} kB", bytes / 1000),
+            _ => format!(", {name} {} MB", bytes / 1_000_000),
+        };
+    }
+    text
 }
 
 fn placement(instances: usize, reason: Reason) -> String {

@@ -30,6 +30,9 @@ use crate::records::Live;
 use crate::workers::Workers;
 use crate::{Answer, Coordinator, Mode, Request, Settings, Source, explain};
 
+/// A query that is expected to take this much CPU is profiled unasked, for the console. A dashboard takes less.
+const PROFILED_COST_US_MIN: u64 = 500_000;
+
 /// How long a client may leave a large result unread while a worker holds the rest of it.
 const UNREAD_MAX: Duration = Duration::from_secs(60);
 
@@ -259,6 +262,7 @@ impl Coordinator {
             likely_us: estimate_us(planned.costs.ns_per_row()),
             scans: planned.graph.fragments.iter().any(|fragment| fragment.program.scans().next().is_some()),
         };
+        let is_profiled = request.mode == Mode::Analyze || estimate.likely_us >= PROFILED_COST_US_MIN;
         let planned_us = live.record().planned_us;
         let permit = self.admission.enter(live.id.sequence, user, estimate).await;
         live.record().queued_us = live.elapsed_us() - planned_us;
@@ -298,6 +302,7 @@ impl Coordinator {
             planned,
             permit,
             self.quota(user),
+            is_profiled,
         );
         Ok(Admitted { execution, pinned })
     }

@@ -225,7 +225,11 @@ fn is_of_kind(record: &QueryRecord, kind: QueryKind) -> bool {
 fn bytes(record: &QueryRecord) -> usize {
     /// Its short strings and its allocations, roughly. It also bounds how many are kept.
     const OVERHEAD_BYTES: usize = 2 << 10;
-    let outlines: usize = record.fragments.iter().map(|fragment| fragment.outline.len()).sum();
+    let outlines: usize = record
+        .fragments
+        .iter()
+        .map(|fragment| fragment.outline.len() + size_of_val(&fragment.operators[..]))
+        .sum();
     OVERHEAD_BYTES + record.text.len() + outlines + size_of_val(&record.attempts[..])
 }
 

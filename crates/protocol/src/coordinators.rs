@@ -1,6 +1,8 @@
 //! What coordinators tell each other, so that each can show, cancel and make room for all queries.
 
-use berth_types::{AttemptId, Error, FragmentId, Incarnation, QueryId, ReplicaKey, Version, WorkerId};
+use berth_types::{
+    AttemptId, Error, FragmentId, Incarnation, OperatorStats, QueryId, ReplicaKey, Version, WorkerId,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::call;
@@ -147,6 +149,15 @@ pub struct FragmentRecord {
     /// How many instances it has, and why. Empty until it is placed.
     pub placement: String,
     pub streams: u64,
+    /// By the lines of `outline`, over the attempts that are done. Empty unless the query is profiled.
+    pub operators: Vec<OperatorStats>,
+}
+
+impl FragmentRecord {
+    pub fn add_operators(&mut self, operators: &[OperatorStats]) {
+        self.operators.resize(self.operators.len().max(operators.len()), OperatorStats::default());
+        self.operators.iter_mut().zip(operators).for_each(|(total, stats)| total.add(stats));
+    }
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]

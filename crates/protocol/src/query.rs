@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use berth_types::{
-    Assignment, AttemptId, Bucket, Caching, Error, FragmentId, Head, Incarnation, PartialCounts, Partition,
-    QueryId, Seals, SplitBy, WorkerId,
+    Assignment, AttemptId, Bucket, Caching, Error, FragmentId, Head, Incarnation, OperatorStats,
+    PartialCounts, Partition, QueryId, Seals, SplitBy, WorkerId,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -28,6 +28,8 @@ pub struct Run {
     pub split_seals: Vec<SplitSeal>,
     pub cost_us: u64,
     pub caching: Caching,
+    /// The reply is to say what each operator did.
+    pub is_profiled: bool,
     pub limits: AttemptLimits,
 }
 call!(1, Control, Run => Report);
@@ -104,6 +106,8 @@ pub struct Done {
     /// For a result that is materialized, the cursor of each of its pages.
     pub cursors: Vec<u32>,
     pub usage: Usage,
+    /// By the lines of the fragment's outline, if it was profiled.
+    pub operators: Vec<OperatorStats>,
 }
 
 /// What a finished attempt made, and from how much.

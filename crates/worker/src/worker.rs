@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use berth_exec::Memory;
+use berth_exec::{Memory, Profile};
 use berth_protocol::members::ListViews;
 use berth_protocol::query::{
     Abort, Done, Failure, Fetch, Page, Release, Renew, Report, Run, Usage, WorkerLoad,
@@ -227,6 +227,7 @@ impl Worker {
             account: self.resources.cpu.open_account(run.limits.urgency, registration.shared.cpu_us.clone()),
             disk: Arc::new(DiskAccount::new(run.limits.urgency.is_background)),
             cancel: registration.cancel.clone(),
+            profile: run.is_profiled.then(Profile::default),
             scanned_rows: AtomicU64::new(0),
             streams_us: AtomicU64::new(0),
             _listed: self.listing.add(entry),
@@ -266,7 +267,8 @@ impl Worker {
             drivers: drivers as u32,
             partials: Default::default(),
         };
-        Ok(Done { output_stats, inline, cursors, usage })
+        let operators = attempt.profile.as_ref().map(Profile::operators).unwrap_or_default();
+        Ok(Done { output_stats, inline, cursors, usage, operators })
     }
 
     async fn fetch(self: Arc<Self>, fetch: Fetch) -> Option<Page> {

@@ -84,6 +84,7 @@ pub struct QueryExecution {
     sizes: Sizes,
     /// For each fragment.
     caching: Vec<Caching>,
+    is_profiled: bool,
     /// Kept until the last row has been read.
     permit: Permit,
     admitted: Instant,
@@ -100,6 +101,7 @@ impl QueryExecution {
         planned: Arc<Planned>,
         permit: Permit,
         quota: Quota,
+        is_profiled: bool,
     ) -> QueryExecution {
         let mut sizes = planned.sizes(&workers.snapshot, planned.costs.ns_per_row());
         let caching = advise_on_caching(&workers, &planned, &mut sizes);
@@ -117,6 +119,7 @@ impl QueryExecution {
             quota,
             sizes,
             caching,
+            is_profiled,
             permit,
             admitted: Instant::now(),
             calls: FuturesUnordered::new(),
@@ -196,6 +199,7 @@ impl QueryExecution {
             split_seals: self.split_seals(&task, &program),
             cost_us: task.cost_us,
             caching: self.caching[task.fragment.index()],
+            is_profiled: self.is_profiled,
             limits: AttemptLimits {
                 inline_bytes_max,
                 rows_max: task.rows_max,
@@ -337,6 +341,10 @@ impl QueryExecution {
         };
         (record.rows, record.bytes, record.usage) =
             (done.output_stats.rows, done.output_stats.bytes, done.usage);
+        if record.state == AttemptState::Done {
+            let fragment = record.fragment.index();
+            query.fragments[fragment].add_operators(&done.operators);
+        }
         if !done.output_stats.is_materialized {
             self.on_workers.remove(&attempt);
         }

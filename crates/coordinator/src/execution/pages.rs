@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use berth_exec::{Request, RunContext};
+use berth_exec::{Profile, Request, RunContext};
 use berth_protocol::query::Fetch;
 use berth_scheduler::supervisor::{InputSources, ResultOutput};
 use berth_types::{AttemptId, Error, Result, batch_bytes};
@@ -51,15 +51,23 @@ impl QueryExecution {
         };
         let memory = context.memory.clone();
         let cancel = context.cancel.clone().drop_guard();
+        let (profile, live) = (self.is_profiled.then(Profile::default), self.live.clone());
         let merging = coordinator.compute.spawn(async move {
             let inputs = outputs.into_iter().map(|outputs| forward::decode_all(outputs, false).map(Arc::new));
             let inputs = inputs.collect::<Result<Vec<_>>>()?;
             let open = move |request: Request| stream::iter(inputs[request.index].clone().read(None)).boxed();
-            let mut merged = plan.run(open, None, &context)?;
+            let mut merged = plan.run_profiled(open, None, &context, profile.as_ref())?;
             let (mut batches, mut reservation) = (Vec::new(), context.memory.reserve());
             while let Some(batch) = merged.try_next().await? {
                 reservation.try_grow(batch_bytes(&batch))?;
                 batches.push(batch);
+            }
+            if let Some(profile) = profile {
+                live.record()
+                    .fragments
+                    .last_mut()
+                    .expect("it is the last")
+                    .add_operators(&profile.operators());
             }
             Ok(batches)
         });

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use berth_exchange::{Budget, Buffer, Builder, Storage};
-use berth_exec::{QueryMemory, Reservation};
+use berth_exec::{Profile, QueryMemory, Reservation};
 use berth_protocol::query::{Failure, InputSource, Job, OutputStats, Run};
 use berth_storage::{Contents, DiskAccount, Scanner};
 use berth_telemetry::thread_cpu_time;
@@ -48,6 +48,7 @@ pub struct Attempt {
     pub account: Arc<CpuAccount>,
     pub disk: Arc<DiskAccount>,
     pub cancel: CancellationToken,
+    pub profile: Option<Profile>,
     pub scanned_rows: AtomicU64,
     pub streams_us: AtomicU64,
     pub _listed: Listed,

@@ -2,9 +2,9 @@
 
 import { watch } from "./api.js";
 import { describe, link } from "./attempts.js";
-import { card, figure, fill, html } from "./dom.js";
+import { card, figure, fill, html, table } from "./dom.js";
 import { findings } from "./findings.js";
-import { clock, count, plural, sum, time } from "./format.js";
+import { bytes, clock, count, plural, sum, time } from "./format.js";
 import { graph } from "./graph.js";
 import { cancelButton, isLive, statePill } from "./queries.js";
 import { timeline, timelineKeys } from "./timeline.js";
@@ -33,8 +33,7 @@ export function queryPage(main, signal, id) {
         card("Timeline", timelineKeys(), timeline(reply.query, fragments, attempt, select)),
         attempt && card("Instance", `of fragment ${fragment.name}`, html("div.attempt", describe(attempt))),
       ),
-      fragment &&
-        card("Fragments", null, graph(fragments, fragment, select), html("pre.outline", fragment.outline)),
+      fragment && card("Fragments", null, graph(fragments, fragment, select), operators(fragment)),
       card("Statement", null, html("pre.statement", reply.query.text)),
     );
   };
@@ -43,6 +42,21 @@ export function queryPage(main, signal, id) {
     else fill(main, html("p.card.empty", MISSING));
     return !reply || isLive(reply.query);
   });
+}
+
+/** A costly query is profiled, and so is one under EXPLAIN ANALYZE. Any other has only its outline. */
+function operators({ outline, operators }) {
+  if (operators.length === 0) return html("pre.outline", outline);
+  const row = (line, index) => {
+    const [, text, estimated] = line.match(/^(.*?)(?: {2}\(~(\d+) rows\))?$/);
+    const named = [html("code", text), estimated ? count(Number(estimated)) : ""];
+    const stats = operators[index];
+    if (!stats?.starts) return [...named, "never ran"];
+    const sizes = [stats.memory_bytes, stats.read_bytes, stats.spilled_bytes];
+    return [...named, count(stats.rows), time(stats.cpu_us), ...sizes.map((size) => (size ? bytes(size) : ""))];
+  };
+  const headings = ["Operator", ["Estimated rows"], ["Rows"], ["CPU"], ["Memory"], ["Read"], ["Spilled"]];
+  return html("div.operators", table(headings, outline.split("\n").map(row)));
 }
 
 function summary(query, fragments) {
