@@ -6,19 +6,21 @@
 //! ```text
 //!  GROUP BY day (date), mode (text), stops (smallint, with NULLs)
 //!
-//!  │ mode: length and bytes, 128 bits │ day: 32 │ stops: 16 │ stops is NULL: 1 │ zeros │
-//!  └────────── words 0 and 1 ─────────┴────────────────── word 2 ──────────────────────┘
+//!  │ mode: length and up to 7 bytes, 64 bits │ day: 32 │ stops: 16 │ stops is NULL: 1 │ zeros │
+//!  └──────────────── word 0 ─────────────────┴────────────────── word 1 ──────────────────────┘
 //! ```
 //!
 //! A column's [`Layout`] starts as narrow as its type allows. When a batch brings a longer string or a first NULL,
-//! the keys so far are packed again in a wider one, and keep their numbers. A very long string is interned, and
-//! only its number is packed.
+//! the keys so far are packed again in a wider one, and keep their numbers. Once a column has had a very long string,
+//! its strings are interned, and only their numbers are packed.
 //!
 //! Invariant: two keys are equal exactly if their words are.
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int16Array, MAX_INLINE_VIEW_LEN, UInt32Array};
+use arrow::array::{
+    Array, ArrayRef, AsArray, Int16Array, Int32Array, MAX_INLINE_VIEW_LEN, StringViewArray, UInt32Array,
+};
 use arrow::compute::{cast, concat, take};
 use arrow::datatypes::{
     ArrowPrimitiveType, DataType, Date32Type, Field, FieldRef, Int16Type, Int32Type, Int64Type, Schema,
@@ -34,9 +36,10 @@ use super::key_table::KeyTable;
 
 /// A string up to this long goes into its key whole, after four bytes for its length.
 const PACKED_BYTES_MAX: u32 = 44;
-/// In place of a string's length, for a NULL and for a string that is known by its number.
+/// In place of a string's length.
 const NULL_TEXT: u64 = u32::MAX as u64;
-const LONG_TEXT: u64 = NULL_TEXT - 1;
+const NULL_TINY_TEXT: u64 = u8::MAX as u64;
+const INTERNED: Layout = Layout { bits: 32, has_null_bit: false, is_interned: true };
 
 pub(super) enum Groups {
     Packed(Packed),
@@ -56,18 +59,19 @@ pub(super) struct Packed {
 struct Layout {
     bits: usize,
     has_null_bit: bool,
+    is_interned: bool,
 }
 
 #[derive(Default)]
 struct Column {
-    /// Where its value starts in a key, in bits. A number crosses no word's end, and text fills whole words.
+    /// Where its value starts in a key, in bits. A value lies within one word, or fills whole words.
     value_at: usize,
     bits: usize,
     /// Likewise the bit that is set for a NULL number.
     null_at: usize,
-    /// Numbers the strings that are too long to pack, once there is one.
-    long_strings: Option<Box<dyn GroupValues>>,
-    /// The value of each group, in order.
+    /// Numbers the values of an interned column.
+    interned: Option<Box<dyn GroupValues>>,
+    /// The value of each group, or that value's number, in order.
     firsts: Vec<ArrayRef>,
     firsts_bytes: usize,
 }
@@ -83,7 +87,14 @@ impl Groups {
     /// Puts each row's group in `numbers`.
     pub fn number(&mut self, keys: &[ArrayRef], numbers: &mut Vec<usize>) -> Result<()> {
         match self {
-            Groups::Packed(packed) => packed.number(keys, numbers),
+            Groups::Packed(packed) => {
+                packed.number(keys, numbers)?;
+                // The only column's numbers are the groups' too, so one table does.
+                if let [Column { interned: interned @ Some(_), .. }] = &mut packed.columns[..] {
+                    *self = Groups::Any(interned.take().expect("it is interned"));
+                }
+                Ok(())
+            }
             Groups::Any(any) => any.intern(keys, numbers),
         }
     }
@@ -148,20 +159,25 @@ impl Layout {
             DataType::Boolean | DataType::Int16 => 16,
             DataType::Int32 | DataType::Date32 => 32,
             DataType::Int64 | DataType::Timestamp(TimeUnit::Microsecond, _) => 64,
-            DataType::Utf8 | DataType::Utf8View => 128,
+            DataType::Utf8 | DataType::Utf8View => 16,
             _ => return None,
         };
-        Some(Layout { bits, has_null_bit: false })
+        Some(Layout { bits, has_null_bit: false, is_interned: false })
     }
 
     fn fitting(self, key: &ArrayRef) -> Layout {
         match key.as_string_view_opt() {
             None => Layout { has_null_bit: self.has_null_bit || key.null_count() > 0, ..self },
-            Some(strings) if strings.data_buffers().is_empty() => self,
+            Some(strings) if self.is_interned || self.bits >= 128 && strings.data_buffers().is_empty() => {
+                self
+            }
             Some(strings) => {
-                let packed = |length: u32| length * u32::from(length <= PACKED_BYTES_MAX);
-                let longest = strings.lengths().map(packed).fold(0, u32::max);
-                Layout { bits: self.bits.max((4 + longest as usize).div_ceil(8) * 64), ..self }
+                let bytes = match strings.lengths().fold(0, u32::max) {
+                    longest @ ..8 => (1 + longest).next_power_of_two(),
+                    longest @ ..=PACKED_BYTES_MAX => (4 + longest).next_multiple_of(8),
+                    _ => return INTERNED,
+                };
+                Layout { bits: self.bits.max(8 * bytes as usize), ..self }
             }
         }
     }
@@ -187,13 +203,16 @@ impl Packed {
     }
 
     fn keys(self) -> Result<Vec<ArrayRef>> {
-        let whole =
-            |column: Column| Ok(concat(&column.firsts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?);
+        let whole = |column: Column| {
+            let firsts = concat(&column.firsts.iter().map(AsRef::as_ref).collect::<Vec<_>>())?;
+            let Some(mut interned) = column.interned else { return Ok(firsts) };
+            Ok(take(&interned.emit(EmitTo::All)?[0], &firsts, None)?)
+        };
         self.columns.into_iter().map(whole).collect()
     }
 
     fn number(&mut self, keys: &[ArrayRef], numbers: &mut Vec<usize>) -> Result<()> {
-        let packable = keys.iter().map(packable).collect::<Result<Vec<_>>>()?;
+        let mut packable = keys.iter().map(packable).collect::<Result<Vec<_>>>()?;
         let layouts: Vec<Layout> =
             self.layouts.iter().zip(&packable).map(|(layout, key)| layout.fitting(key)).collect();
         if layouts != self.layouts {
@@ -205,11 +224,15 @@ impl Packed {
         let width = self.table.width();
         self.words.clear();
         self.words.resize(keys[0].len() * width, 0);
-        for (column, key) in self.columns.iter_mut().zip(&packable) {
-            column.pack(key, &mut self.words, width)?;
+        for (at, column) in self.columns.iter_mut().enumerate() {
+            if self.layouts[at].is_interned {
+                packable[at] = column.intern(&keys[at], numbers)?;
+            }
+            column.pack(&packable[at], &mut self.words, width);
         }
         let firsts = UInt32Array::from(self.table.number(&self.words, numbers));
-        for (column, key) in self.columns.iter_mut().zip(keys).filter(|_| !firsts.is_empty()) {
+        for (at, column) in self.columns.iter_mut().enumerate().filter(|_| !firsts.is_empty()) {
+            let key = if column.interned.is_some() { &packable[at] } else { &keys[at] };
             let values = compact_views(&take(key, &firsts, None)?);
             column.firsts_bytes += values.get_array_memory_size();
             column.firsts.push(values);
@@ -220,19 +243,29 @@ impl Packed {
 
 impl Column {
     fn bytes(&self) -> usize {
-        self.firsts_bytes + self.long_strings.as_ref().map_or(0, |strings| strings.size())
+        self.firsts_bytes + self.interned.as_ref().map_or(0, |interned| interned.size())
     }
 
-    fn pack(&mut self, key: &ArrayRef, words: &mut [u64], width: usize) -> Result<()> {
+    /// Values are numbered in the order in which they are first seen, and so is NULL.
+    fn intern(&mut self, key: &ArrayRef, numbers: &mut Vec<usize>) -> Result<ArrayRef> {
+        let interned = match &mut self.interned {
+            Some(interned) => interned,
+            none => none.insert(any(&[Arc::new(Field::new("", key.data_type().clone(), true))])?),
+        };
+        interned.intern(std::slice::from_ref(key), numbers)?;
+        Ok(Arc::new(Int32Array::from_iter_values(numbers.iter().map(|number| *number as i32))))
+    }
+
+    fn pack(&self, key: &ArrayRef, words: &mut [u64], width: usize) {
         match key.data_type() {
             DataType::Int16 => self.pack_numbers::<Int16Type>(key, words, width, |n| u64::from(n as u16)),
             DataType::Int32 => self.pack_numbers::<Int32Type>(key, words, width, |n| u64::from(n as u32)),
             DataType::Date32 => self.pack_numbers::<Date32Type>(key, words, width, |n| u64::from(n as u32)),
             DataType::Int64 => self.pack_numbers::<Int64Type>(key, words, width, |n| n as u64),
-            DataType::Utf8View => return self.pack_text(key, words, width),
+            DataType::Utf8View if self.bits <= 64 => self.pack_tiny_text(key.as_string_view(), words, width),
+            DataType::Utf8View => self.pack_text(key.as_string_view(), words, width),
             _ => self.pack_numbers::<TimestampMicrosecondType>(key, words, width, |n| n as u64),
         }
-        Ok(())
     }
 
     fn pack_numbers<T: ArrowPrimitiveType>(
@@ -253,38 +286,37 @@ impl Column {
         }
     }
 
-    fn pack_text(&mut self, key: &ArrayRef, words: &mut [u64], width: usize) -> Result<()> {
-        let (strings, place) = (key.as_string_view(), self.value_at / 64..(self.value_at + self.bits) / 64);
-        let mut numbers = Vec::new();
-        if !strings.data_buffers().is_empty() && strings.lengths().fold(0, u32::max) > PACKED_BYTES_MAX {
-            let long_strings = match &mut self.long_strings {
-                Some(known) => known,
-                none => none.insert(any(&[Arc::new(Field::new("", DataType::Utf8View, true))])?),
-            };
-            long_strings.intern(std::slice::from_ref(key), &mut numbers)?;
+    /// For strings that fit in a word or less, after one byte for their length.
+    fn pack_tiny_text(&self, strings: &StringViewArray, words: &mut [u64], width: usize) {
+        let (word, shift) = (self.value_at / 64, self.value_at % 64);
+        let bits = |view: &u128| ((*view >> 32) as u64) << 8 | *view as u8 as u64;
+        let rows = words.chunks_exact_mut(width).zip(strings.views().iter());
+        let Some(nulls) = strings.nulls().filter(|nulls| nulls.null_count() > 0) else {
+            return rows.for_each(|(packed, view)| packed[word] |= bits(view) << shift);
+        };
+        for ((packed, view), is_valid) in rows.zip(nulls) {
+            packed[word] |= (if is_valid { bits(view) } else { NULL_TINY_TEXT }) << shift;
         }
+    }
+
+    fn pack_text(&self, strings: &StringViewArray, words: &mut [u64], width: usize) {
+        let place = self.value_at / 64..(self.value_at + self.bits) / 64;
         for (row, (packed, view)) in words.chunks_exact_mut(width).zip(strings.views().iter()).enumerate() {
             // A view starts with the length and four bytes. Arrow pads a short string's with zeros.
-            let (packed, start) = (&mut packed[place.clone()], *view as u64);
+            let packed = &mut packed[place.clone()];
+            packed[0] = *view as u64;
             match *view as u32 {
-                ..=MAX_INLINE_VIEW_LEN => (packed[0], packed[1]) = (start, (view >> 64) as u64),
-                length if length > PACKED_BYTES_MAX => {
-                    (packed[0], packed[1]) = (LONG_TEXT, numbers[row] as u64)
-                }
-                _ => {
-                    packed[0] = start;
-                    pack_bytes(&strings.value(row).as_bytes()[4..], &mut packed[1..]);
-                }
+                ..=MAX_INLINE_VIEW_LEN => packed[1] = (view >> 64) as u64,
+                _ => pack_bytes(&strings.value(row).as_bytes()[4..], &mut packed[1..]),
             }
         }
-        if let Some(nulls) = key.nulls() {
+        if let Some(nulls) = strings.nulls() {
             for row in (!nulls.inner()).set_indices() {
                 let packed = &mut words[row * width..][place.clone()];
                 packed.fill(0);
                 packed[0] = NULL_TEXT;
             }
         }
-        Ok(())
     }
 }
 

@@ -12,7 +12,7 @@
 //! the final phase merges states. So when the table is full they differ:
 //!
 //! - A partial aggregate *flushes*: it emits its groups and starts with an empty table. It also does so when
-//!   grouping is not reducing the rows.
+//!   grouping is not reducing the rows, and then *bypasses* the table for a while: each row is a group of its own.
 //! - The others spill their groups' states into [partitions](Partitioner), and start with an empty table. When the
 //!   input has ended, they merge the states of one partition at a time.
 //!
@@ -46,6 +46,8 @@ use crate::steps::{self, Phase};
 /// A partial aggregate that has this many groups, and nine for every ten rows read, flushes them. A larger
 /// table would only miss the processor's caches more.
 const PARTIAL_FLUSH_GROUPS: usize = 64 << 10;
+/// It then bypasses the table for this many times the rows, before it tries again.
+const BYPASSED_FOR_EACH_ROW: usize = 8;
 /// Groups that have not been told apart after so many levels of partitions must fit together.
 const LEVELS_MAX: usize = 4;
 
@@ -65,6 +67,7 @@ struct Aggregate {
 struct Table {
     groups: Groups,
     accumulators: Vec<Box<dyn GroupsAccumulator>>,
+    rows_read: usize,
 }
 
 pub(super) fn compile(
@@ -125,6 +128,12 @@ impl Operator for Aggregate {
     }
 }
 
+impl Table {
+    fn is_futile(&self) -> bool {
+        self.groups.count() >= PARTIAL_FLUSH_GROUPS.max(self.rows_read / 10 * 9)
+    }
+}
+
 impl Aggregate {
     fn schema_of(&self, form: Form) -> &SchemaRef {
         if form == Form::States { &self.of_states } else { &self.of_values }
@@ -165,7 +174,10 @@ impl Aggregate {
             while input.has_more().await? {
                 let table = self.fill(&mut input, form, level, &mut share).await?;
                 if self.gives == Form::States || spilled.is_none() && !input.has_more().await? {
+                    let bypasses = self.gives == Form::States && table.is_futile();
+                    let rows_to_bypass = if bypasses { BYPASSED_FOR_EACH_ROW * table.rows_read } else { 0 };
                     output.give(self.finish(table, self.gives)?).await;
+                    self.bypass(&mut input, rows_to_bypass, &output).await?;
                     continue;
                 }
                 let spilled = match &mut spilled {
@@ -189,30 +201,48 @@ impl Aggregate {
         Ok(())
     }
 
+    async fn bypass(&self, input: &mut Reader, mut rows_left: usize, output: &Output) -> Result<()> {
+        while rows_left > 0
+            && let Some(rows) = input.next().await?
+        {
+            let (count, numbers) = (rows.num_rows(), Vec::from_iter(0..rows.num_rows()));
+            let mut columns: Vec<_> = self.keys.iter().map(|key| rows.column(*key).clone()).collect();
+            for call in &self.calls {
+                let mut accumulator = call.groups_accumulator()?;
+                call.add_to_groups(accumulator.as_mut(), (&rows, self.reads), &numbers, count)?;
+                columns.extend(accumulator.state(EmitTo::All)?);
+            }
+            output.give(batch(&self.of_states, columns, count)?).await;
+            rows_left = rows_left.saturating_sub(count);
+        }
+        Ok(())
+    }
+
     fn without_rows(&self, keys: &[ArrayRef]) -> Result<RecordBatch> {
         let (mut groups, mut numbers) = (Groups::new(&self.of_states.fields()[..keys.len()])?, Vec::new());
         groups.number(keys, &mut numbers)?;
         let accumulators = self.calls.iter().map(|call| call.over_no_rows(&numbers, self.input.schema()));
-        self.finish(Table { groups, accumulators: accumulators.collect::<Result<_>>()? }, self.gives)
+        let accumulators = accumulators.collect::<Result<_>>()?;
+        self.finish(Table { groups, accumulators, rows_read: 0 }, self.gives)
     }
 
     /// Groups at least one batch, and goes on until the input ends or the table is full.
     async fn fill(&self, input: &mut Reader, form: Form, level: usize, share: &mut Share) -> Result<Table> {
-        let mut groups = Groups::new(&self.of_states.fields()[..self.keys.len()])?;
-        let mut accumulators = self.calls.iter().map(Call::groups_accumulator).collect::<Result<Vec<_>>>()?;
-        let (mut numbers, mut read) = (Vec::new(), 0);
+        let groups = Groups::new(&self.of_states.fields()[..self.keys.len()])?;
+        let accumulators = self.calls.iter().map(Call::groups_accumulator).collect::<Result<Vec<_>>>()?;
+        let (mut table, mut numbers) = (Table { groups, accumulators, rows_read: 0 }, Vec::new());
         while let Some(rows) = input.next().await? {
+            let Table { groups, accumulators, rows_read } = &mut table;
             let key = |(at, key): (usize, &usize)| rows.column(if level > 0 { at } else { *key }).clone();
             groups.number(&self.keys.iter().enumerate().map(key).collect::<Vec<_>>(), &mut numbers)?;
-            for (call, accumulator) in self.calls.iter().zip(&mut accumulators) {
+            for (call, accumulator) in self.calls.iter().zip(&mut *accumulators) {
                 call.add_to_groups(accumulator.as_mut(), (&rows, form), &numbers, groups.count())?;
             }
-            read += rows.num_rows();
+            *rows_read += rows.num_rows();
             // The table is copied when it grows, and when it is emitted.
             let bytes = 2 * (groups.bytes() + accumulators.iter().map(|each| each.size()).sum::<usize>());
             let is_full = if self.gives == Form::States {
-                !share.fits(bytes).unwrap_or(false)
-                    || groups.count() >= PARTIAL_FLUSH_GROUPS.max(read / 10 * 9)
+                !share.fits(bytes).unwrap_or(false) || table.is_futile()
             } else if level == LEVELS_MAX || level > 0 && groups.count() == 1 {
                 share.require(bytes).map(|()| false)?
             } else {
@@ -222,10 +252,10 @@ impl Aggregate {
                 break;
             }
         }
-        Ok(Table { groups, accumulators })
+        Ok(table)
     }
 
-    fn finish(&self, Table { groups, accumulators }: Table, form: Form) -> Result<RecordBatch> {
+    fn finish(&self, Table { groups, accumulators, .. }: Table, form: Form) -> Result<RecordBatch> {
         let count = groups.count();
         let mut columns = groups.into_keys()?;
         for mut accumulator in accumulators {
