@@ -166,6 +166,11 @@ impl Reservation {
         Ok(())
     }
 
+    /// For rows that can go to disk instead, and so must leave room for the operators.
+    pub fn grow_if_spare(&mut self, bytes: usize) -> bool {
+        self.pool.can_spare(usize::MAX, bytes) && self.try_grow(bytes).is_ok()
+    }
+
     pub fn shrink(&mut self, bytes: usize) {
         self.bytes -= bytes;
         self.pool.give_back(bytes);
@@ -249,7 +254,7 @@ impl Pool {
         let stays_within = |budget: &Budget, bytes_max| budget.used_bytes.load(Relaxed) + more <= bytes_max;
         stays_within(&self.worker, self.worker.limit_bytes / 4 * 3)
             && (stays_within(&self.query, limit_bytes / 8 * 5)
-                || bytes <= limit_bytes / 4 / self.shares.load(Relaxed))
+                || bytes <= limit_bytes / 4 / self.shares.load(Relaxed).max(1))
     }
 
     fn give_back(&self, bytes: usize) {

@@ -1,5 +1,5 @@
 //! Runs an attempt's drivers. A *driver* is one run of the fragment plan over some of the attempt's assignment.
-//! As many run at once as the worker has threads, and all write to one output buffer.
+//! As many run at once as the worker has threads and the query has memory for, and all write to one output buffer.
 //!
 //! ```text
 //!  assignment  0 1 2 3 4 5 6 7
@@ -22,6 +22,7 @@ use berth_exec::{Batches, Partitions, Request, RunContext};
 use berth_types::{Assignment, Bucket, Code, Input, Result, RuntimeFilter, Scan, SplitBy, batch_bytes};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::sync::OwnedRwLockReadGuard;
 use tokio::time::{sleep, timeout};
 
 use super::{Attempt, LocalInput, input_bytes};
@@ -45,6 +46,8 @@ struct Drivers {
     router: Arc<Router>,
     output: Mutex<Option<Builder>>,
     output_rows: AtomicU64,
+    /// Drivers that are stopped end a little later, and until then their memory is not free.
+    _beside_others: Option<OwnedRwLockReadGuard<()>>,
 }
 
 /// The output of all the drivers together, one for each of `assignments`.
@@ -61,7 +64,7 @@ pub(super) async fn run(
     let sample =
         inputs.last().into_iter().filter_map(LocalInput::rows).flat_map(|rows| rows.clone().read(None));
     let router = Arc::new(Router::new(&program.output, sample)?);
-    let drivers = || {
+    let drivers = |_beside_others| {
         Arc::new(Drivers {
             attempt: attempt.clone(),
             prepared: prepared.clone(),
@@ -71,13 +74,13 @@ pub(super) async fn run(
             router: router.clone(),
             output_rows: AtomicU64::new(0),
             output: Mutex::new(Some(attempt.builder(program.output.partitions().is_some()))),
+            _beside_others,
         })
     };
-    let beside_others = attempt.memory_lock.read().await;
-    match drivers().run_all(assignments, attempt.worker.cpu.threads()).await {
+    let beside_others = attempt.memory_lock.clone().read_owned().await;
+    match drivers(Some(beside_others)).run_all(assignments, attempt.drivers_at_once()).await {
         Err(error) if error.code == Code::OutOfMemory => {
-            drop(beside_others);
-            Box::pin(run_alone(attempt, || drivers().run_all(assignments, 1))).await
+            Box::pin(run_alone(attempt, || drivers(None).run_all(assignments, 1))).await
         }
         output => output,
     }

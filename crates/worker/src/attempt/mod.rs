@@ -33,6 +33,8 @@ use crate::resources::Resources;
 
 /// Beyond this a driver's hash table gains nothing, and misses the processor's caches more.
 const DRIVER_BYTES_MAX: u64 = 64 << 20;
+/// With less for each of the drivers that run at once, they would spill what one of them alone could hold.
+const DRIVER_MEMORY_BYTES_MIN: u64 = 16 << 20;
 /// A guess that is only used to size drivers.
 const BYTES_FOR_EACH_VALUE: u64 = 12;
 /// A reader takes in full pages at about this rate. CPU time beyond that is put down to the number of streams.
@@ -236,6 +238,10 @@ impl Attempt {
         )
     }
 
+    fn drivers_at_once(&self) -> usize {
+        ((self.memory_bytes_max / DRIVER_MEMORY_BYTES_MIN) as usize).clamp(1, self.worker.cpu.threads())
+    }
+
     fn divide(&self, inputs: &[Input], ready: &[LocalInput]) -> Vec<Assignment> {
         if self.run.limits.is_sorted {
             return vec![self.run.assignment.clone()];
@@ -245,7 +251,7 @@ impl Attempt {
             cost_us: self.run.cost_us,
             partitioned_bytes: input_bytes(inputs, ready, Input::is_partitioned),
             repeated_bytes: input_bytes(inputs, ready, |input| !input.is_partitioned()),
-            driver_bytes_max: (self.memory_bytes_max / 8 / cpu.threads() as u64)
+            driver_bytes_max: (self.memory_bytes_max / 8 / self.drivers_at_once() as u64)
                 .clamp(1 << 20, DRIVER_BYTES_MAX),
             threads: cpu.idle_threads() + 1,
         };
@@ -313,7 +319,7 @@ struct Allowance {
 
 impl Budget for Allowance {
     fn try_grow(&mut self, bytes: usize) -> bool {
-        let fits = bytes <= self.bytes_left && self.reservation.try_grow(bytes).is_ok();
+        let fits = bytes <= self.bytes_left && self.reservation.grow_if_spare(bytes);
         if fits {
             self.bytes_left -= bytes;
         }
