@@ -5,6 +5,7 @@ import os
 import pytest
 
 from cluster import Cluster
+from s3 import S3
 
 
 def pytest_runtest_setup(item):
@@ -45,3 +46,12 @@ def start_cluster(tmp_path):
 
         yield start
     assert not [line for cluster in started for line in cluster.panics()]
+
+
+@pytest.fixture
+def s3(tmp_path, monkeypatch):
+    """An S3 server with one empty bucket. `berth` commands find it by their environment; nodes do not have that."""
+    with S3(tmp_path / "s3") as server:
+        for name, value in server.environment.items():
+            monkeypatch.setenv(name, value)
+        yield server

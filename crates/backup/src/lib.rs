@@ -1,1 +1,57 @@
-//! Backups.
+//! Backups: one version of the cluster as Parquet and JSON files, in a folder or on S3.
+//!
+//! ```text
+//! backups/NAME/begun            written first; a worker that cannot see it does not share the location
+//! backups/NAME/manifest.json    the tables' definitions, and the name of each bucket's listing
+//! backups/NAME/finished         written last: the manifest's hash
+//! tables/CLUSTER-TABLE/BUCKET/HEAD-HASH.json       a *listing*: the files that hold the bucket at one head
+//! tables/CLUSTER-TABLE/BUCKET/HASH-0.parquet       a sealed file as it is, other rows, or deleted positions
+//! ```
+//!
+//! All backups of a location share `tables`, where a file is named by its bytes and never changes. So a backup copies
+//! only what is not there, and one that was interrupted is resumed by taking the next.
+//!
+//! | Module | Idea |
+//! |---|---|
+//! | `format`, `repository` | what the files say, and reading and writing them |
+//! | `take`, `restore`, `dispatch` | a coordinator's side: which worker copies which bucket |
+//! | `agent`, `upload`, `download` | a worker's side: the bytes, which pass through no coordinator |
+//!
+//! Invariant: a file is written only after all that it names, and is checked against its name whenever it is read. So
+//! `finished` vouches for every byte of its backup.
+
+mod agent;
+mod dispatch;
+mod download;
+mod format;
+mod repository;
+mod restore;
+mod take;
+mod upload;
+
+pub use agent::Agent;
+pub use berth_protocol::backups::Location;
+pub use restore::{Selection, restore};
+pub use take::take;
+
+/// What a backup or a restore has done.
+#[derive(Debug, Default)]
+pub struct Report {
+    pub backup: String,
+    pub tables: usize,
+    pub rows: u64,
+    /// Of the tables' files, whichever backup wrote them.
+    pub bytes: u64,
+    /// To or from the location, by all workers together.
+    pub copied_bytes: u64,
+    pub notices: Vec<String>,
+}
+
+impl Report {
+    fn add(&mut self, table: &format::SavedTable, copied_bytes: u64) {
+        self.tables += 1;
+        self.rows += table.rows;
+        self.bytes += table.bytes;
+        self.copied_bytes += copied_bytes;
+    }
+}

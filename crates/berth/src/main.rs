@@ -36,6 +36,10 @@ enum Command {
     Status(status::Args),
     /// Load Parquet or CSV files into a table, as one commit
     Load(client::load::Args),
+    /// Copy one version of everything to a folder or to S3, while the cluster runs
+    Backup(client::backup::BackupArgs),
+    /// Fill a running cluster from a backup, or bring one table back
+    Restore(client::backup::RestoreArgs),
     /// Run a fragmented plan
     Submit(client::submit::Args),
     /// Run one coordinator
@@ -70,6 +74,8 @@ fn run() -> Result<()> {
         Command::Down(args) => block_on(local::down::run(args)),
         Command::Status(args) => block_on(status::run(args)),
         Command::Load(args) => block_on(client::load::run(args)),
+        Command::Backup(args) => block_on(client::backup::backup(args)),
+        Command::Restore(args) => block_on(client::backup::restore(args)),
         Command::Submit(args) => block_on(client::submit::run(args)),
         Command::Coordinator(args) => node::coordinator::run(args),
         Command::Worker(args) => block_on(node::worker::run(args)),

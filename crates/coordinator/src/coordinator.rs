@@ -176,6 +176,10 @@ impl Coordinator {
         &self.catalog
     }
 
+    pub fn network(&self) -> &Network {
+        &self.network
+    }
+
     pub fn writer(&self) -> &Writer {
         &self.writer
     }

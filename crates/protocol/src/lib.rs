@@ -1,5 +1,6 @@
 //! The messages that nodes send each other, and nothing that acts on them.
 
+pub mod backups;
 pub mod coordinators;
 pub mod data;
 pub mod members;

@@ -82,6 +82,11 @@ impl Replicas {
         router.on(move |catch_up: CatchUp| this.clone().catch_up(catch_up));
     }
 
+    /// Keeps a segment that this worker has made itself, until [`Replicas::sync`] and a link follow.
+    pub async fn stage(self: &Arc<Self>, segment: Arrival) -> Result<()> {
+        self.unless_disk_fails(self.write(segment.bytes.len(), |store| store.stage(vec![segment]))).await
+    }
+
     /// Known long before the disk counts as failed, so that queries can go elsewhere meanwhile.
     pub fn is_disk_stalled(&self) -> bool {
         self.log_writer.writing_since.lock().is_some_and(|since| since.elapsed() > WRITE_STALLED_AFTER)
@@ -122,7 +127,7 @@ impl Replicas {
         }
     }
 
-    pub(crate) async fn sync(&self) -> Result<()> {
+    pub async fn sync(&self) -> Result<()> {
         self.check_disk()?;
         self.unless_disk_fails(async {
             let _permit = self.log_writer.syncing.lock().await;

@@ -191,6 +191,11 @@ impl Replicas {
         self.store.scan(contents, scan)
     }
 
+    /// For backups, which read whole parts. Writes go through [`Replicas::stage`].
+    pub fn store(&self) -> &Arc<Store> {
+        &self.store
+    }
+
     fn check_cluster(&self, cluster: ClusterId) -> Result<()> {
         match self.identity.cluster() {
             Some(own) if own == cluster => Ok(()),
@@ -202,7 +207,7 @@ impl Replicas {
     }
 
     /// Whether this is the worker that the caller counts on, and fit to be counted on.
-    fn check_addressee(&self, to: Addressee) -> Result<()> {
+    pub fn check_addressee(&self, to: Addressee) -> Result<()> {
         self.check_disk()?;
         self.check_cluster(to.cluster)?;
         match self.identity() {

@@ -48,6 +48,8 @@ pub enum Code {
     BadCopyFormat,
     WrongObjectType,
     DependentObjects,
+    /// A backup is not as it was written.
+    DataCorrupted,
     // The client's session is in the wrong state for it.
     BadLogin,
     ProtocolViolation,
@@ -111,6 +113,7 @@ impl Code {
             Code::BadCopyFormat => "22P04",
             Code::WrongObjectType => "42809",
             Code::DependentObjects => "2BP01",
+            Code::DataCorrupted => "XX001",
             Code::BadLogin => "28P01",
             Code::ProtocolViolation => "08P01",
             Code::UndefinedStatement => "26000",

@@ -63,8 +63,11 @@ pub struct Worker {
 impl Worker {
     /// The runtime that calls this does the worker's I/O, for which one thread is enough.
     pub async fn start(config: Config, server: Server, network: Network) -> Result<Arc<Worker>> {
+        let (data_dir, threads) = (config.data_dir.clone(), config.threads);
         let worker = Arc::new(Worker::open(config, network)?);
-        tokio::spawn(server.serve(worker.router()));
+        let mut router = worker.router();
+        berth_backup::Agent::route(worker.resources.replicas.clone(), data_dir, threads, &mut router);
+        tokio::spawn(server.serve(router));
         tokio::spawn(worker.resources.replicas.clone().maintain());
         tokio::spawn(worker.clone().expire_leases());
         tokio::spawn(worker.views.clone().keep_building());

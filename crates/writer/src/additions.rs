@@ -17,6 +17,13 @@ pub(crate) struct Additions {
     tables: BTreeMap<TableId, TableAdditions>,
 }
 
+/// Rows that a table's replicas have staged themselves, as for a restore.
+pub struct Imported {
+    /// Each with its number of segments.
+    pub buckets: Vec<(BucketDelta, u32)>,
+    pub columns: Vec<ColumnSummary>,
+}
+
 #[derive(Default)]
 struct TableAdditions {
     buckets: BTreeMap<Bucket, BucketAdditions>,
@@ -78,6 +85,18 @@ impl Additions {
             }
         }
         numbered
+    }
+
+    /// Adds segments that the replicas have staged themselves. They are the table's first, and only add rows.
+    pub fn enter_imported(&mut self, table: TableId, Imported { buckets, columns }: Imported) {
+        let first = Order { statement: 0, follows_deletes: false, flush: 0 };
+        let additions = |(BucketDelta { bucket, rows, bytes }, count)| {
+            let segments = (0..count).map(|_| Entered { order: first, read: None }).collect();
+            (bucket, BucketAdditions { rows, bytes, segments, has_effects: false })
+        };
+        let buckets = buckets.into_iter().map(additions).collect();
+        let earlier = self.tables.insert(table, TableAdditions { buckets, columns, may_delete: false });
+        assert!(earlier.is_none(), "a table is imported before anything else is written to it");
     }
 
     /// For the catalog. They leave out of the columns' summaries what `snapshot` knows, since those are most of a small

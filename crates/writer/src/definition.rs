@@ -113,6 +113,20 @@ impl TableSpec {
         Ok(Definition { table, group: new_group, notices: Vec::from_iter(notice) })
     }
 
+    /// As much of `table` as decides where its buckets go.
+    pub(crate) fn placed_like(table: &Table) -> TableSpec {
+        let (name, columns) = (table.name.clone(), table.columns.clone());
+        let spec = TableSpec { name, columns, view: table.view.as_deref().cloned(), ..TableSpec::default() };
+        match &table.layout {
+            Layout::Replicated => TableSpec { replicated: true, ..spec },
+            Layout::Bucketed { key, buckets } => TableSpec {
+                bucket_by: key.iter().map(|&position| table.columns[position].name.clone()).collect(),
+                buckets: Some(*buckets),
+                ..spec
+            },
+        }
+    }
+
     fn check_columns(&self) -> Result<()> {
         if !(1..=COLUMNS_MAX).contains(&self.columns.len()) {
             return Err(invalid(format!("a table needs from 1 to {COLUMNS_MAX} columns")));

@@ -34,6 +34,7 @@ use berth_rpc::Network;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+pub use additions::Imported;
 pub use alteration::Alteration;
 pub use definition::TableSpec;
 pub use transaction::{Savepoint, Transaction};

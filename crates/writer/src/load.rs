@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use berth_catalog::{Snapshot, VersionGuard};
-use berth_types::{Error, Result, Version};
+use berth_types::{CommitId, Error, Result, TableId, Version};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
 use crate::Context;
-use crate::additions::Additions;
+use crate::additions::{Additions, Imported};
 use crate::ids::OpenCommit;
 use crate::memory::{BUFFERS_PER_LOAD, FairShare, Reserved};
 use crate::rows::Rows;
@@ -76,6 +76,18 @@ impl BulkLoad {
         };
         self.reserved.push(reserved);
         self.buffer.extend(rows);
+        Ok(())
+    }
+
+    /// `stage` has the replicas stage a new table's rows under the commit's id.
+    pub async fn import(
+        &mut self,
+        table: TableId,
+        stage: impl AsyncFnOnce(CommitId) -> Result<Imported>,
+    ) -> Result<()> {
+        let open = self.take_open().await?;
+        let imported = stage(self.open.insert(open).0.id).await?;
+        self.staged.lock().await.additions.enter_imported(table, imported);
         Ok(())
     }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use arrow::array::{BooleanArray, RecordBatch};
 use arrow::buffer::BooleanBuffer;
 use berth_catalog::{Change, Edit, Label, Pinned, Snapshot};
-use berth_types::{Code, Error, Result, Table, TableId, Version};
+use berth_types::{Code, CommitId, Error, Result, Table, TableId, Version};
 
 use crate::commit::Conditions;
 use crate::definition::Definition;
@@ -22,7 +22,7 @@ use crate::ids::{OpenCommit, nothing_committed};
 use crate::load::{BulkLoad, SMALL_BYTES_MAX};
 use crate::rows::Rows;
 use crate::runner::{self, Contents, Terms};
-use crate::{TableSpec, View, Writer, group_commit, witnesses};
+use crate::{Imported, TableSpec, View, Writer, group_commit, witnesses};
 
 /// Dropping it aborts it.
 pub struct Transaction {
@@ -112,6 +112,34 @@ impl Transaction {
         let edits = [Edit::Replace { old: old.clone(), new: new.id }, Edit::Drop(old.id)];
         self.edits.splice(before_publish..before_publish, edits);
         Ok(())
+    }
+
+    /// Makes a table with the very definition of `like`, which may be another cluster's, on this cluster's workers.
+    pub async fn create_like(
+        &mut self,
+        like: &Table,
+        colocate_with: Option<String>,
+        replicas: u32,
+    ) -> Result<(Arc<Table>, Vec<String>)> {
+        let spec = TableSpec { colocate_with, replicas: Some(replicas), ..TableSpec::placed_like(like) };
+        self.publish_draft(|view| {
+            let placed = spec.define(view)?;
+            let table = Table { id: placed.table.id, group: placed.table.group, ..like.clone() };
+            Ok(Definition { table, ..placed })
+        })
+        .await
+    }
+
+    /// Fills a table that it has just made. `stage` has a majority of each bucket's voters stage the rows under the
+    /// commit id that it is given. No move that is planned meanwhile ends before the transaction does.
+    pub async fn import(
+        &mut self,
+        table: &Arc<Table>,
+        stage: impl AsyncFnOnce(CommitId) -> Result<Imported>,
+    ) -> Result<()> {
+        self.appends += 1;
+        self.written.insert(table.id, (table.clone(), self.appends));
+        self.with_load(async |load| load.import(table.id, stage).await).await
     }
 
     /// `define` is given the newest version, with this transaction's edits.

@@ -1,18 +1,20 @@
 //! The commands that are ordinary clients of a coordinator, over PostgreSQL's protocol.
 
 pub mod arrow;
+pub mod backup;
 mod csv;
 pub mod load;
 pub mod output;
 mod parquet;
 pub mod submit;
 
+use std::future::poll_fn;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use futures::{SinkExt, Stream, StreamExt};
-use tokio_postgres::{Client, Config, SimpleQueryMessage};
+use tokio_postgres::{AsyncMessage, Client, Config, SimpleQueryMessage};
 
 use self::output::Rows;
 
@@ -64,18 +66,31 @@ impl Session {
             config.password(password);
         }
         config.application_name("berth");
-        let (client, connection) = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(connector))
+        let (client, mut connection) = tokio::time::timeout(CONNECT_TIMEOUT, config.connect(connector))
             .await
             .context("the coordinator did not answer")?
             .map_err(readable)
             .context("cannot connect: check the URL, and that the cluster is up")?;
-        // If it fails, so does the client's next call.
-        tokio::spawn(connection);
+        tokio::spawn(async move {
+            // If the connection fails, so does the client's next call.
+            while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await {
+                if let AsyncMessage::Notice(notice) = message {
+                    eprintln!("notice: {}", notice.message());
+                }
+            }
+        });
         Ok(Session { client })
     }
 
     pub async fn execute(&self, statement: &str) -> Result<()> {
         self.client.batch_execute(statement).await.map_err(readable)
+    }
+
+    pub async fn commit(&self) -> Result<()> {
+        self.client.batch_execute("COMMIT").await.map_err(|error| match error.as_db_error() {
+            Some(_) => readable(error),
+            None => anyhow!("{error} during the commit, so its outcome is unknown: check before you try again"),
+        })
     }
 
     pub async fn query(&self, statement: &str) -> Result<Rows> {

@@ -6,6 +6,7 @@
 
 mod alter;
 mod autocommit;
+mod backups;
 mod change;
 mod copy_in;
 mod cursors;
@@ -164,6 +165,8 @@ impl Session {
             Statement::Move { cursor, rows } => self.skip(cursor, *rows).await?,
             Statement::Close(cursor) => self.close(cursor.as_deref())?,
             Statement::Deallocate(name) => done(if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }),
+            Statement::Backup(location) => self.back_up(location).await?,
+            Statement::Restore(location, selection) => self.restore(location, selection).await?,
             Statement::DrainWorker(name) => {
                 self.frontend.coordinator.controller().drain(name).await.map(|()| done("DRAIN WORKER"))?
             }
@@ -192,6 +195,7 @@ impl Session {
                 Some(self.describe(sql, query.reads).await?.schema)
             }
             Statement::Show(name) => Some(self.show(name)?.schema()),
+            Statement::Backup(_) | Statement::Restore(..) => Some(backups::row_of(Default::default()).schema()),
             Statement::Fetch { cursor, .. } => self.cursor_schema(cursor),
             _ => None,
         })
@@ -227,6 +231,8 @@ impl Session {
             Statement::Index(statement) => statement.tag(),
             Statement::View(statement) => statement.tag(),
             Statement::Vacuum(_) => "VACUUM",
+            Statement::Backup(_) => "BACKUP",
+            Statement::Restore(..) => "RESTORE",
             Statement::DrainWorker(_) => "DRAIN WORKER",
             _ => return Ok(()),
         };

@@ -1,6 +1,7 @@
 //! Statements. Those that hold a query keep its text as it is, for the planner.
 
 mod alter;
+mod backups;
 mod change;
 mod copy;
 mod create;
@@ -11,6 +12,7 @@ mod reader;
 mod relations;
 mod views;
 
+use berth_backup::{Location, Selection};
 use berth_coordinator::Mode;
 use berth_sql::parse::skim;
 use berth_types::{Code, Error, Result};
@@ -92,6 +94,8 @@ pub enum Statement {
     DiscardAll,
     /// Of all tables, if none is named.
     Vacuum(Vec<String>),
+    Backup(Location),
+    Restore(Location, Selection),
     DrainWorker(String),
     CancelQuery(String),
 }

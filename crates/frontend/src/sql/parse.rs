@@ -8,7 +8,7 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use super::change::change;
 use super::query::{query, starts_query};
 use super::reader::{Reader, boolean, unsupported};
-use super::{Control, Modes, Query, Reads, Statement, alter, copy, create, indexes, views};
+use super::{Control, Modes, Query, Reads, Statement, alter, backups, copy, create, indexes, views};
 use crate::settings::is_repeatable;
 
 /// Statements that PostgreSQL has and Berth lacks, by their first word.
@@ -74,6 +74,8 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
         }
         "discard" if reader.eat("all") => Statement::DiscardAll,
         "vacuum" => vacuum(reader)?,
+        "backup" => backups::backup(reader)?,
+        "restore" => backups::restore(reader)?,
         "drain" if reader.eat("worker") => Statement::DrainWorker(reader.value()?),
         "cancel" if reader.eat("query") => Statement::CancelQuery(reader.value()?),
         _ if ABSENT.split(' ').any(|absent| absent == verb) => return Err(unsupported(verb.to_uppercase())),

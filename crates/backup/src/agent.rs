@@ -1,0 +1,99 @@
+//! A worker's side of backups and restores. All of it runs on threads of its own, which yield the cores to queries.
+
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use berth_protocol::backups::{BackUp, Job, Location, Restore};
+use berth_replication::Replicas;
+use berth_rpc::Router;
+use berth_types::{Code, Error, Result};
+use futures::stream::{self, StreamExt, TryStreamExt};
+use tokio::runtime::Handle;
+use tokio::sync::Mutex;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::download::Download;
+use crate::repository::Repository;
+use crate::upload::Upload;
+
+/// No file is begun after this much of a call.
+const CALL_FOR: Duration = Duration::from_secs(2);
+/// Against a query's thread, one of these gets a tenth of a core: little, but enough for a backup to end.
+const NICENESS: i32 = 10;
+/// Enough to hide S3's latency from small buckets.
+const UPLOADS_AT_ONCE: usize = 4;
+/// Each holds a few copies of one segment, which no query has reserved.
+const DOWNLOADS_AT_ONCE_MAX: usize = 16;
+
+pub struct Agent {
+    replicas: Arc<Replicas>,
+    /// Where a file lies while it is checked and read.
+    scratch: PathBuf,
+    threads: usize,
+    /// Started by the first call, and kept.
+    runtime: OnceLock<Result<Handle>>,
+    /// The last location, with its connections. A call holds the lock, so the worker answers one at a time.
+    opened: Mutex<Option<(Location, Repository)>>,
+}
+
+impl Agent {
+    pub fn route(replicas: Arc<Replicas>, scratch: PathBuf, threads: usize, router: &mut Router) {
+        let agent =
+            Arc::new(Agent { replicas, scratch, threads, runtime: OnceLock::new(), opened: Mutex::default() });
+        let this = agent.clone();
+        router.on(move |BackUp { job, heads }| {
+            this.clone().answer(job, move |agent, job, repository, until| async move {
+                let upload = Upload { store: agent.replicas.store().clone(), repository, job, until };
+                let buckets = stream::iter(heads).map(|(bucket, head)| upload.bucket(bucket, head));
+                buckets.buffered(UPLOADS_AT_ONCE).try_collect().await
+            })
+        });
+        router.on(move |Restore { job, commit, listings }| {
+            agent.clone().answer(job, move |agent, job, repository, until| async move {
+                let (replicas, scratch) = (agent.replicas.clone(), agent.scratch.clone());
+                let download = Download { replicas, scratch, repository, job: Arc::new(job), commit, until };
+                let buckets = stream::iter(listings).map(|(bucket, name)| download.bucket(bucket, name));
+                let progress = buckets.buffered(agent.threads.min(DOWNLOADS_AT_ONCE_MAX)).try_collect().await?;
+                agent.replicas.sync().await.map(|()| progress)
+            })
+        });
+    }
+
+    /// The work stops if the caller goes away.
+    async fn answer<T: Send + 'static, F: Future<Output = Result<T>> + Send>(
+        self: Arc<Self>,
+        job: Job,
+        work: impl FnOnce(Arc<Agent>, Job, Repository, Instant) -> F + Send + 'static,
+    ) -> Result<T> {
+        self.replicas.check_addressee(job.to)?;
+        let runtime = self.runtime.get_or_init(start_runtime).clone()?;
+        let task = runtime.spawn(async move {
+            let mut opened = self.opened.lock().await;
+            let repository = match &*opened {
+                Some((location, repository)) if *location == job.location => repository.clone(),
+                _ => Repository::open(&job.location)?,
+            };
+            if !repository.has(&format!("backups/{}/begun", job.backup)).await? {
+                return Err(Code::InvalidSetting.error(format!(
+                    "it cannot see backup {} in {}: a folder must be shared by all nodes, under one path",
+                    job.backup, job.location.address
+                )));
+            }
+            *opened = Some((job.location.clone(), repository.clone()));
+            work(self.clone(), job, repository, Instant::now() + CALL_FOR).await
+        });
+        AbortOnDropHandle::new(task).await.map_err(Error::internal)?
+    }
+}
+
+fn start_runtime() -> Result<Handle> {
+    // On Linux this sets the calling thread's priority, and not the process's.
+    let yield_cores = || {
+        let base = rustix::process::getpriority_process(Some(rustix::process::getpid())).unwrap_or(0);
+        _ = rustix::process::setpriority_process(None, base + NICENESS);
+    };
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(1).thread_name("backup").on_thread_start(yield_cores).enable_all().build();
+    Ok(Box::leak(Box::new(runtime.map_err(Error::internal)?)).handle().clone())
+}

@@ -1,0 +1,113 @@
+//! A backup's JSON files. Other programs read them, so a field may be added, with a default, but never renamed.
+
+use berth_catalog::ColumnSummary;
+use berth_types::{Bucket, Head, Table, Version};
+use serde::{Deserialize, Serialize};
+
+pub(crate) const FORMAT: u32 = 1;
+/// Of a BLAKE3 hash, in a name.
+const HASH_BYTES: usize = 14;
+/// As Arrow, of one segment of a restored bucket.
+const SEGMENT_BYTES: u64 = 16 << 20;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Manifest {
+    pub format: u32,
+    pub cluster: String,
+    pub version: Version,
+    /// Views too.
+    pub tables: Vec<SavedTable>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SavedTable {
+    /// Its column at position N is `cN` in the files.
+    pub definition: Table,
+    pub colocate_with: Option<String>,
+    pub replicas: u32,
+    pub folder: String,
+    /// For each bucket that has ever had a row.
+    pub listings: Vec<(Bucket, String)>,
+    pub rows: u64,
+    pub bytes: u64,
+    /// For the planner.
+    pub summaries: Vec<ColumnSummary>,
+}
+
+/// One bucket at one head. Its files are in its own folder.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub files: Vec<DataFile>,
+    /// Has the columns `file` and `position`, in the order of `files` and then ascending.
+    pub deletes: Option<File>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct File {
+    pub name: String,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct DataFile {
+    #[serde(flatten)]
+    pub file: File,
+    /// It has this many of the table's first columns. The others were added later.
+    pub columns: usize,
+    pub rows: u64,
+    pub deleted_rows: u64,
+    pub arrow_bytes: u64,
+}
+
+impl Listing {
+    pub fn all_files(&self) -> impl Iterator<Item = &File> {
+        self.files.iter().map(|data| &data.file).chain(&self.deletes)
+    }
+
+    pub fn live_rows(&self) -> u64 {
+        self.files.iter().map(DataFile::live_rows).sum()
+    }
+}
+
+impl DataFile {
+    pub fn live_rows(&self) -> u64 {
+        self.rows - self.deleted_rows
+    }
+
+    /// Every replica cuts the file alike, since a staged segment's id must mean the same rows on each.
+    pub fn rows_per_segment(&self) -> u64 {
+        (self.rows * SEGMENT_BYTES / self.arrow_bytes.max(1)).clamp(1, self.live_rows().max(1))
+    }
+
+    pub fn segments(&self) -> u32 {
+        self.live_rows().div_ceil(self.rows_per_segment()) as u32
+    }
+}
+
+pub(crate) fn hex(hash: &[u8]) -> String {
+    hash[..HASH_BYTES].iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+pub(crate) fn hash_of(bytes: &[u8]) -> String {
+    hex(blake3::hash(bytes).as_bytes())
+}
+
+/// `twin` tells apart the files of one listing that have the same bytes.
+pub(crate) fn parquet_name(hash: &str, twin: usize) -> String {
+    format!("{hash}-{twin}.parquet")
+}
+
+/// How the name of a listing begins. It depends on the columns' types, so that no backup is given files that are wider
+/// than its table.
+pub(crate) fn listing_prefix(table: &Table, head: Head) -> String {
+    let kinds = Vec::from_iter(table.columns.iter().map(|column| column.kind));
+    format!("{head}{}-", &hash_of(&json(&kinds))[..8])
+}
+
+pub(crate) fn is_named_by(name: &str, hash: &str) -> bool {
+    name.split(['-', '.']).any(|word| word == hash)
+}
+
+pub(crate) fn json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("a backup's metadata is plain data")
+}
