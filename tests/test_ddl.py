@@ -243,7 +243,7 @@ def test_a_long_query_keeps_its_table_but_not_those_that_came_and_went_since(sta
             running = "SELECT 1 FROM system.queries WHERE sql = %s AND version IS NOT NULL"
             wait_until(lambda: db.execute(running, [endless]).fetchall(), "the query to pin its version")
             for n in range(20):
-                db.execute(f"DROP TABLE t; CREATE TABLE t WITH (buckets = 1) AS SELECT {n} AS n")
+                db.execute(f"DROP TABLE t PURGE; CREATE TABLE t WITH (buckets = 1) AS SELECT {n} AS n")
             wait_until(lambda: on_workers(cluster, "berth_replicas") == 2 * 3, "only two tables to remain")
             assert not query.done()
         finally:

@@ -142,7 +142,7 @@ def test_compaction_keeps_segments_few_and_a_dropped_table_leaves_nothing(trickl
         wait_until(lambda: worker.metric("berth_links") == BUCKETS, "the links to be folded")
         wait_until(lambda: worker.metric("berth_segments") <= 6 * BUCKETS, "the segments to be merged")
     trickle.check()
-    trickle.cluster.sql("DROP TABLE t")
+    trickle.cluster.sql("DROP TABLE t PURGE")
     wait_until(lambda: not any(map(packs, workers)), "the packs to be deleted")
 
 

@@ -58,6 +58,7 @@ impl Snapshot {
             Change::BeginSeals { table, buckets } => self.begin_seals(*table, buckets)?,
             Change::BeginPurge(table) => self.begin_purge(*table)?,
             Change::PublishSeals { table, sealed } => self.publish_seals(*table, sealed)?,
+            Change::Purge(tables) => tables.iter().for_each(|&table| self.purge(table)),
             Change::Forget(tables) => self.forget(|table, _| tables.contains(&table)),
         }
         self.drop_abandoned_drafts();

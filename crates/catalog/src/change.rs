@@ -65,6 +65,8 @@ pub enum Change {
     },
     /// Dropped tables that no query reads, though some read versions from before their creation.
     Forget(Vec<TableId>),
+    /// Recycled tables whose time is up.
+    Purge(Vec<TableId>),
     /// Takes these buckets' heads for the bases of their next seals.
     BeginSeals {
         table: TableId,
@@ -86,6 +88,12 @@ pub enum Edit {
     Publish(TableId),
     /// By id, since its name may be another table's by now. One that is gone already is no error.
     Drop(TableId),
+    /// Has the drop that follows put the table in the recycle bin. The time is that of its coordinator's clock.
+    Recycle { table: TableId, unix_s: u64 },
+    /// Takes a table out of the recycle bin, for good.
+    Purge(TableId),
+    /// Makes a recycled table visible again, with this definition, which may have another name.
+    Undrop(Arc<Table>),
     /// Gives a visible table another definition, which [holds](Table::holds) the rows that it has. Refused unless its
     /// present one is `before`.
     Alter { before: Arc<Table>, after: Arc<Table> },

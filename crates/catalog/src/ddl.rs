@@ -48,6 +48,9 @@ impl Snapshot {
                 Edit::Alter { ref before, ref after } => Arc::make_mut(&mut view).alter(before, after)?,
                 Edit::Replace { ref old, .. } => view.check_definition(old)?,
                 Edit::Unchanged { .. } | Edit::Expire { .. } => {}
+                Edit::Undrop(ref table) => Arc::make_mut(&mut view).undrop(table)?,
+                Edit::Purge(id) => Arc::make_mut(&mut view).purge(id),
+                Edit::Recycle { .. } => {}
             }
         }
         if !edits.is_empty() {
@@ -98,6 +101,15 @@ impl Snapshot {
                     earlier.take(REPLACED_IDS_MAX).collect();
                 Ok(())
             }
+            Edit::Recycle { table, unix_s } => {
+                self.recycle(table, unix_s);
+                Ok(())
+            }
+            Edit::Purge(id) => {
+                self.purge(id);
+                Ok(())
+            }
+            Edit::Undrop(ref table) => self.undrop(table),
             Edit::Unchanged { .. } => Ok(()),
             Edit::Expire { table, partitioning, kept_from } => self.expire(table, partitioning, kept_from),
         }
@@ -221,6 +233,7 @@ impl Snapshot {
             columns: Arc::new(vec![ColumnSummary::default(); table.columns.len()]),
             seals: Arc::default(),
             dropped: None,
+            recycled_unix_s: None,
         };
         self.retained.insert(table.id, retained);
         self.next_table.0 += 1;
@@ -261,17 +274,22 @@ impl Snapshot {
     /// Queries that pinned an earlier version may still read it.
     fn retain_dropped(&mut self, state: Arc<TableState>) {
         let Table { id, group, .. } = *state.table;
-        if self.tables_and_drafts_in(group).next().is_none() {
+        self.retained.get_mut(&id).expect("a live table is retained").dropped = Some((self.version, state));
+        self.release_group(group);
+    }
+
+    /// Once it keeps no table, its buckets stop moving.
+    pub(crate) fn release_group(&mut self, group: GroupId) {
+        if self.kept_in(group).next().is_none() {
             let group = Arc::make_mut(self.groups.get_mut(&group).expect("a table's group is retained"));
             group.name = None;
             group.incoming.clear();
         }
-        self.retained.get_mut(&id).expect("a live table is retained").dropped = Some((self.version, state));
     }
 
     /// Lets go of the dropped tables that are unread, given the version of the drop, and of groups that only they used.
     pub(crate) fn forget(&mut self, is_unread: impl Fn(TableId, Version) -> bool) {
-        self.retained.retain(|&id, table| table.dropped.as_ref().is_none_or(|(at, _)| !is_unread(id, *at)));
+        self.retained.retain(|&id, table| table.discarded_at().is_none_or(|at| !is_unread(id, at)));
         let used: BTreeSet<GroupId> = self.retained_tables().map(|(state, _)| state.table.group).collect();
         self.groups.retain(|id, _| used.contains(id));
     }

@@ -9,6 +9,7 @@
 //! |---|---|
 //! | `log`, `store`, `format` | the log and its checkpoints, in etcd or in one file |
 //! | `apply`, `ddl` | the state machine: what each change does, and when it is refused |
+//! | `recycle_bin` | dropped tables that can be brought back |
 //! | `seals` | how far each bucket is sealed |
 //! | `pins`, `sessions`, `history` | MVCC: which versions are in use, and the GC watermark below them |
 //! | `lock_queue` | fairness among those who keep losing the CAS |
@@ -24,6 +25,7 @@ mod lock_queue;
 mod log;
 mod pins;
 mod purges;
+mod recycle_bin;
 mod seals;
 mod sessions;
 mod snapshot;

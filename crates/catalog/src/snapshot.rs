@@ -72,6 +72,16 @@ pub(crate) struct Retained {
     pub columns: Arc<Vec<ColumnSummary>>,
     /// When it was dropped, and what it held then.
     pub dropped: Option<(Version, Arc<TableState>)>,
+    /// While it is in the recycle bin.
+    #[serde(default)]
+    pub recycled_unix_s: Option<u64>,
+}
+
+impl Retained {
+    /// When it was dropped, if it cannot be brought back.
+    pub fn discarded_at(&self) -> Option<Version> {
+        self.dropped.as_ref().filter(|_| self.recycled_unix_s.is_none()).map(|(at, _)| *at)
+    }
 }
 
 /// How far one bucket is sealed. Its fields' names are short because a checkpoint repeats them for every bucket.
@@ -169,9 +179,9 @@ impl Snapshot {
         })
     }
 
-    /// The dropped tables that are retained, each with the versions that have it.
+    /// The dropped tables that are retained only for queries, each with the versions that have it.
     pub fn dropped_tables(&self) -> impl Iterator<Item = (TableId, Range<Version>)> {
-        self.retained.iter().filter_map(|(&id, table)| Some((id, table.since..table.dropped.as_ref()?.0)))
+        self.retained.iter().filter_map(|(&id, table)| Some((id, table.since..table.discarded_at()?)))
     }
 
     /// All that is known of a table's columns.
@@ -184,8 +194,11 @@ impl Snapshot {
         self.tables.values().filter(move |state| state.table.group == group)
     }
 
-    pub fn tables_and_drafts_in(&self, group: GroupId) -> impl Iterator<Item = &Arc<TableState>> {
-        self.tables_in(group).chain(self.drafts().filter(move |state| state.table.group == group))
+    /// Those whose rows must move with the group's buckets: visible ones, drafts and recycled ones.
+    pub fn kept_in(&self, group: GroupId) -> impl Iterator<Item = &Arc<TableState>> {
+        let recycled = self.retained.values().filter(|table| table.recycled_unix_s.is_some());
+        let nameless = self.drafts().chain(recycled.filter_map(|table| Some(&table.dropped.as_ref()?.1)));
+        self.tables_in(group).chain(nameless.filter(move |state| state.table.group == group))
     }
 
     pub fn drafts(&self) -> impl Iterator<Item = &Arc<TableState>> {

@@ -41,6 +41,8 @@ pub struct Config {
     pub seal_after: Duration,
     /// A table is purged this long after the first commit that deletes rows from it.
     pub purge_after: Duration,
+    /// How long a dropped table can be brought back.
+    pub keep_dropped: Duration,
     /// The cluster has had workers, so a catalog without any has lost its disk.
     pub is_established: bool,
 }
@@ -54,6 +56,7 @@ impl Default for Config {
             seal_bytes: 16 << 20,
             seal_after: Duration::from_secs(3600),
             purge_after: Duration::from_secs(7 * 24 * 3600),
+            keep_dropped: Duration::from_secs(24 * 3600),
             is_established: false,
         }
     }

@@ -79,7 +79,7 @@ impl MoveLimits<'_> {
         let has_room =
             *count < self.config.moving_buckets_max && *bytes < self.config.moving_bytes_per_worker;
         if has_room {
-            let tables = self.snapshot.tables_in(self.group);
+            let tables = self.snapshot.kept_in(self.group);
             *bytes += tables.map(|state| state.buckets[incoming.bucket as usize].bytes).sum::<u64>();
             *count += 1;
         }

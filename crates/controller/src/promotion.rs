@@ -75,7 +75,7 @@ impl Promotion<'_> {
     }
 
     async fn run_with_lock(&mut self, round: Duration) -> Result<()> {
-        let tables = self.snapshot.tables_and_drafts_in(self.group).map(|state| state.table.id).collect();
+        let tables = self.snapshot.kept_in(self.group).map(|state| state.table.id).collect();
         let (mut waiter, began) = (LockWaiter::new(self.waiter_id, tables), Instant::now());
         self.controller.catalog.change(|_| Ok(Some(waiter.request(round)))).await?;
         self.refresh().await?;
@@ -135,7 +135,7 @@ impl Promotion<'_> {
         PendingMove { bucket, to, .. }: PendingMove,
     ) -> impl Iterator<Item = (ReplicaKey, Head)> {
         self.snapshot
-            .tables_and_drafts_in(self.group)
+            .kept_in(self.group)
             .map(move |state| {
                 (ReplicaKey { table: state.table.id, bucket }, state.buckets[bucket as usize].head)
             })

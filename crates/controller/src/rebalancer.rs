@@ -71,7 +71,7 @@ impl Rebalancer<'_> {
         }
         let backed_off: FxHashSet<WorkerId> = self.backed_off.keys().copied().collect();
         let plan = |snapshot: &Snapshot| {
-            snapshot.tables_and_drafts_in(id).next()?;
+            snapshot.kept_in(id).next()?;
             let incoming = moves::wanted(snapshot, id, &self.controller.config, &backed_off);
             (incoming != snapshot.groups[&id].incoming).then_some(Change::PlanMoves { group: id, incoming })
         };

@@ -22,6 +22,7 @@ pub fn system_schema(name: &str) -> Option<SchemaRef> {
         "replicas" => replicas(&[]),
         "storage" => storage(&[]),
         "views" => views(&[]),
+        "dropped_tables" => dropped_tables(&[]),
         _ => return None,
     };
     Some(empty.schema())
@@ -59,6 +60,7 @@ impl Coordinator {
                 let rows = tables.map(|state| (&**state, self.controller.seal_backlog(&snapshot, state)));
                 Ok(storage(&Vec::from_iter(rows)))
             }
+            "dropped_tables" => Ok(dropped_tables(&self.catalog.latest().await?.recycled_tables())),
             "views" => Ok(views(&self.view_rows(&*self.catalog.latest().await?).await)),
             _ => Err(Code::UndefinedTable.error(format!(
                 "there is no system.{name}: try queries, instances, workers, replicas, storage or views"
@@ -189,6 +191,16 @@ fn storage(rows: &[(&TableState, SealBacklog)]) -> RecordBatch {
         ("bytes", counts(rows, |(state, _)| Some(state.bytes))),
         ("tail_bytes", counts(rows, |(_, backlog)| Some(backlog.tail_bytes))),
         ("buckets_to_seal", counts(rows, |(_, backlog)| Some(backlog.buckets))),
+    ])
+}
+
+fn dropped_tables(rows: &[(&Arc<TableState>, u64)]) -> RecordBatch {
+    let dropped = rows.iter().map(|(_, unix_s)| *unix_s as i64 * 1_000_000);
+    table([
+        ("table_name", texts(rows, |(state, _)| Some(&state.table.name))),
+        ("dropped_at", Arc::new(TimestampMicrosecondArray::from_iter_values(dropped).with_timezone(UTC))),
+        ("rows", counts(rows, |(state, _)| Some(state.rows))),
+        ("bytes", counts(rows, |(state, _)| Some(state.bytes))),
     ])
 }
 

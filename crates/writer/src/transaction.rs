@@ -175,6 +175,19 @@ impl Transaction {
         self.conditions.optional_drafts.insert(id);
     }
 
+    /// For an edit that needs nothing else of the transaction.
+    pub fn edit(&mut self, edit: Edit) {
+        self.edits.push(edit);
+    }
+
+    /// Has the table's drop, which must follow, put it in the recycle bin. Not if this transaction made it.
+    pub fn recycle(&mut self, table: TableId) {
+        if !self.edits.contains(&Edit::Publish(table)) {
+            let unix_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            self.edits.push(Edit::Recycle { table, unix_s });
+        }
+    }
+
     pub fn drop_table(&mut self, id: TableId) {
         self.edits.push(Edit::Drop(id));
     }

@@ -55,6 +55,9 @@ pub struct Args {
     /// This long after rows are deleted or replaced, the files that still have them are rewritten
     #[arg(long, default_value_t = berth_controller::Config::default().purge_after.into())]
     purge_after: Span,
+    /// How long UNDROP TABLE can bring a table back. Until then its rows stay on the workers
+    #[arg(long, default_value_t = berth_controller::Config::default().keep_dropped.into())]
+    keep_dropped: Span,
     /// The cluster has had workers, so an empty catalog is a lost one. Set it once the first worker has joined
     #[arg(long)]
     established: bool,
@@ -91,6 +94,7 @@ impl Args {
             seal_bytes: self.seal_bytes as u64,
             seal_after: Duration::from(self.seal_after),
             purge_after: Duration::from(self.purge_after),
+            keep_dropped: Duration::from(self.keep_dropped),
             is_established: self.established,
         }
     }

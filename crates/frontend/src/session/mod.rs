@@ -12,6 +12,7 @@ mod copy_in;
 mod cursors;
 mod indexes;
 mod prepared;
+mod recycle_bin;
 mod set;
 mod tables;
 mod transaction;
@@ -129,8 +130,8 @@ impl Session {
                 let rows = self.rows(query, parameters, cancel).await?;
                 self.create_table_as(*spec.clone(), *if_not_exists, rows).await?
             }
-            Statement::DropTables { names, if_exists, cascade } => {
-                self.drop_tables(names, *if_exists, *cascade).await?
+            Statement::DropTables { names, if_exists, cascade, purge } => {
+                self.drop_tables(names, *if_exists, *cascade, *purge).await?
             }
             Statement::Index(statement) => self.index_statement(statement).await?,
             Statement::View(statement) => self.view_statement(statement).await?,
@@ -165,6 +166,8 @@ impl Session {
             Statement::Move { cursor, rows } => self.skip(cursor, *rows).await?,
             Statement::Close(cursor) => self.close(cursor.as_deref())?,
             Statement::Deallocate(name) => done(if name.is_some() { "DEALLOCATE" } else { "DEALLOCATE ALL" }),
+            Statement::Undrop { name, new_name } => self.undrop(name, new_name.as_deref()).await?,
+            Statement::Purge(name) => self.purge(name).await?,
             Statement::Backup(location) => self.back_up(location).await?,
             Statement::Restore(location, selection) => self.restore(location, selection).await?,
             Statement::DrainWorker(name) => {
@@ -231,6 +234,8 @@ impl Session {
             Statement::Index(statement) => statement.tag(),
             Statement::View(statement) => statement.tag(),
             Statement::Vacuum(_) => "VACUUM",
+            Statement::Undrop { .. } => "UNDROP TABLE",
+            Statement::Purge(_) => "PURGE TABLE",
             Statement::Backup(_) => "BACKUP",
             Statement::Restore(..) => "RESTORE",
             Statement::DrainWorker(_) => "DRAIN WORKER",

@@ -96,6 +96,7 @@ impl Session {
         names: &[String],
         if_exists: bool,
         cascade: bool,
+        purge: bool,
     ) -> Result<Outcome> {
         for name in names {
             let table = match self.table_to_write(name).await {
@@ -111,6 +112,9 @@ impl Session {
                 found => found?,
             };
             self.drop_views_of(&table, cascade)?;
+            if !purge {
+                self.writes().recycle(table.id);
+            }
             self.writes().drop_table(table.id);
         }
         Ok(done("DROP TABLE"))

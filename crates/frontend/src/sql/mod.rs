@@ -41,7 +41,14 @@ pub enum Statement {
         if_exists: bool,
         /// The views that read them go too.
         cascade: bool,
+        /// They cannot be brought back.
+        purge: bool,
     },
+    Undrop {
+        name: String,
+        new_name: Option<String>,
+    },
+    Purge(String),
     View(ViewStatement),
     AlterTable {
         name: String,

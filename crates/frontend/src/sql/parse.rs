@@ -74,6 +74,11 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
         }
         "discard" if reader.eat("all") => Statement::DiscardAll,
         "vacuum" => vacuum(reader)?,
+        "undrop" if reader.eat("table") => {
+            let name = reader.table_name()?;
+            Statement::Undrop { name, new_name: reader.eat("as").then(|| reader.table_name()).transpose()? }
+        }
+        "purge" if reader.eat("table") => Statement::Purge(reader.table_name()?),
         "backup" => backups::backup(reader)?,
         "restore" => backups::restore(reader)?,
         "drain" if reader.eat("worker") => Statement::DrainWorker(reader.value()?),
@@ -145,7 +150,7 @@ fn drop_tables(reader: &mut Reader) -> Result<Statement> {
     let if_exists = reader.eat("if exists");
     let names = reader.list(Reader::table_name)?;
     let cascade = !reader.eat("restrict") && reader.eat("cascade");
-    Ok(Statement::DropTables { names, if_exists, cascade })
+    Ok(Statement::DropTables { names, if_exists, cascade, purge: reader.eat("purge") })
 }
 
 fn explain(reader: &mut Reader) -> Result<Query> {
