@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use berth_types::{Bucket, BucketMap, GroupId, Result, TableId, Version, WorkerId, Zone};
+use berth_types::{Bucket, BucketMap, Code, GroupId, Result, TableId, Version, WorkerId, Zone};
 
 use crate::change::{conflict, require};
 use crate::{
@@ -58,6 +58,7 @@ impl Snapshot {
             Change::BeginSeals { table, buckets } => self.begin_seals(*table, buckets)?,
             Change::BeginPurge(table) => self.begin_purge(*table)?,
             Change::PublishSeals { table, sealed } => self.publish_seals(*table, sealed)?,
+            Change::RaiseFeatureVersion(version) => self.raise_feature_version(*version)?,
             Change::Purge(tables) => tables.iter().for_each(|&table| self.purge(table)),
             Change::Forget(tables) => self.forget(|table, _| tables.contains(&table)),
         }
@@ -134,6 +135,8 @@ impl Snapshot {
             cores: joiner.cores,
             state: MemberState::Active,
             dismissed: false,
+            build: joiner.build.clone(),
+            feature_version: joiner.feature_version,
         };
         let workers = Arc::make_mut(&mut self.workers);
         let Some(known) = workers.iter_mut().find(|member| member.name == joiner.name) else {
@@ -217,6 +220,19 @@ impl Snapshot {
         Ok(())
     }
 
+    fn raise_feature_version(&mut self, version: u32) -> Result<()> {
+        require(self.feature_version < version, "the feature version only rises")?;
+        let is_behind = |member: &&Member| member.state != MemberState::Removed && member.feature_version < version;
+        if let Some(Member { name, build, .. }) = self.workers.iter().find(is_behind) {
+            return Err(Code::Conflict.error(format!(
+                "worker {name} last ran build {build}, which does not know feature version {version}: upgrade it, or \
+                 drain it"
+            )));
+        }
+        self.feature_version = version;
+        Ok(())
+    }
+
     fn member_mut(&mut self, worker: WorkerId) -> Result<&mut Member> {
         Arc::make_mut(&mut self.workers).get_mut(worker.index()).ok_or_else(|| conflict("no such worker"))
     }
@@ -234,6 +250,7 @@ impl Member {
     /// Whether joining again would leave the record as it is.
     pub fn describes(&self, joiner: &Joiner) -> bool {
         (&self.zone_name, self.address, self.cores) == (&joiner.zone, joiner.address, joiner.cores)
+            && self.build == joiner.build
             && (self.state == MemberState::Active || self.stays_out(joiner))
     }
 

@@ -65,6 +65,8 @@ pub enum Change {
     },
     /// Dropped tables that no query reads, though some read versions from before their creation.
     Forget(Vec<TableId>),
+    /// Ends an upgrade. Refused while a worker's build does not know the version.
+    RaiseFeatureVersion(u32),
     /// Recycled tables whose time is up.
     Purge(Vec<TableId>),
     /// Takes these buckets' heads for the bases of their next seals.
@@ -154,6 +156,10 @@ pub struct Joiner {
     pub cores: u32,
     /// Its disk is empty. That is how a dismissed worker's name is put to use again.
     pub is_new: bool,
+    #[serde(default)]
+    pub build: String,
+    #[serde(default)]
+    pub feature_version: u32,
 }
 
 /// A bucket's move to a learner: a worker that stores the bucket and is sent its commits, but does not vote yet.

@@ -21,6 +21,9 @@ pub struct Snapshot {
     pub version: Version,
     /// No query reads a version before this one, and none will.
     pub watermark: Version,
+    /// See [`berth_types::FEATURE_VERSION`].
+    #[serde(default)]
+    pub feature_version: u32,
     /// The visible ones, by name.
     pub tables: BTreeMap<String, Arc<TableState>>,
     /// Those of dropped tables too, while a query may read them.
@@ -132,6 +135,12 @@ pub struct Member {
     pub state: MemberState,
     /// Drained on request, as against given up for lost.
     pub dismissed: bool,
+    /// As of its last heartbeat. Empty if that build did not say.
+    #[serde(default)]
+    pub build: String,
+    /// The highest that its build knows.
+    #[serde(default)]
+    pub feature_version: u32,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

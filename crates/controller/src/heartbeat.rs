@@ -4,7 +4,8 @@ use std::time::{Duration, Instant};
 
 use berth_catalog::{Catalog, Change, Joiner, Snapshot};
 use berth_protocol::members::{Heartbeat, HeartbeatReply};
-use berth_types::{Code, Error, ReplicaKey, Result, WorkerId};
+use berth_types::{Code, Error, FEATURE_VERSION, ReplicaKey, Result, WorkerId};
+use futures::TryFutureExt;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{mpsc, oneshot};
@@ -43,10 +44,17 @@ impl Membership {
 
     pub async fn heartbeat(&self, call: Heartbeat) -> Result<HeartbeatReply> {
         self.witnesses.hear(&call).await?;
-        let Heartbeat { name, zone, address, cores, seen, applied_stamp, lagging, has_failed_disk } = call;
-        let joiner = Joiner { name, zone, address, cores, is_new: seen.is_none() };
+        let Heartbeat { name, zone, address, cores, seen, applied_stamp, lagging, has_failed_disk, build, feature_version } = call;
+        let joiner = Joiner { name, zone, address, cores, is_new: seen.is_none(), build, feature_version };
         // Workers delete data by this reply, so a coordinator that cannot reach the catalog gives none.
         let recent = self.catalog.recent().await?;
+        if feature_version < recent.feature_version {
+            return Err(Code::Unsupported.error(format!(
+                "the cluster has been upgraded to feature version {}, and this worker's build knows up to \
+                 {feature_version}: run a later one",
+                recent.feature_version
+            )));
+        }
         // Joining would end its replacement. It still needs its desired state, to rewrite what its disk failed to sync.
         let stays_as_it_is = has_failed_disk && recent.member_named(&joiner.name).is_some();
         if !is_on_record(&recent, &joiner) && !stays_as_it_is {
@@ -82,7 +90,10 @@ impl Membership {
                     joiners.filter(|joiner| !is_on_record(snapshot, joiner)).cloned().collect();
                 Ok((!news.is_empty()).then_some(Change::Join(news)))
             });
-            let outcome = join.await.map(drop);
+            // A new cluster has no earlier build to go back to.
+            let is_new = |snapshot: &Snapshot| snapshot.workers.is_empty() && snapshot.feature_version < FEATURE_VERSION;
+            let raise = |snapshot: &Snapshot| Ok(is_new(snapshot).then_some(Change::RaiseFeatureVersion(FEATURE_VERSION)));
+            let outcome = self.catalog.change(raise).and_then(|_| join).await.map(drop);
             for (_, admitted) in waiting.drain(..) {
                 let _ = admitted.send(outcome.clone());
             }
@@ -110,7 +121,7 @@ mod tests {
     use crate::fixture::{create_table, joiner};
 
     fn heartbeat(index: u16, seen: Option<(ClusterId, Version)>) -> Heartbeat {
-        let Joiner { name, zone, address, cores, .. } = joiner(index);
+        let Joiner { name, zone, address, cores, build, feature_version, .. } = joiner(index);
         Heartbeat {
             name,
             zone,
@@ -120,6 +131,8 @@ mod tests {
             applied_stamp: None,
             lagging: Vec::new(),
             has_failed_disk: false,
+            build,
+            feature_version,
         }
     }
 

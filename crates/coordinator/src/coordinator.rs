@@ -95,6 +95,7 @@ pub struct Coordinator {
     writer: Writer,
     registry: Registry,
     is_draining: AtomicBool,
+    pub(crate) stands_aside: AtomicBool,
 }
 
 impl Coordinator {
@@ -147,6 +148,7 @@ impl Coordinator {
             history: History::default(),
             sessions: Sessions::default(),
             is_draining: AtomicBool::new(false),
+            stands_aside: AtomicBool::new(false),
             network,
             catalog,
             controller,
@@ -168,6 +170,7 @@ impl Coordinator {
         tokio::spawn(coordinator.controller.clone().run());
         tokio::spawn(coordinator.clone().watch_workers());
         tokio::spawn(coordinator.clone().share_admission());
+        tokio::spawn(coordinator.clone().watch_builds());
         tokio::spawn(coordinator.clone().keep_history());
         Ok(coordinator)
     }
@@ -208,7 +211,7 @@ impl Coordinator {
     pub fn ready(&self) -> Result<()> {
         match self.is_draining.load(Relaxed) {
             true => Err(Code::Unavailable.error("this coordinator is stopping: connect to another")),
-            false => self.controller.check().and_then(|()| self.health_check.check()),
+            false => self.controller.check().and(self.check_build()).and_then(|()| self.health_check.check()),
         }
     }
 
@@ -271,6 +274,10 @@ fn register_gauges(
     });
     gauge(registry, "berth_replicas_lagging", "Replicas that are being repaired", move || {
         controller.lagging().len() as f64
+    });
+    let features = catalog.clone();
+    gauge(registry, "berth_feature_version", "The cluster's, which FINISH UPGRADE raises", move || {
+        features.cached().feature_version.into()
     });
     gauge(registry, "berth_version", "The newest version seen here", move || {
         catalog.cached().version.0 as f64

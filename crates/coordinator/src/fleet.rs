@@ -42,6 +42,7 @@ pub struct WorkerStatus {
     pub member: Member,
     pub view: WorkerView,
     status: Status,
+    is_same_build: bool,
 }
 
 impl Fleet {
@@ -147,6 +148,7 @@ impl Fleet {
             member: member.clone(),
             view: tracker.views()[worker.index()],
             status: tracker.status(worker),
+            is_same_build: member.build == self.network.build() || member.build.is_empty(),
         };
         (0..).map(WorkerId).zip(members.iter()).map(status).collect()
     }
@@ -157,6 +159,7 @@ impl WorkerStatus {
     pub fn state(&self) -> &'static str {
         match self.status {
             Status::Removed => "removed",
+            Status::Unreachable if !self.is_same_build => "other build",
             Status::Unreachable | Status::DiskFailed => "down",
             Status::Unresponsive => "suspect",
             Status::Stopping => "draining",

@@ -26,6 +26,7 @@ mod request;
 mod sessions;
 mod settings;
 mod system;
+mod upgrade;
 mod views;
 mod workers;
 

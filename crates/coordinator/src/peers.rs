@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::coordinators::{
-    Cancel, CancelSession, Detail, FindQueries, InFlight, ListLagging, ListQueries, ListSeconds, QueryRecord,
+    Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListLagging, ListQueries, ListSeconds, QueryRecord,
     SessionKey,
 };
 use berth_rpc::{Call, Peer, Router};
@@ -55,6 +55,8 @@ impl Coordinator {
     }
 
     pub(crate) fn route_peers(self: &Arc<Self>, router: &mut Router) {
+        let build = self.network.build().to_owned();
+        router.on(move |_: DescribeBuild| ready((build.clone(), berth_types::FEATURE_VERSION)));
         let admission = self.admission.clone();
         router.on(move |report: InFlight| {
             admission.observe(report);

@@ -143,6 +143,7 @@ fn workers(rows: &[WorkerStatus]) -> RecordBatch {
             "slowdown",
             Arc::new(Float64Array::from_iter_values(rows.iter().map(|row| row.view.slowdown.into()))),
         ),
+        ("build", texts(rows, |row| Some(&row.member.build))),
     ])
 }
 

@@ -110,7 +110,7 @@ impl Frontend {
     }
 
     fn check_open(&self) -> Result<()> {
-        if self.stopping.is_cancelled() { Err(stopping()) } else { Ok(()) }
+        if self.stopping.is_cancelled() { Err(stopping()) } else { self.coordinator.check_build() }
     }
 }
 

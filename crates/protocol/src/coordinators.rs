@@ -18,6 +18,11 @@ pub struct InFlight {
 }
 call!(10, Control, InFlight => ());
 
+/// The reply has the coordinator's build, and the highest feature version that this knows.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct DescribeBuild;
+call!(72, Control, DescribeBuild => (String, u32));
+
 /// Asks for running and recent queries.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ListQueries {

@@ -1,4 +1,9 @@
 //! The messages that nodes send each other, and nothing that acts on them.
+//!
+//! Those of `query` pass only between nodes of one build, and may change freely. All others are *portable*: nodes of
+//! two releases exchange them during an upgrade. Their types may gain a field that has `#[serde(default)]`, but nothing
+//! may be renamed or removed. A new call, a new variant, or a field that must not be passed over is sent only once the
+//! cluster's [feature version](berth_types::FEATURE_VERSION) says that every node knows it.
 
 pub mod backups;
 pub mod coordinators;
@@ -10,9 +15,13 @@ pub mod seals;
 /// Gives a message its number on the wire, its channel and the type of its reply.
 macro_rules! call {
     ($number:literal, $channel:ident, $call:ty => $reply:ty) => {
+        crate::call!($number, $channel, $call => $reply, true);
+    };
+    ($number:literal, $channel:ident, $call:ty => $reply:ty, $is_portable:literal) => {
         impl berth_rpc::Call for $call {
             const NUMBER: u16 = $number;
             const CHANNEL: berth_rpc::Channel = berth_rpc::Channel::$channel;
+            const IS_PORTABLE: bool = $is_portable;
             type Reply = $reply;
         }
     };

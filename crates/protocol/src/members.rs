@@ -25,6 +25,9 @@ pub struct Heartbeat {
     pub lagging: Vec<ReplicaKey>,
     /// If so, this heartbeat does not make the worker an active member again.
     pub has_failed_disk: bool,
+    pub build: String,
+    /// The highest that its build knows.
+    pub feature_version: u32,
 }
 call!(30, Bulk, Heartbeat => Result<HeartbeatReply>);
 

@@ -10,7 +10,10 @@ use berth_types::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::call;
+/// A plan means the same only to one build, so none of these is portable.
+macro_rules! call {
+    ($($call:tt)*) => { crate::call!($($call)*, false); };
+}
 
 /// Starts an attempt. The reply comes when it has ended.
 #[derive(Debug, Clone, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use berth_protocol::members::{Heartbeat, HeartbeatReply, ReadClock, Remember};
 use berth_rpc::Router;
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, FEATURE_VERSION, Result};
 
 use crate::Replicas;
 use crate::desired_state::Current;
@@ -71,6 +71,8 @@ impl Replicas {
             applied_stamp: held.as_ref().map(|held| held.desired_state.stamp),
             lagging: self.lagging.lock().iter().copied().collect(),
             has_failed_disk: self.check_disk().is_err(),
+            build: self.network.build().to_owned(),
+            feature_version: FEATURE_VERSION,
         };
         let sent_at = Instant::now();
         let HeartbeatReply { cluster, worker, desired_state } =

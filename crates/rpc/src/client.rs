@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::connection::{Connection, Dialler};
-use crate::frame::{self, Kind};
+use crate::frame::{self, Encoding, Kind};
 use crate::{Call, Channel, Security, Symptom, Unreachable};
 
 /// One node's way to all others. Cheap to clone.
@@ -30,6 +30,11 @@ impl Network {
     pub fn new(from: IpAddr, security: Security) -> Network {
         let dialler = Arc::new(Dialler { from, security, runtime: tokio::runtime::Handle::current() });
         Network { dialler, peers: Arc::default() }
+    }
+
+    /// This node's.
+    pub fn build(&self) -> &str {
+        self.dialler.security.build()
     }
 
     pub fn peer(&self, address: SocketAddr) -> Peer {
@@ -56,28 +61,39 @@ impl Peer {
     ) -> impl Future<Output = Result<C::Reply, Unreachable>> + Send + use<C> {
         let connection = self.channel(C::CHANNEL);
         let id = connection.next_id();
-        let reply = connection.call(id, frame::encode(Kind::Call, C::NUMBER, id, call), timeout);
+        let reply = connection.call(id, frame::encode(Kind::Call, self.encoding::<C>(), C::NUMBER, id, call), timeout);
         let peer = self.address;
         async move {
             let unreachable = |(symptom, reason)| Unreachable { peer, reason, symptom };
-            let body = reply
+            let reply = reply
                 .await
                 .unwrap_or_else(|_| Err((Symptom::Other, "this node is stopping".into())))
                 .map_err(unreachable)?;
-            postcard::from_bytes(&body)
+            if reply.kind == Kind::Refusal {
+                return Err(unreachable((Symptom::Declined, reply.decode().unwrap_or_else(|error| error))));
+            }
+            reply
+                .decode()
                 .map_err(|error| unreachable((Symptom::Other, format!("a malformed reply: {error}"))))
         }
     }
 
     /// Sends with no reply, and no word if it is lost.
     pub fn notify<C: Call>(&self, call: &C) {
-        self.channel(C::CHANNEL).notify(frame::encode(Kind::Notice, C::NUMBER, 0, call));
+        self.channel(C::CHANNEL).notify(frame::encode(Kind::Notice, self.encoding::<C>(), C::NUMBER, 0, call));
     }
 
     /// How long the control channel has waited for any sign of life. Zero for a peer that is only busy, or
     /// that nobody has called.
     pub fn silence(&self) -> Duration {
         self.channel(Channel::Control).silence()
+    }
+
+    fn encoding<C: Call>(&self) -> Encoding {
+        match C::IS_PORTABLE && !self.channel(C::CHANNEL).is_same_build() {
+            true => Encoding::Tagged,
+            false => Encoding::Positional,
+        }
     }
 
     fn channel(&self, channel: Channel) -> &Arc<Connection> {

@@ -18,12 +18,12 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering:
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::{Notify, mpsc, oneshot};
 
-use crate::frame::{self, Kind};
+use crate::frame::{self, Frame, Kind};
+use crate::stream::Greeted;
 use crate::{Security, Symptom, stream};
 
 /// Silence is counted in ticks and not by the clock, so that a node that was itself paused or starved
@@ -39,7 +39,7 @@ const SILENCE_OF_A_PROCESS_BEFORE_HANGING_UP: Duration = Duration::from_secs(20)
 const IDLE_BEFORE_HANGING_UP: Duration = Duration::from_secs(600);
 const QUEUED_BYTES_MAX: usize = 1 << 30;
 
-type Outcome = Result<Bytes, (Symptom, String)>;
+type Outcome = Result<Frame, (Symptom, String)>;
 
 pub(crate) struct Dialler {
     pub from: IpAddr,
@@ -55,6 +55,8 @@ pub(crate) struct Connection {
     state: Mutex<State>,
     queued_bytes: AtomicUsize,
     heard: AtomicBool,
+    /// The connection is open, and to a node of this build.
+    is_same_build: AtomicBool,
     /// Outlives a hang-up: dialling again is no sign of life.
     quiet_ticks: AtomicU32,
     called: Notify,
@@ -81,6 +83,7 @@ impl Connection {
             state: Mutex::default(),
             queued_bytes: AtomicUsize::new(0),
             heard: AtomicBool::new(false),
+            is_same_build: AtomicBool::new(false),
             quiet_ticks: AtomicU32::new(0),
             called: Notify::new(),
         })
@@ -88,6 +91,10 @@ impl Connection {
 
     pub fn next_id(&self) -> u64 {
         self.last_id.fetch_add(1, Relaxed)
+    }
+
+    pub fn is_same_build(&self) -> bool {
+        self.is_same_build.load(Relaxed)
     }
 
     pub fn silence(&self) -> Duration {
@@ -147,6 +154,7 @@ impl Connection {
 
     fn hang_up(&self, state: &mut State) -> FxHashMap<u64, Waiting> {
         self.queued_bytes.store(0, Relaxed);
+        self.is_same_build.store(false, Relaxed);
         std::mem::take(state).waiting
     }
 
@@ -158,7 +166,8 @@ impl Connection {
     ) -> io::Result<()> {
         let tcp = stream::connect(self.dialler.from, self.address).await?;
         socket.get_or_init(|| tcp.as_raw_fd());
-        let stream = self.dialler.security.introduce(tcp).await?;
+        let Greeted { stream, is_same_build } = self.dialler.security.introduce(tcp).await?;
+        self.is_same_build.store(is_same_build, Relaxed);
         *is_open = true;
         self.hear();
         let (source, sink) = tokio::io::split(stream);
@@ -166,10 +175,10 @@ impl Connection {
             let mut reader = frame::Reader::new(source);
             loop {
                 let frame = reader.next(|| self.hear()).await?;
-                if frame.kind == Kind::Reply
+                if matches!(frame.kind, Kind::Reply | Kind::Refusal)
                     && let Some(waiting) = self.state.lock().waiting.remove(&frame.id)
                 {
-                    let _ = waiting.reply.send(Ok(frame.body));
+                    let _ = waiting.reply.send(Ok(frame));
                 }
             }
         };

@@ -1,10 +1,11 @@
-//! Frames on a connection: a length, a header and a postcard body.
+//! Frames on a connection: a length, a header and a body.
 
 use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::{Buf, Bytes, BytesMut};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
@@ -25,29 +26,54 @@ pub enum Kind {
     Reply = 2,
     /// The peer sends it straight back.
     Probe = 3,
+    /// In place of a reply: the call was not run, and the body is a text that says why.
+    Refusal = 4,
+}
+
+/// How a body is written. A reply has the encoding of its call.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Encoding {
+    /// By postcard, which only the same build can read.
+    Positional = 0,
+    /// By MessagePack with the fields' names, so that a reader can pass over a new field or do without one.
+    Tagged = 0x80,
 }
 
 pub struct Frame {
     pub kind: Kind,
+    pub encoding: Encoding,
     pub number: u16,
     pub id: u64,
     pub body: Bytes,
 }
 
-pub fn encode(kind: Kind, number: u16, id: u64, body: &impl Serialize) -> Vec<u8> {
+impl Frame {
+    pub fn decode<T: DeserializeOwned>(&self) -> Result<T, String> {
+        match self.encoding {
+            Encoding::Positional => postcard::from_bytes(&self.body).map_err(|error| error.to_string()),
+            Encoding::Tagged => rmp_serde::from_slice(&self.body).map_err(|error| error.to_string()),
+        }
+    }
+}
+
+pub fn encode(kind: Kind, encoding: Encoding, number: u16, id: u64, body: &impl Serialize) -> Vec<u8> {
     let mut frame = Vec::with_capacity(256);
     frame.extend([0; LENGTH_BYTES]);
-    frame.push(kind as u8);
+    frame.push(kind as u8 | encoding as u8);
     frame.extend(number.to_le_bytes());
     frame.extend(id.to_le_bytes());
-    postcard::to_io(body, &mut frame).expect("messages are plain data");
+    let is_written = match encoding {
+        Encoding::Positional => postcard::to_io(body, &mut frame).is_ok(),
+        Encoding::Tagged => rmp_serde::encode::write_named(&mut frame, body).is_ok(),
+    };
+    assert!(is_written, "messages are plain data");
     let length = u32::try_from(frame.len() - LENGTH_BYTES).unwrap_or(u32::MAX);
     frame[..LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     frame
 }
 
 pub fn probe() -> Vec<u8> {
-    encode(Kind::Probe, 0, 0, &())
+    encode(Kind::Probe, Encoding::Positional, 0, 0, &())
 }
 
 pub struct Reader<R> {
@@ -88,14 +114,17 @@ impl<R: AsyncRead + Unpin> Reader<R> {
             self.buffer = BytesMut::from(&self.buffer[..]);
         }
         body.advance(LENGTH_BYTES);
-        let kind = match body.get_u8() {
+        let (first, tagged) = (body.get_u8(), Encoding::Tagged as u8);
+        let encoding = if first & tagged == 0 { Encoding::Positional } else { Encoding::Tagged };
+        let kind = match first & !tagged {
             0 => Kind::Call,
             1 => Kind::Notice,
             2 => Kind::Reply,
             3 => Kind::Probe,
+            4 => Kind::Refusal,
             other => return Err(io::Error::other(format!("a frame of kind {other}"))),
         };
-        Ok(Frame { kind, number: body.get_u16_le(), id: body.get_u64_le(), body })
+        Ok(Frame { kind, encoding, number: body.get_u16_le(), id: body.get_u64_le(), body })
     }
 }
 

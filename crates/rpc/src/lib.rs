@@ -3,6 +3,9 @@
 //! A call has no deadline of its own, because a busy peer is not a dead one. While calls are waiting the
 //! connection probes the peer, whose I/O loop answers at once; a call fails when the peer has been silent
 //! for longer than its caller's timeout.
+//!
+//! During an upgrade, nodes of two builds talk. A *portable* call is then sent with its fields' names, and any other
+//! is refused. Between nodes of one build, every call is sent in the short form.
 
 mod client;
 mod connection;
@@ -24,6 +27,9 @@ pub use unauthenticated::{Pending, Unauthenticated};
 pub trait Call: Serialize + DeserializeOwned + Send + 'static {
     const NUMBER: u16;
     const CHANNEL: Channel;
+    /// Whether it passes between builds. If so, its types and those of its reply may gain a field only with a default,
+    /// and nothing in them may be renamed.
+    const IS_PORTABLE: bool;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
 
@@ -51,6 +57,8 @@ pub enum Symptom {
     Closed,
     /// Nothing there takes connections.
     Refused,
+    /// The peer is there, and would not run the call: it is of another build.
+    Declined,
     /// Silence, or anything else that says nothing about the peer's process.
     Other,
 }

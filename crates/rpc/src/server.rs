@@ -1,5 +1,6 @@
 //! The answering end of connections.
 
+use std::future::ready;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -13,14 +14,15 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
-use crate::frame::{self, Frame, Kind};
+use crate::frame::{self, Encoding, Frame, Kind};
+use crate::stream::Greeted;
 use crate::{Call, Pending, Security, Unauthenticated};
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(10);
 /// Callers probe while they wait and hang up when idle, so a connection this quiet has lost its caller.
 const QUIET_MAX: Duration = Duration::from_secs(720);
 
-type Handler = Box<dyn Fn(&Frame) -> postcard::Result<BoxFuture<'static, Vec<u8>>> + Send + Sync>;
+type Handler = Box<dyn Fn(&Frame) -> Result<BoxFuture<'static, Vec<u8>>, String> + Send + Sync>;
 
 #[derive(Default)]
 pub struct Router {
@@ -36,9 +38,9 @@ impl Router {
         F: Future<Output = C::Reply> + Send + 'static,
     {
         let handler: Handler = Box::new(move |call| {
-            let id = call.id;
-            let reply = handler(postcard::from_bytes(&call.body)?);
-            Ok(reply.map(move |reply| frame::encode(Kind::Reply, C::NUMBER, id, &reply)).boxed())
+            let (id, encoding) = (call.id, call.encoding);
+            let reply = handler(call.decode()?);
+            Ok(reply.map(move |reply| frame::encode(Kind::Reply, encoding, C::NUMBER, id, &reply)).boxed())
         });
         assert!(self.handlers.insert(C::NUMBER, handler).is_none(), "two handlers for call {}", C::NUMBER);
     }
@@ -93,7 +95,7 @@ impl Server {
 
 async fn converse(tcp: TcpStream, pending: Pending, security: &Security, router: &Router) -> io::Result<()> {
     let greeting = tokio::time::timeout(GREETING_TIMEOUT, security.accept(tcp));
-    let stream = pending.unless_evicted(greeting).await.ok_or(io::ErrorKind::TimedOut)???;
+    let Greeted { stream, is_same_build } = pending.unless_evicted(greeting).await.ok_or(io::ErrorKind::TimedOut)???;
     drop(pending);
     let (source, sink) = tokio::io::split(stream);
     // As long as the caller's own calls, each of which adds one reply.
@@ -107,7 +109,7 @@ async fn converse(tcp: TcpStream, pending: Pending, security: &Security, router:
     };
     tokio::select! {
         biased;
-        ended = answer(frame::Reader::new(source), router, replies, &heard) => ended,
+        ended = answer(frame::Reader::new(source), router, is_same_build, replies, &heard) => ended,
         ended = frame::write_all(sink, &mut queue, |_| ()) => ended,
         ended = watch => ended,
     }
@@ -116,6 +118,7 @@ async fn converse(tcp: TcpStream, pending: Pending, security: &Security, router:
 async fn answer(
     mut reader: frame::Reader<impl tokio::io::AsyncRead + Unpin>,
     router: &Router,
+    is_same_build: bool,
     replies: mpsc::UnboundedSender<Vec<u8>>,
     heard: &AtomicBool,
 ) -> io::Result<()> {
@@ -134,10 +137,21 @@ async fn answer(
             let _ = replies.send(frame::probe());
             continue;
         }
-        let invalid =
-            |reason| io::Error::new(io::ErrorKind::InvalidData, format!("call {}: {reason}", call.number));
-        let handler = router.handlers.get(&call.number).ok_or_else(|| invalid("no handler".into()))?;
-        let reply = handler(&call).map_err(|error| invalid(error.to_string()))?;
+        let handler = router.handlers.get(&call.number).ok_or_else(|| "it has no such call".to_owned());
+        let reply = match is_same_build {
+            true => handler.and_then(|handler| handler(&call)).map_err(|reason| {
+                io::Error::new(io::ErrorKind::InvalidData, format!("call {}: {reason}", call.number))
+            })?,
+            // The connection stays, for the calls that both builds know.
+            false => match call.encoding {
+                Encoding::Tagged => handler.and_then(|handler| handler(&call)),
+                Encoding::Positional => Err("a query keeps to one".to_owned()),
+            }
+            .unwrap_or_else(|reason| {
+                let reason = format!("it is of another build, and {reason}");
+                ready(frame::encode(Kind::Refusal, Encoding::Tagged, call.number, call.id, &reason)).boxed()
+            }),
+        };
         let replies = (call.kind == Kind::Call).then(|| replies.clone());
         running.spawn(async move {
             let reply = reply.await;

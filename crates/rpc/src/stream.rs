@@ -1,4 +1,4 @@
-//! Opening a connection: TCP, then mutual TLS if it is on, then a greeting that compares builds.
+//! Opening a connection: TCP, then mutual TLS if it is on, then a greeting in which each end names its build.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
@@ -16,6 +16,12 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
+/// A connection whose other end has introduced itself.
+pub(crate) struct Greeted {
+    pub stream: Box<dyn Stream>,
+    pub is_same_build: bool,
+}
+
 /// Whom a node will talk to.
 #[derive(Clone)]
 pub struct Security {
@@ -27,19 +33,23 @@ impl Security {
     /// Every node's certificate names this host. The authority's signature is what admits a node.
     pub const NODE_NAME: &str = "node.berth.internal";
 
-    /// Anyone of the same `build`. Messages and plans are not portable between builds.
+    /// Anyone. `build` is this node's.
     pub fn plain(build: &str) -> Security {
         assert!(build.len() <= usize::from(u8::MAX));
         Security { build: build.into(), tls: None }
     }
 
-    /// Only nodes of the same `build` with a certificate from `authority`. All three are PEM.
+    /// Only nodes with a certificate from `authority`. All three are PEM.
     pub fn mutual_tls(build: &str, authority: &[u8], certificate: &[u8], key: &[u8]) -> io::Result<Security> {
         let tls = tls_ends(authority, certificate, key).map_err(io::Error::other)?;
         Ok(Security { tls: Some(tls), ..Security::plain(build) })
     }
 
-    pub async fn introduce(&self, tcp: TcpStream) -> io::Result<Box<dyn Stream>> {
+    pub(crate) fn build(&self) -> &str {
+        &self.build
+    }
+
+    pub(crate) async fn introduce(&self, tcp: TcpStream) -> io::Result<Greeted> {
         tcp.set_nodelay(true)?;
         let name = ServerName::try_from(Self::NODE_NAME).expect("a valid name");
         self.greet(match &self.tls {
@@ -49,7 +59,7 @@ impl Security {
         .await
     }
 
-    pub async fn accept(&self, tcp: TcpStream) -> io::Result<Box<dyn Stream>> {
+    pub(crate) async fn accept(&self, tcp: TcpStream) -> io::Result<Greeted> {
         tcp.set_nodelay(true)?;
         self.greet(match &self.tls {
             Some((_, acceptor)) => Box::new(acceptor.accept(tcp).await?),
@@ -58,7 +68,7 @@ impl Security {
         .await
     }
 
-    async fn greet(&self, mut stream: Box<dyn Stream>) -> io::Result<Box<dyn Stream>> {
+    async fn greet(&self, mut stream: Box<dyn Stream>) -> io::Result<Greeted> {
         const MAGIC: &[u8; 5] = b"berth";
         let refuse = |reason: String| Err(io::Error::new(io::ErrorKind::InvalidData, reason));
         stream.write_all(&[MAGIC, &[self.build.len() as u8][..], self.build.as_bytes()].concat()).await?;
@@ -70,13 +80,7 @@ impl Security {
         }
         let mut build = vec![0; usize::from(start[MAGIC.len()])];
         stream.read_exact(&mut build).await?;
-        if build != self.build.as_bytes() {
-            let (theirs, ours) = (String::from_utf8_lossy(&build), &self.build);
-            return refuse(format!(
-                "it is build {theirs} and this node is {ours}: run one build on all nodes"
-            ));
-        }
-        Ok(stream)
+        Ok(Greeted { stream, is_same_build: build == self.build.as_bytes() })
     }
 }
 

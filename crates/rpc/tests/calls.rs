@@ -1,7 +1,7 @@
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use berth_rpc::{Call, Channel, Network, Router, Security, Server};
+use berth_rpc::{Call, Channel, Network, Router, Security, Server, Symptom};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -13,7 +13,38 @@ struct Echo {
 impl Call for Echo {
     const NUMBER: u16 = 1;
     const CHANNEL: Channel = Channel::Control;
+    const IS_PORTABLE: bool = false;
     type Reply = bytes::Bytes;
+}
+
+/// One portable call, as an earlier build has it.
+#[derive(Serialize, Deserialize)]
+struct Add {
+    left: u32,
+    right: u32,
+}
+
+/// And as a later one does. Number 3 is a call that the earlier one lacks.
+#[derive(Serialize, Deserialize)]
+struct LaterAdd<const NUMBER: u16> {
+    right: u32,
+    #[serde(default)]
+    note: String,
+    left: u32,
+}
+
+impl Call for Add {
+    const NUMBER: u16 = 2;
+    const CHANNEL: Channel = Channel::Control;
+    const IS_PORTABLE: bool = true;
+    type Reply = u32;
+}
+
+impl<const NUMBER: u16> Call for LaterAdd<NUMBER> {
+    const NUMBER: u16 = NUMBER;
+    const CHANNEL: Channel = Channel::Control;
+    const IS_PORTABLE: bool = true;
+    type Reply = u32;
 }
 
 const LOCAL: Ipv4Addr = Ipv4Addr::LOCALHOST;
@@ -32,6 +63,7 @@ fn start(build: &str) -> (berth_rpc::Peer, tokio::task::JoinHandle<()>) {
         tokio::time::sleep(Duration::from_millis(echo.after_ms)).await;
         echo.bytes
     });
+    router.on(|add: Add| async move { add.left + add.right });
     (peer, tokio::spawn(server.serve(router)))
 }
 
@@ -79,8 +111,13 @@ async fn a_panicking_handler_fails_the_call_and_the_next_one_dials_again() {
 }
 
 #[tokio::test]
-async fn other_builds_are_refused_by_name() {
+async fn another_build_answers_the_portable_calls_that_it_knows_and_declines_the_rest() {
     let (peer, _server) = start("b");
-    let error = peer.call(&echo(0, 1), PATIENT).await.unwrap_err();
-    assert!(error.reason.contains("it is build b and this node is a"), "{error}");
+    for _ in 0..2 {
+        let later = LaterAdd::<2> { right: 2, note: "new".into(), left: 1 };
+        assert_eq!(peer.call(&later, PATIENT).await, Ok(3));
+        let unknown = LaterAdd::<3> { right: 2, note: "new".into(), left: 1 };
+        assert_eq!(peer.call(&unknown, PATIENT).await.unwrap_err().symptom, Symptom::Declined);
+        assert_eq!(peer.call(&echo(0, 1), PATIENT).await.unwrap_err().symptom, Symptom::Declined);
+    }
 }

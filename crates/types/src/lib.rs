@@ -45,3 +45,11 @@ pub use segment_id::SegmentId;
 pub use table::view::{RollupId, View, ViewSource};
 pub use table::{BucketState, ColumnStats, Index, Layout, Table, TableState};
 pub use text::{fingerprint, same_bytes, text_hash, text_hashes};
+
+/// The highest *feature version* that this build knows. A cluster has one too, which is raised when all its nodes run a
+/// build that knows the next. Until then they store and send nothing that the release before could not read.
+///
+/// | Version | Brought |
+/// |---|---|
+/// | 1 | messages that pass between builds |
+pub const FEATURE_VERSION: u32 = 1;

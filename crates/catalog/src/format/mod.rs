@@ -10,13 +10,14 @@
 //! a later one, and a build that knows only format 1 fails on a later one instead of misreading it.
 //!
 //! Changes and snapshots are written in format 3, so a type in them may gain a variant, or a field with a default, but
-//! nothing in it may be renamed. An earlier build would pass over a new field: raise the format if it must not.
+//! nothing in it may be renamed. An earlier build would pass over a new field, and leave it out of its
+//! checkpoints: so use what is new only once the cluster's feature version has been raised for it.
 //! The log's own small values stay in format 2, since guards compare their bytes.
 
 mod first;
 mod second;
 
-use berth_types::{Code, Error, Result};
+use berth_types::{Code, Error, FEATURE_VERSION, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -37,6 +38,10 @@ pub(crate) trait Stored: Serialize + DeserializeOwned {
     fn from_second_format(body: &[u8]) -> Result<Self> {
         postcard::from_bytes(body).map_err(damaged)
     }
+
+    fn from_named(body: &[u8]) -> Result<Self> {
+        rmp_serde::from_slice(body).map_err(damaged)
+    }
 }
 
 impl Stored for Change {
@@ -49,6 +54,14 @@ impl Stored for Change {
     fn from_second_format(body: &[u8]) -> Result<Change> {
         by_name(postcard::from_bytes::<second::Change>(&decompress(body)?))
     }
+
+    fn from_named(body: &[u8]) -> Result<Change> {
+        let change = rmp_serde::from_slice(body).map_err(damaged)?;
+        if let Change::RaiseFeatureVersion(version) = change {
+            check_feature_version(version)?;
+        }
+        Ok(change)
+    }
 }
 
 impl Stored for Snapshot {
@@ -60,6 +73,17 @@ impl Stored for Snapshot {
 
     fn from_second_format(body: &[u8]) -> Result<Snapshot> {
         by_name(postcard::from_bytes::<second::Snapshot>(&decompress(body)?))
+    }
+
+    /// The feature version first, since the rest may not be readable.
+    fn from_named(body: &[u8]) -> Result<Snapshot> {
+        #[derive(serde::Deserialize)]
+        struct Features {
+            #[serde(default)]
+            feature_version: u32,
+        }
+        check_feature_version(rmp_serde::from_slice::<Features>(body).map_err(damaged)?.feature_version)?;
+        rmp_serde::from_slice(body).map_err(damaged)
     }
 }
 
@@ -81,7 +105,7 @@ pub(crate) fn decode<T: Stored>(bytes: &[u8]) -> Result<T> {
     match bytes.strip_prefix(&MARKER).and_then(<[u8]>::split_first) {
         None => T::from_first_format(bytes),
         Some((&POSITIONAL, body)) => T::from_second_format(body),
-        Some((&NAMED, body)) => rmp_serde::from_slice(&decompress(body)?).map_err(damaged),
+        Some((&NAMED, body)) => T::from_named(&decompress(body)?),
         Some((other, _)) => Err(unknown(format_args!("format {other}"))),
     }
 }
@@ -104,6 +128,16 @@ pub(crate) fn unknown(format: impl std::fmt::Display) -> Error {
         "the catalog is stored in {format}, and this build reads formats 1 to {NAMED}; it was left as it is, so run \
          the build that wrote it, or a later one"
     ))
+}
+
+fn check_feature_version(version: u32) -> Result<()> {
+    if version <= FEATURE_VERSION {
+        return Ok(());
+    }
+    Err(Code::Unsupported.error(format!(
+        "the cluster has been upgraded to feature version {version}, and this build knows up to {FEATURE_VERSION}: run a \
+         later one"
+    )))
 }
 
 pub(crate) fn is_unknown(error: &Error) -> bool {

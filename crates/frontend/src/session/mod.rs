@@ -91,6 +91,11 @@ impl Session {
         })
     }
 
+    /// Fails if its next transaction should go to another coordinator.
+    pub fn check_open(&self) -> Result<()> {
+        self.frontend.coordinator.check_build()
+    }
+
     pub fn interrupt(&self) -> Interrupt {
         Interrupt::new(self.settings.query.statement_timeout.filter(|timeout| !timeout.is_zero()))
     }
@@ -104,7 +109,7 @@ impl Session {
         let running = Box::pin(self.dispatch(statement, parameters, interrupt));
         match statement {
             // An error says that nothing was committed, which a change that is dropped midway could not promise.
-            Statement::Control(_) | Statement::DrainWorker(_) => running.await,
+            Statement::Control(_) | Statement::DrainWorker(_) | Statement::FinishUpgrade => running.await,
             _ => interrupt.guard(running).await,
         }
     }
@@ -173,6 +178,12 @@ impl Session {
             Statement::DrainWorker(name) => {
                 self.frontend.coordinator.controller().drain(name).await.map(|()| done("DRAIN WORKER"))?
             }
+            Statement::FinishUpgrade => {
+                if !self.frontend.coordinator.finish_upgrade().await? {
+                    self.notices.push("the cluster has this build's feature version already".into());
+                }
+                done("FINISH UPGRADE")
+            }
             Statement::CancelQuery(id) => {
                 if !self.frontend.coordinator.cancel(id, self.login.viewer()).await? {
                     return Err(
@@ -238,6 +249,7 @@ impl Session {
             Statement::Purge(_) => "PURGE TABLE",
             Statement::Backup(_) => "BACKUP",
             Statement::Restore(..) => "RESTORE",
+            Statement::FinishUpgrade => "FINISH UPGRADE",
             Statement::DrainWorker(_) => "DRAIN WORKER",
             _ => return Ok(()),
         };

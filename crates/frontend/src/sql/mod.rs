@@ -103,6 +103,7 @@ pub enum Statement {
     Vacuum(Vec<String>),
     Backup(Location),
     Restore(Location, Selection),
+    FinishUpgrade,
     DrainWorker(String),
     CancelQuery(String),
 }

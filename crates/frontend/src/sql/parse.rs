@@ -81,6 +81,7 @@ fn statement(reader: &mut Reader) -> Result<Statement> {
         "purge" if reader.eat("table") => Statement::Purge(reader.table_name()?),
         "backup" => backups::backup(reader)?,
         "restore" => backups::restore(reader)?,
+        "finish" if reader.eat("upgrade") => Statement::FinishUpgrade,
         "drain" if reader.eat("worker") => Statement::DrainWorker(reader.value()?),
         "cancel" if reader.eat("query") => Statement::CancelQuery(reader.value()?),
         _ if ABSENT.split(' ').any(|absent| absent == verb) => return Err(unsupported(verb.to_uppercase())),

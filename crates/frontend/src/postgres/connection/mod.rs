@@ -88,8 +88,9 @@ impl Connection {
     async fn receive(&mut self, stopping: &CancellationToken) -> Result<Received> {
         if std::mem::take(&mut self.at_rest) {
             let received = stopping.run_until_cancelled(self.wire.receive()).await;
-            self.wire.broken |= received.is_none();
-            received.unwrap_or_else(|| Err(crate::stopping()))
+            let received = self.session.check_open().and(received.ok_or_else(crate::stopping));
+            self.wire.broken |= received.is_err();
+            received?
         } else if self.session.holds_resources() || self.portals.any_running() {
             self.receive_in_time().await
         } else {
