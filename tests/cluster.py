@@ -31,6 +31,10 @@ def bench(*arguments, check=True):
     return _run(BERTH.with_name("berth-bench"), arguments, check, timeout=1200)
 
 
+def build_of(binary):
+    return _run(Path(binary), ["--version"], True).stdout.split()[-1]
+
+
 def _run(program, arguments, check, **options):
     done = subprocess.run([str(program), *map(str, arguments)], capture_output=True, text=True, **options)
     assert not check or done.returncode == 0, f"{program.name} {arguments[0]} failed:\n{done.stdout}{done.stderr}"

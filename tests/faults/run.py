@@ -50,7 +50,7 @@ class Options:
 
 
 @contextlib.contextmanager
-def _cluster(folder, options):
+def started(folder, options):
     names = [f"c{index}" for index in range(options.coordinators)] + ["e0", "e1", "e2"]
     names += [f"w{index}" for index in range(schedule.OWN_DISKS)]
     flags = ["--catalog", "etcd", "--coordinator-set", f"replace-after={REPLACE_AFTER_S}s"]
@@ -111,7 +111,7 @@ def _count_seals(cluster, recorder):
         recorder.write("trouble", promise="harness", what="no worker has installed a seal")
 
 
-def _exercise(cluster, folder, recorder, options):
+def _exercise(cluster, folder, recorder, options, disturb):
     reference = dashboards.reference(options.scale, options.seed)
     (folder / "dashboards.json").write_text(json.dumps(reference, default=str))
     dashboards.load(cluster, options.scale, options.seed, options.buckets)
@@ -123,7 +123,7 @@ def _exercise(cluster, folder, recorder, options):
     with clients.running(folder, cluster.coordinators, reference, counts, options.seed):
         time.sleep(2)
         with lapsing.running(cluster, recorder):
-            _inflict_faults(cluster, recorder, options)
+            disturb(cluster, recorder, options)
     seconds, left = abandon.seconds_until_free(cluster.workers, now())
     recorder.write("idle", seconds=seconds, left=left)
     _take_census(cluster, recorder, "healed", options)
@@ -143,14 +143,14 @@ def _exercise(cluster, folder, recorder, options):
     _take_census(cluster, recorder, "restarted", options)
 
 
-def record(folder, options):
+def record(folder, options, start=started, disturb=_inflict_faults):
     """Leaves the record in `folder`, and the nodes' logs."""
     folder.mkdir(parents=True)
     recorder = Recorder(folder, "harness")
     recorder.write("began", **asdict(options))
-    with _cluster(folder / "cluster", options) as cluster:
+    with start(folder / "cluster", options) as cluster:
         try:
-            _exercise(cluster, folder, recorder, options)
+            _exercise(cluster, folder, recorder, options, disturb)
         except AssertionError as error:
             recorder.write("trouble", promise="recovery", what=str(error))
     for line in cluster.panics():

@@ -39,8 +39,13 @@ pub struct Agent {
 
 impl Agent {
     pub fn route(replicas: Arc<Replicas>, scratch: PathBuf, threads: usize, router: &mut Router) {
-        let agent =
-            Arc::new(Agent { replicas, scratch, threads, runtime: OnceLock::new(), opened: Mutex::default() });
+        let agent = Arc::new(Agent {
+            replicas,
+            scratch,
+            threads,
+            runtime: OnceLock::new(),
+            opened: Mutex::default(),
+        });
         let this = agent.clone();
         router.on(move |BackUp { job, heads }| {
             this.clone().answer(job, move |agent, job, repository, until| async move {
@@ -54,7 +59,8 @@ impl Agent {
                 let (replicas, scratch) = (agent.replicas.clone(), agent.scratch.clone());
                 let download = Download { replicas, scratch, repository, job: Arc::new(job), commit, until };
                 let buckets = stream::iter(listings).map(|(bucket, name)| download.bucket(bucket, name));
-                let progress = buckets.buffered(agent.threads.min(DOWNLOADS_AT_ONCE_MAX)).try_collect().await?;
+                let progress =
+                    buckets.buffered(agent.threads.min(DOWNLOADS_AT_ONCE_MAX)).try_collect().await?;
                 agent.replicas.sync().await.map(|()| progress)
             })
         });
@@ -94,6 +100,7 @@ fn start_runtime() -> Result<Handle> {
         _ = rustix::process::setpriority_process(None, base + NICENESS);
     };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    let runtime = builder.worker_threads(1).thread_name("backup").on_thread_start(yield_cores).enable_all().build();
+    let runtime =
+        builder.worker_threads(1).thread_name("backup").on_thread_start(yield_cores).enable_all().build();
     Ok(Box::leak(Box::new(runtime.map_err(Error::internal)?)).handle().clone())
 }

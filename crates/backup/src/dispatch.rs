@@ -62,22 +62,27 @@ impl Dispatch<'_> {
     ) -> Result<(Vec<(Bucket, T)>, u64)> {
         let task = |bucket| (bucket, Task { is_claimed: false, done_by: Vec::new(), outcome: None });
         let tasks = buckets.map(task).collect();
-        let state = Mutex::new(State { tasks, copied_bytes: 0, progressed_at: Instant::now(), last_failure: None });
+        let state =
+            Mutex::new(State { tasks, copied_bytes: 0, progressed_at: Instant::now(), last_failure: None });
         loop {
             // The newest voters, since a worker that was lost is replaced. They hold every pinned version.
             let snapshot = self.catalog.cached();
-            let gone = || Code::Conflict.error("this coordinator was away for so long that a table was given up");
+            let gone =
+                || Code::Conflict.error("this coordinator was away for so long that a table was given up");
             let map = &snapshot.groups.get(&self.group).ok_or_else(gone)?.map;
             let mut by_worker = BTreeMap::<WorkerId, Vec<Bucket>>::new();
             for &bucket in state.lock().tasks.keys() {
                 map.voters(bucket).iter().for_each(|&voter| by_worker.entry(voter).or_default().push(bucket));
             }
             let workers = by_worker.iter();
-            try_join_all(workers.map(|(&worker, own)| self.keep_asking(&snapshot, worker, own, &state, &call)))
-                .await?;
+            try_join_all(
+                workers.map(|(&worker, own)| self.keep_asking(&snapshot, worker, own, &state, &call)),
+            )
+            .await?;
             if self.is_over(&mut state.lock(), map)? {
                 let State { tasks, copied_bytes, .. } = state.into_inner();
-                let outcomes = tasks.into_iter().map(|(bucket, task)| (bucket, task.outcome.expect("it is done")));
+                let outcomes =
+                    tasks.into_iter().map(|(bucket, task)| (bucket, task.outcome.expect("it is done")));
                 return Ok((outcomes.collect(), copied_bytes));
             }
             sleep(BETWEEN_ROUNDS).await;

@@ -99,7 +99,8 @@ fn positions(deletes: Bytes) -> Result<BTreeMap<String, Vec<u32>>> {
     let mut by_file = BTreeMap::<String, Vec<u32>>::new();
     for batch in ParquetRecordBatchReader::try_new(deletes, DELETES_PER_BATCH).map_err(Error::internal)? {
         let batch = batch.map_err(Error::internal)?;
-        let (names, positions) = (batch.column(0).as_string::<i32>(), batch.column(1).as_primitive::<Int64Type>());
+        let (names, positions) =
+            (batch.column(0).as_string::<i32>(), batch.column(1).as_primitive::<Int64Type>());
         for (name, &position) in names.iter().flatten().zip(positions.values()) {
             match by_file.get_mut(name) {
                 Some(known) => known.push(position as u32),
@@ -114,7 +115,8 @@ fn positions(deletes: Bytes) -> Result<BTreeMap<String, Vec<u32>>> {
 fn live_rows(file: std::fs::File, data: &DataFile, deleted: &[u32]) -> Result<ParquetRecordBatchReader> {
     let rows = data.rows as usize;
     let starts = [0].into_iter().chain(deleted.iter().map(|&row| row as usize + 1));
-    let runs = starts.zip(deleted.iter().map(|&row| row as usize).chain([rows])).map(|(start, end)| start..end);
+    let runs =
+        starts.zip(deleted.iter().map(|&row| row as usize).chain([rows])).map(|(start, end)| start..end);
     let reader = ParquetRecordBatchReaderBuilder::try_new(file).map_err(Error::internal)?;
     let reader = reader.with_row_selection(RowSelection::from_consecutive_ranges(runs, rows));
     reader.with_batch_size(data.rows_per_segment() as usize).build().map_err(Error::internal)
@@ -123,7 +125,8 @@ fn live_rows(file: std::fs::File, data: &DataFile, deleted: &[u32]) -> Result<Pa
 /// Blocks. Also gives its number of rows.
 fn next_segment(reader: &mut ParquetRecordBatchReader, table: &Table) -> Result<(u64, Bytes)> {
     let read = reader.next().ok_or_else(|| Error::internal("a file has fewer rows than its listing says"))?;
-    let (read, strict) = (read.map_err(Error::internal)?, CastOptions { safe: false, ..CastOptions::default() });
+    let (read, strict) =
+        (read.map_err(Error::internal)?, CastOptions { safe: false, ..CastOptions::default() });
     let values = |(position, column): (usize, &Column)| match read.columns().get(position) {
         Some(stored) => cast_with_options(stored, &column.kind.arrow(), &strict).map_err(Error::internal),
         None => column.conform(None, read.num_rows()),

@@ -129,7 +129,9 @@ impl Repository {
     pub fn failure(&self, path: &str, error: object_store::Error) -> Error {
         use object_store::Error::{NotFound, PermissionDenied, Unauthenticated};
         let code = match error {
-            NotFound { .. } => return Code::DataCorrupted.error(format!("{}/{path} is missing", self.address)),
+            NotFound { .. } => {
+                return Code::DataCorrupted.error(format!("{}/{path} is missing", self.address));
+            }
             PermissionDenied { .. } | Unauthenticated { .. } => Code::Forbidden,
             _ => Code::Unavailable,
         };

@@ -56,11 +56,17 @@ pub async fn restore(
 }
 
 impl Restoration<'_> {
-    async fn restore(&self, transaction: &mut Transaction, tables: Vec<SavedTable>, report: &mut Report) -> Result<()> {
+    async fn restore(
+        &self,
+        transaction: &mut Transaction,
+        tables: Vec<SavedTable>,
+        report: &mut Report,
+    ) -> Result<()> {
         // All of them first, so that a name that is taken costs no copying.
         let mut drafts = Vec::new();
         for SavedTable { definition, colocate_with, replicas, .. } in &tables {
-            let (draft, notices) = transaction.create_like(definition, colocate_with.clone(), *replicas).await?;
+            let (draft, notices) =
+                transaction.create_like(definition, colocate_with.clone(), *replicas).await?;
             report.notices.extend(notices);
             drafts.push(draft);
         }
@@ -68,7 +74,7 @@ impl Restoration<'_> {
             let mut copied_bytes = 0;
             if saved.rows > 0 {
                 let stage = async |commit| self.stage(saved, draft, commit, &mut copied_bytes).await;
- transaction.import(draft, stage).await?;
+                transaction.import(draft, stage).await?;
             }
             report.add(saved, copied_bytes);
         }
@@ -84,17 +90,26 @@ impl Restoration<'_> {
     ) -> Result<Imported> {
         let listings = BTreeMap::from_iter(saved.listings.iter().cloned());
         let call = |to, buckets: &[Bucket]| {
-            let (location, backup, folder) = (self.location.clone(), self.backup.to_owned(), saved.folder.clone());
+            let (location, backup, folder) =
+                (self.location.clone(), self.backup.to_owned(), saved.folder.clone());
             let job = Job { to, location, backup, table: Table::clone(draft), folder };
             Restore { job, commit, listings: buckets.iter().map(|it| (*it, listings[it].clone())).collect() }
         };
-        let dispatch = Dispatch { catalog: self.catalog, network: self.network, group: draft.group, need: Need::Majority };
+        let dispatch = Dispatch {
+            catalog: self.catalog,
+            network: self.network,
+            group: draft.group,
+            need: Need::Majority,
+        };
         let (restored, bytes) = dispatch.run(listings.keys().copied(), call).await?;
         *copied_bytes += bytes;
         let delta = |(bucket, Restored { segments, rows, arrow_bytes })| {
             (segments > 0).then_some((BucketDelta { bucket, rows, bytes: arrow_bytes }, segments))
         };
-        Ok(Imported { buckets: restored.into_iter().filter_map(delta).collect(), columns: saved.summaries.clone() })
+        Ok(Imported {
+            buckets: restored.into_iter().filter_map(delta).collect(),
+            columns: saved.summaries.clone(),
+        })
     }
 }
 
@@ -131,7 +146,9 @@ async fn read_manifest(repository: &Repository, backup: &str) -> Result<Manifest
     }
     let unknown = |cause: String| Code::Unsupported.error(format!("{cause}: restore it with a later build"));
     match serde_json::from_slice(&bytes) {
-        Ok(Versioned { format: FORMAT }) => serde_json::from_slice(&bytes).map_err(|error| unknown(error.to_string())),
+        Ok(Versioned { format: FORMAT }) => {
+            serde_json::from_slice(&bytes).map_err(|error| unknown(error.to_string()))
+        }
         _ => Err(unknown(format!("it is not in format {FORMAT}"))),
     }
 }

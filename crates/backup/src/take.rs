@@ -30,7 +30,8 @@ pub async fn take(catalog: &Catalog, network: &Network, location: &Location) -> 
         };
         let dispatch = Dispatch { catalog, network, group: table.group, need: Need::AnyVoter };
         let copied = dispatch.run((0..table.buckets()).filter(|&bucket| head(bucket) != Head::EMPTY), call);
-        let (buckets, copied_bytes) = copied.await.map_err(|error| error.at(format!("backup {name} is unfinished")))?;
+        let (buckets, copied_bytes) =
+            copied.await.map_err(|error| error.at(format!("backup {name} is unfinished")))?;
         for (bucket, backed_up) in buckets {
             saved.rows += backed_up.rows;
             saved.bytes += backed_up.file_bytes;

@@ -89,7 +89,8 @@ impl Upload {
                 others.push(part.clone());
                 continue;
             };
-            let file = File { name: parquet_name(&hex(&sealed.hash), sealed.twin.into()), bytes: sealed.length };
+            let file =
+                File { name: parquet_name(&hex(&sealed.hash), sealed.twin.into()), bytes: sealed.length };
             if !folder.has(&file) {
                 if folder.copied_bytes > 0 && Instant::now() > self.until {
                     return Ok(None);
@@ -140,7 +141,10 @@ impl Upload {
             _ = writer.abort().await;
             return Err(error);
         }
-        writer.shutdown().await.map_err(|error| Code::Unavailable.error(format!("cannot write {path}: {error}")))
+        writer
+            .shutdown()
+            .await
+            .map_err(|error| Code::Unavailable.error(format!("cannot write {path}: {error}")))
     }
 }
 
@@ -182,7 +186,8 @@ impl Folder<'_> {
 /// Blocks. It ends early if nobody takes the files.
 fn rewrite(store: &Store, table: &Table, parts: &[Part], files: mpsc::Sender<NewFile>) -> Result<()> {
     let fields = table.columns.iter().enumerate();
-    let fields = fields.map(|(position, column)| Field::new(format!("c{position}"), column.kind.arrow(), true));
+    let fields =
+        fields.map(|(position, column)| Field::new(format!("c{position}"), column.kind.arrow(), true));
     let schema = Arc::new(Schema::new(Vec::from_iter(fields)));
     let mut batches = parts.iter().flat_map(|part| store.read_live_rows(part)).peekable();
     while batches.peek().is_some() {
@@ -211,7 +216,8 @@ fn deletes(parts: &[(String, Part)]) -> Result<Vec<u8>> {
     for (name, part) in parts {
         let mut deleted = part.deleted_rows().map(i64::from).peekable();
         while deleted.peek().is_some() {
-            let positions = Int64Array::from_iter_values(Vec::from_iter(deleted.by_ref().take(POSITIONS_PER_BATCH)));
+            let positions =
+                Int64Array::from_iter_values(Vec::from_iter(deleted.by_ref().take(POSITIONS_PER_BATCH)));
             let names = StringArray::from_iter_values(std::iter::repeat_n(name, positions.len()));
             write(&mut writer, &schema, vec![Arc::new(names), Arc::new(positions)])?;
         }
@@ -222,7 +228,8 @@ fn deletes(parts: &[(String, Part)]) -> Result<Vec<u8>> {
 /// Without Arrow's own schema, so that every reader finds the same types in it as in a sealed file.
 fn parquet_writer(schema: &SchemaRef) -> Result<ArrowWriter<Vec<u8>>> {
     let properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
-    let options = ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
+    let options =
+        ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
     ArrowWriter::try_new_with_options(Vec::new(), schema.clone(), options).map_err(Error::internal)
 }
 

@@ -222,7 +222,8 @@ impl Snapshot {
 
     fn raise_feature_version(&mut self, version: u32) -> Result<()> {
         require(self.feature_version < version, "the feature version only rises")?;
-        let is_behind = |member: &&Member| member.state != MemberState::Removed && member.feature_version < version;
+        let is_behind =
+            |member: &&Member| member.state != MemberState::Removed && member.feature_version < version;
         if let Some(Member { name, build, .. }) = self.workers.iter().find(is_behind) {
             return Err(Code::Conflict.error(format!(
                 "worker {name} last ran build {build}, which does not know feature version {version}: upgrade it, or \

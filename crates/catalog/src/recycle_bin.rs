@@ -24,7 +24,8 @@ impl Snapshot {
     /// Each with when it was dropped, in seconds since 1970. The one that was dropped last comes first.
     pub fn recycled_tables(&self) -> Vec<(&Arc<TableState>, u64)> {
         let all = self.retained.values();
-        let mut all = Vec::from_iter(all.filter_map(|table| table.dropped.as_ref().zip(table.recycled_unix_s)));
+        let mut all =
+            Vec::from_iter(all.filter_map(|table| table.dropped.as_ref().zip(table.recycled_unix_s)));
         all.sort_by_key(|((version, state), _)| std::cmp::Reverse((*version, state.table.id)));
         all.into_iter().map(|((_, state), unix_s)| (state, unix_s)).collect()
     }
@@ -32,7 +33,8 @@ impl Snapshot {
     /// The table's drop follows in the same commit. One that is gone already is no error.
     pub(crate) fn recycle(&mut self, id: TableId, unix_s: u64) {
         let Some(name) = self.visible_table(id).map(|state| state.table.name.clone()) else { return };
-        let earlier = Vec::from_iter(self.recycled_tables().into_iter().map(|(state, _)| state.table.clone()));
+        let earlier =
+            Vec::from_iter(self.recycled_tables().into_iter().map(|(state, _)| state.table.clone()));
         let namesakes = earlier.iter().filter(|table| table.name == name).skip(OF_ONE_NAME_MAX - 1);
         namesakes.chain(earlier.iter().skip(TABLES_MAX - 1)).for_each(|table| self.purge(table.id));
         self.retained.get_mut(&id).expect("a live table is retained").recycled_unix_s = Some(unix_s);

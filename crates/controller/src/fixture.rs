@@ -11,7 +11,15 @@ const BUCKETS: u32 = 60;
 
 pub fn joiner(index: u16) -> Joiner {
     let address = ([127, 0, 0, 1], index).into();
-    Joiner { name: format!("w{index}"), zone: format!("z{}", index % 3), address, cores: 1, is_new: true, build: "b".into(), feature_version: berth_types::FEATURE_VERSION }
+    Joiner {
+        name: format!("w{index}"),
+        zone: format!("z{}", index % 3),
+        address,
+        cores: 1,
+        is_new: true,
+        build: "b".into(),
+        feature_version: berth_types::FEATURE_VERSION,
+    }
 }
 
 /// Brings the count of workers up to `workers`.

@@ -44,7 +44,18 @@ impl Membership {
 
     pub async fn heartbeat(&self, call: Heartbeat) -> Result<HeartbeatReply> {
         self.witnesses.hear(&call).await?;
-        let Heartbeat { name, zone, address, cores, seen, applied_stamp, lagging, has_failed_disk, build, feature_version } = call;
+        let Heartbeat {
+            name,
+            zone,
+            address,
+            cores,
+            seen,
+            applied_stamp,
+            lagging,
+            has_failed_disk,
+            build,
+            feature_version,
+        } = call;
         let joiner = Joiner { name, zone, address, cores, is_new: seen.is_none(), build, feature_version };
         // Workers delete data by this reply, so a coordinator that cannot reach the catalog gives none.
         let recent = self.catalog.recent().await?;
@@ -91,8 +102,12 @@ impl Membership {
                 Ok((!news.is_empty()).then_some(Change::Join(news)))
             });
             // A new cluster has no earlier build to go back to.
-            let is_new = |snapshot: &Snapshot| snapshot.workers.is_empty() && snapshot.feature_version < FEATURE_VERSION;
-            let raise = |snapshot: &Snapshot| Ok(is_new(snapshot).then_some(Change::RaiseFeatureVersion(FEATURE_VERSION)));
+            let is_new = |snapshot: &Snapshot| {
+                snapshot.workers.is_empty() && snapshot.feature_version < FEATURE_VERSION
+            };
+            let raise = |snapshot: &Snapshot| {
+                Ok(is_new(snapshot).then_some(Change::RaiseFeatureVersion(FEATURE_VERSION)))
+            };
             let outcome = self.catalog.change(raise).and_then(|_| join).await.map(drop);
             for (_, admitted) in waiting.drain(..) {
                 let _ = admitted.send(outcome.clone());

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use berth_protocol::coordinators::{
-    Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListLagging, ListQueries, ListSeconds, QueryRecord,
-    SessionKey,
+    Cancel, CancelSession, DescribeBuild, Detail, FindQueries, InFlight, ListLagging, ListQueries,
+    ListSeconds, QueryRecord, SessionKey,
 };
 use berth_rpc::{Call, Peer, Router};
 use berth_types::{ReplicaKey, Result, WorkerId};

@@ -32,13 +32,16 @@ impl Coordinator {
     /// that high already.
     pub async fn finish_upgrade(&self) -> Result<bool> {
         // One that does not answer stops serving when it reads the change.
-        if let Some((build, _)) = self.ask_others(&DescribeBuild).await.find(|(_, knows)| *knows < FEATURE_VERSION) {
+        if let Some((build, _)) =
+            self.ask_others(&DescribeBuild).await.find(|(_, knows)| *knows < FEATURE_VERSION)
+        {
             return Err(Code::Conflict.error(format!(
                 "a coordinator runs build {build}, which does not know feature version {FEATURE_VERSION}: upgrade it"
             )));
         }
         let raise = |snapshot: &Snapshot| {
-            Ok((snapshot.feature_version < FEATURE_VERSION).then_some(Change::RaiseFeatureVersion(FEATURE_VERSION)))
+            Ok((snapshot.feature_version < FEATURE_VERSION)
+                .then_some(Change::RaiseFeatureVersion(FEATURE_VERSION)))
         };
         Ok(self.catalog.change(raise).await?.is_some())
     }
@@ -57,7 +60,10 @@ impl Coordinator {
         loop {
             let snapshot = self.catalog.cached();
             let stands_aside = !has_every_bucket(&snapshot, self.network.build())
-                && self.ask_others(&DescribeBuild).await.any(|(build, _)| has_every_bucket(&snapshot, &build));
+                && self
+                    .ask_others(&DescribeBuild)
+                    .await
+                    .any(|(build, _)| has_every_bucket(&snapshot, &build));
             if self.stands_aside.swap(stands_aside, Relaxed) != stands_aside {
                 tracing::warn!(stands_aside, "whether this build's workers have every bucket has changed");
             }
@@ -69,7 +75,8 @@ impl Coordinator {
 
 fn has_every_bucket(snapshot: &Snapshot, build: &str) -> bool {
     let runs_it = |worker: &WorkerId| snapshot.workers[worker.index()].build == build;
-    let is_covered = |group: &Arc<Group>| (0..group.map.buckets()).all(|at| group.map.voters(at).iter().any(runs_it));
+    let is_covered =
+        |group: &Arc<Group>| (0..group.map.buckets()).all(|at| group.map.voters(at).iter().any(runs_it));
     snapshot.members().all(|(worker, member)| runs_it(&worker) || member.state == MemberState::Removed)
         || snapshot.groups.values().all(is_covered)
 }

@@ -61,7 +61,11 @@ impl Peer {
     ) -> impl Future<Output = Result<C::Reply, Unreachable>> + Send + use<C> {
         let connection = self.channel(C::CHANNEL);
         let id = connection.next_id();
-        let reply = connection.call(id, frame::encode(Kind::Call, self.encoding::<C>(), C::NUMBER, id, call), timeout);
+        let reply = connection.call(
+            id,
+            frame::encode(Kind::Call, self.encoding::<C>(), C::NUMBER, id, call),
+            timeout,
+        );
         let peer = self.address;
         async move {
             let unreachable = |(symptom, reason)| Unreachable { peer, reason, symptom };
@@ -80,7 +84,13 @@ impl Peer {
 
     /// Sends with no reply, and no word if it is lost.
     pub fn notify<C: Call>(&self, call: &C) {
-        self.channel(C::CHANNEL).notify(frame::encode(Kind::Notice, self.encoding::<C>(), C::NUMBER, 0, call));
+        self.channel(C::CHANNEL).notify(frame::encode(
+            Kind::Notice,
+            self.encoding::<C>(),
+            C::NUMBER,
+            0,
+            call,
+        ));
     }
 
     /// How long the control channel has waited for any sign of life. Zero for a peer that is only busy, or

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 pub use client::{Network, Peer};
 pub use frame::Traffic;
 pub use server::{Router, Server};
-pub use stream::{Security, Stream, connect};
+pub use stream::{Greeted, Security, Stream, connect};
 pub use unauthenticated::{Pending, Unauthenticated};
 
 /// A message that expects a reply.

@@ -95,7 +95,8 @@ impl Server {
 
 async fn converse(tcp: TcpStream, pending: Pending, security: &Security, router: &Router) -> io::Result<()> {
     let greeting = tokio::time::timeout(GREETING_TIMEOUT, security.accept(tcp));
-    let Greeted { stream, is_same_build } = pending.unless_evicted(greeting).await.ok_or(io::ErrorKind::TimedOut)???;
+    let Greeted { stream, is_same_build } =
+        pending.unless_evicted(greeting).await.ok_or(io::ErrorKind::TimedOut)???;
     drop(pending);
     let (source, sink) = tokio::io::split(stream);
     // As long as the caller's own calls, each of which adds one reply.

@@ -17,9 +17,21 @@ pub trait Stream: AsyncRead + AsyncWrite + Unpin + Send {}
 impl<T: AsyncRead + AsyncWrite + Unpin + Send> Stream for T {}
 
 /// A connection whose other end has introduced itself.
-pub(crate) struct Greeted {
-    pub stream: Box<dyn Stream>,
-    pub is_same_build: bool,
+pub struct Greeted {
+    pub(crate) stream: Box<dyn Stream>,
+    pub(crate) is_same_build: bool,
+}
+
+impl Greeted {
+    /// For a protocol of its own, whose version stands for the build.
+    pub fn of_same_build(self) -> io::Result<Box<dyn Stream>> {
+        match self.is_same_build {
+            true => Ok(self.stream),
+            false => {
+                Err(io::Error::new(io::ErrorKind::InvalidData, "it speaks another version of the protocol"))
+            }
+        }
+    }
 }
 
 /// Whom a node will talk to.
@@ -49,7 +61,7 @@ impl Security {
         &self.build
     }
 
-    pub(crate) async fn introduce(&self, tcp: TcpStream) -> io::Result<Greeted> {
+    pub async fn introduce(&self, tcp: TcpStream) -> io::Result<Greeted> {
         tcp.set_nodelay(true)?;
         let name = ServerName::try_from(Self::NODE_NAME).expect("a valid name");
         self.greet(match &self.tls {
@@ -59,7 +71,7 @@ impl Security {
         .await
     }
 
-    pub(crate) async fn accept(&self, tcp: TcpStream) -> io::Result<Greeted> {
+    pub async fn accept(&self, tcp: TcpStream) -> io::Result<Greeted> {
         tcp.set_nodelay(true)?;
         self.greet(match &self.tls {
             Some((_, acceptor)) => Box::new(acceptor.accept(tcp).await?),

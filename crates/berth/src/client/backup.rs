@@ -74,9 +74,11 @@ pub async fn backup(args: BackupArgs) -> Result<()> {
 }
 
 pub async fn restore(args: RestoreArgs) -> Result<()> {
-    let clause = |words: &str, value: Option<String>| value.map_or(String::new(), |it| format!(" {words} {it}"));
+    let clause =
+        |words: &str, value: Option<String>| value.map_or(String::new(), |it| format!(" {words} {it}"));
     let (table, new_name) = (clause("TABLE", args.table), clause("AS", args.new_name));
-    let (name, (address, options)) = (clause("BACKUP", args.name.map(|it| quote_literal(&it))), location(&args.from)?);
+    let (name, (address, options)) =
+        (clause("BACKUP", args.name.map(|it| quote_literal(&it))), location(&args.from)?);
     let (session, began) = (Session::open(&args.target.url).await?, Instant::now());
     session.execute("BEGIN").await?;
     let statement = format!("RESTORE{table}{new_name} FROM {address}{name}{options}");
@@ -113,7 +115,10 @@ async fn run(session: &Session, statement: &str, doing: &'static str) -> Result<
 
 fn describe(report: &Rows) -> Result<String> {
     let row = Vec::from_iter(report.rows.iter().flatten().flatten());
-    let [name, tables, rows, bytes, copied, ..] = row[..] else { anyhow::bail!("the coordinator sent no report") };
-    let (rows, bytes, copied) = (HumanCount(rows.parse()?), HumanBytes(bytes.parse()?), HumanBytes(copied.parse()?));
+    let [name, tables, rows, bytes, copied, ..] = row[..] else {
+        anyhow::bail!("the coordinator sent no report")
+    };
+    let (rows, bytes, copied) =
+        (HumanCount(rows.parse()?), HumanBytes(bytes.parse()?), HumanBytes(copied.parse()?));
     Ok(format!("{name}, of {tables} tables and views with {rows} rows in {bytes}, by copying {copied}"))
 }

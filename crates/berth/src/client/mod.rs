@@ -89,7 +89,9 @@ impl Session {
     pub async fn commit(&self) -> Result<()> {
         self.client.batch_execute("COMMIT").await.map_err(|error| match error.as_db_error() {
             Some(_) => readable(error),
-            None => anyhow!("{error} during the commit, so its outcome is unknown: check before you try again"),
+            None => {
+                anyhow!("{error} during the commit, so its outcome is unknown: check before you try again")
+            }
         })
     }
 

@@ -124,7 +124,7 @@ impl Members {
             let addresses = lookup_host(format!("{}:{}", member.host, self.catch_up_port)).await?;
             let dials: Vec<_> = addresses.map(|to| berth_rpc::connect(from, to).boxed()).collect();
             anyhow::ensure!(!dials.is_empty(), "{} has no address", member.host);
-            Ok(self.security.introduce(select_ok(dials).await?.0).await?)
+            Ok(self.security.introduce(select_ok(dials).await?.0).await?.of_same_build()?)
         };
         let mut wire = Wire::new(timeout(ANSWER_TIMEOUT, open).await.context("no answer in time")??);
         wire.send(request).await?;
@@ -132,7 +132,7 @@ impl Members {
     }
 
     pub async fn accept(&self, tcp: TcpStream) -> Result<Wire> {
-        Ok(Wire::new(timeout(ANSWER_TIMEOUT, self.security.accept(tcp)).await??))
+        Ok(Wire::new(timeout(ANSWER_TIMEOUT, self.security.accept(tcp)).await??.of_same_build()?))
     }
 
     pub async fn status(&self, member: &Member) -> Result<etcd_client::StatusResponse> {

@@ -7,7 +7,15 @@ use berth_types::*;
 
 pub fn joiner(index: u16) -> Joiner {
     let address = ([127, 0, 0, 1], index).into();
-    Joiner { name: format!("w{index}"), zone: format!("z{}", index % 3), address, cores: 1, is_new: false, build: "b".into(), feature_version: berth_types::FEATURE_VERSION }
+    Joiner {
+        name: format!("w{index}"),
+        zone: format!("z{}", index % 3),
+        address,
+        cores: 1,
+        is_new: false,
+        build: "b".into(),
+        feature_version: berth_types::FEATURE_VERSION,
+    }
 }
 
 /// Four workers, a writer, and table 0 with every bucket on the first three.

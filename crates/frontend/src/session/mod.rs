@@ -209,7 +209,9 @@ impl Session {
                 Some(self.describe(sql, query.reads).await?.schema)
             }
             Statement::Show(name) => Some(self.show(name)?.schema()),
-            Statement::Backup(_) | Statement::Restore(..) => Some(backups::row_of(Default::default()).schema()),
+            Statement::Backup(_) | Statement::Restore(..) => {
+                Some(backups::row_of(Default::default()).schema())
+            }
             Statement::Fetch { cursor, .. } => self.cursor_schema(cursor),
             _ => None,
         })

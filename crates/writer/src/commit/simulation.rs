@@ -58,7 +58,9 @@ impl World {
             zone: format!("z{}", index % 3),
             address: ([127, 0, 0, 1], index as u16).into(),
             cores: 1,
-            is_new: true, build: String::new(), feature_version: 0,
+            is_new: true,
+            build: String::new(),
+            feature_version: 0,
         };
         let mut catalog =
             Snapshot::empty(ClusterId(seed)).then(&Change::Join((0..WORKERS).map(joiner).collect())).unwrap();
