@@ -55,6 +55,11 @@ To see why Berth is shaped as it is, read [Exchanges](exchanges.md), [Herding](h
 - [Memory held for clients](client-memory.md): quotas for requests and cursors, and why no flood keeps a health check out.
 - [The console](console.md): which queries it remembers, and what read badly on the screen.
 
+## Operations
+
+- [Backups](backups.md): files named by their bytes, written by the workers, and restored as a load; and the recycle bin.
+- [Rolling upgrades](rolling-upgrades.md): two encodings of one message, and queries that keep to one build.
+
 ## Testing
 
 - [The baseline](baseline.md): the commit that later figures are compared with.

@@ -22,7 +22,8 @@ pub const DATABASE: &str = "berth";
 pub static POSTGRES: LazyLock<Arc<PgCatalogStaticTables>> =
     LazyLock::new(|| Arc::new(PgCatalogStaticTables::try_new().expect("they are compiled in")));
 
-const SYSTEM_TABLES: &[&str] = &["instances", "queries", "replicas", "storage", "workers", "views", "dropped_tables"];
+const SYSTEM_TABLES: &[&str] =
+    &["instances", "queries", "replicas", "storage", "workers", "views", "dropped_tables"];
 pub const SCHEMAS: [(i32, &str); 4] =
     [(11, "pg_catalog"), (2200, "public"), (13_000, "information_schema"), (15_000, "system")];
 /// PostgreSQL keeps the ids below this for itself.
