@@ -117,9 +117,11 @@ fn main() {
     let store = open();
     let heads: Vec<_> = (0..buckets).map(|bucket| (bucket, head)).collect();
 
-    let scan = |what, runs, columns: &[usize], days: i32, more: &[ColumnRange]| {
+    let scan_in = |store: &Arc<Store>, what, runs, columns: &[usize], days: i32, more: &[ColumnRange]| {
         time(what, buckets, runs, |run| {
-            let first = (600 + run * 37) % (DAYS - days + 1);
+            // Half of them end in the last 12 days, and all in the last 150.
+            let age = 150f64.powf(f64::from(run * 37 % 101) / 101.0) as i32;
+            let first = (DAYS - days - age).max(0);
             let ranges = [&[between(DAY, first, first + days - 1)], more].concat();
             let scan = Scan {
                 definitions: table.definitions(0..table.columns.len()),
@@ -137,6 +139,14 @@ fn main() {
                 .sum()
         })
     };
+    let scan = |what, runs, columns: &[usize], days, more: &[ColumnRange]| {
+        scan_in(&store, what, runs, columns, days, more)
+    };
+    for (what, share) in [("no cache", 0.0), ("a cache of 5%", 0.05), ("a cache of 15%", 0.15)] {
+        let small =
+            Store::open(directory.path(), (store.usage().disk_bytes as f64 * share) as usize).unwrap();
+        scan_in(&small, what, 303, &[DAY, 3, 5, 6], 30, &[]);
+    }
     time("read", buckets, 101, |_| store.read(table.id, &heads).unwrap().len());
     scan("cold: 30 days, 4 columns", 1, &[DAY, 3, 5, 6], 30, &[]);
     let votes: Vec<_> = heads

@@ -10,7 +10,7 @@ use berth_types::{ColumnType, Error, Result};
 use crate::gather::Gather;
 use crate::segment::schema_of;
 use crate::select::Rows;
-use crate::stored::cache::Columns;
+use crate::stored::slots::Columns;
 
 const BATCH_ROWS: usize = 8192;
 /// A batch of long strings ends early. A top N keeps many whole batches alive, and reserves none of them.

@@ -24,7 +24,7 @@ use berth_types::{ColumnType, SkewSplit, hash};
 
 use crate::decoded::{Decoded, Values, each_width, entry, number, real_as_double, string};
 use crate::select::{Selection, pick};
-use crate::stored::cache::Columns;
+use crate::stored::slots::Columns;
 use crate::{Contents, Part};
 
 /// 2^32 over the golden ratio.

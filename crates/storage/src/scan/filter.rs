@@ -20,7 +20,7 @@ use crate::prefetch::prefetch;
 use crate::search::guess;
 use crate::segment::directory::Directory;
 use crate::select::{Rows, Selection, overlap};
-use crate::stored::cache::{Columns, Wanted};
+use crate::stored::slots::{Columns, Wanted};
 use crate::stored::{Group, Segment};
 use crate::zone::Zone;
 
@@ -155,7 +155,7 @@ impl Filter {
     /// About how much of a segment's `bytes` the wanted columns of one row group are.
     pub fn share_of(&self, segment: &Segment, bytes: u64) -> u64 {
         let columns = segment.shape.kinds.len();
-        bytes * self.wanted.columns().count().min(columns) as u64
+        bytes * self.wanted.columns().len().min(columns) as u64
             / (u64::from(segment.group_count) * columns as u64)
     }
 

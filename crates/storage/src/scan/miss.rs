@@ -13,7 +13,7 @@
 //! Invariant: a miss's rows only become fewer, so whatever it has decoded holds all the rows that it still wants.
 
 use std::io;
-use std::mem::{swap, take};
+use std::mem::take;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -34,17 +34,19 @@ use crate::segment::Located;
 use crate::segment::directory::Directory;
 use crate::select::{Rows, Selection, overlap};
 use crate::stored::Segment;
-use crate::stored::cache::{Cache, Columns};
+use crate::stored::cache::{Admission, Cache, Draws};
 use crate::stored::pages::Pages;
 
-/// As Arrow. Commits make such small segments, and dashboards want the newest rows most.
-const ALWAYS_ADMITTED_BYTES: u64 = 64 << 10;
+type OwnColumns = Vec<(usize, Decoded)>;
 
 /// What a scan reads with.
 pub(super) struct Reader {
     pub cache: Arc<Cache>,
     pub account: Arc<DiskAccount>,
     last_opened: LastOpened,
+    draws: Draws,
+    /// Empty. It spares each miss an allocation.
+    spare_columns: OwnColumns,
     /// These two are added to the store's counts now and then, since all cores share those.
     read_bytes: u64,
     decoded_columns: u64,
@@ -62,15 +64,13 @@ pub(super) struct Miss {
     replies: Vec<(Option<Range<usize>>, Reply)>,
     /// None until the directory has been seen.
     progress: Option<Progress>,
-    /// While it waits.
-    decoded: Vec<(usize, Decoded)>,
-    picks: Vec<u32>,
+    /// While it waits: what it has decoded, and the picks of its rows.
+    paused: Option<(OwnColumns, Vec<u32>)>,
 }
 
 struct Progress {
     rows: Selection,
-    /// Its columns go into the cache, and so are decoded whole.
-    is_admitted: bool,
+    admission: Admission,
     is_narrowed: bool,
     /// By their numbers.
     checks_made: SmallVec<[usize; 4]>,
@@ -83,12 +83,15 @@ struct Step<'a> {
     directory: &'a Directory,
     pages: &'a mut Pages,
     replies: &'a mut Vec<(Option<Range<usize>>, Reply)>,
+    /// Its columns go into the cache, and so are decoded whole.
     is_admitted: bool,
 }
 
 impl Reader {
     pub fn new(cache: Arc<Cache>) -> Reader {
         Reader {
+            draws: cache.draws(),
+            spare_columns: Vec::new(),
             cache,
             account: Arc::default(),
             last_opened: LastOpened::default(),
@@ -177,40 +180,59 @@ impl Miss {
             None => {
                 let rows = overlap(filter.fenced(part, group, directory), self.indexed_rows.clone());
                 filter.begin_window();
-                let is_admitted = filter.admits(&reader.cache, segment, group.rows, rows.len());
+                for (page, _) in
+                    columns.pages().first().into_iter().flat_map(|_| directory.data_pages(0, rows.clone()))
+                {
+                    group.slots.touch_page(page);
+                }
+                let bytes = filter.share_of(segment, segment.arrow_bytes) as usize;
+                let admission =
+                    reader.cache.admits(segment, (rows.len(), group.rows), bytes, &mut reader.draws);
                 Progress {
                     rows: Selection::of(rows),
-                    is_admitted,
+                    admission,
                     is_narrowed: false,
                     checks_made: SmallVec::new(),
                 }
             }
         };
-        if !self.decoded.is_empty() || !self.picks.is_empty() {
-            swap(&mut self.picks, &mut filter.picks);
-            take(&mut self.decoded).into_iter().for_each(|(column, decoded)| columns.add(column, decoded));
-        }
+        let own = match self.paused.take() {
+            Some((decoded, picks)) => {
+                filter.picks = picks;
+                decoded
+            }
+            None => take(&mut reader.spare_columns),
+        };
 
-        let mut visit = Visit { part, group, columns, rows: progress.rows.clone() };
-        let (pages, replies, is_admitted) = (&mut self.pages, &mut self.replies, progress.is_admitted);
-        let mut step = Step { reader, segment, directory, pages, replies, is_admitted };
+        let mut visit = Visit { part, group, columns: columns.with_own(own), rows: progress.rows.clone() };
+        let (pages, replies, admission) = (&mut self.pages, &mut self.replies, progress.admission);
+        let mut step =
+            Step { reader, segment, directory, pages, replies, is_admitted: admission == Admission::Columns };
         let Poll::Ready(lacked_keys) = step.select_and_copy(&mut visit, &mut progress, filter, batches)?
         else {
             self.progress = Some(Progress { rows: visit.rows, ..progress });
-            (self.decoded, self.picks) = (visit.columns.into_own(), take(&mut filter.picks));
+            self.paused = Some((visit.columns.into_own(), take(&mut filter.picks)));
             return Poll::Pending;
         };
-        keep(&reader.cache, segment, self.group, visit.columns, lacked_keys, is_admitted);
-        Poll::Ready(Ok(()))
-    }
-}
 
-impl Filter {
-    /// `rows` of the row group's are wanted.
-    fn admits(&self, cache: &Cache, segment: &Segment, group_rows: usize, rows: usize) -> bool {
-        segment.arrow_bytes <= ALWAYS_ADMITTED_BYTES && cache.capacity_bytes > 0
-            || cache.has_room(self.share_of(segment, segment.arrow_bytes) as usize)
-            || cache.admits_when_full(rows, group_rows)
+        let Reader { cache, spare_columns, .. } = reader;
+        // While the cache has room, the column itself is better: it also serves the lookups that find something.
+        let wants_bloom = || admission != Admission::Columns || !cache.has_room(visit.columns.own_bytes());
+        let bloom = lacked_keys.filter(|_| wants_bloom()).and_then(|column| new_bloom(&visit, column));
+        let mut decoded = visit.columns.into_own();
+        match (bloom, admission) {
+            (Some((column, bloom)), _) => cache.insert_bloom(segment, self.group, column, bloom),
+            (None, Admission::Columns) => {
+                // What an added column has in older rows depends on a definition that may yet be rolled back.
+                decoded.retain(|(column, _)| *column < directory.chunks.len());
+                cache.insert(segment, self.group, take(&mut decoded))
+            }
+            (None, Admission::Pages) => cache.insert_pages(segment, self.group, self.pages.copies(directory)),
+            (None, Admission::Nothing) => {}
+        }
+        decoded.clear();
+        *spare_columns = decoded;
+        Poll::Ready(Ok(()))
     }
 }
 
@@ -275,7 +297,7 @@ impl Step<'_> {
         let is_stored = |column: usize| column < directory.chunks.len();
         let lacking =
             columns.clone().filter(|column| is_stored(*column) && visit.columns.find(*column).is_none());
-        for run in self.pages.lacking(segment.form, directory, lacking, &rows) {
+        for run in self.pages.lacking(segment.form, directory, visit.columns.pages(), lacking, &rows) {
             let read = self.reader.read(&segment.place.lock(), directory.bytes_of(run.clone()));
             match read {
                 Ok(bytes) => self.pages.add(segment, directory, run, bytes)?,
@@ -289,7 +311,7 @@ impl Step<'_> {
             if visit.columns.find(column).is_none() {
                 self.reader.decoded_columns += u64::from(is_stored(column));
                 let decoded = match is_stored(column) {
-                    true => self.pages.decode(segment, directory, column, &rows)?,
+                    true => self.pages.decode(segment, directory, visit.columns.pages(), column, &rows)?,
                     false => filter.missing(column, rows.span())?,
                 };
                 visit.columns.add(column, decoded);
@@ -302,32 +324,8 @@ impl Step<'_> {
     }
 }
 
-/// Leaves in the cache what is worth it.
-fn keep(
-    cache: &Cache,
-    segment: &Arc<Segment>,
-    group: usize,
-    columns: Columns,
-    lacked_keys: Option<usize>,
-    is_admitted: bool,
-) {
-    let is_stored = |column: &usize| *column < segment.shape.kinds.len();
-    // While the cache has room, the column itself is better: it also serves the lookups that find something.
-    let bloom = lacked_keys.filter(|column| {
-        is_stored(column)
-            && columns.bloom(*column).is_none()
-            && !(is_admitted && cache.has_room(columns.own_bytes()))
-            && columns.get(*column).is_whole(segment.group(group).rows)
-    });
-    let bloom = bloom.and_then(|column| Some((column, Bloom::of(columns.get(column))?)));
-    let mut decoded = columns.into_own();
-    match bloom {
-        Some((column, bloom)) => cache.insert_bloom(segment, group, column, bloom),
-        None if is_admitted => {
-            // What an added column has in older rows is the definition's business, and that may yet be rolled back.
-            decoded.retain(|(column, _)| is_stored(column));
-            cache.insert(segment, group, decoded)
-        }
-        None => {}
-    }
+fn new_bloom(Visit { part, group, columns, .. }: &Visit, column: usize) -> Option<(usize, Bloom)> {
+    let is_stored = column < part.segment.shape.kinds.len();
+    let values = Some(columns.get(column)).filter(|values| is_stored && values.is_whole(group.rows));
+    values.filter(|_| columns.bloom(column).is_none()).and_then(Bloom::of).map(|bloom| (column, bloom))
 }

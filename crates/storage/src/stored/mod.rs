@@ -8,6 +8,7 @@
 
 pub(crate) mod cache;
 pub(crate) mod pages;
+pub(crate) mod slots;
 
 use std::ops::{Deref, Range};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -19,8 +20,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 
-use self::cache::{Cache, Slots};
+use self::cache::Cache;
 use self::pages::Pages;
+use self::slots::Slots;
 use crate::decoded::Decoded;
 use crate::log::Place;
 use crate::log::frame::Label;
@@ -277,7 +279,7 @@ impl Segment {
     pub fn decode_columns(self: &Arc<Self>, group: usize, columns: &[usize]) -> Result<Vec<Decoded>> {
         let (directory, pages) = self.fetch(group, columns)?;
         let all = Rows::Run(0..self.group(group).rows);
-        columns.iter().map(|column| pages.decode(self, &directory, *column, &all)).collect()
+        columns.iter().map(|column| pages.decode(self, &directory, &[], *column, &all)).collect()
     }
 
     /// Of one row group, with the segment's own types.
@@ -301,7 +303,7 @@ impl Segment {
     fn fetch(self: &Arc<Self>, group: usize, columns: &[usize]) -> Result<(Held<'_>, Pages)> {
         let (directory, mut pages) = (self.directory(group)?, Pages::default());
         let all = Rows::Run(0..self.group(group).rows);
-        for run in pages.lacking(self.form, &directory, columns.iter().copied(), &all) {
+        for run in pages.lacking(self.form, &directory, &[], columns.iter().copied(), &all) {
             pages.add(self, &directory, run.clone(), self.read(directory.bytes_of(run))?)?;
         }
         Ok((directory, pages))

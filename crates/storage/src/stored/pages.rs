@@ -24,6 +24,9 @@ const READ_BYTES_MAX: u64 = 1 << 20;
 /// Runs of neighbouring pages, by their positions in the directory.
 pub(crate) type Runs = SmallVec<[Range<usize>; 4]>;
 
+/// Those that are in the cache, each with its number.
+pub(crate) type CachedPages = [(usize, Box<[u8]>)];
+
 #[derive(Default)]
 pub(crate) struct Pages(SmallVec<[(Range<usize>, Vec<u8>); 2]>);
 
@@ -33,6 +36,7 @@ impl Pages {
         &self,
         form: Form,
         directory: &Directory,
+        cached: &CachedPages,
         columns: impl Iterator<Item = usize>,
         rows: &Rows,
     ) -> Runs {
@@ -47,8 +51,11 @@ impl Pages {
                     .dictionary_page(column)
                     .into_iter()
                     .chain(data)
-                    .filter(|page| self.run_of(*page).is_none()),
+                    .filter(|page| self.find(directory, cached, *page).is_none()),
             );
+        }
+        if pages.is_empty() {
+            return Runs::new();
         }
         pages.sort_unstable();
         pages.dedup();
@@ -90,6 +97,7 @@ impl Pages {
         &self,
         segment: &Segment,
         directory: &Directory,
+        cached: &CachedPages,
         column: usize,
         rows: &Rows,
     ) -> Result<Decoded> {
@@ -97,22 +105,22 @@ impl Pages {
         let pages = directory.data_pages(column, rows.span());
         let whole =
             || pages.clone().map(|(_, own)| own).reduce(|all, next| all.start..next.end).unwrap_or(0..0);
+        let get = |page| self.find(directory, cached, page).expect("a page is fetched before it is decoded");
         let decoded = match segment.form {
             Form::Packed => {
-                let pages = pages.map(|(page, own)| (self.get(directory, page), own));
+                let pages = pages.map(|(page, own)| (get(page), own));
                 packed::decode(pages, (column, kind), &chunk.zone, rows.span())
             }
             Form::Parquet => {
-                let dictionary =
-                    directory.dictionary_page(column).map(|page| Piece::Pages(self.get(directory, page)));
+                let dictionary = directory.dictionary_page(column).map(|page| Piece::Pages(get(page)));
                 let data = pages.clone().map(|(page, own)| match rows.has_any_of(&own) {
-                    true => Piece::Pages(self.get(directory, page)),
+                    true => Piece::Pages(get(page)),
                     false => Piece::Skipped(own.len()),
                 });
                 parquet::decode::decode(dictionary.into_iter().chain(data), kind, chunk, whole())
             }
             Form::FirstPacked => {
-                let mut bytes = self.get(directory, chunk.pages.start as usize);
+                let mut bytes = get(chunk.pages.start as usize);
                 Some(Decoded::of(kind, &berth_packing::read(&mut bytes, kind.arrow(), whole().len())?))
             }
         };
@@ -127,17 +135,23 @@ impl Pages {
         rows: usize,
     ) -> Result<ArrayRef> {
         let (all, mut gather) = (Rows::Run(0..rows), Gather::new(segment.shape.kinds[column], rows));
-        gather.push(&self.decode(segment, directory, column, &all)?, &all, 0);
+        gather.push(&self.decode(segment, directory, &[], column, &all)?, &all, 0);
         Ok(gather.finish(rows))
     }
 
-    fn run_of(&self, page: usize) -> Option<&(Range<usize>, Vec<u8>)> {
-        self.0.iter().find(|(run, _)| run.contains(&page))
+    /// For the cache.
+    pub fn copies(&self, directory: &Directory) -> Vec<(usize, Box<[u8]>)> {
+        let pages = self.0.iter().flat_map(|(run, _)| run.clone());
+        pages.filter_map(|page| Some((page, self.find(directory, &[], page)?.into()))).collect()
     }
 
-    fn get(&self, directory: &Directory, page: usize) -> &[u8] {
-        let (run, bytes) = self.run_of(page).expect("a page is fetched before it is decoded");
+    #[inline]
+    fn find<'a>(&'a self, directory: &Directory, cached: &'a CachedPages, page: usize) -> Option<&'a [u8]> {
+        if let Some((_, bytes)) = cached.iter().find(|(own, _)| *own == page) {
+            return Some(bytes);
+        }
+        let (run, bytes) = self.0.iter().find(|(run, _)| run.contains(&page))?;
         let (start, own) = (directory.bytes_of(run.clone()).start, directory.bytes_of(page..page + 1));
-        &bytes[(own.start - start) as usize..(own.end - start) as usize]
+        Some(&bytes[(own.start - start) as usize..(own.end - start) as usize])
     }
 }

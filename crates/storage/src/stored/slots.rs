@@ -1,0 +1,269 @@
+//! What is cached of one row group. It hangs off the row group, so a hit looks nothing up.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+use smallvec::SmallVec;
+
+use crate::bloom::Bloom;
+use crate::decoded::Decoded;
+use crate::prefetch::prefetch;
+use crate::segment::directory::Directory;
+
+/// Bits of [`Slots::recent_others`]. Pages share the rest.
+const DIRECTORY: u64 = 1 << 63;
+const BLOOMS: u64 = 1 << 62;
+const PAGE_BITS: usize = 62;
+
+#[derive(Default)]
+pub(crate) struct Slots {
+    cached: RwLock<Cached>,
+    /// What was read since the cache's hand last passed.
+    recent_columns: AtomicU64,
+    recent_others: AtomicU64,
+}
+
+#[derive(Default)]
+pub(super) struct Cached {
+    /// Each with its position in the table, ascending.
+    columns: Box<[(usize, Decoded)]>,
+    /// Which of the first 64 are there.
+    present: u64,
+    /// Of a packed segment, as they are on disk, each with its number. They have passed their checksums.
+    pages: Box<[(usize, Box<[u8]>)]>,
+    blooms: Option<Box<Blooms>>,
+    /// Unless it is resident.
+    directory: Option<Arc<Directory>>,
+}
+
+/// Each with its column.
+#[derive(Default)]
+struct Blooms(Vec<(usize, Bloom)>);
+
+/// One row group's columns, for one reader: those in the cache, which this keeps there, and those that the
+/// reader has decoded for itself.
+pub(crate) struct Columns<'a> {
+    cached: RwLockReadGuard<'a, Cached>,
+    own: Vec<(usize, Decoded)>,
+}
+
+/// The columns that a scan may read.
+pub(crate) struct Wanted {
+    ascending: SmallVec<[usize; 8]>,
+    mask: u64,
+}
+
+fn bit(column: usize) -> u64 {
+    1 << (column % 64)
+}
+
+fn page_bit(page: usize) -> u64 {
+    1 << (page % PAGE_BITS)
+}
+
+impl Cached {
+    /// For one of the first 64, it touches no column.
+    #[inline]
+    fn column(&self, column: usize) -> Option<&Decoded> {
+        let below = bit(column) - 1;
+        let at = match self.present & below {
+            _ if column >= 64 => self.columns.binary_search_by_key(&column, |(own, _)| *own).ok()?,
+            _ if self.present & bit(column) == 0 => return None,
+            all if all == below => column,
+            some => some.count_ones() as usize,
+        };
+        Some(&self.columns[at].1)
+    }
+
+    fn blooms(&self) -> &[(usize, Bloom)] {
+        self.blooms.as_ref().map_or(&[], |blooms| &blooms.0)
+    }
+
+    pub fn bytes(&self) -> usize {
+        let columns = self.columns.iter().map(|(_, decoded)| decoded.bytes());
+        let pages = self.pages.iter().map(|(_, page)| page.len());
+        let blooms = self.blooms().iter().map(|(_, bloom)| bloom.bytes());
+        size_of_val(&*self.columns)
+            + size_of_val(&*self.pages)
+            + self.directory.as_deref().map_or(0, Directory::memory_bytes)
+            + columns.chain(pages).chain(blooms).sum::<usize>()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.columns.is_empty() && self.pages.is_empty() && self.blooms.is_none() && self.directory.is_none()
+    }
+
+    /// All four drop what another reader has put in first.
+    pub fn add_columns(&mut self, new: Vec<(usize, Decoded)>) {
+        self.change_columns(|columns| merge(columns, new));
+    }
+
+    pub fn add_pages(&mut self, new: Vec<(usize, Box<[u8]>)>) {
+        change(&mut self.pages, |pages| merge(pages, new));
+    }
+
+    pub fn add_bloom(&mut self, column: usize, bloom: Bloom) {
+        merge(&mut self.blooms.get_or_insert_default().0, vec![(column, bloom)]);
+    }
+
+    pub fn add_directory(&mut self, directory: Arc<Directory>) {
+        self.directory.get_or_insert(directory);
+    }
+
+    fn change_columns(&mut self, how: impl FnOnce(&mut Vec<(usize, Decoded)>)) {
+        change(&mut self.columns, how);
+        let first = self.columns.iter().take_while(|(column, _)| *column < 64);
+        self.present = first.fold(0, |present, (column, _)| present | bit(*column));
+    }
+}
+
+fn change<T>(items: &mut Box<[T]>, how: impl FnOnce(&mut Vec<T>)) {
+    let mut changed = Vec::from(std::mem::take(items));
+    how(&mut changed);
+    *items = changed.into();
+}
+
+fn merge<T>(items: &mut Vec<(usize, T)>, new: Vec<(usize, T)>) {
+    items.reserve_exact(new.len());
+    items.extend(new);
+    items.sort_by_key(|(key, _)| *key);
+    items.dedup_by_key(|(key, _)| *key);
+}
+
+impl Columns<'_> {
+    #[inline]
+    pub fn get(&self, column: usize) -> &Decoded {
+        self.find(column).expect("a column is decoded before it is read")
+    }
+
+    #[inline]
+    pub fn find(&self, column: usize) -> Option<&Decoded> {
+        self.cached
+            .column(column)
+            .or_else(|| self.own.iter().find(|(own, _)| *own == column).map(|(_, own)| own))
+    }
+
+    pub fn is_cached(&self, column: usize) -> bool {
+        self.cached.column(column).is_some()
+    }
+
+    pub fn pages(&self) -> &[(usize, Box<[u8]>)] {
+        &self.cached.pages
+    }
+
+    pub fn bloom(&self, column: usize) -> Option<&Bloom> {
+        self.cached.blooms().iter().find(|(own, _)| *own == column).map(|(_, bloom)| bloom)
+    }
+
+    pub fn directory(&self) -> Option<&Directory> {
+        self.cached.directory.as_deref()
+    }
+
+    pub fn shared_directory(&self) -> Option<Arc<Directory>> {
+        self.cached.directory.clone()
+    }
+
+    /// `own` is what the reader has decoded so far, or room for it.
+    pub fn with_own(self, own: Vec<(usize, Decoded)>) -> Self {
+        Columns { own, ..self }
+    }
+
+    pub fn add(&mut self, column: usize, decoded: Decoded) {
+        self.own.push((column, decoded));
+    }
+
+    /// Cached columns have them already.
+    pub fn add_fingerprints(&mut self, column: usize) {
+        self.own.iter_mut().filter(|(own, _)| *own == column).for_each(|(_, own)| own.add_fingerprints());
+    }
+
+    pub fn own_bytes(&self) -> usize {
+        self.own.iter().map(|(_, own)| own.bytes()).sum()
+    }
+
+    /// Lets go of the cached ones.
+    pub fn into_own(self) -> Vec<(usize, Decoded)> {
+        self.own
+    }
+}
+
+impl Slots {
+    /// Never waits, so that a scan may hold many. The wanted columns may or may not be there.
+    pub fn try_lock(&self, wanted: &Wanted) -> Option<Columns<'_>> {
+        let cached = self.cached.try_read()?;
+        wanted.columns().filter_map(|column| cached.column(column)).for_each(prefetch);
+        prefetch(&*cached.pages);
+        Some(Columns { cached, own: Vec::new() })
+    }
+
+    /// Hold no others meanwhile.
+    pub fn lock(&self) -> Columns<'_> {
+        Columns { cached: self.cached.read(), own: Vec::new() }
+    }
+
+    pub(super) fn lock_to_change(&self) -> RwLockWriteGuard<'_, Cached> {
+        self.cached.write()
+    }
+
+    /// Evicts what was not read lately, and its columns in any case if `drops_columns`. Returns the bytes that it has
+    /// freed, and whether anything remains.
+    pub(super) fn sweep(&self, drops_columns: bool) -> (usize, bool) {
+        let Some(mut cached) = self.cached.try_write() else { return (0, true) };
+        let (columns, others) = (self.recent_columns.swap(0, Relaxed), self.recent_others.swap(0, Relaxed));
+        let before = cached.bytes();
+        cached.change_columns(|all| all.retain(|(column, _)| !drops_columns && columns & bit(*column) != 0));
+        change(&mut cached.pages, |all| all.retain(|(page, _)| others & page_bit(*page) != 0));
+        if others & BLOOMS == 0 {
+            cached.blooms = None;
+        }
+        if others & DIRECTORY == 0 && cached.columns.is_empty() {
+            cached.directory = None;
+        }
+        (before - cached.bytes(), !cached.is_empty())
+    }
+
+    pub fn touch_all(&self, wanted: &Wanted) {
+        touch(&self.recent_columns, wanted.mask);
+    }
+
+    pub fn touch(&self, column: usize) {
+        touch(&self.recent_columns, bit(column));
+    }
+
+    pub fn touch_page(&self, page: usize) {
+        touch(&self.recent_others, page_bit(page));
+    }
+
+    pub fn touch_blooms(&self) {
+        touch(&self.recent_others, BLOOMS);
+    }
+
+    pub fn touch_directory(&self) {
+        touch(&self.recent_others, DIRECTORY);
+    }
+}
+
+/// It reads first, because a write would take the cache line from every other core.
+fn touch(recent: &AtomicU64, mask: u64) {
+    if recent.load(Relaxed) & mask != mask {
+        recent.fetch_or(mask, Relaxed);
+    }
+}
+
+impl Wanted {
+    pub fn new(columns: impl Iterator<Item = usize>) -> Wanted {
+        let mut ascending = SmallVec::from_iter(columns);
+        ascending.sort_unstable();
+        ascending.dedup();
+        Wanted { mask: ascending.iter().fold(0, |mask, &column| mask | bit(column)), ascending }
+    }
+
+    pub fn columns(&self) -> impl ExactSizeIterator<Item = usize> {
+        self.ascending.iter().copied()
+    }
+
+    pub fn are_in(&self, columns: &Columns) -> bool {
+        self.columns().all(|column| columns.is_cached(column))
+    }
+}
