@@ -335,6 +335,6 @@ fn numbers(mut values: Vec<i64>, nulls: Option<&NullBuffer>) -> Values {
 }
 
 /// Copies a long string to `data`.
-fn own_view<'a>(view: u128, long: impl Fn(u128) -> &'a [u8], data: &mut Vec<u8>) -> u128 {
+pub(crate) fn own_view<'a>(view: u128, long: impl Fn(u128) -> &'a [u8], data: &mut Vec<u8>) -> u128 {
     if view as u32 <= MAX_INLINE_VIEW_LEN { view } else { moved(view, long(view), data) }
 }

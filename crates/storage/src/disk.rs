@@ -117,18 +117,23 @@ impl Disk {
     }
 
     /// The bytes, if the kernel has them all. Asking makes it fetch them out of turn, so a reader that is postponed
-    /// does not ask while there is a queue. Any error is left for [`Disk::submit`] to meet.
+    /// does not ask while there is a queue. Any error is left for [`Disk::submit`] to meet. `bytes` is a buffer to reuse.
     pub fn read_if_cached(
         &self,
         place: &Place,
         last: &mut LastOpened,
         range: &Range<u64>,
         account: &DiskAccount,
+        mut bytes: Vec<u8>,
     ) -> Option<Vec<u8>> {
         if self.queued_bytes.load(Relaxed) > 0 && !account.postponement().is_zero() {
             return None;
         }
-        let ((file, offset), mut bytes) = (place.file(last).ok()?, vec![0; length(range) as usize]);
+        let (file, offset) = place.file(last).ok()?;
+        if bytes.capacity() < length(range) as usize {
+            bytes = Vec::new();
+        }
+        bytes.resize(length(range) as usize, 0);
         (self.read_without_waiting(file, &mut bytes, offset + range.start).ok()? == bytes.len())
             .then_some(bytes)
     }
@@ -167,7 +172,7 @@ impl Disk {
         while let Some(piece) = pieces.next() {
             let at_once = match self.outstanding_bytes.load(Relaxed) {
                 0 => Some(place.read(piece.start, length(&piece) as usize)?),
-                _ => self.read_if_cached(place, &mut LastOpened::default(), &piece, &account),
+                _ => self.read_if_cached(place, &mut LastOpened::default(), &piece, &account, Vec::new()),
             };
             match at_once {
                 Some(all) if piece == range => return Ok(all),

@@ -34,7 +34,7 @@ use crate::segment::Located;
 use crate::segment::directory::Directory;
 use crate::select::{Rows, Selection, overlap};
 use crate::stored::Segment;
-use crate::stored::cache::{Admission, Cache, Draws};
+use crate::stored::cache::{Cache, Draws};
 use crate::stored::pages::Pages;
 
 type OwnColumns = Vec<(usize, Decoded)>;
@@ -45,8 +45,9 @@ pub(super) struct Reader {
     pub account: Arc<DiskAccount>,
     last_opened: LastOpened,
     draws: Draws,
-    /// Empty. It spares each miss an allocation.
+    /// These two spare each miss an allocation.
     spare_columns: OwnColumns,
+    spare_bytes: Vec<u8>,
     /// These two are added to the store's counts now and then, since all cores share those.
     read_bytes: u64,
     decoded_columns: u64,
@@ -70,7 +71,8 @@ pub(super) struct Miss {
 
 struct Progress {
     rows: Selection,
-    admission: Admission,
+    /// Its columns go into the cache, and so are decoded whole.
+    is_admitted: bool,
     is_narrowed: bool,
     /// By their numbers.
     checks_made: SmallVec<[usize; 4]>,
@@ -83,7 +85,6 @@ struct Step<'a> {
     directory: &'a Directory,
     pages: &'a mut Pages,
     replies: &'a mut Vec<(Option<Range<usize>>, Reply)>,
-    /// Its columns go into the cache, and so are decoded whole.
     is_admitted: bool,
 }
 
@@ -92,6 +93,7 @@ impl Reader {
         Reader {
             draws: cache.draws(),
             spare_columns: Vec::new(),
+            spare_bytes: Vec::new(),
             cache,
             account: Arc::default(),
             last_opened: LastOpened::default(),
@@ -102,7 +104,7 @@ impl Reader {
 
     /// Whenever the scan gives its thread back. Thousands of paused ones must not each keep a file open.
     pub fn pause(&mut self) {
-        self.last_opened = LastOpened::default();
+        (self.last_opened, self.spare_bytes) = Default::default();
         if self.read_bytes > 0 || self.decoded_columns > 0 {
             self.cache.disk.read_bytes.fetch_add(take(&mut self.read_bytes), Relaxed);
             self.cache.misses.fetch_add(take(&mut self.decoded_columns), Relaxed);
@@ -113,7 +115,7 @@ impl Reader {
     pub fn read(&mut self, place: &Place, range: Range<u64>) -> Result<Vec<u8>, Reply> {
         self.read_bytes += range.end - range.start;
         let disk = &self.cache.disk;
-        disk.read_if_cached(place, &mut self.last_opened, &range, &self.account)
+        disk.read_if_cached(place, &mut self.last_opened, &range, &self.account, take(&mut self.spare_bytes))
             .ok_or_else(|| disk.submit(place.clone(), range, &self.account))
     }
 }
@@ -180,17 +182,12 @@ impl Miss {
             None => {
                 let rows = overlap(filter.fenced(part, group, directory), self.indexed_rows.clone());
                 filter.begin_window();
-                for (page, _) in
-                    columns.pages().first().into_iter().flat_map(|_| directory.data_pages(0, rows.clone()))
-                {
-                    group.slots.touch_page(page);
-                }
                 let bytes = filter.share_of(segment, segment.arrow_bytes) as usize;
-                let admission =
+                let is_admitted =
                     reader.cache.admits(segment, (rows.len(), group.rows), bytes, &mut reader.draws);
                 Progress {
                     rows: Selection::of(rows),
-                    admission,
+                    is_admitted,
                     is_narrowed: false,
                     checks_made: SmallVec::new(),
                 }
@@ -205,9 +202,8 @@ impl Miss {
         };
 
         let mut visit = Visit { part, group, columns: columns.with_own(own), rows: progress.rows.clone() };
-        let (pages, replies, admission) = (&mut self.pages, &mut self.replies, progress.admission);
-        let mut step =
-            Step { reader, segment, directory, pages, replies, is_admitted: admission == Admission::Columns };
+        let (pages, replies, is_admitted) = (&mut self.pages, &mut self.replies, progress.is_admitted);
+        let mut step = Step { reader, segment, directory, pages, replies, is_admitted };
         let Poll::Ready(lacked_keys) = step.select_and_copy(&mut visit, &mut progress, filter, batches)?
         else {
             self.progress = Some(Progress { rows: visit.rows, ..progress });
@@ -215,23 +211,22 @@ impl Miss {
             return Poll::Pending;
         };
 
-        let Reader { cache, spare_columns, .. } = reader;
+        let Reader { cache, spare_columns, spare_bytes, .. } = reader;
         // While the cache has room, the column itself is better: it also serves the lookups that find something.
-        let wants_bloom = || admission != Admission::Columns || !cache.has_room(visit.columns.own_bytes());
+        let wants_bloom = || !is_admitted || !cache.has_room(visit.columns.own_bytes());
         let bloom = lacked_keys.filter(|_| wants_bloom()).and_then(|column| new_bloom(&visit, column));
         let mut decoded = visit.columns.into_own();
-        match (bloom, admission) {
+        match (bloom, is_admitted) {
             (Some((column, bloom)), _) => cache.insert_bloom(segment, self.group, column, bloom),
-            (None, Admission::Columns) => {
+            (None, true) => {
                 // What an added column has in older rows depends on a definition that may yet be rolled back.
                 decoded.retain(|(column, _)| *column < directory.chunks.len());
                 cache.insert(segment, self.group, take(&mut decoded))
             }
-            (None, Admission::Pages) => cache.insert_pages(segment, self.group, self.pages.copies(directory)),
-            (None, Admission::Nothing) => {}
+            (None, false) => {}
         }
         decoded.clear();
-        *spare_columns = decoded;
+        (*spare_columns, *spare_bytes) = (decoded, self.pages.take_buffer());
         Poll::Ready(Ok(()))
     }
 }
@@ -297,7 +292,7 @@ impl Step<'_> {
         let is_stored = |column: usize| column < directory.chunks.len();
         let lacking =
             columns.clone().filter(|column| is_stored(*column) && visit.columns.find(*column).is_none());
-        for run in self.pages.lacking(segment.form, directory, visit.columns.pages(), lacking, &rows) {
+        for run in self.pages.lacking(segment.form, directory, lacking, &rows) {
             let read = self.reader.read(&segment.place.lock(), directory.bytes_of(run.clone()));
             match read {
                 Ok(bytes) => self.pages.add(segment, directory, run, bytes)?,
@@ -311,7 +306,7 @@ impl Step<'_> {
             if visit.columns.find(column).is_none() {
                 self.reader.decoded_columns += u64::from(is_stored(column));
                 let decoded = match is_stored(column) {
-                    true => self.pages.decode(segment, directory, visit.columns.pages(), column, &rows)?,
+                    true => self.pages.decode(segment, directory, column, &rows)?,
                     false => filter.missing(column, rows.span())?,
                 };
                 visit.columns.add(column, decoded);

@@ -25,7 +25,10 @@ use super::codec::{Codec, compress};
 use super::directory::{Chunk, Directory, Fences, Page};
 use super::summary::PACKED_MAGIC;
 use super::{Form, GroupSummary, Located, Outline, Shape, Summary};
-use crate::decoded::{Decoded, Nulls, Values, as_numbers, long_in, narrowest, view_of, views_of};
+use crate::decoded::{
+    Decoded, Nulls, Offsets, Values, as_numbers, long_in, long_string, narrowest, own_view, string, view_of,
+    views_of,
+};
 use crate::dictionary::Dictionary;
 use crate::zone::Zone;
 
@@ -34,6 +37,7 @@ const PAGE_ROWS: usize = 128;
 const UNALIGNED_WIDTH_MAX: u8 = 57;
 const PADDING: [u8; 8] = [0; 8];
 const DICTIONARY_ROWS_MIN: usize = 8;
+const FEW_STRINGS: usize = 16;
 
 /// A column on its way into pages.
 enum Unpacked<'a> {
@@ -183,7 +187,7 @@ pub(crate) fn decode<'a>(
         pieces.push(Piece::of(page, column, own.len(), wanted)?);
     }
     let values = match (kind, zone.frame(kind)) {
-        (ColumnType::Text, _) => text(&pieces, rows.len())?,
+        (ColumnType::Text, _) => few_strings(&pieces, rows.len()).or_else(|| text(&pieces, rows.len()))?,
         (_, Some((base, span))) => {
             Values::Numbers { base, offsets: narrowest!(span, offsets(&pieces, base, rows.len())?) }
         }
@@ -237,6 +241,31 @@ fn offsets<T: Narrow>(pieces: &[Piece], base: i64, rows: usize) -> Option<Box<[T
         offsets.extend(values.map(|value| T::truncate(value.wrapping_sub(base as u64))));
     }
     Some(offsets.into())
+}
+
+/// With one dictionary, so that a check tests each string once. None unless every page has one, and they are small.
+fn few_strings(pieces: &[Piece], rows: usize) -> Option<Values> {
+    let (mut entries, mut codes, mut data) = (SmallVec::<[u128; FEW_STRINGS]>::new(), Vec::new(), Vec::new());
+    for Piece { values, rows: page_rows, wanted, .. } in pieces {
+        let from = &mut &**values;
+        let count = Some(varint(from)? as usize).filter(|count| (1..=FEW_STRINGS).contains(count))?;
+        let (own_codes, mut own) = (Numbers::take(from, *page_rows)?, SmallVec::<[u128; FEW_STRINGS]>::new());
+        let (mut own_data, mut code_of) = (Vec::new(), [0; FEW_STRINGS]);
+        strings(from, count, 0..count, &mut own_data, |view| own.push(view))?;
+        for (view, code) in own.iter().zip(&mut code_of) {
+            let is_same = |known: &u128| {
+                *known as u64 == *view as u64 && string(known, &data) == string(view, &own_data)
+            };
+            let known = entries.iter().position(is_same);
+            *code = u8::try_from(known.unwrap_or(entries.len())).ok()?;
+            if known.is_none() {
+                entries.push(own_view(*view, |view| long_string(view, &own_data), &mut data));
+            }
+        }
+        codes.reserve_exact(rows - codes.len());
+        codes.extend(own_codes.get(wanted.clone()).map(|code| code_of[code as usize % FEW_STRINGS]));
+    }
+    (!entries.is_empty()).then(|| Values::text(Some(Offsets::U8(codes.into())), entries[..].into(), data))
 }
 
 fn text(pieces: &[Piece], rows: usize) -> Option<Values> {

@@ -3,10 +3,6 @@
 //!
 //! A full cache admits only one miss in so many (bimodal insertion). A column that dashboards keep reading is in
 //! after a few of them, while a scan of five years displaces a small part of what it reads.
-//!
-//! A packed segment is cached in either of two forms. Whole decoded columns are the quickest to read, and it gets those
-//! while there is ample room. After that it gets single pages, as they are on disk: the month that dashboards read is
-//! then a tenth of the memory.
 
 use std::collections::VecDeque;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -25,13 +21,16 @@ use crate::segment::directory::Directory;
 
 /// journal/cache-misses.md compares other rates.
 const ADMITS_ONE_IN: u64 = 32;
-/// As Arrow. Commits make such small segments, and dashboards want the newest rows most.
-const ALWAYS_ADMITTED_BYTES: u64 = 16 << 10;
+/// As Arrow. Commits make such small segments, and dashboards want the newest rows most. So they are always admitted,
+/// unless a worker has so many that they would push each other out.
+const SMALL_SEGMENT_BYTES: u64 = 64 << 10;
 
 pub(crate) struct Cache {
     pub capacity_bytes: usize,
     pub used_bytes: AtomicUsize,
     pub misses: AtomicU64,
+    /// That this worker holds.
+    pub segments: AtomicU64,
     /// Where a miss goes.
     pub disk: Arc<Disk>,
     readers: AtomicU64,
@@ -39,22 +38,13 @@ pub(crate) struct Cache {
     ring: Mutex<VecDeque<(Weak<Segment>, usize)>>,
 }
 
-/// What a miss leaves in the cache.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Admission {
-    Nothing,
-    /// It decodes them whole.
-    Columns,
-    Pages,
-}
-
 /// One reader's random numbers. No two have the same, or a scan that repeats could admit the same row groups every time.
 pub(crate) struct Draws(u64);
 
 impl Cache {
     pub fn new(capacity_bytes: usize) -> Cache {
-        let (used_bytes, misses, disk, readers, ring) = Default::default();
-        Cache { capacity_bytes, used_bytes, misses, disk, readers, ring }
+        let (used_bytes, misses, segments, disk, readers, ring) = Default::default();
+        Cache { capacity_bytes, used_bytes, misses, segments, disk, readers, ring }
     }
 
     pub fn has_room(&self, bytes: usize) -> bool {
@@ -65,28 +55,22 @@ impl Cache {
         Draws(self.readers.fetch_add(1, Relaxed) << 32)
     }
 
-    /// For a miss that wants `rows_wanted` of a row group's `rows`, in columns that would take about `bytes` whole.
+    /// Whether a miss is to decode its columns whole, and insert them. It wants `rows_wanted` of a row group's `rows`, in
+    /// columns that would take about `bytes`.
     pub fn admits(
         &self,
         segment: &Segment,
         (rows_wanted, rows): (usize, usize),
         bytes: usize,
         draws: &mut Draws,
-    ) -> Admission {
+    ) -> bool {
+        let is_within_its_share =
+            || segment.arrow_bytes * self.segments.load(Relaxed) <= self.capacity_bytes as u64;
         draws.0 += 1;
-        let is_drawn = |share: usize, of: usize| mix(draws.0) % (ADMITS_ONE_IN * of as u64) < share as u64;
-        if is_cached_by_pages(segment) {
-            return match () {
-                _ if self.has_room(bytes + self.capacity_bytes / 8) => Admission::Columns,
-                _ if self.has_room(bytes) || is_drawn(1, 1) => Admission::Pages,
-                _ => Admission::Nothing,
-            };
-        }
         // The fewer rows are wanted, the less a hit would save, and the more it costs to decode them all.
-        let is_admitted = segment.arrow_bytes <= ALWAYS_ADMITTED_BYTES.min(self.capacity_bytes as u64)
+        segment.arrow_bytes <= SMALL_SEGMENT_BYTES && is_within_its_share()
             || self.has_room(bytes)
-            || is_drawn(rows_wanted, rows);
-        if is_admitted { Admission::Columns } else { Admission::Nothing }
+            || mix(draws.0) % (ADMITS_ONE_IN * rows as u64) < rows_wanted as u64
     }
 
     /// Hold no row group's columns meanwhile, nor for any other insertion.
@@ -100,26 +84,21 @@ impl Cache {
             decoded.add_fingerprints();
         }
         self.change(segment, group, |cached| cached.add_columns(columns));
-        self.evict(false);
-    }
-
-    pub fn insert_pages(&self, segment: &Arc<Segment>, group: usize, pages: Vec<(usize, Box<[u8]>)>) {
-        self.change(segment, group, |cached| cached.add_pages(pages));
-        self.evict(true);
+        self.evict();
     }
 
     /// A Bloom filter is always admitted: it is small, and spares a whole column.
     pub fn insert_bloom(&self, segment: &Arc<Segment>, group: usize, column: usize, bloom: Bloom) {
         segment.group(group).slots.touch_blooms();
         self.change(segment, group, |cached| cached.add_bloom(column, bloom));
-        self.evict(false);
+        self.evict();
     }
 
     /// So is a directory, which spares a wait for the disk.
     pub fn insert_directory(&self, segment: &Arc<Segment>, group: usize, directory: Arc<Directory>) {
         segment.group(group).slots.touch_directory();
         self.change(segment, group, |cached| cached.add_directory(directory));
-        self.evict(false);
+        self.evict();
     }
 
     fn change(&self, segment: &Arc<Segment>, group: usize, add: impl FnOnce(&mut Cached)) {
@@ -132,8 +111,7 @@ impl Cache {
         self.used_bytes.fetch_add(cached.bytes() - before, Relaxed);
     }
 
-    /// Once pages need the room, the whole columns of packed segments go even if they are being read.
-    fn evict(&self, is_for_pages: bool) {
+    fn evict(&self) {
         if self.has_room(0) {
             return;
         }
@@ -142,8 +120,7 @@ impl Cache {
         for _ in (0..steps).take_while(|_| !self.has_room(0)) {
             let Some((weak, group)) = self.ring.lock().pop_front() else { return };
             let Some(segment) = weak.upgrade() else { continue };
-            let (freed_bytes, has_more) =
-                segment.group(group).slots.sweep(is_for_pages && is_cached_by_pages(&segment));
+            let (freed_bytes, has_more) = segment.group(group).slots.sweep();
             self.uncharge(freed_bytes);
             if has_more {
                 self.ring.lock().push_back((weak, group));
@@ -166,8 +143,4 @@ impl Cache {
     pub fn forget_dropped(&self) {
         self.ring.lock().retain(|(segment, _)| segment.strong_count() > 0);
     }
-}
-
-fn is_cached_by_pages(segment: &Segment) -> bool {
-    segment.form == Form::Packed && segment.arrow_bytes > ALWAYS_ADMITTED_BYTES
 }

@@ -115,6 +115,7 @@ impl Segment {
         shape: Arc<Shape>,
         cache: Arc<Cache>,
     ) -> Segment {
+        cache.segments.fetch_add(1, Relaxed);
         Segment {
             groups: OnceLock::new(),
             label,
@@ -279,7 +280,7 @@ impl Segment {
     pub fn decode_columns(self: &Arc<Self>, group: usize, columns: &[usize]) -> Result<Vec<Decoded>> {
         let (directory, pages) = self.fetch(group, columns)?;
         let all = Rows::Run(0..self.group(group).rows);
-        columns.iter().map(|column| pages.decode(self, &directory, &[], *column, &all)).collect()
+        columns.iter().map(|column| pages.decode(self, &directory, *column, &all)).collect()
     }
 
     /// Of one row group, with the segment's own types.
@@ -303,7 +304,7 @@ impl Segment {
     fn fetch(self: &Arc<Self>, group: usize, columns: &[usize]) -> Result<(Held<'_>, Pages)> {
         let (directory, mut pages) = (self.directory(group)?, Pages::default());
         let all = Rows::Run(0..self.group(group).rows);
-        for run in pages.lacking(self.form, &directory, &[], columns.iter().copied(), &all) {
+        for run in pages.lacking(self.form, &directory, columns.iter().copied(), &all) {
             pages.add(self, &directory, run.clone(), self.read(directory.bytes_of(run))?)?;
         }
         Ok((directory, pages))
@@ -324,6 +325,7 @@ impl Segment {
 
 impl Drop for Segment {
     fn drop(&mut self) {
+        self.cache.segments.fetch_sub(1, Relaxed);
         self.cache.uncharge(*self.charged_bytes.get_mut());
         self.groups.get_mut().into_iter().flatten().for_each(|group| self.cache.release(&mut group.slots));
     }

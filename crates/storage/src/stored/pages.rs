@@ -24,9 +24,6 @@ const READ_BYTES_MAX: u64 = 1 << 20;
 /// Runs of neighbouring pages, by their positions in the directory.
 pub(crate) type Runs = SmallVec<[Range<usize>; 4]>;
 
-/// Those that are in the cache, each with its number.
-pub(crate) type CachedPages = [(usize, Box<[u8]>)];
-
 #[derive(Default)]
 pub(crate) struct Pages(SmallVec<[(Range<usize>, Vec<u8>); 2]>);
 
@@ -36,7 +33,6 @@ impl Pages {
         &self,
         form: Form,
         directory: &Directory,
-        cached: &CachedPages,
         columns: impl Iterator<Item = usize>,
         rows: &Rows,
     ) -> Runs {
@@ -51,7 +47,7 @@ impl Pages {
                     .dictionary_page(column)
                     .into_iter()
                     .chain(data)
-                    .filter(|page| self.find(directory, cached, *page).is_none()),
+                    .filter(|page| self.find(directory, *page).is_none()),
             );
         }
         if pages.is_empty() {
@@ -97,7 +93,6 @@ impl Pages {
         &self,
         segment: &Segment,
         directory: &Directory,
-        cached: &CachedPages,
         column: usize,
         rows: &Rows,
     ) -> Result<Decoded> {
@@ -105,7 +100,7 @@ impl Pages {
         let pages = directory.data_pages(column, rows.span());
         let whole =
             || pages.clone().map(|(_, own)| own).reduce(|all, next| all.start..next.end).unwrap_or(0..0);
-        let get = |page| self.find(directory, cached, page).expect("a page is fetched before it is decoded");
+        let get = |page| self.find(directory, page).expect("a page is fetched before it is decoded");
         let decoded = match segment.form {
             Form::Packed => {
                 let pages = pages.map(|(page, own)| (get(page), own));
@@ -135,21 +130,17 @@ impl Pages {
         rows: usize,
     ) -> Result<ArrayRef> {
         let (all, mut gather) = (Rows::Run(0..rows), Gather::new(segment.shape.kinds[column], rows));
-        gather.push(&self.decode(segment, directory, &[], column, &all)?, &all, 0);
+        gather.push(&self.decode(segment, directory, column, &all)?, &all, 0);
         Ok(gather.finish(rows))
     }
 
-    /// For the cache.
-    pub fn copies(&self, directory: &Directory) -> Vec<(usize, Box<[u8]>)> {
-        let pages = self.0.iter().flat_map(|(run, _)| run.clone());
-        pages.filter_map(|page| Some((page, self.find(directory, &[], page)?.into()))).collect()
+    /// One that has been read into, for another read.
+    pub fn take_buffer(&mut self) -> Vec<u8> {
+        self.0.pop().map(|(_, bytes)| bytes).unwrap_or_default()
     }
 
     #[inline]
-    fn find<'a>(&'a self, directory: &Directory, cached: &'a CachedPages, page: usize) -> Option<&'a [u8]> {
-        if let Some((_, bytes)) = cached.iter().find(|(own, _)| *own == page) {
-            return Some(bytes);
-        }
+    fn find(&self, directory: &Directory, page: usize) -> Option<&[u8]> {
         let (run, bytes) = self.0.iter().find(|(run, _)| run.contains(&page))?;
         let (start, own) = (directory.bytes_of(run.clone()).start, directory.bytes_of(page..page + 1));
         Some(&bytes[(own.start - start) as usize..(own.end - start) as usize])

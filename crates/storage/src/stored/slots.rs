@@ -11,10 +11,9 @@ use crate::decoded::Decoded;
 use crate::prefetch::prefetch;
 use crate::segment::directory::Directory;
 
-/// Bits of [`Slots::recent_others`]. Pages share the rest.
-const DIRECTORY: u64 = 1 << 63;
-const BLOOMS: u64 = 1 << 62;
-const PAGE_BITS: usize = 62;
+/// Bits of [`Slots::recent_others`].
+const DIRECTORY: u64 = 1;
+const BLOOMS: u64 = 2;
 
 #[derive(Default)]
 pub(crate) struct Slots {
@@ -30,8 +29,6 @@ pub(super) struct Cached {
     columns: Box<[(usize, Decoded)]>,
     /// Which of the first 64 are there.
     present: u64,
-    /// Of a packed segment, as they are on disk, each with its number. They have passed their checksums.
-    pages: Box<[(usize, Box<[u8]>)]>,
     blooms: Option<Box<Blooms>>,
     /// Unless it is resident.
     directory: Option<Arc<Directory>>,
@@ -58,10 +55,6 @@ fn bit(column: usize) -> u64 {
     1 << (column % 64)
 }
 
-fn page_bit(page: usize) -> u64 {
-    1 << (page % PAGE_BITS)
-}
-
 impl Cached {
     /// For one of the first 64, it touches no column.
     #[inline]
@@ -82,25 +75,19 @@ impl Cached {
 
     pub fn bytes(&self) -> usize {
         let columns = self.columns.iter().map(|(_, decoded)| decoded.bytes());
-        let pages = self.pages.iter().map(|(_, page)| page.len());
         let blooms = self.blooms().iter().map(|(_, bloom)| bloom.bytes());
         size_of_val(&*self.columns)
-            + size_of_val(&*self.pages)
             + self.directory.as_deref().map_or(0, Directory::memory_bytes)
-            + columns.chain(pages).chain(blooms).sum::<usize>()
+            + columns.chain(blooms).sum::<usize>()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.columns.is_empty() && self.pages.is_empty() && self.blooms.is_none() && self.directory.is_none()
+        self.columns.is_empty() && self.blooms.is_none() && self.directory.is_none()
     }
 
-    /// All four drop what another reader has put in first.
+    /// All three drop what another reader has put in first.
     pub fn add_columns(&mut self, new: Vec<(usize, Decoded)>) {
         self.change_columns(|columns| merge(columns, new));
-    }
-
-    pub fn add_pages(&mut self, new: Vec<(usize, Box<[u8]>)>) {
-        change(&mut self.pages, |pages| merge(pages, new));
     }
 
     pub fn add_bloom(&mut self, column: usize, bloom: Bloom) {
@@ -112,16 +99,12 @@ impl Cached {
     }
 
     fn change_columns(&mut self, how: impl FnOnce(&mut Vec<(usize, Decoded)>)) {
-        change(&mut self.columns, how);
+        let mut changed = Vec::from(std::mem::take(&mut self.columns));
+        how(&mut changed);
+        self.columns = changed.into();
         let first = self.columns.iter().take_while(|(column, _)| *column < 64);
         self.present = first.fold(0, |present, (column, _)| present | bit(*column));
     }
-}
-
-fn change<T>(items: &mut Box<[T]>, how: impl FnOnce(&mut Vec<T>)) {
-    let mut changed = Vec::from(std::mem::take(items));
-    how(&mut changed);
-    *items = changed.into();
 }
 
 fn merge<T>(items: &mut Vec<(usize, T)>, new: Vec<(usize, T)>) {
@@ -146,10 +129,6 @@ impl Columns<'_> {
 
     pub fn is_cached(&self, column: usize) -> bool {
         self.cached.column(column).is_some()
-    }
-
-    pub fn pages(&self) -> &[(usize, Box<[u8]>)] {
-        &self.cached.pages
     }
 
     pub fn bloom(&self, column: usize) -> Option<&Bloom> {
@@ -193,7 +172,6 @@ impl Slots {
     pub fn try_lock(&self, wanted: &Wanted) -> Option<Columns<'_>> {
         let cached = self.cached.try_read()?;
         wanted.columns().filter_map(|column| cached.column(column)).for_each(prefetch);
-        prefetch(&*cached.pages);
         Some(Columns { cached, own: Vec::new() })
     }
 
@@ -206,14 +184,12 @@ impl Slots {
         self.cached.write()
     }
 
-    /// Evicts what was not read lately, and its columns in any case if `drops_columns`. Returns the bytes that it has
-    /// freed, and whether anything remains.
-    pub(super) fn sweep(&self, drops_columns: bool) -> (usize, bool) {
+    /// Evicts what was not read lately. Returns the bytes that it has freed, and whether anything remains.
+    pub(super) fn sweep(&self) -> (usize, bool) {
         let Some(mut cached) = self.cached.try_write() else { return (0, true) };
         let (columns, others) = (self.recent_columns.swap(0, Relaxed), self.recent_others.swap(0, Relaxed));
         let before = cached.bytes();
-        cached.change_columns(|all| all.retain(|(column, _)| !drops_columns && columns & bit(*column) != 0));
-        change(&mut cached.pages, |all| all.retain(|(page, _)| others & page_bit(*page) != 0));
+        cached.change_columns(|all| all.retain(|(column, _)| columns & bit(*column) != 0));
         if others & BLOOMS == 0 {
             cached.blooms = None;
         }
@@ -229,10 +205,6 @@ impl Slots {
 
     pub fn touch(&self, column: usize) {
         touch(&self.recent_columns, bit(column));
-    }
-
-    pub fn touch_page(&self, page: usize) {
-        touch(&self.recent_others, page_bit(page));
     }
 
     pub fn touch_blooms(&self) {
