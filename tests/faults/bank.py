@@ -4,7 +4,7 @@
 |---|---|---|
 | accounts, and purses, which has no key | move money between two rows | has each row once, and the first total |
 | counters | add one | has every confirmed increment, and no refused one |
-| claims | insert the same ids | has the one confirmed claim of each id |
+| tickets | claim the same ids | has the one confirmed claim of each id |
 | parcels, receipts | commit a feed's numbered batches, each under a label and until it is confirmed | has the rows of one batch |
 
 Their record is kept apart from that of the other clients, since a conflict is no failure here.
@@ -33,7 +33,7 @@ def create_statements():
         "CREATE TABLE accounts (id BIGINT PRIMARY KEY, balance BIGINT) WITH (buckets = 7)",
         "CREATE TABLE purses (id BIGINT, balance BIGINT) WITH (buckets = 5)",
         "CREATE TABLE counters (id BIGINT PRIMARY KEY, n BIGINT) WITH (replicated = true)",
-        "CREATE TABLE claims (id BIGINT PRIMARY KEY, owner TEXT) WITH (buckets = 5)",
+        "CREATE TABLE tickets (id BIGINT PRIMARY KEY, owner TEXT) WITH (buckets = 5)",
         "CREATE TABLE parcels (stream BIGINT, id BIGINT, seq BIGINT, PRIMARY KEY (stream, id)) WITH (buckets = 11)",
         "CREATE TABLE receipts (stream BIGINT, seq BIGINT) WITH (buckets = 3)",
         f"INSERT INTO accounts VALUES {balances}",
@@ -61,7 +61,7 @@ READS = {
     "accounts": "SELECT count(*), count(DISTINCT id), CAST(sum(balance) AS BIGINT) FROM accounts",
     "purses": "SELECT count(*), count(DISTINCT id), CAST(sum(balance) AS BIGINT) FROM purses",
     "counters": "SELECT id, n FROM counters",
-    "claims": "SELECT id, owner FROM claims",
+    "tickets": "SELECT id, owner FROM tickets",
     "parcels": "SELECT stream, id, seq FROM parcels UNION ALL SELECT stream, NULL, seq FROM receipts",
 }
 
@@ -112,7 +112,7 @@ class Teller(Session):
 
     def claim(self, rng):
         id, owner = int(time.monotonic() * CLAIMS_A_SECOND), f"{rng.getrandbits(48):x}"
-        sql = f"INSERT INTO claims VALUES ({id}, '{owner}')"
+        sql = f"INSERT INTO tickets VALUES ({id}, '{owner}')"
         self._change(lambda connection: connection.execute(sql), name="claim", claimed=id, owner=owner)
 
     def feed(self, stream, seq):
@@ -199,7 +199,7 @@ def _parcels(changes, read):
             yield "exact answer", f"stream {stream} has {rows} after batch {len(receipts)}"
 
 
-JUDGES = {"accounts": _balances, "purses": _balances, "counters": _counters, "claims": _claims, "parcels": _parcels}
+JUDGES = {"accounts": _balances, "purses": _balances, "counters": _counters, "tickets": _claims, "parcels": _parcels}
 
 
 def breaches(commits, reads):
