@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use berth_types::Key;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter};
 
-use crate::keys::{Keys, Probe};
+use crate::keys::Probe;
 
 /// What an entry of the cache costs besides its values.
 const ENTRY_BYTES: u64 = 512;
@@ -27,14 +26,12 @@ pub(crate) struct KeyCache(Cache<Name, Cached, Bytes>);
 #[derive(PartialEq, Eq, Hash)]
 pub(crate) enum Name {
     Probe { change: u64 },
-    Group { target: u64, group: usize, key: Arc<Key> },
     Matches { change: u64, target: u64 },
 }
 
 #[derive(Clone)]
 pub(crate) enum Cached {
     Probe(Arc<Probe>),
-    Group(Arc<Keys>),
     Matches(Arc<[Match]>),
 }
 
@@ -46,7 +43,6 @@ impl Weighter<Name, Cached> for Bytes {
         ENTRY_BYTES
             + match cached {
                 Cached::Probe(probe) => probe.bytes(),
-                Cached::Group(keys) => keys.bytes(),
                 Cached::Matches(matches) => size_of_val(&**matches) as u64,
             }
     }

@@ -1,4 +1,6 @@
-//! The key columns of some rows, with a hash table over them.
+//! The key columns of some rows, and a hash table over those of a change.
+
+use std::mem::replace;
 
 use arrow::array::{Array, ArrayRef, AsArray, DynComparator, make_comparator};
 use arrow::compute::{SortOptions, cast};
@@ -15,19 +17,19 @@ pub(crate) const NONE: u32 = u32::MAX;
 pub(crate) struct Keys {
     pub columns: Vec<ArrayRef>,
     pub version: Option<ArrayRef>,
-    /// By slot, a row that hashes to it. By row, the next one.
-    first: Vec<u32>,
-    next: Vec<u32>,
+    pub hashes: Vec<u64>,
 }
 
-/// The keys of a change, ready to be looked for.
+/// The keys of a change, in a hash table.
 pub(crate) struct Probe {
     pub keys: Keys,
-    pub hashes: Vec<u64>,
-    /// One row for each distinct key, which stands for all that have it.
+    /// The first row with each key, which stands for all that have it.
     pub distinct: Vec<u32>,
     /// By row, the next with the same key.
     pub duplicates: Vec<u32>,
+    /// By slot, a distinct row that hashes to it. By row, the next one.
+    first: Vec<u32>,
+    next: Vec<u32>,
 }
 
 /// Compares rows of two [`Keys`], whose columns may have been widened in between. NULL equals NULL.
@@ -37,37 +39,10 @@ pub(crate) struct Comparison {
 }
 
 impl Keys {
-    /// `columns` are [`Key::all_columns`]. Also returns each row's hash.
-    pub fn new(key: &Key, mut columns: Vec<ArrayRef>) -> Result<(Keys, Vec<u64>)> {
+    /// `columns` are [`Key::all_columns`].
+    pub fn new(key: &Key, mut columns: Vec<ArrayRef>) -> Result<Keys> {
         let version = key.version.as_ref().and_then(|_| columns.pop());
-        let hashes = hash::rows(&columns, columns[0].len())?;
-        let (first, next) = (vec![NONE; hashes.len().next_power_of_two()], Vec::with_capacity(hashes.len()));
-        let mut keys = Keys { columns, version, first, next };
-        for (row, hash) in (0..).zip(&hashes) {
-            let slot = keys.slot(*hash);
-            keys.next.push(std::mem::replace(&mut keys.first[slot], row));
-        }
-        Ok((keys, hashes))
-    }
-
-    /// The rows that may have this hash, last first.
-    pub fn candidates(&self, hash: u64) -> impl Iterator<Item = u32> {
-        self.chain(self.first[self.slot(hash)])
-    }
-
-    fn chain(&self, start: u32) -> impl Iterator<Item = u32> {
-        let some = |row: u32| (row != NONE).then_some(row);
-        std::iter::successors(some(start), move |row| some(self.next[*row as usize]))
-    }
-
-    /// By the low bits: the high ones may be those that chose the bucket.
-    fn slot(&self, hash: u64) -> usize {
-        hash as usize & (self.first.len() - 1)
-    }
-
-    pub fn bytes(&self) -> u64 {
-        let table = size_of_val(&self.first[..]) + size_of_val(&self.next[..]);
-        self.columns.iter().chain(&self.version).map(arrow_bytes).sum::<u64>() + table as u64
+        Ok(Keys { hashes: hash::rows(&columns, columns[0].len())?, columns, version })
     }
 
     /// For a message.
@@ -78,23 +53,42 @@ impl Keys {
 }
 
 impl Probe {
-    pub fn new(key: &Key, columns: Vec<ArrayRef>) -> Result<Probe> {
-        let (keys, hashes) = Keys::new(key, columns)?;
-        let comparison = Comparison::new(&keys, &keys)?;
-        let (mut distinct, mut duplicates) = (Vec::new(), vec![NONE; hashes.len()]);
-        for (row, hash) in (0..).zip(&hashes) {
-            let is_same =
-                |earlier: &u32| hashes[*earlier as usize] == *hash && comparison.is_equal(row, *earlier);
-            match keys.chain(keys.next[row as usize]).find(is_same) {
-                Some(earlier) => duplicates[earlier as usize] = row,
-                None => distinct.push(row),
+    pub fn new(keys: Keys) -> Result<Probe> {
+        let (comparison, rows) = (Comparison::new(&keys, &keys)?, keys.hashes.len());
+        let [first, next, duplicates] = [rows.next_power_of_two(), rows, rows].map(|count| vec![NONE; count]);
+        let mut probe = Probe { keys, distinct: Vec::new(), duplicates, first, next };
+        for row in 0..rows as u32 {
+            let hash = probe.keys.hashes[row as usize];
+            match probe.find(hash, |earlier| comparison.is_equal(earlier, row)) {
+                Some(earlier) => {
+                    probe.duplicates[row as usize] = replace(&mut probe.duplicates[earlier as usize], row)
+                }
+                None => {
+                    let slot = probe.slot(hash);
+                    probe.next[row as usize] = replace(&mut probe.first[slot], row);
+                    probe.distinct.push(row);
+                }
             }
         }
-        Ok(Probe { keys, hashes, distinct, duplicates })
+        Ok(probe)
+    }
+
+    /// The distinct row with this hash for which `is_equal` holds.
+    pub fn find(&self, hash: u64, is_equal: impl Fn(u32) -> bool) -> Option<u32> {
+        let some = |row: u32| (row != NONE).then_some(row);
+        std::iter::successors(some(self.first[self.slot(hash)]), |row| some(self.next[*row as usize]))
+            .find(|row| self.keys.hashes[*row as usize] == hash && is_equal(*row))
+    }
+
+    /// By the low bits: the high ones may be those that chose the bucket.
+    fn slot(&self, hash: u64) -> usize {
+        hash as usize & (self.first.len() - 1)
     }
 
     pub fn bytes(&self) -> u64 {
-        self.keys.bytes() + 16 * self.hashes.len() as u64
+        let Keys { columns, version, hashes } = &self.keys;
+        let table = 4 * (self.first.len() + self.next.len() + self.distinct.len() + self.duplicates.len());
+        columns.iter().chain(version).map(arrow_bytes).sum::<u64>() + (table + 8 * hashes.len()) as u64
     }
 
     /// Each row's place in the order that zones have, for a key column that has such an order and no NULL.

@@ -24,6 +24,13 @@ impl<'a> Rows<'a> {
         }
     }
 
+    pub fn nth(&self, index: usize) -> usize {
+        match self {
+            Rows::Run(run) => run.start + index,
+            Rows::Picked(picked) => picked[index] as usize,
+        }
+    }
+
     /// From the first to the last.
     pub fn span(&self) -> Range<usize> {
         match self {

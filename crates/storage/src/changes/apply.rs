@@ -26,7 +26,7 @@ impl<'a> Derivation<'a> {
         Derivation { store, parts: below.parts_oldest_first(), hits: below.hits().cloned().collect() }
     }
 
-    pub fn lookup<'b>(&self, change: &'b Arc<Segment>, effect: &Effect) -> Result<Lookup<'b>>
+    pub fn lookup<'b>(&self, change: &'b Arc<Segment>, effect: &'b Effect) -> Result<Lookup<'b>>
     where
         'a: 'b,
     {

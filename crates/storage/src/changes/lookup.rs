@@ -1,43 +1,65 @@
 //! Finds a change's keys in one target.
 //!
-//! The index is the data itself: a keyed table's segments are sorted by their key, and each row group has zones. So a key
-//! costs the key columns of the row groups whose zones hold it, which is usually one, however old the key is. Those
-//! columns are hashed and cached, which makes the keys that keep changing cheap.
+//! The index is the data itself. A keyed table's segments are sorted by their key, so a lookup is a semi-join, which
+//! narrows its rows as a scan does and reads only the pages of those that are left:
 //!
-//! What is found depends on the two segments alone, and is cached too. A commit that links again on a newer head, or
+//! ```text
+//! files ─► row groups ─► runs of rows ─► rows whose value in one key column ─► their keys, looked up
+//! zones    zones         fences          is among the change's                 in the change's hash table
+//! ```
+//!
+//! So a key costs a few pages of one row group, however old it is, and no memory grows with the table.
+//!
+//! What is found depends on the two segments alone, and is cached. A commit that links again on a newer head, or
 //! a head that is derived again after a merge, looks only in the targets that are new to it.
 
+use std::cell::OnceCell;
+use std::cmp::Reverse;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::concat;
-use berth_types::{Column, Effect, Error, Key, KeyColumn, Operation, Result};
+use berth_types::{
+    Column, ColumnType, Effect, Error, Key, KeyColumn, KeySet, Operation, Result, text_hashes,
+};
 
 use crate::Store;
+use crate::check::{Check, Passes};
 use crate::key_cache::{Cached, Match, Name};
 use crate::keys::{Comparison, Keys, Probe};
+use crate::segment::directory::Directory;
+use crate::select::{Rows, Selection};
 use crate::stored::Segment;
+use crate::stored::picking::Picking;
 use crate::zone::Zone;
 
-/// Of a whole row's columns, only so many are checked against zones.
+/// Of a whole row's columns, only so many are checked against zones, and only so many narrow a row group's rows.
 const PRUNING_COLUMNS_MAX: usize = 4;
+/// To hash so few rows costs less than to narrow them further.
+const FEW_ROWS: usize = 32;
+/// The zone of text says little of how many values there are, so it counts as that of a column with this many.
+const TEXT_WIDTH: u128 = 1 << 10;
 
 /// One change, as it is looked for in one target after another.
 pub(super) struct Lookup<'a> {
     store: &'a Store,
     change: &'a Arc<Segment>,
-    key: Arc<Key>,
+    key: &'a Key,
     pub probe: Arc<Probe>,
-    /// The key columns that zones are checked for. The first is the one that segments are sorted by, if any is.
+    /// The key columns that have an order and no NULL, those that segments are sorted by first.
     ranked: Vec<Ranked>,
     /// The distinct rows, in the order of the first of those.
     rows: Vec<u32>,
 }
 
 struct Ranked {
+    /// Among the key's columns, and among the table's.
+    index: usize,
     position: usize,
     ranks: Vec<i128>,
     zone: Zone,
+    /// None if no value fits 64 bits.
+    values: OnceCell<Option<Arc<KeySet>>>,
 }
 
 impl<'a> Lookup<'a> {
@@ -45,126 +67,176 @@ impl<'a> Lookup<'a> {
     pub fn new(
         store: &'a Store,
         change: &'a Arc<Segment>,
-        effect: &Effect,
+        Effect { key, .. }: &'a Effect,
         sort_by: &[usize],
     ) -> Result<Lookup<'a>> {
         let name = Name::Probe { change: change.serial };
         let probe = match store.key_cache.get(&name) {
             Some(Cached::Probe(probe)) => probe,
             _ => {
-                let columns = effect.key.positions().map(|position| {
-                    store.whole_column(change, column_of(change, position).expect("a change has its own key"))
-                });
-                let probe = Arc::new(Probe::new(&effect.key, columns.collect::<Result<_>>()?)?);
+                let own = |position| column_of(change, position).expect("a change has its own key");
+                let columns = store.whole_columns(change, &Vec::from_iter(key.positions().map(own)))?;
+                let probe = Arc::new(Probe::new(Keys::new(key, columns)?)?);
                 store.key_cache.insert(name, Cached::Probe(probe.clone()));
                 probe
             }
         };
-        let mut columns = Vec::from_iter(effect.key.columns.iter().map(|column| column.position).enumerate());
-        columns
-            .sort_by_key(|(_, position)| sort_by.iter().position(|it| it == position).unwrap_or(usize::MAX));
-        let ranked = columns.into_iter().filter_map(|(column, position)| {
-            let ranks = probe.ranks(column)?;
+        let ranked = key.columns.iter().enumerate().filter_map(|(index, &KeyColumn { position, .. })| {
+            let ranks = probe.ranks(index)?;
             let zone = Zone { least: *ranks.iter().min()?, greatest: *ranks.iter().max()? };
-            Some(Ranked { position, ranks, zone })
+            Some(Ranked { index, position, ranks, zone, values: OnceCell::new() })
         });
-        let ranked = Vec::from_iter(ranked.take(PRUNING_COLUMNS_MAX));
+        let mut ranked = Vec::from_iter(ranked);
+        ranked
+            .sort_by_key(|ranked| sort_by.iter().position(|it| *it == ranked.position).unwrap_or(usize::MAX));
         let mut rows = probe.distinct.clone();
         if let Some(first) = ranked.first() {
             rows.sort_unstable_by_key(|row| first.ranks[*row as usize]);
         }
-        Ok(Lookup { store, change, key: Arc::new(effect.key.clone()), probe, ranked, rows })
+        Ok(Lookup { store, change, key, probe, ranked, rows })
     }
 
     /// With the target's deleted rows. The target may be tombstones too.
     pub fn matches(&self, target: &Arc<Segment>) -> Result<Arc<[Match]>> {
-        let is_outside = |ranked: &Ranked| {
-            column_of(target, ranked.position)
-                .is_some_and(|column| !target.known_zone(column).overlaps(&ranked.zone))
-        };
-        if self.within(target, target.sort_zone()).is_empty() || self.ranked.iter().any(is_outside) {
+        if !self.may_be_in(target, |column| target.known_zone(column)) {
             return Ok(Arc::default());
         }
         let name = Name::Matches { change: self.change.serial, target: target.serial };
         if let Some(Cached::Matches(matches)) = self.store.key_cache.get(&name) {
             return Ok(matches);
         }
-        let (mut matches, mut has_read) = (Vec::new(), false);
-        for (index, group) in self.store.checked(target, target.groups())?.iter().enumerate() {
-            let rows = self.candidates(target, index)?;
-            if !rows.is_empty() {
-                has_read = true;
-                let keys = self.group_keys(target, index)?;
-                let comparison = Comparison::new(&self.probe.keys, &keys)?;
-                for row in rows {
-                    let found = keys.candidates(self.probe.hashes[row as usize]);
-                    matches.extend(found.filter(|found| comparison.is_equal(row, *found)).map(|found| {
-                        Match {
-                            row,
-                            position: group.first_row as u32 + found,
-                            is_late: comparison.is_older(row, found),
-                        }
-                    }));
-                }
+        let matches: Arc<[Match]> = self.store.checked(target, self.search(target))?.into();
+        self.store.key_cache.insert(name, Cached::Matches(matches.clone()));
+        Ok(matches)
+    }
+
+    fn search(&self, target: &Arc<Segment>) -> Result<Vec<Match>> {
+        let mut matches = Vec::new();
+        for (index, group) in target.groups()?.iter().enumerate() {
+            if self.is_sorted_alike(target) && self.within(group.sort_zone).is_empty() {
+                continue;
             }
-        }
-        let matches: Arc<[Match]> = matches.into();
-        if has_read {
-            self.store.key_cache.insert(name, Cached::Matches(matches.clone()));
+            let mut picking = Picking::new(target, index)?;
+            if !self.may_be_in(target, |column| picking.directory.chunks[column].zone) {
+                continue;
+            }
+            let mut picks = Vec::new();
+            let rows = self.narrow(target, index, &mut picking, &mut picks)?;
+            let rows = rows.rows(&picks);
+            if rows.len() == 0 {
+                continue;
+            }
+            let column = |KeyColumn { position, missing }: &KeyColumn| match column_of(target, *position) {
+                Some(column) => picking.gather(column, &rows),
+                None => {
+                    let own = column_of(self.change, *position).expect("a change has its own key");
+                    Column { missing: missing.clone(), ..Column::new("", self.change.shape.kinds[own]) }
+                        .conform(None, rows.len())
+                }
+            };
+            let keys = Keys::new(self.key, self.key.all_columns().map(column).collect::<Result<_>>()?)?;
+            let comparison = Comparison::new(&self.probe.keys, &keys)?;
+            matches.extend((0..).zip(&keys.hashes).filter_map(|(found, hash)| {
+                let row = self.probe.find(*hash, |row| comparison.is_equal(row, found))?;
+                let position = (group.first_row + rows.nth(found as usize)) as u32;
+                Some(Match { row, position, is_late: comparison.is_older(row, found) })
+            }));
         }
         Ok(matches)
     }
 
-    /// The rows that may be in a part of `target` whose first sort column has this zone.
-    fn within(&self, target: &Arc<Segment>, sort_zone: Zone) -> &[u32] {
-        let is_sorted_by = |first: &&Ranked| target.shape.sort_by.first() == Some(&first.position);
-        let Some(Ranked { ranks, .. }) = self.ranked.first().filter(is_sorted_by) else { return &self.rows };
-        let start = self.rows.partition_point(|row| ranks[*row as usize] < sort_zone.least);
-        let rows = &self.rows[start..];
-        &rows[..rows.partition_point(|row| ranks[*row as usize] <= sort_zone.greatest)]
+    /// Whether the first ranked column is the one that `target` is sorted by.
+    fn is_sorted_alike(&self, target: &Segment) -> bool {
+        self.ranked.first().is_some_and(|first| target.shape.sort_by.first() == Some(&first.position))
     }
 
-    /// The rows that all the zones of a row group hold.
-    fn candidates(&self, target: &Arc<Segment>, group: usize) -> Result<Vec<u32>> {
-        let rows = self.within(target, target.group(group).sort_zone);
-        if rows.is_empty() {
-            return Ok(Vec::new());
-        }
-        let (directory, mut limits) = (self.store.checked(target, target.directory(group))?, Vec::new());
-        for ranked in &self.ranked {
-            let Some(column) = column_of(target, ranked.position) else { continue };
-            let zone = directory.chunks[column].zone;
-            if !zone.overlaps(&ranked.zone) {
-                return Ok(Vec::new());
-            }
-            limits.extend((!zone.covers(&ranked.zone)).then_some((&ranked.ranks, zone)));
-        }
-        let is_held = |row: &&u32| {
-            limits.iter().all(|(ranks, zone)| (zone.least..=zone.greatest).contains(&ranks[**row as usize]))
-        };
-        Ok(rows.iter().filter(is_held).copied().collect())
+    /// The distinct rows that lie in this zone of the first ranked column.
+    fn within(&self, zone: Zone) -> &[u32] {
+        let ranks = &self.ranked[0].ranks;
+        let rows = &self.rows[self.rows.partition_point(|row| ranks[*row as usize] < zone.least)..];
+        &rows[..rows.partition_point(|row| ranks[*row as usize] <= zone.greatest)]
     }
 
-    fn group_keys(&self, target: &Arc<Segment>, group: usize) -> Result<Arc<Keys>> {
-        let name = Name::Group { target: target.serial, group, key: self.key.clone() };
-        if let Some(Cached::Group(keys)) = self.store.key_cache.get(&name) {
-            return Ok(keys);
-        }
-        let stored = Vec::from_iter(self.key.positions().filter_map(|position| column_of(target, position)));
-        let mut stored = self.store.checked(target, target.read_columns(group, &stored))?.into_iter();
-        let column = |KeyColumn { position, missing }: &KeyColumn| {
-            if column_of(target, *position).is_some() {
-                return Ok(stored.next().expect("it was read"));
+    /// Whether some key lies in all the zones of some of `target`'s rows, which `zone_of` gives by its columns.
+    fn may_be_in(&self, target: &Segment, zone_of: impl Fn(usize) -> Zone) -> bool {
+        let (mut rows, mut limits) = (&self.rows[..], Vec::new());
+        for (turn, ranked) in self.ranked.iter().enumerate().take(PRUNING_COLUMNS_MAX) {
+            match column_of(target, ranked.position).map(&zone_of) {
+                Some(zone) if !zone.overlaps(&ranked.zone) => return false,
+                Some(zone) if turn == 0 => rows = self.within(zone),
+                Some(zone) if !zone.covers(&ranked.zone) => limits.push((&ranked.ranks, zone)),
+                _ => {}
             }
-            let kind =
-                self.change.shape.kinds[column_of(self.change, *position).expect("it has its own key")];
-            Column { missing: missing.clone(), ..Column::new("", kind) }
-                .conform(None, target.group(group).rows)
+        }
+        rows.iter().any(|row| limits.iter().all(|(ranks, zone)| zone.holds(ranks[*row as usize])))
+    }
+
+    /// The rows of a row group that may have one of the keys.
+    fn narrow(
+        &self,
+        target: &Segment,
+        group: usize,
+        picking: &mut Picking,
+        picks: &mut Vec<u32>,
+    ) -> Result<Selection> {
+        let mut rows = self.fenced(target, group, &picking.directory, picks);
+        let columns = self.ranked.iter().filter_map(|ranked| {
+            let column = column_of(target, ranked.position)?;
+            let Zone { least, greatest } = picking.directory.chunks[column].zone;
+            match target.shape.kinds[column] {
+                ColumnType::Text => Some((ranked, column, TEXT_WIDTH)),
+                ColumnType::Decimal { precision: 19.., .. } => None,
+                _ => (least < greatest).then(|| (ranked, column, greatest.abs_diff(least))),
+            }
+        });
+        // The column that has the most values is likely to leave the fewest rows.
+        let mut columns = Vec::from_iter(columns);
+        columns.sort_by_key(|(.., width)| Reverse(*width));
+        for (ranked, column, _) in columns.into_iter().take(PRUNING_COLUMNS_MAX) {
+            let Some(values) = self.values(ranked).filter(|_| rows.len() > FEW_ROWS) else { continue };
+            let decoded = picking.decode(column, &rows.rows(picks))?;
+            decoded.add_fingerprints();
+            Check::required(column, Passes::Among(values.clone())).apply(decoded, None, &mut rows, picks);
+        }
+        Ok(rows)
+    }
+
+    fn fenced(
+        &self,
+        target: &Segment,
+        group: usize,
+        directory: &Directory,
+        picks: &mut Vec<u32>,
+    ) -> Selection {
+        let (group, mut runs) = (target.group(group), Vec::<std::ops::Range<usize>>::new());
+        if !self.is_sorted_alike(target) {
+            return Selection::of(0..group.rows);
+        }
+        let Ranked { position, ranks, .. } = &self.ranked[0];
+        for same in self.within(group.sort_zone).chunk_by(|a, b| ranks[*a as usize] == ranks[*b as usize]) {
+            let rank = ranks[same[0] as usize];
+            let zone = Zone { least: rank, greatest: rank };
+            let run = directory.fences.around(target.shape.kinds[*position], &zone, group.rows);
+            match runs.last_mut() {
+                Some(last) if run.start <= last.end => last.end = run.end,
+                _ => runs.push(run),
+            }
+        }
+        match &runs[..] {
+            [] => Selection::of(0..0),
+            [only] => Selection::of(only.clone()),
+            [first, .., last] => Selection::picked(first.start..last.end, picks, |picks| {
+                picks.extend(runs.iter().flat_map(|run| run.start as u32..run.end as u32))
+            }),
+        }
+    }
+
+    fn values<'b>(&self, Ranked { index, ranks, values, .. }: &'b Ranked) -> Option<&'b Arc<KeySet>> {
+        let set = || match self.probe.keys.columns[*index].as_string_view_opt() {
+            Some(text) => KeySet::of_texts(text_hashes(text)),
+            None => KeySet::of(&Vec::from_iter(ranks.iter().filter_map(|rank| i64::try_from(*rank).ok()))),
         };
-        let keys =
-            Arc::new(Keys::new(&self.key, self.key.all_columns().map(column).collect::<Result<_>>()?)?.0);
-        self.store.key_cache.insert(name, Cached::Group(keys.clone()));
-        Ok(keys)
+        values.get_or_init(|| set().map(Arc::new)).as_ref()
     }
 }
 
@@ -177,10 +249,17 @@ pub(super) fn column_of(segment: &Segment, position: usize) -> Option<usize> {
 }
 
 impl Store {
-    pub(super) fn whole_column(&self, segment: &Arc<Segment>, column: usize) -> Result<ArrayRef> {
-        let read = |group| Ok(self.checked(segment, segment.read_columns(group, &[column]))?.remove(0));
-        let groups = (0..segment.group_count as usize).map(read).collect::<Result<Vec<_>>>()?;
-        concat(&Vec::from_iter(groups.iter().map(|values| values as &dyn Array))).map_err(Error::internal)
+    pub(super) fn whole_columns(&self, segment: &Arc<Segment>, columns: &[usize]) -> Result<Vec<ArrayRef>> {
+        let read = |group| {
+            let (mut picking, rows) =
+                (Picking::new(segment, group)?, Rows::Run(0..segment.group(group).rows));
+            columns.iter().map(|column| picking.gather(*column, &rows)).collect::<Result<Vec<_>>>()
+        };
+        let groups = (0..segment.group_count as usize).map(read).collect::<Result<Vec<_>>>();
+        let groups = self.checked(segment, groups)?;
+        let whole =
+            |column: usize| concat(&Vec::from_iter(groups.iter().map(|group| &*group[column] as &dyn Array)));
+        (0..columns.len()).map(|column: usize| whole(column).map_err(Error::internal)).collect()
     }
 
     /// A segment that could not be read is set aside for repair.

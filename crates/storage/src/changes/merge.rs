@@ -125,9 +125,13 @@ impl Store {
             }
             let (change, rows) =
                 (in_run(*change).expect("these are the run's hits"), UInt32Array::from(rows));
-            for (pieces, position) in columns.iter_mut().zip(key.positions()).filter(|_| !rows.is_empty()) {
-                let values =
-                    self.whole_column(change, column_of(change, position).expect("it has its own key"))?;
+            if rows.is_empty() {
+                continue;
+            }
+            let own =
+                key.positions().map(|position| column_of(change, position).expect("it has its own key"));
+            for (pieces, values) in columns.iter_mut().zip(self.whole_columns(change, &Vec::from_iter(own))?)
+            {
                 pieces.push(take(&values, &rows, None).map_err(Error::internal)?);
             }
         }

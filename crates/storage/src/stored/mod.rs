@@ -9,6 +9,7 @@
 pub(crate) mod cache;
 pub(crate) mod pages;
 pub(crate) mod slots;
+pub(crate) mod picking;
 
 use std::ops::{Deref, Range};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
@@ -251,6 +252,14 @@ impl Segment {
 
     /// One that has to be read stays in the cache.
     pub fn directory(self: &Arc<Self>, group: usize) -> Result<Held<'_>> {
+        self.directory_through(group, Segment::read)
+    }
+
+    fn directory_through(
+        self: &Arc<Self>,
+        group: usize,
+        read: fn(&Segment, Range<u64>) -> Result<Vec<u8>>,
+    ) -> Result<Held<'_>> {
         let own = &self.groups()?[group];
         let extent = match &own.directory {
             Located::Here(directory) => return Ok(Held::Resident(directory)),
@@ -258,7 +267,7 @@ impl Segment {
         };
         let cached = own.slots.lock().shared_directory();
         cached
-            .map_or_else(|| self.add_directory(group, extent, &self.read(extent.range())?), Ok)
+            .map_or_else(|| self.add_directory(group, extent, &read(self, extent.range())?), Ok)
             .map(Held::Paged)
     }
 
@@ -314,6 +323,12 @@ impl Segment {
     pub fn read(&self, range: Range<u64>) -> Result<Vec<u8>> {
         let place = self.place.lock().clone();
         self.cache.disk.read_in_background(&place, range.clone()).map_err(|error| self.damage(range, error))
+    }
+
+    fn read_at_once(&self, range: Range<u64>) -> Result<Vec<u8>> {
+        let (place, length) = (self.place.lock().clone(), range.end - range.start);
+        self.cache.disk.read_bytes.fetch_add(length, Relaxed);
+        place.read(range.start, length as usize).map_err(|error| self.damage(range, error))
     }
 
     pub fn damage(&self, range: Range<u64>, cause: impl std::fmt::Display) -> Error {
