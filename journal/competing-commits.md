@@ -8,7 +8,7 @@ single bucket, so there every commit competes.
 
 ## Races alone, and turns
 
-Both ran in the commit simulation (`crates/writer/src/commit/simulation.rs`): three writers commit back to back
+Both ran in the commit simulation (`crates/writer/src/commit/simulation`): three writers commit back to back
 with one bucket in common, and the first one's links are slower than the others'. Times are simulated.
 
 | First writer's links | Races alone (3 commits) | With turns (100 commits) |

@@ -1,31 +1,56 @@
-//! Competing commits in a simulated cluster, replayable by seed: the production state machines of the commit and
-//! of the catalog, with messages that are lost, late and repeated, and buckets that move meanwhile.
+//! The production state machines of the commit and of the catalog, with messages that are lost, late and repeated, and
+//! buckets that move meanwhile.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
 
-use berth_catalog::{BucketDelta, Joiner, PendingMove, SessionId, TableDelta, WaiterId};
-use berth_types::{ClusterId, Column, ColumnType, CommitId, GroupId, Head, TableId, WriterId};
+use berth_catalog::{CasOutcome, Change, Joiner, PendingMove, SessionId, Snapshot, WaiterId};
+use berth_protocol::data::{Link, Linked};
+use berth_types::{
+    ClusterId, Code, CommitId, Error, GroupId, Head, ReplicaKey, Result, Version, WorkerId, WriterId,
+};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
-use super::*;
+use crate::commit::{Action, CallId, CommitMachine, Event, Proposal};
 use crate::definition::{Definition, TableSpec};
 
-const WORKERS: u32 = 5;
-const BUCKETS: u32 = 4;
+pub const WORKERS: u32 = 5;
+pub const BUCKETS: u32 = 4;
 const WRITERS: usize = 3;
 const COMMITS_EACH: u64 = 20;
-const WATERMARK_LAG: u64 = 50;
-const GROUP: GroupId = GroupId(0);
+pub const GROUP: GroupId = GroupId(0);
+
+/// What the commits carry, and what the workers make of it. Its checks panic.
+pub trait Workload: Default {
+    /// All of one group, with [`BUCKETS`] buckets.
+    fn tables() -> Vec<TableSpec>;
+    fn propose(&mut self, id: CommitId, catalog: &Arc<Snapshot>, random: &mut StdRng) -> Proposal;
+    fn link(&mut self, worker: WorkerId, message: Link, random: &mut StdRng) -> Linked;
+    /// Makes the worker hold the head.
+    fn catch_up(&mut self, worker: WorkerId, key: ReplicaKey, head: Head);
+    /// `catalog` is the version that `change` has just made.
+    fn appended(&mut self, change: &Change, catalog: &Arc<Snapshot>);
+    /// What goes on between commits. It may ask for a change to the catalog.
+    fn upkeep(&mut self, catalog: &Arc<Snapshot>, random: &mut StdRng) -> Option<Change>;
+    fn answered(&mut self, _: CommitId, _: &Result<Version>) {}
+}
+
+/// Of all the tables.
+pub fn heads(catalog: &Snapshot, bucket: u32) -> Vec<(ReplicaKey, Head)> {
+    let tables = catalog.tables_in(GROUP);
+    tables.map(|it| (ReplicaKey { table: it.table.id, bucket }, it.buckets[bucket as usize].head)).collect()
+}
 
 #[derive(Clone, Copy)]
-struct Scenario {
+pub struct Scenario {
     /// The chance of each kind of fault, for each message.
-    faults: f64,
-    moves: bool,
-    dead: Option<WorkerId>,
+    pub faults: f64,
+    pub moves: bool,
+    pub dead: Option<WorkerId>,
     /// How many times slower than the others the first writer's links are.
-    handicap: u32,
+    pub handicap: u32,
 }
 
 enum Happening {
@@ -36,23 +61,22 @@ enum Happening {
     Move,
 }
 
-struct World {
+pub struct World<W> {
     scenario: Scenario,
     random: StdRng,
     now: Duration,
     agenda: BTreeMap<(Duration, u64), Happening>,
     planned: u64,
     catalog: Arc<Snapshot>,
-    /// Every head that a worker can prove.
-    disks: BTreeSet<(WorkerId, ReplicaKey, Head)>,
+    pub workload: W,
     running: BTreeMap<CommitId, (Duration, CommitMachine)>,
     begun: [u64; WRITERS],
-    log: BTreeMap<CommitId, Version>,
-    answers: BTreeMap<CommitId, (Result<Version>, Duration)>,
+    pub log: BTreeMap<CommitId, Version>,
+    pub answers: BTreeMap<CommitId, (Result<Version>, Duration)>,
 }
 
-impl World {
-    fn new(seed: u64, scenario: Scenario) -> World {
+impl<W: Workload> World<W> {
+    pub fn new(seed: u64, scenario: Scenario) -> Self {
         let joiner = |index: u32| Joiner {
             name: format!("w{index}"),
             zone: format!("z{}", index % 3),
@@ -64,14 +88,7 @@ impl World {
         };
         let mut catalog =
             Snapshot::empty(ClusterId(seed)).then(&Change::Join((0..WORKERS).map(joiner).collect())).unwrap();
-        for name in ["left", "right"] {
-            let spec = TableSpec {
-                name: name.into(),
-                columns: vec![Column::new("id", ColumnType::BigInt)],
-                buckets: Some(BUCKETS),
-                colocate_with: Some("both".into()),
-                ..TableSpec::default()
-            };
+        for spec in W::tables() {
             let Definition { table, group, .. } = spec.define(&catalog).unwrap();
             catalog = catalog.then(&Change::CreateTable { table, group }).unwrap();
         }
@@ -85,7 +102,7 @@ impl World {
             agenda: BTreeMap::new(),
             planned: 0,
             catalog: Arc::new(catalog),
-            disks: BTreeSet::new(),
+            workload: W::default(),
             running: BTreeMap::new(),
             begun: [0; WRITERS],
             log: BTreeMap::new(),
@@ -93,7 +110,7 @@ impl World {
         }
     }
 
-    fn run(mut self) -> World {
+    pub fn run(mut self) -> Self {
         (0..WRITERS).for_each(|writer| self.after(Duration::ZERO, Happening::Begin(writer)));
         if self.scenario.moves {
             self.after(Duration::ZERO, Happening::Move);
@@ -103,7 +120,11 @@ impl World {
             match happening {
                 Happening::Begin(writer) => self.begin(writer),
                 Happening::Deliver(commit, event) => self.deliver(commit, event),
-                Happening::Link { worker, call, message } => self.link(worker, call, message),
+                Happening::Link { worker, call, message } => {
+                    let commit = message.stage.commit;
+                    let linked = self.workload.link(worker, message, &mut self.random);
+                    self.soon(Happening::Deliver(commit, Event::Linked(call, Ok(linked))));
+                }
                 Happening::Append { commit, version, change, is_awaited } => {
                     let outcome = self.append(version, &change);
                     if is_awaited {
@@ -145,32 +166,12 @@ impl World {
 
     fn begin(&mut self, writer: usize) {
         let id = CommitId { writer: WriterId(writer as u64), sequence: self.begun[writer] };
-        let version = self.catalog.version;
-        if version.0 > self.catalog.watermark.0 + 2 * WATERMARK_LAG {
-            self.append(version, &Change::Watermark(Version(version.0 - WATERMARK_LAG))).unwrap();
+        if let Some(change) = self.workload.upkeep(&self.catalog, &mut self.random) {
+            self.append(self.catalog.version, &change).unwrap();
         }
         self.begun[writer] += 1;
-        let (mut tables, mut writes) = (Vec::new(), Vec::new());
-        for table in [TableId(0), TableId(1)] {
-            // All of them share one bucket.
-            let is_touched = |&bucket: &u32| (table.0, bucket) == (0, 0) || self.random.random_bool(0.5);
-            let buckets: Vec<u32> = (0..BUCKETS).filter(is_touched).collect();
-            let write = |&bucket: &u32| BucketWrite {
-                key: ReplicaKey { table, bucket },
-                segments: vec![OrderedSegment { ordinal: 0, read: None }],
-                has_effects: false,
-                unstaged: Vec::new(),
-                private: None,
-            };
-            writes.extend(buckets.iter().map(write));
-            let buckets =
-                buckets.into_iter().map(|bucket| BucketDelta { bucket, rows: 1, bytes: 8 }).collect();
-            tables.push(TableDelta { table, buckets, columns: Vec::new(), deletes_at_s: None });
-        }
-        let commit =
-            Arc::new(Commit { id, lowest_open: id.sequence + 1, tables, edits: Vec::new(), label: None });
-        self.running
-            .insert(id, (self.now, CommitMachine::new(Proposal { commit, writes }, self.catalog.clone())));
+        let proposal = self.workload.propose(id, &self.catalog, &mut self.random);
+        self.running.insert(id, (self.now, CommitMachine::new(proposal, self.catalog.clone())));
         self.deliver(id, Event::Tick);
     }
 
@@ -216,6 +217,7 @@ impl World {
             }
             Action::Finish(answer) => {
                 self.running.remove(&commit);
+                self.workload.answered(commit, &answer);
                 self.answers.insert(commit, (answer, elapsed));
                 let writer = commit.writer.0 as usize;
                 // The quick ones keep the pressure on for as long as the first writer needs.
@@ -230,29 +232,6 @@ impl World {
         !self.answers.contains_key(&CommitId { writer: WriterId(0), sequence: COMMITS_EACH - 1 })
     }
 
-    fn holds(&self, worker: WorkerId, key: ReplicaKey, head: Head) -> bool {
-        head == Head::EMPTY || self.disks.contains(&(worker, key, head))
-    }
-
-    fn link(&mut self, worker: WorkerId, call: CallId, message: Link) {
-        let commit = message.stage.commit;
-        let mut refused = Vec::new();
-        for link in message.links {
-            let can_fetch = (0..WORKERS).any(|peer| self.holds(WorkerId(peer), link.key, link.parent));
-            assert!(can_fetch, "a link names a parent that was never committed");
-            if self.holds(worker, link.key, link.parent) || self.random.random_bool(0.7) {
-                self.disks.insert((worker, link.key, link.parent));
-                self.disks.insert((worker, link.key, link.parent.then(commit)));
-            } else {
-                refused.push(link.key);
-            }
-        }
-        self.soon(Happening::Deliver(
-            commit,
-            Event::Linked(call, Ok(Linked { refused, ..Linked::default() })),
-        ));
-    }
-
     fn append(&mut self, version: Version, change: &Change) -> Result<CasOutcome> {
         if version != self.catalog.version {
             return Ok(CasOutcome::Lost);
@@ -261,25 +240,16 @@ impl World {
         if let Change::Commit(commit) = change {
             assert_eq!(self.log.insert(commit.id, self.catalog.version), None, "committed twice");
         }
-        let map = &self.catalog.groups[&GROUP].map;
-        for (key, head) in (0..BUCKETS).flat_map(|bucket| self.heads(bucket)) {
-            let holding = map.voters(key.bucket).iter().filter(|worker| self.holds(**worker, key, head));
-            assert!(holding.count() >= map.majority(), "no majority holds {key}");
-        }
+        self.workload.appended(change, &self.catalog);
         Ok(CasOutcome::Won(self.catalog.version))
-    }
-
-    fn heads(&self, bucket: u32) -> Vec<(ReplicaKey, Head)> {
-        let tables = self.catalog.tables_in(GROUP);
-        tables
-            .map(|it| (ReplicaKey { table: it.table.id, bucket }, it.buckets[bucket as usize].head))
-            .collect()
     }
 
     fn move_a_bucket(&mut self) {
         let (group, version) = (self.catalog.groups[&GROUP].clone(), self.catalog.version);
         if let Some(&PendingMove { bucket, to, .. }) = group.incoming.first() {
-            self.disks.extend(self.heads(bucket).into_iter().map(|(key, head)| (to, key, head)));
+            for (key, head) in heads(&self.catalog, bucket) {
+                self.workload.catch_up(to, key, head);
+            }
             self.append(
                 version,
                 &Change::FinishMoves { group: GROUP, buckets: vec![bucket], waiter_id: WaiterId(0) },
@@ -300,58 +270,11 @@ impl World {
         }
     }
 
-    fn slowest(&self) -> Duration {
+    pub fn slowest(&self) -> Duration {
         self.answers.values().map(|(_, took)| *took).max().unwrap()
     }
 
-    fn failures(&self) -> Vec<&Error> {
+    pub fn failures(&self) -> Vec<&Error> {
         self.answers.values().filter_map(|(answer, _)| answer.as_ref().err()).collect()
-    }
-}
-
-/// `BERTH_SEEDS=10000` runs more.
-fn worlds(scenario: Scenario) -> impl Iterator<Item = World> {
-    let seeds = std::env::var("BERTH_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
-    (0..seeds).map(move |seed| {
-        println!("seed {seed}");
-        World::new(seed, scenario).run()
-    })
-}
-
-const CALM: Scenario = Scenario { faults: 0.0, moves: false, dead: None, handicap: 1 };
-
-#[test]
-fn every_answer_is_true_and_every_head_has_a_majority_in_a_storm() {
-    for world in worlds(Scenario { faults: 0.03, moves: true, ..CALM }) {
-        assert!(world.log.len() > world.answers.len() / 2, "{:?}", world.failures());
-    }
-}
-
-#[test]
-fn nothing_fails_while_buckets_move() {
-    for world in worlds(Scenario { moves: true, ..CALM }) {
-        assert_eq!(world.failures(), [] as [&Error; 0]);
-    }
-}
-
-#[test]
-fn nothing_waits_for_a_dead_replica() {
-    for world in worlds(Scenario { dead: Some(WorkerId(1)), ..CALM }) {
-        assert!(
-            world.failures().is_empty() && world.slowest() < Duration::from_secs(1),
-            "{:?}",
-            world.slowest()
-        );
-    }
-}
-
-#[test]
-fn a_slow_writer_is_not_starved_by_quick_ones() {
-    for world in worlds(Scenario { handicap: 10, ..CALM }) {
-        assert!(
-            world.failures().is_empty() && world.slowest() < Duration::from_secs(2),
-            "{:?}",
-            world.slowest()
-        );
     }
 }

@@ -1,0 +1,73 @@
+//! Competing commits in a simulated cluster, replayable by seed.
+
+mod appends;
+mod bank;
+mod workers;
+mod world;
+
+use std::time::Duration;
+
+use berth_types::{Code, Error, WorkerId};
+
+use self::appends::Appends;
+use self::bank::Bank;
+use self::world::{Scenario, Workload, World};
+
+/// `BERTH_SEEDS=10000` runs more.
+fn worlds<W: Workload>(scenario: Scenario) -> impl Iterator<Item = World<W>> {
+    let seeds = std::env::var("BERTH_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
+    (0..seeds).map(move |seed| {
+        println!("seed {seed}");
+        World::new(seed, scenario).run()
+    })
+}
+
+const CALM: Scenario = Scenario { faults: 0.0, moves: false, dead: None, handicap: 1 };
+
+#[test]
+fn every_answer_is_true_and_every_head_has_a_majority_in_a_storm() {
+    for world in worlds::<Appends>(Scenario { faults: 0.03, moves: true, ..CALM }) {
+        assert!(world.log.len() > world.answers.len() / 2, "{:?}", world.failures());
+    }
+}
+
+#[test]
+fn nothing_fails_while_buckets_move() {
+    for world in worlds::<Appends>(Scenario { moves: true, ..CALM }) {
+        assert_eq!(world.failures(), [] as [&Error; 0]);
+    }
+}
+
+#[test]
+fn nothing_waits_for_a_dead_replica() {
+    for world in worlds::<Appends>(Scenario { dead: Some(WorkerId(1)), ..CALM }) {
+        assert!(
+            world.failures().is_empty() && world.slowest() < Duration::from_secs(1),
+            "{:?}",
+            world.slowest()
+        );
+    }
+}
+
+#[test]
+fn a_slow_writer_is_not_starved_by_quick_ones() {
+    for world in worlds::<Appends>(Scenario { handicap: 10, ..CALM }) {
+        assert!(
+            world.failures().is_empty() && world.slowest() < Duration::from_secs(2),
+            "{:?}",
+            world.slowest()
+        );
+    }
+}
+
+#[test]
+fn rows_that_change_lose_nothing_through_seals_moves_and_lost_disks() {
+    let (mut codes, mut committed) = (Vec::new(), 0);
+    for world in worlds::<Bank>(Scenario { faults: 0.02, moves: true, ..CALM }) {
+        codes.extend(world.failures().iter().map(|error| error.code));
+        committed += world.log.len();
+        world.workload.audit();
+    }
+    assert!(codes.contains(&Code::Conflict) && codes.contains(&Code::UniqueViolation));
+    assert!(committed > codes.len(), "{committed} committed, and {} did not", codes.len());
+}
