@@ -122,6 +122,10 @@ def test_a_late_change_does_not_overwrite_a_newer_one(db):
     copy(db, "versioned", "MODE upsert", [(1, 3, "later still"), (2, 5, "as new")])
     copy(db, "versioned", "MODE delete", [(3, 4), (4, 6)])
     assert contents(db, "versioned") == [(1, 5, "new"), (2, 5, "as new"), (3, 5, "kept")]
+    copy(db, "versioned", "MODE delete", [(5, 2), (6, 2)])
+    db.execute("VACUUM versioned")
+    copy(db, "versioned", "MODE upsert", [(4, 5, "stays gone"), (5, 1, "overtaken by its delete"), (6, 3, "back")])
+    assert contents(db, "versioned")[3:] == [(6, 3, "back")]
     db.execute("UPDATE versioned SET at = 0 WHERE id = 1")
     assert contents(db, "versioned")[0] == (1, 0, "new")
 

@@ -26,11 +26,19 @@ pub(crate) struct Layer {
     pub below: Contents,
     rows: u64,
     bytes: u64,
-    /// Of all its parts with their bitmaps, and its hits.
+    /// Of all its parts with their bitmaps, and its traces.
     digest: u64,
-    hits: Box<[Arc<Hits>]>,
     /// So many of its first parts are sealed files whose rows skew splits divide by position.
     positional_files: u32,
+    traces: Option<Box<Traces>>,
+}
+
+/// What deletes leave besides bitmaps. No scan looks at it.
+#[derive(Clone, Default)]
+pub(crate) struct Traces {
+    pub hits: Vec<Arc<Hits>>,
+    /// Tombstones with versions, oldest first. They are kept so that a late upsert does not bring its row back.
+    pub markers: Vec<Arc<Segment>>,
 }
 
 /// Which rows of a change have deleted a row, by the segment that this was in. A merge makes its tombstones of them.
@@ -98,6 +106,12 @@ impl Hits {
     }
 }
 
+impl Traces {
+    fn digests(&self) -> impl Iterator<Item = u64> {
+        self.hits.iter().map(|hits| hits.digest()).chain(self.markers.iter().map(|it| mix(!it.serial)))
+    }
+}
+
 impl Contents {
     /// Those that are not deleted.
     pub fn rows(&self) -> u64 {
@@ -111,25 +125,25 @@ impl Contents {
 
     /// `segments` only add rows.
     pub(crate) fn with(&self, segments: impl Iterator<Item = Arc<Segment>>) -> Contents {
-        self.under(segments.map(|segment| Part::new(segment, None)).collect(), Vec::new())
+        self.under(segments.map(|segment| Part::new(segment, None)).collect(), None)
     }
 
     /// The rows of just these parts, for a scan. It proves nothing about any head.
     pub fn of(parts: impl IntoIterator<Item = Part>) -> Contents {
-        Contents::default().under(parts.into_iter().collect(), Vec::new())
+        Contents::default().under(parts.into_iter().collect(), None)
     }
 
-    pub(crate) fn derived(parts: Vec<Part>, hits: Vec<Arc<Hits>>) -> Contents {
-        Contents::default().under(parts.into(), hits)
+    pub(crate) fn derived(parts: Vec<Part>, traces: Traces) -> Contents {
+        Contents::default().under(parts.into(), Some(Box::new(traces)))
     }
 
-    fn under(&self, parts: SmallVec<[Part; 2]>, hits: Vec<Arc<Hits>>) -> Contents {
+    fn under(&self, parts: SmallVec<[Part; 2]>, traces: Option<Box<Traces>>) -> Contents {
         let rows = self.rows() + parts.iter().map(Part::live_rows).sum::<u64>();
         let bytes = self.bytes() + parts.iter().map(|part| part.segment.arrow_bytes).sum::<u64>();
-        let digests = parts.iter().map(Part::digest).chain(hits.iter().map(|hits| hits.digest()));
+        let digests = parts.iter().map(Part::digest).chain(traces.iter().flat_map(|traces| traces.digests()));
         let digest = digests.fold(self.top().map_or(0, |layer| layer.digest), u64::wrapping_add);
-        let (below, hits) = (self.clone(), hits.into());
-        Contents(Some(Arc::new(Layer { parts, below, rows, bytes, digest, hits, positional_files: 0 })))
+        let below = self.clone();
+        Contents(Some(Arc::new(Layer { parts, below, rows, bytes, digest, traces, positional_files: 0 })))
     }
 
     /// The same rows for a scan, whose skew splits are to divide these `files` by position.
@@ -161,8 +175,15 @@ impl Contents {
         segments.iter().fold(digest, |basis, segment| mix(mix(basis) ^ segment.serial))
     }
 
-    pub(crate) fn hits(&self) -> impl Iterator<Item = &Arc<Hits>> {
-        std::iter::successors(self.top(), |layer| layer.below.top()).flat_map(|layer| &layer.hits)
+    /// Only a layer that has nothing below has any.
+    pub(crate) fn traces(&self) -> Option<&Traces> {
+        std::iter::successors(self.top(), |layer| layer.below.top()).last()?.traces.as_deref()
+    }
+
+    /// Whether none of its segments has been found damaged.
+    pub(crate) fn is_sound(&self) -> bool {
+        let markers = self.traces().into_iter().flat_map(|traces| &traces.markers);
+        self.segments().chain(markers).all(|segment| segment.is_sound())
     }
 
     /// Its top layer, and the count of references that lies just before it.

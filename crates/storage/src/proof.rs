@@ -75,8 +75,7 @@ impl Entry {
             Some(below) if self.basis == Some(below.basis(segments)) => below_proof,
             _ => Proof::Waiting,
         };
-        if self.proof == Proof::Waiting
-            && self.contents.as_ref().is_some_and(|contents| !contents.segments().all(|it| it.is_sound()))
+        if self.proof == Proof::Waiting && self.contents.as_ref().is_some_and(|contents| !contents.is_sound())
         {
             (self.contents, self.basis) = (None, None);
         }

@@ -1,7 +1,7 @@
 //! Three replicas of a bucket whose rows change, under restarts, damage, repair, seals and upkeep at different moments,
 //! against a model of what each head holds and of which commits must be refused.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
@@ -50,7 +50,11 @@ struct Version {
     /// Ascending.
     rows: Vec<Row>,
     written: BTreeSet<i64>,
+    markers: Markers,
 }
+
+/// By id, the highest version that a tombstone has had.
+type Markers = BTreeMap<i64, i64>;
 
 #[derive(Clone, Copy, Default)]
 struct Catalog {
@@ -159,7 +163,12 @@ impl World {
             kind,
             table: table(kind, sort_by),
             nodes: vec![node(64 << 20), node(0), node(1 << 20)],
-            history: vec![Version { head: Head::EMPTY, rows: Vec::new(), written: BTreeSet::new() }],
+            history: vec![Version {
+                head: Head::EMPTY,
+                rows: Vec::new(),
+                written: BTreeSet::new(),
+                markers: Markers::new(),
+            }],
             seals: Seals::default(),
             next_sequence: 0,
         }
@@ -216,7 +225,13 @@ impl World {
     }
 
     /// What a write does to `live`, or why it is refused.
-    fn model(&self, live: &mut Vec<Row>, write: Write, rows: &[Row]) -> Result<(), &'static str> {
+    fn model(
+        &self,
+        live: &mut Vec<Row>,
+        markers: &mut Markers,
+        write: Write,
+        rows: &[Row],
+    ) -> Result<(), &'static str> {
         if let Write::Delete(read) = write
             && self.kind != Kind::Keyless
             && self.history[read + 1..]
@@ -235,7 +250,11 @@ impl World {
                 _ => live.binary_search_by_key(&row.0, |live| live.0).ok(),
             };
             let is_blind = matches!(write, Write::Upsert | Write::Tombstones);
+            if self.kind == Kind::Versioned && write == Write::Tombstones {
+                markers.entry(row.0).and_modify(|highest| *highest = row.1.max(*highest)).or_insert(row.1);
+            }
             match (write, found) {
+                (Write::Upsert, _) if markers.get(&row.0).is_some_and(|highest| row.1 < *highest) => continue,
                 (Write::Append, Some(_)) if self.kind != Kind::Keyless => return Err("duplicate"),
                 (Write::Delete(_), None) if self.kind == Kind::Keyless => return Err("conflict"),
                 (_, Some(at)) if is_blind && self.kind == Kind::Versioned && row.1 < live[at].1 => continue,
@@ -275,14 +294,15 @@ impl World {
         let commit = CommitId { writer: WriterId(1), sequence: self.next_sequence };
         self.next_sequence += 1;
         let (parent, mut live) = (self.newest().head, self.newest().rows.clone());
-        let (mut expected, mut written) = (Ok(()), BTreeSet::new());
+        let (mut expected, mut written, mut markers) =
+            (Ok(()), BTreeSet::new(), self.newest().markers.clone());
         let (mut arrivals, mut steps) = (Vec::new(), Vec::new());
         for ordinal in 0..self.random.random_range(1..4) {
             let (write, rows) = self.random_write(&live);
             if rows.is_empty() || expected.is_err() {
                 continue;
             }
-            expected = self.model(&mut live, write, &rows);
+            expected = self.model(&mut live, &mut markers, write, &rows);
             written.extend(rows.iter().map(|row| row.0));
             let id = SegmentId::staged(commit, ordinal);
             arrivals.push(Arrival { key: KEY, id, commit, bytes: self.encode(write, &rows) });
@@ -322,7 +342,7 @@ impl World {
         }
         // Otherwise it has lost its compare-and-swap, and gives up.
         if expected.is_ok() && self.random.random_bool(0.9) {
-            self.history.push(Version { head, rows: live, written });
+            self.history.push(Version { head, rows: live, written, markers });
         }
     }
 

@@ -32,7 +32,8 @@ pub struct Key {
     pub columns: Vec<KeyColumn>,
     /// A primary key. Otherwise it is the whole row, and several rows may have it.
     pub is_unique: bool,
-    /// A change is ignored if its value in this column is less than that of the live row.
+    /// A change is ignored if its value in this column is less than that of the live row. An upsert is also ignored
+    /// if it is less than that of an earlier tombstone.
     pub version: Option<KeyColumn>,
 }
 

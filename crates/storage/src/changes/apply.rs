@@ -6,7 +6,7 @@ use berth_types::{Effect, Operation, Result, Violation};
 use roaring::RoaringBitmap;
 
 use super::lookup::Lookup;
-use crate::contents::{Hits, Part};
+use crate::contents::{Hits, Part, Traces};
 use crate::deleted::Deleted;
 use crate::keys::NONE;
 use crate::stored::Segment;
@@ -18,12 +18,16 @@ pub(super) struct Derivation<'a> {
     /// Oldest first. Of equal rows a tombstone thus deletes the oldest, however the tail has been merged, and all
     /// replicas have the same bitmap for a sealed file. Skew splits rely on that.
     parts: Vec<Part>,
-    hits: Vec<Arc<Hits>>,
+    traces: Traces,
 }
 
 impl<'a> Derivation<'a> {
     pub fn new(store: &'a Store, below: &Contents) -> Derivation<'a> {
-        Derivation { store, parts: below.parts_oldest_first(), hits: below.hits().cloned().collect() }
+        Derivation {
+            store,
+            parts: below.parts_oldest_first(),
+            traces: below.traces().cloned().unwrap_or_default(),
+        }
     }
 
     pub fn lookup<'b>(&self, change: &'b Arc<Segment>, effect: &'b Effect) -> Result<Lookup<'b>>
@@ -57,10 +61,20 @@ impl<'a> Derivation<'a> {
         }
         let (mut hits, mut late) =
             (Hits { change: segment.label.id, targets: Vec::new() }, RoaringBitmap::new());
-        if !self.parts.is_empty() {
+        let is_upsert = effect.operation == Operation::Upsert;
+        let has_same_key =
+            |marker: &&Arc<Segment>| marker.effect.as_ref().is_some_and(|it| it.key == effect.key);
+        let markers = Vec::from_iter(self.traces.markers.iter().filter(|_| is_upsert).filter(has_same_key));
+        if !self.parts.is_empty() || !markers.is_empty() {
             let lookup = self.lookup(segment, effect)?;
             // For each distinct key, the row with that key which is next to delete something.
             let mut unspent = Vec::from_iter(0..segment.rows as u32);
+            for marker in markers {
+                for found in lookup.matches(marker)?.iter().filter(|found| found.is_late) {
+                    late.insert(found.row);
+                    unspent[found.row as usize] = NONE;
+                }
+            }
             for part in &mut self.parts {
                 let mut rows = Vec::new();
                 for found in lookup.matches(&part.segment)?.iter() {
@@ -82,16 +96,17 @@ impl<'a> Derivation<'a> {
                 }
             }
         }
-        if effect.operation == Operation::Upsert {
+        self.traces.markers.extend(segment.is_marker().then(|| segment.clone()));
+        if is_upsert {
             self.parts.push(Part::new(segment.clone(), (!late.is_empty()).then(|| Deleted::from(late))));
         }
         self.parts.retain(|part| part.live_rows() > 0);
         let count = hits.targets.iter().map(|(_, rows)| rows.len()).sum();
-        self.hits.extend((count > 0).then(|| Arc::new(hits)));
+        self.traces.hits.extend((count > 0).then(|| Arc::new(hits)));
         Ok(count)
     }
 
     pub fn finish(self) -> Contents {
-        Contents::derived(self.parts, self.hits)
+        Contents::derived(self.parts, self.traces)
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use berth_types::{Head, Link, ReplicaKey, Result, SealedFile};
 
 use super::apply::Derivation;
-use crate::contents::Part;
+use crate::contents::{Part, Traces};
 use crate::deleted::Deleted;
 use crate::stored::Segment;
 use crate::{Contents, Store};
@@ -67,7 +67,8 @@ impl Store {
                 Ok(Part::new(segment.clone(), deleted.transpose()?))
             };
             let parts = manifest.files.iter().zip(segments).map(part).collect::<Result<_>>()?;
-            return Ok(Contents::derived(parts, Vec::new()));
+            let markers = segments[manifest.files.len()..].to_vec();
+            return Ok(Contents::derived(parts, Traces { hits: Vec::new(), markers }));
         }
         let mut derivation = Derivation::new(self, below);
         segments.iter().try_for_each(|segment| derivation.apply(segment).map(drop))?;

@@ -1,13 +1,14 @@
 //! Merges a tail that has changes in it.
 //!
-//! Order matters there, so only a *run* of the newest segments is merged. It becomes at most two: tombstones for the
-//! rows that it deleted before it, and its own rows that are still live.
+//! Order matters there, so only a *run* of the newest segments is merged. It becomes at most three: tombstones for
+//! the rows that it deleted before it, its [markers](super::markers), and its own rows that are still live.
 //!
 //! ```text
 //! file: a b c │ upsert: b d │ tombstones: d │ upsert: c e     ─►     file: a b c │ tombstones: b c │ rows: b c e
 //! ```
 //!
-//! Whether a change was late has been decided by then, so the result has no conditions. Both segments are named by
+//! Whether a change was late has been decided by then, so only the markers have versions, and they find nothing more
+//! to delete. The segments are named by
 //! their bytes: two replicas may delete different ones of equal rows, and must not take each other's half for their own.
 
 use std::sync::Arc;
@@ -19,7 +20,8 @@ use bytes::Bytes;
 use roaring::RoaringBitmap;
 
 use super::lookup::column_of;
-use crate::contents::{Hits, Part};
+use super::markers::are_alike;
+use crate::contents::{Hits, Part, Traces};
 use crate::segment::Shape;
 use crate::stored::Segment;
 use crate::{Contents, Store};
@@ -38,7 +40,7 @@ pub(crate) struct MergedTail {
     /// What the shortcut's contents have besides the merged rows, so that no key need be looked up again.
     floor: Contents,
     parts: Vec<Part>,
-    hits: Vec<Arc<Hits>>,
+    traces: Traces,
 }
 
 impl MergedTail {
@@ -51,19 +53,30 @@ impl MergedTail {
             let alike = newer.iter().find(|other| other.adds_rows() == segment.adds_rows());
             let deleting = newer.iter().find_map(|other| deleting_key(other));
             let fits = alike.is_none_or(|other| !segment.adds_rows() || other.shape == segment.shape)
-                && deleting.zip(deleting_key(segment)).is_none_or(|(ours, theirs)| ours == theirs);
+                && deleting.zip(deleting_key(segment)).is_none_or(|(ours, theirs)| ours == theirs)
+                && newer
+                    .iter()
+                    .find(|other| other.is_marker())
+                    .is_none_or(|other| !segment.is_marker() || are_alike(segment, other));
             if !fits || segment.is_expiry() || bytes + segment.arrow_bytes > RUN_BYTES_MAX {
                 break;
             }
-            // Tombstones and then rows are what a merge makes.
-            let is_merged = matches!(&tail[index..], [_] | [_, _] if newer.iter().all(|it| it.effect.is_none()))
-                && (newer.is_empty() || !segment.adds_rows());
+            let is_merged = newer.is_empty()
+                || tail[index..].is_sorted_by(|a, b| place(a).zip(place(b)).is_some_and(|(a, b)| a < b));
             if !is_merged && segment.arrow_bytes <= TINY_BYTES.max(bytes) {
                 start = index;
             }
             bytes += segment.arrow_bytes;
         }
         start
+    }
+}
+
+/// Where a merge puts such a segment. None if no merge makes one.
+fn place(segment: &Segment) -> Option<u8> {
+    match segment.effect {
+        None => Some(2),
+        Some(_) => (!segment.adds_rows()).then(|| u8::from(segment.is_marker())),
     }
 }
 
@@ -92,12 +105,16 @@ impl Store {
             .parts_oldest_first()
             .into_iter()
             .partition(|part| sources.contains(&part.segment.label.id));
-        let (merged_hits, hits): (Vec<_>, _) =
-            contents.hits().cloned().partition(|hits| sources.contains(&hits.change));
-        let mut tail = MergedTail { kept, sources, merged: Vec::new(), floor, parts, hits };
+        let mut traces = contents.traces().cloned().unwrap_or_default();
+        let merged_hits = Vec::from_iter(traces.hits.extract_if(.., |hits| sources.contains(&hits.change)));
+        let markers = Vec::from_iter(traces.markers.extract_if(.., |it| sources.contains(&it.label.id)));
+        let mut tail = MergedTail { kept, sources, merged: Vec::new(), floor, parts, traces };
         if let Some((bytes, targets)) = self.merge_tombstones(run, &merged_hits)? {
             let change = tail.push(bytes);
-            tail.hits.push(Arc::new(Hits { change, targets }));
+            tail.traces.hits.push(Arc::new(Hits { change, targets }));
+        }
+        if !markers.is_empty() {
+            tail.push(self.merge_markers(&markers)?);
         }
         if let Some(bytes) = self.merge_rows(&merged_parts)? {
             tail.push(bytes);
@@ -173,8 +190,9 @@ impl Store {
         drop(replicas);
         let rows = merged.iter().filter(|segment| segment.adds_rows());
         tail.parts.extend(rows.map(|segment| Part::new(segment.clone(), None)));
+        tail.traces.markers.extend(merged.iter().filter(|segment| segment.is_marker()).cloned());
         tail.kept.extend(merged);
-        self.settle(key, head, tail.floor.basis(&tail.kept), Contents::derived(tail.parts, tail.hits));
+        self.settle(key, head, tail.floor.basis(&tail.kept), Contents::derived(tail.parts, tail.traces));
     }
 }
 

@@ -18,6 +18,7 @@
 //! | `expire` | the same for an expiry, which names a time and no keys |
 //! | `derive` | which heads of a replica need that done, and doing it under no lock |
 //! | `check` | a commit's duplicates and conflicts, found as it is linked |
+//! | `markers` | the tombstones that outlive their rows, so that a late upsert is ignored |
 //! | `merge` | the newest segments of a tail as one of tombstones and one of rows |
 //!
 //! Invariant: bitmaps are a function of the links and segments, and are kept only in memory, beside the very segments
@@ -29,6 +30,7 @@ mod check;
 mod derive;
 mod expire;
 mod lookup;
+mod markers;
 mod merge;
 
 #[cfg(doc)]

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
 use berth_types::{
-    Bucket, Code, Error, Head, Link, Manifest, ManifestId, ReplicaKey, Result, SealedFile, Seals, Table,
+    Bucket, Code, Error, Head, Link, Manifest, ManifestId, ReplicaKey, Result, SealedFile, Seals, SegmentId,
+    Table,
 };
 use bytes::Bytes;
 
@@ -88,7 +89,8 @@ impl Store {
         let layout = Layout::new(table, contents.parts().map(|part| &*part.segment.shape))?;
         let mut builder = Builder { store: self, key, base, layout: &layout, limits, files: Vec::new() };
 
-        let before = before.iter().flat_map(|manifest| &manifest.files);
+        let markers = self.seal_markers(&contents, before.as_ref().map_or(&[], |link| &link.segments))?;
+        let before = before.iter().flat_map(|link| &link.manifest).flat_map(|manifest| &manifest.files);
         let before: BTreeMap<_, _> = before.map(|file| (file.id, file)).collect();
         let mut tail = Vec::new();
         for part in contents.parts() {
@@ -105,16 +107,16 @@ impl Store {
         }
         builder.add_tail(&tail)?;
         builder.purge(purges)?;
-        builder.finish(seals.generation + 1, contents.rows())
+        builder.finish(seals.generation + 1, contents.rows(), markers)
     }
 
-    /// The base's link, its contents, and the manifest that those stand on.
-    fn base(&self, key: ReplicaKey, seals: &Seals) -> Option<(Link, Contents, Option<Arc<Manifest>>)> {
+    /// The base's link, its contents, and the seal that those stand on.
+    fn base(&self, key: ReplicaKey, seals: &Seals) -> Option<(Link, Contents, Option<Link>)> {
         let replicas = self.replicas.read();
         let (replica, head) = (replicas.get(&key)?, seals.next_base?);
         // Other contents have the right rows, but perhaps not in the files of that manifest.
         let entry = replica.entry(head).filter(|entry| entry.proof == Proof::Current)?;
-        let before = replica.chain(head).last()?.link.manifest.clone();
+        let before = Some(&replica.chain(head).last()?.link).filter(|link| link.manifest.is_some()).cloned();
         Some((entry.link.clone(), entry.contents.clone()?, before))
     }
 
@@ -275,7 +277,7 @@ impl<'a> Builder<'a> {
         Ok(())
     }
 
-    fn finish(self, generation: u32, rows: u64) -> Result<Built> {
+    fn finish(self, generation: u32, rows: u64, markers: Vec<(SegmentId, Option<Bytes>)>) -> Result<Built> {
         let Builder { key, base, mut files, .. } = self;
         if files.iter().map(|file| file.live_rows).sum::<u64>() != rows {
             return Err(Error::internal("a seal would not keep its bucket's rows"));
@@ -293,9 +295,14 @@ impl<'a> Builder<'a> {
             }
             described.push(file.described);
         }
-        let digest = postcard::to_stdvec(&(base.head, generation, &described)).map_err(Error::internal)?;
+        let segments =
+            described.iter().map(|file| file.id).chain(markers.iter().map(|(id, _)| *id)).collect();
+        let arrival =
+            |(id, bytes): (_, Option<_>)| Some(Arrival { key, id, commit: base.commit, bytes: bytes? });
+        small.extend(markers.into_iter().filter_map(arrival));
+        let digest =
+            postcard::to_stdvec(&(base.head, generation, &described, &segments)).map_err(Error::internal)?;
         let id = ManifestId((id_of(blake3::hash(&digest)).0 >> 64) as u64);
-        let segments = described.iter().map(|file| file.id).collect();
         let manifest = Some(Arc::new(Manifest { id, generation, rows, bytes, files: described }));
         let link = Link { parent: Head::EMPTY, compacted: false, segments, manifest, ..base };
         Ok(Built { key, link, small, large })

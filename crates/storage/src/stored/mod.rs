@@ -170,6 +170,11 @@ impl Segment {
         self.effect.as_ref().is_some_and(|effect| effect.operation != Operation::Insert)
     }
 
+    /// Whether it is tombstones with versions.
+    pub fn is_marker(&self) -> bool {
+        !self.adds_rows() && self.effect.as_ref().is_some_and(|effect| effect.key.version.is_some())
+    }
+
     pub fn sort_zone(&self) -> Zone {
         self.sort_zone
     }
