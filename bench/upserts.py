@@ -25,6 +25,10 @@ STATUSES = pa.array(["booked", "loaded", "at sea", "cleared", "delivered"])
 ROUTES = pa.array([f"from port {n % 61} to port {n // 61}" for n in range(3000)])
 
 
+def customer_of(ids):
+    return ids * 7919 % CUSTOMERS
+
+
 class Feed:
     def __init__(self, cluster, loaded: int):
         self.cluster, self.random = cluster, np.random.default_rng(1)
@@ -37,7 +41,7 @@ class Feed:
     def upsert(self, db, ids: np.ndarray, commit: int, mode: str = "upsert") -> None:
         days = FIRST_DAY + np.minimum(ids // self.rows_a_day, DAYS - 1).astype(np.int32)
         draw = lambda count: self.random.integers(count, size=len(ids))
-        columns = {"customer": ids * 7919 % CUSTOMERS, "id": ids, "booked_on": pa.array(days, pa.date32())}
+        columns = {"customer": customer_of(ids), "id": ids, "booked_on": pa.array(days, pa.date32())}
         columns |= {"status": STATUSES.take(draw(len(STATUSES))), "route": ROUTES.take(draw(len(ROUTES)))}
         columns |= {"weight": draw(40_000) / 10, "charge": draw(10**6), "commit": np.full(len(ids), commit)}
         rows, stream = pa.table(columns), pa.BufferOutputStream()
