@@ -24,6 +24,14 @@ EXPECTED = {
     "stale_replica_answers": {"exact answer", "fresh answer"},
     "lease_never_ends": {"no leak"},
 }
+# These need the clients that change rows.
+EXPECTED_OF_CHANGES = {
+    "lost_update": {"no lost update"},
+    "money_from_nowhere": {"exact answer"},
+    "key_twice": {"no key twice"},
+    "deleted_row_returns": {"no deleted row comes back"},
+}
+EXPECTED |= EXPECTED_OF_CHANGES
 
 
 def copy_sources(scratch):
@@ -48,7 +56,8 @@ def is_caught(bug, folder):
     subprocess.run("cargo build --quiet --release -p berth -p berth-bench".split(), cwd=scratch, check=True)
     shutil.rmtree(record, ignore_errors=True)
     environment = os.environ | {"BERTH_BINARY": str(scratch / "target/release/berth")}
-    subprocess.run([ROOT / "scripts/faults", "run", "--dir", record, *RUN], env=environment, capture_output=True)
+    options = RUN + ["--tellers", "6"] * (bug in EXPECTED_OF_CHANGES)
+    subprocess.run([ROOT / "scripts/faults", "run", "--dir", record, *options], env=environment, capture_output=True)
     found = check.breaches(check.Record.read(record))
     caught = bool(EXPECTED[bug] & found.keys())
     print(f"{bug}: {'caught' if caught else 'MISSED'}", flush=True)
