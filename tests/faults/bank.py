@@ -19,7 +19,8 @@ from collections import Counter, defaultdict
 
 from clients import READERS, Session
 
-ACCOUNTS, OPENING_BALANCE, COUNTERS = 24, 1000, 3
+# With so many accounts, a seal keeps their file and gives it a bitmap. Transfers meet in the few that are busy.
+ACCOUNTS, BUSY_ACCOUNTS, OPENING_BALANCE, COUNTERS = 30_000, 16, 1000, 3
 PARCELS, CHANGES = 60, 12
 CLAIMS_A_SECOND = 4
 PAUSE_MAX_S = 0.2
@@ -28,16 +29,17 @@ CONTENDED = {"transfer": {"40001"}, "increment": {"40001"}, "claim": {"23505"}, 
 
 
 def create_statements():
-    balances = ", ".join(f"({id}, {OPENING_BALANCE})" for id in range(ACCOUNTS))
+    balances = f"SELECT id, {OPENING_BALANCE} FROM generate_series(0, {ACCOUNTS - 1}) ids(id)"
     return [
         "CREATE TABLE accounts (id BIGINT PRIMARY KEY, balance BIGINT) WITH (buckets = 7)",
         "CREATE TABLE purses (id BIGINT, balance BIGINT) WITH (buckets = 5)",
         "CREATE TABLE counters (id BIGINT PRIMARY KEY, n BIGINT) WITH (replicated = true)",
         "CREATE TABLE tickets (id BIGINT PRIMARY KEY, owner TEXT) WITH (buckets = 5)",
-        "CREATE TABLE parcels (stream BIGINT, id BIGINT, seq BIGINT, PRIMARY KEY (stream, id)) WITH (buckets = 11)",
+        "CREATE TABLE parcels (stream BIGINT, id BIGINT, seq BIGINT, PRIMARY KEY (stream, id))"
+        " WITH (buckets = 11, version_by = 'seq')",
         "CREATE TABLE receipts (stream BIGINT, seq BIGINT) WITH (buckets = 3)",
-        f"INSERT INTO accounts VALUES {balances}",
-        f"INSERT INTO purses VALUES {balances}",
+        f"INSERT INTO accounts {balances}",
+        f"INSERT INTO purses {balances}",
         f"INSERT INTO counters VALUES {', '.join(f'({id}, 0)' for id in range(COUNTERS))}",
     ]
 
@@ -92,8 +94,8 @@ class Teller(Session):
         return "error" not in outcome
 
     def transfer(self, rng):
-        table, (payer, payee) = rng.choice(["accounts", "purses"]), rng.sample(range(ACCOUNTS), 2)
-        amount = rng.randrange(1, 100)
+        payer, payee = rng.randrange(BUSY_ACCOUNTS), rng.randrange(rng.choice([BUSY_ACCOUNTS, ACCOUNTS]))
+        table, amount = rng.choice(["accounts", "purses"]), rng.randrange(1, 100)
 
         def work(connection):
             connection.execute("BEGIN")
@@ -115,13 +117,17 @@ class Teller(Session):
         sql = f"INSERT INTO tickets VALUES ({id}, '{owner}')"
         self._change(lambda connection: connection.execute(sql), name="claim", claimed=id, owner=owner)
 
-    def feed(self, stream, seq):
+    def feed(self, stream, seq, rng):
+        """An earlier batch comes again after it, late, and must change nothing."""
+        batches = [seq, rng.randint(max(1, seq - rng.choice([3, 100])), seq)]
+
         def work(connection):
             connection.execute("BEGIN")
             options = f"OPERATION 'op', LABEL 'parcels {stream} {seq}'"
             with connection.cursor().copy(f"COPY parcels FROM STDIN ({options})") as copy:
-                for id, is_delete in changes(stream, seq):
-                    copy.write_row((stream, id, seq, "D" if is_delete else "U"))
+                for batch in batches:
+                    for id, is_delete in changes(stream, batch):
+                        copy.write_row((stream, id, batch, "D" if is_delete else "U"))
             connection.execute(f"INSERT INTO receipts VALUES ({stream}, {seq}); COMMIT")
 
         return self._change(work, name="feed", stream=stream, seq=seq)
@@ -137,7 +143,7 @@ def serve(recorder, number, coordinators, _dashboards, seed, stop):
         if writer.connect():
             rng.choice([writer.transfer, writer.increment, writer.claim])(rng)
         # Now and then it repeats a batch that it knows to be committed.
-        if writer.connect() and writer.feed(number, seq) and rng.random() < 0.9:
+        if writer.connect() and writer.feed(number, seq, rng) and rng.random() < 0.9:
             seq += 1
         if reader.connect():
             reader.read(rng.choice(list(READS)))

@@ -37,8 +37,8 @@ DELETED = next(id for id, _ in bank.changes(0, 3) if id not in bank.parcels(0, 3
 @pytest.mark.parametrize(
     "name, rows, broken",
     [
-        ("accounts", [[24, 24, 24_000]], None),
-        ("accounts", [[24, 24, 23_990]], "exact answer"),
+        ("accounts", [[30_000, 30_000, 30_000_000]], None),
+        ("accounts", [[30_000, 30_000, 29_999_990]], "exact answer"),
         ("counters", [[0, 1], [1, 0], [2, 0]], None),
         ("counters", [[0, 2], [1, 0], [2, 0]], None),
         ("counters", [[0, 0], [1, 0], [2, 0]], "no lost update"),
