@@ -199,7 +199,7 @@ def _parcels(changes, read):
         *_, expected = (parcels(stream, seq) for seq in range(len(receipts) + 1))
         if len(dict(rows)) < len(rows):
             yield "no key twice", f"stream {stream} has {rows}"
-        elif back := sorted(dict(rows).keys() - expected.keys()):
+        if back := sorted(dict(rows).keys() - expected.keys()):
             yield "no deleted row comes back", f"stream {stream} has parcels {back} after batch {len(receipts)}"
         elif dict(rows) != expected:
             yield "exact answer", f"stream {stream} has {rows} after batch {len(receipts)}"

@@ -8,8 +8,8 @@
 
 pub(crate) mod cache;
 pub(crate) mod pages;
-pub(crate) mod slots;
 pub(crate) mod picking;
+pub(crate) mod slots;
 
 use std::ops::{Deref, Range};
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
