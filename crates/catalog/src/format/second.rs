@@ -4,16 +4,16 @@
 //! A type that this takes from the rest of the crate has not changed since. Copy it here before it does.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use berth_types::{
-    Bucket, ClusterId, ColumnType, CommitId, GroupId, Head, TableId, Version, WorkerId, WriterId,
+    Bucket, ClusterId, ColumnType, CommitId, GroupId, Head, TableId, Version, WorkerId, WriterId, Zone,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::history::History;
 use crate::{
-    ColumnSummary, Group, Joiner, LockRequest, Member, NewGroup, PendingMove, Registration, SessionId,
-    WaiterId,
+    ColumnSummary, Group, LockRequest, MemberState, NewGroup, PendingMove, Registration, SessionId, WaiterId,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -139,4 +139,24 @@ struct Column {
     name: String,
     kind: ColumnType,
     nullable: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Joiner {
+    name: String,
+    zone: String,
+    address: SocketAddr,
+    cores: u32,
+    is_new: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Member {
+    name: String,
+    zone: Zone,
+    zone_name: String,
+    address: SocketAddr,
+    cores: u32,
+    state: MemberState,
+    dismissed: bool,
 }
